@@ -1,0 +1,63 @@
+package readgate
+
+// A WriteKind says how a write changes its shard.
+type WriteKind uint8
+
+// The kinds of write.
+const (
+	Put    WriteKind = iota // replace the content
+	Append                  // add to its end
+	Edit                    // replace passages of it
+	Delete
+)
+
+// A Write is one shard's part of a commit.
+type Write struct {
+	Shard string
+	Kind  WriteKind
+	// ContentType is the new type. If it is empty, the shard keeps its own.
+	ContentType string
+	Content     []byte        // of a Put or an Append
+	Edits       []Replacement // of an Edit, applied in order
+	// Condition, if set, must hold for the shard as it stands.
+	Condition *Condition
+}
+
+// A Replacement swaps Old, which must occur exactly once, for New.
+type Replacement struct{ Old, New string }
+
+// A Condition is the If-Match and If-None-Match of a write.
+type Condition struct{ Match, NoneMatch *Versions }
+
+// Versions is a set of entity tags. Any stands for "*".
+type Versions struct {
+	Any  bool
+	List []Position
+}
+
+// A Verdict is how a commit was decided.
+type Verdict uint8
+
+// The verdicts. All but Accepted are rejections.
+const (
+	Accepted Verdict = iota + 1
+	StaleRead
+	UnreadTarget
+	NotYourTurn
+)
+
+// An Outcome is a decided commit. Its idempotency key gives the same one again.
+type Outcome struct {
+	Verdict  Verdict
+	Position Position
+	Stale    []Stale  // for StaleRead
+	Shards   []string // for UnreadTarget and NotYourTurn
+	Replayed bool
+}
+
+// A Stale is a counted read whose subject has moved on.
+type Stale struct {
+	Read
+	Current Position
+	By      string // the session that moved it
+}

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"time"
+
+	"readgate/internal/wire"
+)
+
+// A PartitionSet is a set of partition numbers.
+type PartitionSet [MaxPartitions / 8]byte
+
+// Add puts partition p in the set.
+func (s *PartitionSet) Add(p int) { s[p/8] |= 1 << (p % 8) }
+
+// Has reports whether partition p is in the set.
+func (s *PartitionSet) Has(p int) bool { return s[p/8]&(1<<(p%8)) != 0 }
+
+// A Report is what a node tells the leader about itself, several times a second.
+type Report struct {
+	// Node gives its ID, addresses, zone and life, and the seat that it is
+	// running in, if any.
+	Node Node
+	// Offer is a seat that it has never used, for the leader to grant.
+	Offer Seat
+	// Epoch is that of the map which Whole answers to.
+	Epoch uint64
+	// Whole holds the partitions that it has on disk, with every body, and is
+	// keeping up to date.
+	Whole PartitionSet
+	// Durable is the log index up to which its disk holds all of those.
+	Durable uint64
+}
+
+// Fields implements wire.Message.
+func (r *Report) Fields(c *wire.Codec) {
+	r.Node.Fields(c)
+	wire.Int(c, &r.Offer)
+	wire.Int(c, &r.Epoch)
+	c.Array(r.Whole[:])
+	wire.Int(c, &r.Durable)
+}
+
+// Health is the leader's knowledge of one node.
+type Health struct {
+	// Report is the node's latest. It is nil if this leader has had none.
+	Report *Report
+	// Silent is the time since that report, or since this leader took office.
+	Silent time.Duration
+}

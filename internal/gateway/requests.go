@@ -1,0 +1,51 @@
+package gateway
+
+import "readgate"
+
+// A ReadRequest asks for the current version of a shard on a session's behalf.
+type ReadRequest struct {
+	Session string
+	Shard   string
+	// Glance marks a HEAD. It counts as a read, but replaces none and does not
+	// entitle the session to write the shard.
+	Glance bool
+}
+
+// A ListRequest asks for one page of the names under a prefix.
+type ListRequest struct {
+	Session string
+	Prefix  string
+	After   string // the last name of the page before; empty for the first page
+	Limit   int
+}
+
+// A Page is part of a listing, in byte order.
+type Page struct {
+	Shards []string
+	More   bool
+}
+
+// A CommitRequest asks for writes to be applied together. Each names a
+// different shard. The gateway keeps none of its memory after Commit returns.
+type CommitRequest struct {
+	Session string
+	Scope   readgate.Scope
+	Key     string // the idempotency key, if any
+	Writes  []readgate.Write
+	// HungUp, if set, reports whether the client is seen to have gone.
+	HungUp func() bool
+}
+
+// A ResetRequest declares that a session's memory is gone.
+type ResetRequest struct {
+	Session string
+	Key     string
+	HungUp  func() bool
+}
+
+// A SessionState is what counts for a session now.
+type SessionState struct {
+	// Reads has each version of a subject that counts, oldest first.
+	Reads  []readgate.Read
+	Pruned bool
+}

@@ -1,0 +1,44 @@
+// Package transport carries frames between nodes.
+//
+// It promises little, and the layers above need no more: a frame may be lost,
+// delayed or delivered twice, but never altered, and never crosses from one
+// cluster to another.
+package transport
+
+// A Lane is a queue of its own to each peer, so that large frames do not hold
+// up urgent ones.
+type Lane uint8
+
+const (
+	// Control carries Raft, submissions, verdicts and pulses.
+	Control Lane = iota
+	// Query carries lookups and the feed.
+	Query
+	// Bulk carries bodies and copies of partitions.
+	Bulk
+)
+
+// MaxFrameBytes is the size of the largest frame.
+const MaxFrameBytes = 64 << 20
+
+// A Network is one node's attachment to its peers, which it names by address.
+type Network interface {
+	// Listen starts delivery. It is called once, before Send.
+	Listen(r Receiver)
+	// Send queues a frame and never blocks. The frame is not changed afterwards,
+	// by either side. Send reports false if it dropped the frame at once, because
+	// the peer is known to be unreachable or its queue is full.
+	Send(to string, lane Lane, frame []byte) bool
+	// Close stops delivery and waits for calls to the receiver to return.
+	Close() error
+}
+
+// A Receiver is told what arrives. Its methods are called from many goroutines
+// and hold up the lane while they run.
+type Receiver interface {
+	// Receive hands over a frame, which the receiver may keep.
+	Receive(from string, frame []byte)
+	// Lost says that a connection to the peer broke, so frames may be missing.
+	// It is a hint that saves waiting for a timeout.
+	Lost(peer string)
+}

@@ -1,0 +1,173 @@
+// Package wire is the binary encoding of everything that nodes send and store.
+//
+// A type lists its fields once, in a Fields method, and the same method both
+// writes and reads them, so the two directions cannot drift apart. The encoding
+// has no tags: the connection or the directory that holds it carries the
+// format's version.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed is the error for input that Marshal cannot have made.
+var ErrMalformed = errors.New("wire: malformed input")
+
+// A Message passes each of its fields, in order, to the codec.
+type Message interface{ Fields(c *Codec) }
+
+// A Codec is one pass over a message. The zero value writes to a new buffer.
+type Codec struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+// Writer returns a codec that appends to buf.
+func Writer(buf []byte) Codec { return Codec{buf: buf} }
+
+// Reader returns a codec that reads buf. Byte slices that it yields point into buf.
+func Reader(buf []byte) Codec { return Codec{buf: buf, reading: true} }
+
+// Append adds the encoding of m to buf.
+func Append(buf []byte, m Message) []byte {
+	c := Writer(buf)
+	m.Fields(&c)
+	return c.buf
+}
+
+// Marshal returns the encoding of m.
+func Marshal(m Message) []byte { return Append(make([]byte, 0, 128), m) }
+
+// Unmarshal fills m from the whole of buf.
+func Unmarshal(buf []byte, m Message) error {
+	c := Reader(buf)
+	m.Fields(&c)
+	return c.Finish()
+}
+
+// Buffer returns what has been written, or what is left to read.
+func (c *Codec) Buffer() []byte { return c.buf }
+
+// Reading reports whether the pass fills the message in.
+func (c *Codec) Reading() bool { return c.reading }
+
+// Fail marks the input as malformed. Later fields read as zero.
+func (c *Codec) Fail() { c.buf, c.failed = nil, true }
+
+// Finish ends a reading pass, which must have used all of its input.
+func (c *Codec) Finish() error {
+	if c.failed || len(c.buf) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+type integer interface {
+	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+// Int codes an integer. Small non-negative ones are the shortest.
+func Int[T integer](c *Codec, v *T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	u, n := binary.Uvarint(c.buf)
+	if n <= 0 || uint64(T(u)) != u {
+		c.Fail()
+		u, n = 0, 0
+	}
+	*v, c.buf = T(u), c.buf[n:]
+}
+
+// Bool codes a flag.
+func (c *Codec) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if Int(c, &b); c.reading {
+		*v = b != 0
+	}
+}
+
+// Array codes bytes whose number both sides know.
+func (c *Codec) Array(v []byte) {
+	if c.reading {
+		copy(v, c.take(len(v)))
+	} else {
+		c.buf = append(c.buf, v...)
+	}
+}
+
+// Bytes codes a byte slice. Reading does not copy it.
+func (c *Codec) Bytes(v *[]byte) {
+	if n := c.length(len(*v)); c.reading {
+		*v = c.take(n)
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// String codes a string.
+func (c *Codec) String(v *string) {
+	if n := c.length(len(*v)); c.reading {
+		*v = string(c.take(n))
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Len codes the length of a slice and returns the slice, whose elements the
+// caller then codes. Each must take a byte at least, which bounds what a
+// malformed length can allocate. Reading reuses the slice's capacity.
+func Len[T any](c *Codec, v *[]T) []T {
+	if n := c.length(len(*v)); c.reading {
+		*v = append((*v)[:0], make([]T, n)...)
+	}
+	return *v
+}
+
+// Slice codes a slice of messages.
+func Slice[T any, P interface {
+	*T
+	Message
+}](c *Codec, v *[]T) {
+	for i := range Len(c, v) {
+		P(&(*v)[i]).Fields(c)
+	}
+}
+
+// Ints codes a slice of integers.
+func Ints[T integer](c *Codec, v *[]T) {
+	for i := range Len(c, v) {
+		Int(c, &(*v)[i])
+	}
+}
+
+// Strings codes a slice of strings.
+func (c *Codec) Strings(v *[]string) {
+	for i := range Len(c, v) {
+		c.String(&(*v)[i])
+	}
+}
+
+func (c *Codec) length(n int) int {
+	if Int(c, &n); c.reading && (n < 0 || n > len(c.buf)) {
+		c.Fail()
+		return 0
+	}
+	return n
+}
+
+func (c *Codec) take(n int) []byte {
+	if n > len(c.buf) {
+		c.Fail()
+		return nil
+	}
+	v := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return v
+}

@@ -1,0 +1,120 @@
+// Package readgate holds the words that every part of the system shares:
+// shards, positions, sessions, writes, outcomes and refusals. It imports
+// nothing from the rest of the module.
+package readgate
+
+import (
+	"crypto/sha256"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// A Position is a place in the one total order. A shard's version is the
+// position of the commit that last wrote or deleted it, or 0.
+type Position uint64
+
+// Limits on a request.
+const (
+	MaxNameBytes        = 512 // of a shard, a session or an idempotency key
+	MaxContentTypeBytes = 256
+	MaxShardBytes       = 4 << 20
+	MaxCommitBytes      = 16 << 20
+	MaxCommitWrites     = 1000
+)
+
+// A Scope says what an accepted commit does to its session's reads.
+type Scope uint8
+
+const (
+	// ScopeSession keeps them: the agent remembers what it read.
+	ScopeSession Scope = iota
+	// ScopeCommit retires them: the agent starts from scratch.
+	ScopeCommit
+)
+
+// A Document is one version of a shard. Content is shared with the cache and
+// must not be changed.
+type Document struct {
+	Version     Position
+	Exists      bool // false if never written, or deleted at Version
+	ContentType string
+	Content     []byte
+}
+
+// A Change describes one version of a shard, for its history.
+type Change struct {
+	Version Position
+	Session string // who wrote it
+	Time    time.Time
+	Bytes   int
+	Deleted bool
+}
+
+// A Subject is what a read is of: a shard, or the listing of a prefix.
+type Subject struct {
+	Name    string
+	Listing bool
+}
+
+// A Read is a subject and a version of it that a session has seen.
+type Read struct {
+	Subject
+	Version Position
+	// Carried marks a read made before the session's last accepted commit.
+	Carried bool
+}
+
+// An ID stands for a name inside the cluster. It is 128 bits of SHA-256, so
+// different names have different IDs.
+type ID [16]byte
+
+// ID returns the subject's ID.
+func (s Subject) ID() ID {
+	if s.Listing {
+		return hash('l', nil, s.Name)
+	}
+	return ShardID(s.Name)
+}
+
+// ShardID returns the ID of a shard.
+func ShardID(name string) ID { return hash('d', nil, name) }
+
+// SessionID returns the ID of a session.
+func SessionID(name string) ID { return hash('s', nil, name) }
+
+// KeyID returns the ID of a session's idempotency key.
+func KeyID(session ID, key string) ID { return hash('k', session[:], key) }
+
+func hash(kind byte, owner []byte, name string) ID {
+	var buf [128]byte
+	sum := sha256.Sum256(append(append(append(buf[:0], kind), owner...), name...))
+	return ID(sum[:16])
+}
+
+// ValidShard reports whether agents may use name for a shard. Other names are
+// left to the system's own documents; see SystemShard.
+func ValidShard(name string) bool {
+	if len(name) > MaxNameBytes || !utf8.ValidString(name) {
+		return false
+	}
+	for part := range strings.SplitSeq(name, "/") {
+		if part == "" || part == "." || part == ".." {
+			return false
+		}
+	}
+	return true
+}
+
+// ValidPrefix reports whether prefix names a folder: it is empty or ends in a slash.
+func ValidPrefix(prefix string) bool {
+	folder, ok := strings.CutSuffix(prefix, "/")
+	return prefix == "" || ok && ValidShard(folder)
+}
+
+// SystemShard returns the name of one of the system's own documents. Agents
+// cannot spell it, and no listing shows it.
+func SystemShard(name string) string { return "/" + name }
+
+// IsSystemShard reports whether name came from SystemShard.
+func IsSystemShard(name string) bool { return strings.HasPrefix(name, "/") }

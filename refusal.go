@@ -1,0 +1,27 @@
+package readgate
+
+// A Code names the reason for a refusal.
+type Code string
+
+// The reasons for which a gateway refuses a request.
+const (
+	SessionPruned      Code = "session_pruned"
+	KeyExpired         Code = "key_expired"
+	KeyReused          Code = "key_reused"
+	PreconditionFailed Code = "precondition_failed"
+	EditMismatch       Code = "edit_mismatch"
+	TooLarge           Code = "too_large"
+	VersionGone        Code = "version_gone" // no longer in the shard's history
+	Overloaded         Code = "overloaded"
+	// Unavailable is the one refusal after which a commit may still be applied.
+	Unavailable Code = "unavailable"
+)
+
+// A Refusal is an error that decides nothing: it is no outcome of a key.
+type Refusal struct {
+	Code Code
+	// Detail tells a language model, in one sentence, what to do next.
+	Detail string
+}
+
+func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Detail }
