@@ -1,0 +1,160 @@
+package blob
+
+import (
+	"errors"
+	"slices"
+)
+
+const (
+	// The compactor copies in steps, each riding on one of the writer's syncs. A
+	// step is twice what was put since the last, within these bounds: small
+	// enough not to delay puts, large enough to outrun them.
+	minStepBytes = 128 << 10
+	maxStepBytes = 16 << 20
+
+	maxSpares = 2
+)
+
+// wasteful reports whether the sealed segments are over a third garbage. One
+// of them then is too, so compacting the sparsest always gains. It requires s.mu.
+func (s *Store) wasteful() bool { return 2*s.sealedBytes > 3*s.sealedLiveBytes }
+
+// wakeCompactor requires s.mu.
+func (s *Store) wakeCompactor() {
+	if s.wasteful() {
+		s.compactable.Signal()
+	}
+}
+
+// compact empties and retires segments until the store stops.
+func (s *Store) compact() error {
+	for {
+		seg := s.awaitSparsest()
+		if seg == nil {
+			return nil
+		}
+		if err := s.evacuate(seg); err != nil {
+			return err
+		}
+		if err := s.retire(seg); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitSparsest returns the next segment to compact, or nil if the store has stopped.
+func (s *Store) awaitSparsest() (sparsest *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.err == nil && !s.wasteful() {
+		s.compactable.Wait()
+	}
+	if s.err != nil {
+		return nil
+	}
+	for _, seg := range s.segments {
+		if seg.sealed && (sparsest == nil || seg.density() < sparsest.density()) {
+			sparsest = seg
+		}
+	}
+	return sparsest
+}
+
+// evacuate returns once every live blob of seg has a synced copy elsewhere.
+func (s *Store) evacuate(seg *segment) error {
+	entries, err := s.liveEntries(seg)
+	if err != nil {
+		return err
+	}
+	var buf []byte
+	for stepBytes := int64(minStepBytes); len(entries) > 0; {
+		putBefore := s.bytesPut()
+		var copies []*write
+		buf = buf[:0]
+		for ; len(entries) > 0 && int64(len(buf)) < stepBytes; entries = entries[1:] {
+			e, start := entries[0], len(buf)
+			buf = slices.Grow(buf, int(e.recordBytes()))[:start+int(e.recordBytes())]
+			data, err := s.read(seg, e, buf[start:])
+			if err == nil {
+				copies = append(copies, &write{id: e.id, data: data, from: location{seg.number, e.extent}})
+			} else if !errors.Is(err, ErrNotFound) {
+				return err
+			}
+		}
+		if err := s.copy(copies); err != nil {
+			return err
+		}
+		stepBytes = min(max(2*(s.bytesPut()-putBefore), minStepBytes), maxStepBytes)
+	}
+	return nil
+}
+
+func (s *Store) bytesPut() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.putBytes
+}
+
+// liveEntries lists the blobs that the map places in seg.
+func (s *Store) liveEntries(seg *segment) ([]entry, error) {
+	entries, _, err := s.dir.readIndex(seg.name)
+	if err != nil && !errors.Is(err, errDamaged) {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		// The map knows too, but walking it holds the lock for much longer.
+		for id, at := range s.blobs {
+			if at.segment == seg.number {
+				entries = append(entries, entry{id, at.extent})
+			}
+		}
+	}
+	return slices.DeleteFunc(entries, func(e entry) bool {
+		return s.blobs[e.id] != location{seg.number, e.extent}
+	}), nil
+}
+
+// copy has the writer append copies, and waits until they are synced.
+func (s *Store) copy(copies []*write) error {
+	if len(copies) == 0 {
+		return nil
+	}
+	// The writer keeps the queue's order and stays failed once it fails, so the
+	// last copy answers for all.
+	synced := make(chan error, 1)
+	copies[len(copies)-1].done = []func(error){func(err error) { synced <- err }}
+	s.mu.Lock()
+	if err := s.err; err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.queue = append(s.queue, copies...)
+	s.writable.Signal()
+	s.mu.Unlock()
+	return <-synced
+}
+
+// retire disposes of an empty segment. Its file is kept for reuse if there is
+// room: overwriting needs no new blocks, so a sync need not commit the file
+// system's journal, which the Raft log shares.
+func (s *Store) retire(seg *segment) error {
+	seg.readers.Wait() // no location names seg, so no reader can join
+	if err := s.dir.removeIndex(seg.name); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	delete(s.segments, seg.number)
+	s.sealedBytes -= seg.fileBytes
+	// An oversized file would make its next segment look sparse even when full.
+	reuse := len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
+	if reuse {
+		s.spares = append(s.spares, seg)
+	}
+	s.mu.Unlock()
+	if reuse {
+		return nil
+	}
+	return s.dir.remove(seg)
+}

@@ -1,0 +1,196 @@
+package blob
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A sync costs as much CPU as ten puts, so syncs are rationed to one per
+	// syncInterval. An idle store saves up syncBurst of them and does not wait.
+	syncInterval = 3 * time.Millisecond
+	syncBurst    = 4
+
+	// maxGroupBytes bounds what one sync flushes, and so how long it keeps the
+	// disk from the Raft log. A group may overshoot by one record.
+	maxGroupBytes = 2 << 20
+
+	pageBytes = 4096
+)
+
+// A write is a record that waits to be appended: a put, or the compactor's copy.
+type write struct {
+	id   ID
+	data []byte
+	done []func(error)
+	// from is the location that a copy replaces. Segment numbers start at 1, so
+	// it is zero only for a put.
+	from    location
+	deleted bool // a Delete came after the last Put
+}
+
+// A writer appends the queue to the active segment. Its own fields need no lock.
+type writer struct {
+	*Store
+	lastNumber uint64
+	active     *segment // nil until there is something to write
+	usedBytes  int64    // of the active segment
+	entries    []entry  // of the active segment
+	buf        []byte
+	nextSync   time.Time
+	leftOver   bool // the last group could not hold the whole queue
+}
+
+// run writes until the store stops, and leaves no write unanswered.
+func (w *writer) run() (err error) {
+	var group []*write
+	for w.await() {
+		group = w.take(group[:0])
+		if err == nil {
+			err = w.append(group)
+			w.fail(err)
+		}
+		w.answer(group, err)
+		clear(group)
+		if err == nil && w.usedBytes >= w.opts.SegmentBytes {
+			err = w.seal()
+			w.fail(err)
+		}
+	}
+	if err == nil && w.active != nil {
+		return w.seal()
+	}
+	return err
+}
+
+// await waits until a group is due. It returns false once the store has
+// stopped and the queue is empty.
+func (w *writer) await() bool {
+	w.mu.Lock()
+	for len(w.queue) == 0 && w.err == nil {
+		w.writable.Wait()
+	}
+	queued, hurry := len(w.queue) > 0, w.leftOver || w.err != nil
+	w.mu.Unlock()
+	if hurry {
+		return queued
+	}
+	if earliest := time.Now().Add(-syncBurst * syncInterval); w.nextSync.Before(earliest) {
+		w.nextSync = earliest
+	}
+	w.nextSync = w.nextSync.Add(syncInterval)
+	time.Sleep(time.Until(w.nextSync))
+	return true
+}
+
+// take moves to group as much of the queue as one sync should cover.
+func (w *writer) take(group []*write) []*write {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	room := min(maxGroupBytes, w.opts.SegmentBytes-w.usedBytes)
+	for _, next := range w.queue {
+		group = append(group, next)
+		if room -= headerBytes + int64(len(next.data)); room <= 0 {
+			break
+		}
+	}
+	w.queue = slices.Delete(w.queue, 0, len(group))
+	w.leftOver = len(w.queue) > 0
+	return group
+}
+
+// append makes a group durable and then visible.
+func (w *writer) append(group []*write) error {
+	if w.active == nil {
+		if err := w.begin(); err != nil {
+			return err
+		}
+	}
+	seg, first := w.active, len(w.entries)
+	w.buf = w.buf[:0]
+	for _, next := range group {
+		at := extent{offset: uint32(w.usedBytes) + uint32(len(w.buf)), dataBytes: uint32(len(next.data))}
+		w.entries = append(w.entries, entry{next.id, at})
+		w.buf = appendRecord(w.buf, seg.salt, next.id, next.data)
+	}
+	// A group ends on a page boundary. The next one then cannot tear a page that
+	// was acknowledged, and the kernel need not read a page to overwrite it.
+	// Segments too small to afford the padding do without.
+	if w.opts.SegmentBytes >= 16*pageBytes {
+		w.buf = append(w.buf, make([]byte, -len(w.buf)&(pageBytes-1))...)
+	}
+	if _, err := seg.file.Write(w.buf); err != nil {
+		return err
+	}
+	if err := seg.file.SyncData(); err != nil {
+		return err
+	}
+	w.usedBytes += int64(len(w.buf))
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	seg.fileBytes = max(seg.fileBytes, w.usedBytes)
+	for i, next := range group {
+		// A copy counts only if its original still stands.
+		if !next.deleted && w.blobs[next.id] == next.from {
+			w.place(next.id, location{seg.number, w.entries[first+i].extent})
+		}
+		w.release(next)
+	}
+	return nil
+}
+
+// release closes a put to further callers, and frees its room in the queue. It
+// requires w.mu.
+func (w *writer) release(next *write) {
+	if w.unsynced[next.id] == next {
+		delete(w.unsynced, next.id)
+		w.waitingPuts -= len(next.done)
+		w.waitingBytes -= int64(len(next.data))
+	}
+}
+
+// answer calls back a group's callers. No more can join: the group has been
+// released, or else the store has stopped.
+func (w *writer) answer(group []*write, err error) {
+	for _, next := range group {
+		for _, done := range next.done {
+			done(err)
+		}
+	}
+}
+
+// begin starts a segment, in a spare's file if there is one.
+func (w *writer) begin() error {
+	var spare *segment
+	w.mu.Lock()
+	if n := len(w.spares); n > 0 {
+		spare, w.spares = w.spares[n-1], w.spares[:n-1]
+	}
+	w.mu.Unlock()
+
+	w.lastNumber++
+	seg, err := w.dir.create(w.lastNumber, spare)
+	if err != nil {
+		return err
+	}
+	w.active = seg
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.segments[seg.number] = seg
+	return nil
+}
+
+// seal ends the active segment.
+func (w *writer) seal() error {
+	indexBytes, err := w.dir.writeIndex(w.active.name, w.entries)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.active.indexBytes = indexBytes
+	w.markSealed(w.active)
+	w.active, w.usedBytes, w.entries = nil, 0, w.entries[:0]
+	return nil
+}
