@@ -52,6 +52,8 @@ type Partition struct {
 	// Incoming, unless it is NoNode, is copying the partition. Once it has all
 	// of it, it joins Replicas, and Outgoing, unless that is NoNode, leaves.
 	Incoming, Outgoing NodeID
+	// Since is the epoch in which that move began, or 0.
+	Since uint64
 }
 
 // Holds reports whether node keeps the partition or is copying it.
@@ -148,4 +150,5 @@ func (p *Partition) Fields(c *wire.Codec) {
 	wire.Ints(c, &p.Replicas)
 	wire.Int(c, &p.Incoming)
 	wire.Int(c, &p.Outgoing)
+	wire.Int(c, &p.Since)
 }
