@@ -1,0 +1,278 @@
+package swarm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"readgate"
+	"readgate/workloads"
+)
+
+// A Workload says which shards there are and how the agents treat them.
+// docs/swarm.md describes every key.
+type Workload struct {
+	Name     string        `toml:"-"`
+	Duration time.Duration `toml:"duration"` // measured, after the warm-up
+	Warmup   time.Duration `toml:"warmup"`
+	Seed     uint64        `toml:"seed"`
+	// Load runs the paced groups this many times as fast. Their thinking
+	// shrinks in step, so the share of conflicts stays the same.
+	Load    float64            `toml:"load"`
+	Prefix  string             `toml:"prefix"` // of every shard's name
+	Folders map[string]*Folder `toml:"-"`
+	Groups  map[string]*Group  `toml:"-"`
+}
+
+// A Folder is a numbered set of shards. Lower numbers are more popular.
+type Folder struct {
+	Shards   int `toml:"shards"`
+	MinBytes int `toml:"min_bytes"`
+	MaxBytes int `toml:"max_bytes"`
+	// Window, if set, confines new tasks to that many shards at a time. It
+	// moves on to the next ones every MoveEvery.
+	Window    int           `toml:"window"`
+	MoveEvery time.Duration `toml:"move_every"`
+}
+
+// A Group is a number of agents that follow one script. A task is a choice of
+// shards; an attempt at it reads them, thinks and commits.
+type Group struct {
+	Agents int `toml:"agents"`
+	// Rate paces the group at so many attempts a second. With 0, each agent
+	// goes on as soon as it has its answers.
+	Rate  float64       `toml:"rate"`
+	Think time.Duration `toml:"think"` // mean time before a commit
+	Rest  time.Duration `toml:"rest"`  // mean time between the tasks of an unpaced agent
+
+	Reads      float64 `toml:"reads"` // mean per attempt, the written shards included
+	ReadFrom   string  `toml:"read_from"`
+	ReadSkew   float64 `toml:"read_skew"` // Zipf's exponent
+	AlwaysRead string  `toml:"always_read"`
+	Writes     int     `toml:"writes"` // shards per commit
+	WriteTo    string  `toml:"write_to"`
+	WriteSkew  float64 `toml:"write_skew"`
+	Write      string  `toml:"write"`
+	Rewrites   float64 `toml:"rewrites"`    // share of writes that keep none of the text
+	WorkingSet int     `toml:"working_set"` // if set, each agent repeats this many tasks
+
+	Session        string        `toml:"session"`
+	Reset          bool          `toml:"reset"` // after each task
+	RandomNode     bool          `toml:"random_node"`
+	NewConnections bool          `toml:"new_connections"`
+	Timeout        time.Duration `toml:"timeout"` // of one try of a request
+	GiveUp         time.Duration `toml:"give_up"` // no new try starts after this long
+	ObeyRetryAfter bool          `toml:"obey_retry_after"`
+
+	// The chances of each careless habit.
+	BlindRetries float64 `toml:"blind_retries"`
+	Duplicates   float64 `toml:"duplicates"`
+	NoKeys       float64 `toml:"no_keys"`
+	HangUps      float64 `toml:"hang_ups"`
+	WalkAways    float64 `toml:"walk_aways"`
+}
+
+// The values of Group.Write.
+const (
+	writePost    = "post" // the whole text, to the shard's own URL
+	writeContent = "content"
+	writeAppend  = "append"
+	writeEdits   = "edits"
+	writeDelete  = "delete"
+)
+
+// The values of Group.Session.
+const (
+	sessionAuto  = "auto" // sessionAgent under scope commit, else sessionTask
+	sessionAgent = "agent"
+	sessionTask  = "task"
+)
+
+const maxIncludeDepth = 8
+
+// Load returns a shipped workload, or the one in a file whose name ends in
+// ".toml". Each setting, such as "group.agents.reads=500", overrides one key.
+func Load(name string, settings ...string) (*Workload, error) {
+	w := &Workload{
+		Name: strings.TrimSuffix(filepath.Base(name), ".toml"), Duration: time.Minute, Warmup: 10 * time.Second,
+		Seed: 1, Load: 1, Prefix: "swarm/", Folders: map[string]*Folder{}, Groups: map[string]*Group{},
+	}
+	if err := w.include(name, ".", 0); err != nil {
+		return nil, err
+	}
+	for _, setting := range settings {
+		if _, err := toml.Decode(setting, &map[string]any{}); err != nil { // a string needs no quotes
+			key, value, _ := strings.Cut(setting, "=")
+			setting = key + "=" + strconv.Quote(value)
+		}
+		if err := w.overlay(setting, ".", 0); err != nil {
+			return nil, fmt.Errorf("setting %s: %w", setting, err)
+		}
+	}
+	return w, w.validate()
+}
+
+// Shipped returns the names of the workloads inside the program.
+func Shipped() []string {
+	names, _ := fs.Glob(workloads.Files, "*.toml") // the pattern is well formed
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(name, ".toml")
+	}
+	return names
+}
+
+func (w *Workload) include(name, dir string, depth int) error {
+	if depth > maxIncludeDepth {
+		return errors.New("workloads include each other")
+	}
+	var text []byte
+	var err error
+	if strings.HasSuffix(name, ".toml") {
+		if !filepath.IsAbs(name) {
+			name = filepath.Join(dir, name)
+		}
+		text, err = os.ReadFile(name)
+	} else if text, err = workloads.Files.ReadFile(name + ".toml"); err != nil {
+		err = fmt.Errorf("give a .toml file or one of %s", strings.Join(Shipped(), ", "))
+	}
+	if err == nil {
+		err = w.overlay(string(text), filepath.Dir(name), depth)
+	}
+	if err != nil {
+		return fmt.Errorf("workload %s: %w", name, err)
+	}
+	return nil
+}
+
+// overlay applies what text includes, and then the keys that it sets itself.
+func (w *Workload) overlay(text, dir string, depth int) error {
+	var head struct{ Include []string }
+	if _, err := toml.Decode(text, &head); err != nil {
+		return err
+	}
+	for _, name := range head.Include {
+		if err := w.include(name, dir, depth+1); err != nil {
+			return err
+		}
+	}
+	file := struct {
+		*Workload
+		Include       []string
+		Folder, Group map[string]toml.Primitive
+	}{Workload: w}
+	meta, err := toml.Decode(text, &file)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		overlayTables(&meta, file.Folder, w.Folders, Folder{MinBytes: 2000, MaxBytes: 50000}),
+		overlayTables(&meta, file.Group, w.Groups, Group{
+			Writes: 1, Write: writePost, Rewrites: 0.1, Session: sessionAuto,
+			Timeout: 5 * time.Second, GiveUp: 20 * time.Second,
+		}))
+	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+		return fmt.Errorf("unknown key %s", unknown[0])
+	}
+	return err
+}
+
+func overlayTables[T any](meta *toml.MetaData, tables map[string]toml.Primitive, into map[string]*T, defaults T) error {
+	for name, table := range tables {
+		if into[name] == nil {
+			into[name] = new(defaults)
+		}
+		if err := meta.PrimitiveDecode(table, into[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Scale multiplies the agents and rates of the paced groups, and the folders
+// that they write to, so that each agent and each shard is as busy as before.
+func (w *Workload) Scale(factor float64) {
+	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*factor))) }
+	written := map[*Folder]bool{}
+	for _, g := range w.Groups {
+		if g.Rate > 0 && g.Agents > 0 {
+			g.Agents, g.Rate = scaled(g.Agents), g.Rate*factor
+			if f := w.Folders[g.WriteTo]; f != nil && !written[f] {
+				f.Shards, written[f] = scaled(f.Shards), true
+			}
+		}
+	}
+}
+
+// LargestGroup returns the group with the most agents.
+func (w *Workload) LargestGroup() *Group {
+	return largest(w.Groups, func(g *Group) int { return g.Agents })
+}
+
+// LargestFolder returns the folder with the most shards.
+func (w *Workload) LargestFolder() *Folder {
+	return largest(w.Folders, func(f *Folder) int { return f.Shards })
+}
+
+func largest[T any](m map[string]T, size func(T) int) T {
+	return m[slices.MaxFunc(sortedKeys(m), func(a, b string) int { return size(m[a]) - size(m[b]) })]
+}
+
+func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
+
+// Names go into URLs and headers as they are, so they hold nothing to escape.
+var (
+	plainName   = regexp.MustCompile(`^[\w-]+$`)
+	plainPrefix = regexp.MustCompile(`^([\w-]+/)*$`)
+	plainShard  = regexp.MustCompile(`^[\w/.-]+$`)
+)
+
+func (w *Workload) validate() error {
+	var problems []error
+	need := func(ok bool, format string, args ...any) {
+		if !ok {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+	need(w.Duration >= time.Second && w.Warmup >= 0 && w.Duration%time.Second == 0 && w.Warmup%time.Second == 0,
+		"duration and warmup must be whole seconds, and duration at least 1s")
+	need(w.Load > 0, "load must be above 0")
+	need(plainPrefix.MatchString(w.Prefix), "prefix must be folders of letters, digits, - and _, each ending in /")
+	need(len(w.Groups) > 0 && len(w.Folders) > 0, "a workload needs a group and a folder")
+	for _, name := range sortedKeys(w.Folders) {
+		f := w.Folders[name]
+		need(plainName.MatchString(name), "folder %q: use letters, digits, - and _ in its name", name)
+		need(f.Shards > 0, "folder %s needs shards", name)
+		need(0 < f.MinBytes && f.MinBytes <= f.MaxBytes && f.MaxBytes <= readgate.MaxShardBytes,
+			"folder %s: need 0 < min_bytes <= max_bytes <= %d", name, readgate.MaxShardBytes)
+		need(f.Window == 0 || f.Window > 0 && f.MoveEvery > 0, "folder %s: a window needs move_every", name)
+	}
+	for _, name := range sortedKeys(w.Groups) {
+		g := w.Groups[name]
+		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
+		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
+			min(g.Think, g.Rest, g.GiveUp) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
+		need(g.Writes > 0 || g.Reads > 0, "group %s neither reads nor writes", name)
+		need(g.Writes == 0 || w.Folders[g.WriteTo] != nil, "group %s: write_to must name a folder", name)
+		need(g.Reads <= float64(g.Writes) || w.Folders[g.ReadFrom] != nil, "group %s: read_from must name a folder", name)
+		need(g.AlwaysRead == "" || w.Folders[g.AlwaysRead] != nil, "group %s: always_read must name a folder", name)
+		need(slices.Contains([]string{writePost, writeContent, writeAppend, writeEdits, writeDelete}, g.Write),
+			"group %s: write must be post, content, append, edits or delete", name)
+		need(slices.Contains([]string{sessionAuto, sessionAgent, sessionTask}, g.Session),
+			"group %s: session must be auto, agent or task", name)
+		chances := []float64{g.Rewrites, g.BlindRetries, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
+		need(slices.Min(chances) >= 0 && slices.Max(chances) <= 1, "group %s: a chance must be from 0 to 1", name)
+	}
+	return errors.Join(problems...)
+}

@@ -1,0 +1,10 @@
+// Package workloads holds the workload files that ship inside the program.
+// docs/swarm.md describes their keys.
+package workloads
+
+import "embed"
+
+// Files has one TOML file for each workload.
+//
+//go:embed *.toml
+var Files embed.FS
