@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"readgate/internal/cluster"
@@ -32,7 +33,10 @@ func (t *tally) costOfOneMore() float64  { return float64(2*t.replicas+1) / t.we
 func (t *tally) gainOfOneFewer() float64 { return float64(2*t.replicas-1) / t.weight }
 
 func (t *tally) underShare() bool { return float64(t.replicas)+0.5 < t.share }
-func (t *tally) overShare() bool  { return float64(t.replicas) > t.share }
+
+// surplus is 2 if the node must give up a replica to get to its share, 1 if it
+// may, and 0 if it would have to be given one back.
+func (t *tally) surplus() float64 { return min(max(math.Ceil(float64(t.replicas)-t.share), 0), 2) }
 
 // strangers counts those of group, other than except, that share no partition
 // with the node. Few partners mean full frames, and few sets of nodes whose loss
@@ -161,8 +165,6 @@ func (p *plan) balance() {
 			takers = slices.DeleteFunc(takers, func(m *member) bool { return m == to })
 		} else if !p.move(i, from, to) {
 			return
-		} else if !slices.Contains(takers, from) || p.founding {
-			takers = filter(p.members, (*member).available)
 		}
 	}
 }
@@ -184,9 +186,14 @@ func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
 			if !gains(m) || m.Zone != to.Zone && neighbours(to, holders) > neighbours(m, holders) {
 				continue
 			}
-			strangers := to.strangers(holders, m)
+			strangers := to.strangers(holders, m) * 1000
+			for _, o := range holders {
+				if o != m && o.surplus() < 2 {
+					strangers -= to.partners[o]
+				}
+			}
 			if from == nil || cmp.Or(
-				first(m.overShare(), from.overShare()),
+				cmp.Compare(from.surplus(), m.surplus()),
 				cmp.Compare(strangers, fewest),
 				cmp.Compare(from.gainOfOneFewer(), m.gainOfOneFewer()),
 			) < 0 {

@@ -57,7 +57,10 @@ func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *c
 			p.mend(i)
 		}
 	}
-	p.balance()
+	for p.changed {
+		p.changed = false
+		p.balance()
+	}
 	return m
 }
 
