@@ -186,12 +186,7 @@ func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
 			if !gains(m) || m.Zone != to.Zone && neighbours(to, holders) > neighbours(m, holders) {
 				continue
 			}
-			strangers := to.strangers(holders, m) * 1000
-			for _, o := range holders {
-				if o != m && o.surplus() < 2 {
-					strangers -= to.partners[o]
-				}
-			}
+			strangers := to.strangers(holders, m)
 			if from == nil || cmp.Or(
 				cmp.Compare(from.surplus(), m.surplus()),
 				cmp.Compare(strangers, fewest),
