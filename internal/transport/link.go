@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -191,6 +192,8 @@ func (l *link) pump(raw, conn net.Conn) {
 	w := bufio.NewWriterSize(conn, bufferBytes)
 	var frames [][]byte
 	for {
+		// Let the senders that are about to run add their frames to this write.
+		runtime.Gosched()
 		frames = l.take(frames)
 		if l.net.framing.write(w, frames...) != nil {
 			return
