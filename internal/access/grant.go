@@ -1,0 +1,120 @@
+// Package access owns tokens: what each one allows, and the replicated table
+// that holds their hashes.
+//
+// It promises that no secret is stored, that the sessions of different holders
+// never share a name, and that no node honours a token for more than
+// MaxTableAge after its revocation was acknowledged.
+package access
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"readgate"
+)
+
+// A Grant is what a token allows. Once issued it never changes.
+type Grant struct {
+	// Holder owns the sessions. Tokens with one holder share them, which is
+	// how a token is replaced without its agents losing their reads.
+	Holder string `json:"holder"`
+	// Read and Write list folders; the empty one holds every shard. The right
+	// to write includes the right to read, as a write must follow a read.
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"`
+	// Session, if set, is the one session that the token can be used for.
+	Session string `json:"session,omitempty"`
+	// Scope is "session", "commit", or empty for the node's default.
+	Scope string `json:"scope,omitempty"`
+	Reset bool   `json:"reset,omitempty"`
+	// Admin includes every other right.
+	Admin bool `json:"admin,omitempty"`
+}
+
+// MayRead reports whether the grant covers a shard, or all of a folder.
+func (g *Grant) MayRead(name string) bool { return g.MayWrite(name) || under(g.Read, name) }
+
+// MayWrite reports whether the grant allows a shard to be written or deleted.
+func (g *Grant) MayWrite(name string) bool { return g.Admin || under(g.Write, name) }
+
+// MayReset reports whether the grant allows its holder's sessions to be reset.
+func (g *Grant) MayReset() bool { return g.Admin || g.Reset }
+
+func under(folders []string, name string) bool {
+	return slices.ContainsFunc(folders, func(f string) bool { return strings.HasPrefix(name, f) })
+}
+
+// ScopeOr returns the grant's read scope, or fallback if it names none.
+func (g *Grant) ScopeOr(fallback readgate.Scope) readgate.Scope {
+	switch g.Scope {
+	case "session":
+		return readgate.ScopeSession
+	case "commit":
+		return readgate.ScopeCommit
+	}
+	return fallback
+}
+
+// Qualify returns the cluster's name for one of the holder's sessions. A
+// holder has no slash, so two holders can never arrive at the same name. The
+// tokenless caller has no holder, and so can name any session in full.
+func (g *Grant) Qualify(session string) string {
+	if g.Holder == "" {
+		return session
+	}
+	return g.Holder + "/" + session
+}
+
+// Describe returns what the holder is told of a qualified session's name.
+// Another holder's names are hidden: an operator may take them from a cookie.
+func (g *Grant) Describe(qualified string) string {
+	if g.Holder == "" || qualified == "" {
+		return qualified
+	}
+	holder, session, ok := strings.Cut(qualified, "/")
+	switch {
+	case !ok:
+		return "*"
+	case holder == g.Holder:
+		return session
+	}
+	return holder + "/*"
+}
+
+// ValidSession reports whether agents may use name for a session. Names with
+// control characters are left to the system's own sessions.
+func ValidSession(name string) bool {
+	return name != "" && len(name) <= readgate.MaxNameBytes &&
+		utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+const maxFolders = 100
+
+var holderPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
+
+// Validate says what, if anything, keeps the grant from being issued.
+func (g *Grant) Validate() error {
+	folders := slices.Concat(g.Read, g.Write)
+	switch {
+	case !holderPattern.MatchString(g.Holder):
+		return fmt.Errorf("the holder %q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", g.Holder)
+	case g.Session != "" && !ValidSession(g.Session):
+		return fmt.Errorf("the session must be at most %d bytes of UTF-8 without control characters", readgate.MaxNameBytes)
+	case g.Scope != "" && g.Scope != "session" && g.Scope != "commit":
+		return fmt.Errorf(`the scope must be "session" or "commit", not %q`, g.Scope)
+	case len(folders) > maxFolders:
+		return fmt.Errorf("a token can name at most %d folders", maxFolders)
+	case len(folders) == 0 && !g.MayReset():
+		return fmt.Errorf("the token for %q would allow nothing: give it read, write, reset or admin", g.Holder)
+	}
+	for _, folder := range folders {
+		if !readgate.ValidPrefix(folder) {
+			return fmt.Errorf("%q is not a folder: end it with a slash, as in plans/", folder)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package access
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+)
+
+const (
+	// MaxTableAge bounds how old a copy of the table a node will trust.
+	MaxTableAge = 5 * time.Second
+	// refreshAge is the age at which a copy is replaced, if the cluster answers.
+	refreshAge = time.Second
+	// minFetchGap bounds the load that unknown secrets can put on the cluster.
+	minFetchGap = 50 * time.Millisecond
+	// refreshTimeout bounds the delay to a request that has no need to wait.
+	refreshTimeout = 250 * time.Millisecond
+)
+
+// ErrUnknownToken reports a secret or an ID that was never issued, or is revoked.
+var ErrUnknownToken = errors.New("no such token")
+
+// Shards is the part of the gateway that keeps the table.
+type Shards interface {
+	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
+	Settle(r gateway.Receipt, delivered bool)
+	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
+	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
+}
+
+// A Store issues, revokes and recognises tokens. Its copy of the table is
+// refreshed by the requests that use it, so a tokenless node pays nothing.
+type Store struct {
+	shards Shards
+	shard  string
+	root   map[digest]*Grant // the bootstrap token, which needs no quorum
+
+	cache    atomic.Pointer[snapshot]
+	fetching chan struct{} // a lock, held while fetching; it guards fetched
+	fetched  time.Time     // when the last fetch began, whatever came of it
+}
+
+// A snapshot has every change to the table that was acknowledged before asOf.
+type snapshot struct {
+	asOf    time.Time
+	version readgate.Position
+	grants  map[digest]*Grant
+}
+
+// NewStore returns a store that also honours adminSecret, unless it is empty.
+func NewStore(shards Shards, adminSecret string) *Store {
+	s := &Store{shards: shards, shard: readgate.SystemShard("tokens"), fetching: make(chan struct{}, 1)}
+	if adminSecret != "" {
+		s.root = map[digest]*Grant{sha256.Sum256([]byte(adminSecret)): {Holder: "admin", Admin: true}}
+	}
+	s.cache.Store(&snapshot{})
+	return s
+}
+
+// Authenticate returns what a secret allows. It says ErrUnknownToken only from
+// a table fetched after now, so a new token works on every node at once.
+func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) (*Grant, error) {
+	var buf [64]byte
+	sum := sha256.Sum256(append(buf[:0], secret...))
+	if grant := s.root[sum]; grant != nil {
+		return grant, nil
+	}
+	if now.Sub(s.cache.Load().asOf) >= refreshAge {
+		s.tryRefresh(ctx)
+	}
+	cached := s.cache.Load()
+	if grant := cached.grants[sum]; grant != nil && now.Sub(cached.asOf) < MaxTableAge {
+		return grant, nil
+	}
+	if err := s.refresh(ctx, now); err != nil {
+		return nil, err
+	}
+	if grant := s.cache.Load().grants[sum]; grant != nil {
+		return grant, nil
+	}
+	return nil, ErrUnknownToken
+}
+
+// tryRefresh makes one request fetch the table while the others carry on.
+func (s *Store) tryRefresh(ctx context.Context) {
+	select {
+	case s.fetching <- struct{}{}:
+		defer func() { <-s.fetching }()
+	default:
+		return
+	}
+	if time.Since(s.fetched) >= minFetchGap {
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		_ = s.fetch(ctx) // the old copy serves until MaxTableAge
+	}
+}
+
+// refresh returns once the cache is as of since or later. All who wait share a fetch.
+func (s *Store) refresh(ctx context.Context, since time.Time) error {
+	select {
+	case s.fetching <- struct{}{}:
+		defer func() { <-s.fetching }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if s.cache.Load().asOf.After(since) {
+		return nil
+	}
+	time.Sleep(time.Until(s.fetched.Add(minFetchGap)))
+	return s.fetch(ctx)
+}
+
+func (s *Store) fetch(ctx context.Context) error {
+	s.fetched = time.Now()
+	doc, err := s.shards.Peek(ctx, s.shard, 0)
+	if err != nil {
+		return err
+	}
+	next := *s.cache.Load()
+	next.asOf = s.fetched
+	if doc.Version != next.version {
+		t, err := decodeTable(doc)
+		if err != nil {
+			return err
+		}
+		next.version, next.grants = doc.Version, make(map[digest]*Grant, len(t.Entries))
+		for _, e := range t.Entries {
+			next.grants[digest(e.SHA256)] = &e.Grant
+		}
+	}
+	s.cache.Store(&next)
+	return nil
+}
+
+// List returns the tokens in force, oldest first.
+func (s *Store) List(ctx context.Context) ([]Token, error) {
+	doc, err := s.shards.Peek(ctx, s.shard, 0)
+	if err != nil {
+		return nil, err
+	}
+	t, err := decodeTable(doc)
+	if err != nil {
+		return nil, err
+	}
+	tokens := make([]Token, len(t.Entries))
+	for i, e := range t.Entries {
+		tokens[i] = e.Token
+	}
+	return tokens, nil
+}
+
+// Issue makes a token for a valid grant. The secret cannot be had again.
+func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
+	e, secret := newEntry(grant)
+	err = s.update(ctx, func(t *table) error {
+		t.Entries = append(t.Entries, e)
+		return nil
+	})
+	if err != nil {
+		return Token{}, "", err
+	}
+	return e.Token, secret, nil
+}
+
+// Revoke withdraws a token: at once on this node, within MaxTableAge elsewhere.
+func (s *Store) Revoke(ctx context.Context, id string) error {
+	err := s.update(ctx, func(t *table) error {
+		i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
+		if i < 0 {
+			return ErrUnknownToken
+		}
+		t.Entries = slices.Delete(t.Entries, i, i+1)
+		return nil
+	})
+	if err == nil {
+		_ = s.refresh(ctx, time.Now()) // revoked either way
+	}
+	return err
+}
+
+// update changes the table as an agent would: it reads, commits, and starts
+// again if another update came between. Each attempt has a session of its own,
+// so that no other attempt's read can vouch for it.
+func (s *Store) update(ctx context.Context, change func(*table) error) error {
+	for ctx.Err() == nil {
+		session := "\x00tokens " + rand.Text() // not a ValidSession
+		doc, receipt, err := s.shards.Read(ctx, gateway.ReadRequest{Session: session, Shard: s.shard})
+		if err != nil {
+			return err
+		}
+		s.shards.Settle(receipt, true)
+		t, err := decodeTable(doc)
+		if err != nil {
+			return err
+		}
+		if err := change(t); err != nil {
+			return err
+		}
+		content, err := json.Marshal(t)
+		if err != nil {
+			return err
+		}
+		outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
+			Session: session,
+			Scope:   readgate.ScopeCommit,
+			Writes:  []readgate.Write{{Shard: s.shard, ContentType: "application/json", Content: content}},
+		})
+		if err != nil || outcome.Verdict == readgate.Accepted {
+			return err
+		}
+	}
+	return ctx.Err()
+}

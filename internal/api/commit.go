@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/net/http/httpguts"
+
+	"readgate"
+	"readgate/internal/gateway"
+)
+
+// Commit applies writes together, or none of them. It returns the position of
+// an accepted commit; a rejection is a Problem, like a refusal.
+func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write) (readgate.Position, *Problem) {
+	if p := c.checkCommit(key, writes); p != nil {
+		return 0, p
+	}
+	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: c.Session, Scope: c.Scope, Key: key, Writes: writes, HungUp: c.HungUp})
+	if err != nil {
+		return 0, ProblemOf(err)
+	}
+	c.Outcome = outcome
+	if outcome.Verdict != readgate.Accepted {
+		return 0, c.rejection(outcome)
+	}
+	return outcome.Position, nil
+}
+
+func (c *Caller) checkCommit(key string, writes []readgate.Write) *Problem {
+	if p := c.HasSession(); p != nil {
+		return p
+	}
+	if p := checkKey(key); p != nil {
+		return p
+	}
+	if len(writes) == 0 {
+		return Problemf(BadRequest, `The commit has no writes: send {"writes": [{"shard": name, "content": text}]}.`)
+	}
+	seen := make(map[string]bool)
+	for i := range writes {
+		w := &writes[i]
+		if p := c.checkWrite(w); p != nil {
+			return p
+		}
+		if seen[w.Shard] {
+			return Problemf(BadRequest, "The commit writes %q twice: combine those changes into one write.", w.Shard)
+		}
+		seen[w.Shard] = true
+	}
+	return nil
+}
+
+func (c *Caller) checkWrite(w *readgate.Write) *Problem {
+	if p := checkShard(w.Shard); p != nil {
+		return p
+	}
+	switch {
+	case !c.Grant.MayWrite(w.Shard):
+		return Problemf(Forbidden, "Your token may not write %q: keep to the folders %q.", w.Shard, c.Grant.Write)
+	case len(w.Content) > readgate.MaxShardBytes:
+		return Problemf(readgate.TooLarge, "%q would be over the limit of %d bytes: split it into several shards.", w.Shard, readgate.MaxShardBytes)
+	case len(w.ContentType) > readgate.MaxContentTypeBytes || !httpguts.ValidHeaderFieldValue(w.ContentType):
+		return Problemf(BadRequest, "The content type of %q must be one line of at most %d bytes, such as text/markdown.", w.Shard, readgate.MaxContentTypeBytes)
+	case w.Kind == readgate.Edit && len(w.Edits) == 0:
+		return Problemf(BadRequest, `The edits of %q are empty: give at least one {"old": text, "new": text}.`, w.Shard)
+	case len(w.Edits) > MaxEdits:
+		return Problemf(readgate.TooLarge, "%q has more than %d edits: send its whole content instead.", w.Shard, MaxEdits)
+	case slices.ContainsFunc(w.Edits, func(r readgate.Replacement) bool { return r.Old == "" }):
+		return Problemf(readgate.EditMismatch, `An edit of %q has an empty "old": quote a passage that occurs exactly once, or append instead.`, w.Shard)
+	}
+	return nil
+}
+
+func checkKey(key string) *Problem {
+	if len(key) > readgate.MaxNameBytes {
+		return Problemf(BadRequest, "The idempotency key is over %d bytes: use a shorter one, such as a UUID.", readgate.MaxNameBytes)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/aymanbagabas/go-udiff"
+
+	"readgate"
+)
+
+// Diff reads the current version of a shard, exactly as Read does, and returns
+// it with the unified diff to it from an earlier version.
+//
+// The diff is empty wherever the whole content must be served instead: the
+// session does not hold that version, so that a diff would both show it old
+// text and leave it ignorant of the new; the version is no longer kept; or the
+// content is not text, or has not changed.
+func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position) (doc readgate.Document, diff string, _ *Problem) {
+	if p := c.mayRead(shard); p != nil {
+		return doc, "", p
+	}
+	old, p := c.heldVersion(ctx, shard, from)
+	if p != nil {
+		return doc, "", p
+	}
+	if doc, p = c.Read(ctx, shard, false); p != nil {
+		return doc, "", p
+	}
+	if !old.Exists || !doc.Exists || !utf8.Valid(old.Content) || !utf8.Valid(doc.Content) {
+		return doc, "", nil
+	}
+	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
+	return doc, udiff.Unified(label(old), label(doc), string(old.Content), string(doc.Content)), nil
+}
+
+// heldVersion returns a version of a shard if the session's read of it still
+// counts and it is still kept, and otherwise a Document that does not exist.
+func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Position) (readgate.Document, *Problem) {
+	state, err := c.Gateway.Session(ctx, c.Session)
+	if err != nil {
+		return readgate.Document{}, ProblemOf(err)
+	}
+	held := slices.ContainsFunc(state.Reads, func(r readgate.Read) bool {
+		return r.Subject == readgate.Subject{Name: shard} && r.Version == version
+	})
+	if !held || version == 0 {
+		return readgate.Document{}, nil
+	}
+	old, err := c.Gateway.Peek(ctx, shard, version)
+	if err != nil {
+		return readgate.Document{}, nil //nolint:nilerr // the whole content will do
+	}
+	return old, nil
+}

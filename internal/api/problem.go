@@ -1,0 +1,99 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"readgate"
+)
+
+// The codes of rejections.
+const (
+	StaleRead    readgate.Code = "stale_read"
+	UnreadTarget readgate.Code = "unread_target"
+	NotYourTurn  readgate.Code = "not_your_turn"
+)
+
+// The codes of refusals that are not the gateway's own.
+const (
+	NoSession           readgate.Code = "no_session"
+	AmbiguousSession    readgate.Code = "ambiguous_session"
+	BadName             readgate.Code = "bad_name"
+	BadRequest          readgate.Code = "bad_request"
+	Unauthorized        readgate.Code = "unauthorized"
+	Forbidden           readgate.Code = "forbidden"
+	NotFound            readgate.Code = "not_found"
+	NoRoute             readgate.Code = "no_route"
+	MethodNotAllowed    readgate.Code = "method_not_allowed"
+	TooSlow             readgate.Code = "too_slow"
+	UnsupportedEncoding readgate.Code = "unsupported_encoding"
+	HeadersTooLarge     readgate.Code = "headers_too_large"
+)
+
+func statusOf(code readgate.Code) int {
+	switch code {
+	case NoSession, AmbiguousSession, BadName, BadRequest:
+		return http.StatusBadRequest
+	case Unauthorized:
+		return http.StatusUnauthorized
+	case Forbidden:
+		return http.StatusForbidden
+	case NotFound, NoRoute, readgate.VersionGone:
+		return http.StatusNotFound
+	case MethodNotAllowed:
+		return http.StatusMethodNotAllowed
+	case TooSlow:
+		return http.StatusRequestTimeout
+	case StaleRead, UnreadTarget, NotYourTurn:
+		return http.StatusConflict
+	case readgate.SessionPruned, readgate.KeyExpired:
+		return http.StatusGone
+	case readgate.PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case readgate.TooLarge:
+		return http.StatusRequestEntityTooLarge
+	case UnsupportedEncoding:
+		return http.StatusUnsupportedMediaType
+	case readgate.KeyReused, readgate.EditMismatch:
+		return http.StatusUnprocessableEntity
+	case readgate.Overloaded:
+		return http.StatusTooManyRequests
+	case HeadersTooLarge:
+		return http.StatusRequestHeaderFieldsTooLarge
+	}
+	return http.StatusServiceUnavailable
+}
+
+// A Problem is a refusal or a rejection, in the form of RFC 9457.
+type Problem struct {
+	Title  string        `json:"title"`
+	Status int           `json:"status"`
+	Code   readgate.Code `json:"code"`
+	// Detail tells a language model, in one sentence, what to do next.
+	Detail string   `json:"detail"`
+	Stale  []Stale  `json:"stale,omitzero"`
+	Shards []string `json:"shards,omitzero"`
+	// Hidden counts the stale reads that the caller's token may not see.
+	Hidden int `json:"hidden,omitzero"`
+}
+
+// Problemf returns the problem with the given code.
+func Problemf(code readgate.Code, format string, args ...any) *Problem {
+	status := statusOf(code)
+	return &Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+// ProblemOf returns the problem that tells a caller of err. An error of no
+// known kind proves nothing about the request's fate, so it is Unavailable.
+func ProblemOf(err error) *Problem {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p
+	}
+	if r, ok := errors.AsType[*readgate.Refusal](err); ok {
+		return Problemf(r.Code, "%s", r.Detail)
+	}
+	return Problemf(readgate.Unavailable, "The cluster could not answer (%v): send the same request again, with the same Idempotency-Key if it had one.", err)
+}
+
+func (p *Problem) Error() string { return string(p.Code) + ": " + p.Detail }

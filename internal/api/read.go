@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"readgate"
+	"readgate/internal/gateway"
+)
+
+// The number of names on a page of a listing.
+const (
+	DefaultPageNames = 1000
+	MaxPageNames     = 10000
+)
+
+// Read returns the current version of a shard, which may not exist, and
+// records it for the session. A glance is a HEAD.
+func (c *Caller) Read(ctx context.Context, shard string, glance bool) (readgate.Document, *Problem) {
+	if p := c.mayRead(shard); p != nil {
+		return readgate.Document{}, p
+	}
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance})
+	if err != nil {
+		return readgate.Document{}, ProblemOf(err)
+	}
+	c.receipts = append(c.receipts, receipt)
+	return doc, nil
+}
+
+// Absent returns the problem that answers a read of a shard that does not exist.
+func Absent(shard string) *Problem {
+	return Problemf(NotFound, "There is no shard %q: check the name in a listing, or write to it to create it.", shard)
+}
+
+func (c *Caller) mayRead(shard string) *Problem {
+	if p := c.HasSession(); p != nil {
+		return p
+	}
+	if p := checkShard(shard); p != nil {
+		return p
+	}
+	if !c.Grant.MayRead(shard) {
+		return c.unreadable(shard)
+	}
+	return nil
+}
+
+func (c *Caller) unreadable(name string) *Problem {
+	return Problemf(Forbidden, "Your token may not read %q: keep to the folders %q.", name, slices.Concat(c.Grant.Read, c.Grant.Write))
+}
+
+// A Listing is one page of the names under a prefix.
+type Listing struct {
+	Shards []string `json:"shards"`
+	Next   *string  `json:"next"` // the cursor of the next page, if there is one
+}
+
+// List returns a page of names and records the listing for the session.
+//
+// The token must cover the whole prefix. Filtering a wider listing would not
+// do: it would go stale whenever a hidden shard was created, and so reveal it.
+func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Listing, *Problem) {
+	if p := c.HasSession(); p != nil {
+		return Listing{}, p
+	}
+	after, err := base64.RawURLEncoding.DecodeString(cursor)
+	switch {
+	case !readgate.ValidPrefix(prefix):
+		return Listing{}, Problemf(BadName, "%.80q is not a folder: use an empty prefix, or a shard name's folders ending in a slash, such as \"plans/\".", prefix)
+	case !c.Grant.MayRead(prefix):
+		return Listing{}, c.unreadable(prefix)
+	case cursor != "" && (err != nil || !readgate.ValidShard(string(after)) || !strings.HasPrefix(string(after), prefix)):
+		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
+	}
+	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: string(after), Limit: limit})
+	if err != nil {
+		return Listing{}, ProblemOf(err)
+	}
+	c.receipts = append(c.receipts, receipt)
+	listing := Listing{Shards: page.Shards}
+	if page.More && len(page.Shards) > 0 {
+		listing.Next = new(base64.RawURLEncoding.EncodeToString([]byte(page.Shards[len(page.Shards)-1])))
+	}
+	return listing, nil
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"readgate"
+)
+
+// A Stale is a counted read whose subject has moved on.
+type Stale struct {
+	Subject
+	Read    readgate.Position `json:"read"`
+	Current readgate.Position `json:"current"`
+	By      string            `json:"by,omitzero"` // the session that moved it
+	// Carried marks a read made before the session's last accepted commit.
+	Carried bool `json:"carried,omitzero"`
+	// Diff links to what has changed. Fetching it is a read of the shard.
+	Diff string `json:"diff,omitzero"`
+}
+
+func (c *Caller) rejection(o readgate.Outcome) *Problem {
+	if o.Verdict == readgate.StaleRead {
+		return c.staleRead(o.Stale)
+	}
+	var p *Problem
+	if o.Verdict == readgate.UnreadTarget {
+		p = Problemf(UnreadTarget, "Nothing was written, because you have not read what you would change: read %s, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
+	} else {
+		p = Problemf(NotYourTurn, "Nothing was written, because another writer has its turn: read %s again, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
+	}
+	p.Shards = o.Shards // all are this commit's own targets
+	return p
+}
+
+func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
+	stale := make([]Stale, 0, len(reads))
+	var names []string
+	for _, r := range reads {
+		// A wider token of the same holder may have read for this session.
+		if !c.Grant.MayRead(r.Name) {
+			continue
+		}
+		s := Stale{Subject: subjectOf(r.Subject), Read: r.Version, Current: r.Current, By: c.Grant.Describe(r.By), Carried: r.Carried}
+		if r.Listing {
+			names = append(names, r.Name+"*")
+		} else {
+			s.Diff = c.diffLink(r.Name, r.Version)
+			names = append(names, r.Name)
+		}
+		stale = append(stale, s)
+	}
+	var p *Problem
+	if len(stale) < len(reads) {
+		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
+	} else {
+		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard (or its "diff") and every listing under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
+	}
+	p.Stale, p.Hidden = stale, len(reads)-len(stale)
+	return p
+}
+
+func (c *Caller) diffLink(shard string, from readgate.Position) string {
+	path := (&url.URL{Path: shard}).EscapedPath()
+	return c.LinkPrefix + "/v1/diffs/" + path + "?from=" + strconv.FormatUint(uint64(from), 10) + c.LinkQuery
+}
+
+// some quotes the first few names, for a sentence.
+func some(names []string) string {
+	const shown = 3
+	quoted := slices.Clone(names[:min(len(names), shown)])
+	for i, name := range quoted {
+		quoted[i] = strconv.Quote(name)
+	}
+	if len(names) > shown {
+		return fmt.Sprintf("%s and %d more", strings.Join(quoted, ", "), len(names)-shown)
+	}
+	return strings.Join(quoted, ", ")
+}

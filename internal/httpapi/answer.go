@@ -1,0 +1,122 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"readgate"
+	"readgate/internal/api"
+)
+
+const (
+	jsonType    = "application/json"
+	problemType = "application/problem+json"
+	textType    = "text/plain; charset=utf-8"
+
+	maxKeptTextBytes = 16 << 10
+)
+
+// appendStatus starts an answer. A cached one would be a read that nobody
+// recorded, and a transformed one not the version that was.
+func appendStatus(head []byte, status int) []byte {
+	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(status), 10)
+	head = append(append(head, ' '), http.StatusText(status)...)
+	return append(head, "\r\nCache-Control: no-store, no-transform\r\nX-Content-Type-Options: nosniff\r\n"...)
+}
+
+func appendHeader[T string | []byte](head []byte, name string, value T) []byte {
+	return append(append(append(append(head, name...), ": "...), value...), "\r\n"...)
+}
+
+func appendNumber(head []byte, before string, n uint64, after string) []byte {
+	return append(strconv.AppendUint(append(head, before...), n, 10), after...)
+}
+
+// begin starts the answer. Headers may then be added, until send.
+func (x *exchange) begin(status int) {
+	x.event.Status = status
+	x.head = appendHeader(appendStatus(x.head[:0], status), "Date", x.date)
+}
+
+func (x *exchange) set(name, value string) { x.head = appendHeader(x.head, name, value) }
+
+func (x *exchange) setVersion(v readgate.Position) {
+	x.head = appendNumber(x.head, "Shard-Version: ", uint64(v), "\r\n")
+}
+
+func (x *exchange) setETag(v readgate.Position) {
+	x.head = appendNumber(x.head, `ETag: "`, uint64(v), "\"\r\n")
+}
+
+func (x *exchange) setReplayed(replayed bool) {
+	if replayed {
+		x.set("Idempotent-Replayed", "true")
+	}
+}
+
+// endHead decides the fate of the connection, and tells the client.
+func (x *exchange) endHead() {
+	x.last = x.last || x.server.draining.Load() || x.unread && !x.skippable()
+	if x.last {
+		x.set("Connection", "close")
+	} else if !x.header.IsHTTP11() {
+		x.set("Connection", "keep-alive")
+	}
+	x.head = append(x.head, "\r\n"...)
+}
+
+// send finishes the answer. The type is empty for a status that has no body.
+func (x *exchange) send(contentType string, body []byte) {
+	if contentType != "" {
+		x.set("Content-Type", contentType)
+		x.head = appendNumber(x.head, "Content-Length: ", uint64(len(body)), "\r\n")
+	}
+	x.endHead()
+	x.transmit(x.head, body)
+}
+
+// transmit writes part of the answer, and notes if the client cannot have it.
+func (x *exchange) transmit(head, body []byte) {
+	if x.header.IsHead() {
+		body = nil
+	}
+	// A write to a client that has gone succeeds, so look first. Looking
+	// afterwards would mistake a client that read and left for one that did not.
+	gone := x.caller.Unsettled() && x.conn.hungUp()
+	err := x.conn.send(head, body)
+	x.broken = x.broken || gone || err != nil
+	x.event.SentBytes += len(body)
+}
+
+func (x *exchange) sendJSON(contentType string, value any) {
+	x.text.Reset()
+	// Our own types always encode, given that text is allowed to be anything.
+	_ = json.MarshalWrite(&x.text, value, jsontext.AllowInvalidUTF8(true))
+	x.text.WriteByte('\n')
+	x.send(contentType, x.text.Bytes())
+}
+
+func (x *exchange) refuse(p *api.Problem) {
+	x.beginProblem(p)
+	x.sendJSON(problemType, p)
+}
+
+func (x *exchange) beginProblem(p *api.Problem) {
+	x.begin(p.Status)
+	x.event.Code = p.Code
+	x.setReplayed(x.caller.Outcome.Replayed)
+	switch {
+	case p.Status == http.StatusUnauthorized:
+		x.set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+		x.set("WWW-Authenticate", `Bearer realm="Readgate"`)
+	case retryable(p.Status):
+		x.set("Retry-After", "1")
+	}
+}
+
+func retryable(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+}

@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"time"
+
+	"readgate"
+)
+
+// A Kind is a class of requests. There are few, so it can label a metric.
+type Kind string
+
+// The kinds of request.
+const (
+	KindOther   Kind = ""     // refused before its route was known
+	KindRead    Kind = "read" // a GET or HEAD of a shard
+	KindDiff    Kind = "diff"
+	KindList    Kind = "list"
+	KindCommit  Kind = "commit"
+	KindSession Kind = "session"
+	KindReset   Kind = "reset"
+	KindMCP     Kind = "mcp"
+	KindHealth  Kind = "health"
+	KindAdmin   Kind = "admin"
+)
+
+// An Event describes a request that has been answered. It holds no secret.
+type Event struct {
+	Kind     Kind
+	Status   int
+	Code     readgate.Code // of a problem
+	Began    time.Time
+	Duration time.Duration // from the request's first byte to the answer's last
+	Session  string        // qualified by the token's holder
+	Shard    string        // that was read, or a commit's first
+	// Outcome has a Verdict if the request was a commit that got one.
+	Outcome readgate.Outcome
+	// The sizes of the two bodies.
+	ReceivedBytes, SentBytes int
+}
+
+// Observe has f called after every answer, on the request's goroutine. f must
+// be quick, and may keep the event's fields but not the pointer. Call Observe
+// before Serve.
+func (s *Server) Observe(f func(*Event)) { s.observers = append(s.observers, f) }
+
+func (x *exchange) observe() {
+	if len(x.server.observers) == 0 {
+		return
+	}
+	e := &x.event
+	e.Began, e.Duration = x.conn.began, time.Since(x.conn.began)
+	e.Session, e.Outcome = x.caller.Session, x.caller.Outcome
+	if x.body != nil {
+		e.ReceivedBytes = len(*x.body)
+	}
+	for _, f := range x.server.observers {
+		f(e)
+	}
+}

@@ -1,0 +1,216 @@
+// Package httpapi serves Readgate over HTTP/1.1. It owns the connections, the
+// routes, and everything that a request says about who sent it.
+//
+// It promises that a read is settled only after its answer was written, and as
+// delivered only if that write succeeded to a client that was still there;
+// that an answer costs one write, with its body never copied outside TLS; and
+// that the memory held for requests is bounded.
+//
+// fasthttp parses the headers, but the loop around it is ours. Its server
+// neither tells a handler how the write went nor asks before it buffers a body.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/access"
+	"readgate/internal/api"
+	"readgate/internal/cluster"
+)
+
+// A TokenPolicy says whether a request needs a token.
+type TokenPolicy uint8
+
+// The token policies. Without a token, a request has every right.
+const (
+	TokensOffLoopback TokenPolicy = iota // required unless the listener is on loopback
+	TokensRequired
+	TokensOptional
+)
+
+// The defaults for a Config.
+const (
+	DefaultTimeout        = 3800 * time.Millisecond
+	DefaultMaxConnections = 100_000
+	DefaultMaxRequests    = 20_000
+	DefaultMaxBodyBytes   = 256 << 20
+)
+
+// Config is what a Server is made from. The first four fields are required.
+type Config struct {
+	Gateway api.Gateway
+	Ready   func() bool
+	Status  func() any // the JSON of /v1/cluster
+	Remove  func(context.Context, cluster.NodeID) error
+
+	// Timeout is how long the gateway has for a request that has arrived whole.
+	Timeout time.Duration
+	Scope   readgate.Scope // unless a token names another
+	// A session can also be named by this header, cookie or query parameter.
+	SessionHeader, SessionCookie, SessionQuery string
+
+	Tokens     TokenPolicy
+	AdminToken string // honoured besides the issued tokens, even without a quorum
+	// AllowedHosts are the names, besides loopback's, by which a request
+	// without a token may address a listener on loopback.
+	AllowedHosts []string
+	TLS          *tls.Config // nil for plain HTTP
+
+	MaxConnections int
+	MaxRequests    int // being served at once
+	MaxBodyBytes   int // in the bodies of those requests together
+
+	Logger *slog.Logger
+}
+
+// A Server answers agents and operators on behalf of one node.
+type Server struct {
+	cfg       Config
+	tokens    *access.Store
+	anyone    *access.Grant // of a request that needs no token
+	admin     *http.ServeMux
+	mcp       http.Handler
+	observers []func(*Event)
+
+	clock     clock
+	requests  budget
+	bodyBytes budget
+	exchanges sync.Pool
+
+	draining atomic.Bool
+	drain    context.CancelFunc // ends streams, which never finish by themselves
+	streams  context.Context
+	serving  sync.WaitGroup // counts conns
+
+	mu        sync.Mutex // guards the fields below, and the start of draining
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+}
+
+// New returns a server that is ready for Mount, Observe and then Serve.
+func New(cfg Config) *Server {
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.TLS != nil {
+		cfg.TLS = cfg.TLS.Clone()
+		cfg.TLS.NextProtos = []string{"http/1.1"}
+		cfg.TLS.DynamicRecordSizingDisabled = true // an agent has no use for part of a shard
+	}
+	s := &Server{
+		cfg:       cfg,
+		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
+		anyone:    &access.Grant{Admin: true},
+		admin:     http.NewServeMux(),
+		mcp:       http.NotFoundHandler(),
+		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
+		requests:  budget{limit: int64(cmp.Or(cfg.MaxRequests, DefaultMaxRequests))},
+		bodyBytes: budget{limit: int64(cmp.Or(cfg.MaxBodyBytes, DefaultMaxBodyBytes))},
+		conns:     make(map[*conn]struct{}),
+	}
+	s.exchanges.New = func() any { return newExchange(s) }
+	s.streams, s.drain = context.WithCancel(context.Background())
+	s.mountAdmin()
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(ln net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, ln)
+	s.mu.Unlock()
+	if s.draining.Load() {
+		_ = ln.Close()
+	}
+	addr, ok := ln.Addr().(*net.TCPAddr)
+	loopback := ok && addr.IP.IsLoopback()
+	for {
+		socket, err := ln.Accept()
+		switch {
+		case err == nil:
+			s.admit(newConn(s, socket, loopback))
+		case s.draining.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors, most likely, and that passes
+			s.cfg.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) admit(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Some connections past the limit are kept, just long enough to be told so.
+	if s.draining.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
+		_ = c.socket.Close()
+		return
+	}
+	c.surplus = len(s.conns) >= s.cfg.MaxConnections
+	s.conns[c] = struct{}{}
+	s.serving.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+	})
+}
+
+// Shutdown stops accepting, closes the idle connections and lets the requests
+// in flight finish. If ctx ends first, it cuts their connections too.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.draining.Store(true)
+	s.drain()
+	for _, ln := range s.listeners {
+		_ = ln.Close()
+	}
+	for c := range s.conns {
+		c.closeIfIdle()
+	}
+	s.mu.Unlock()
+
+	stop := context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for c := range s.conns {
+			_ = c.socket.Close()
+		}
+	})
+	s.serving.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// A budget counts a resource in use. It refuses instead of queueing.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int) bool {
+	if b.used.Add(int64(n)) > b.limit {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int) { b.used.Add(-int64(n)) }
+
+func overloaded() *api.Problem {
+	return api.Problemf(readgate.Overloaded, "This node is too busy and did nothing: wait a second, then send the same request again.")
+}
