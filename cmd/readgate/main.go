@@ -28,6 +28,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(swarmCommand())
+	root.AddCommand(checkCommand(), swarmCommand())
 	return root
 }

@@ -5,7 +5,8 @@
 //
 // A history must hold every request of each session that it names, failed ones
 // and retries too, and every commit made to its shards while it ran. Shards may
-// be older than the history; sessions may not.
+// be older than the history; sessions may not. A retry of a commit records the
+// same Writes as its first attempt.
 package history
 
 import (
@@ -103,16 +104,6 @@ func Sum(content []byte) Digest { return Digest{Hash: xxh3.Hash(content), Bytes:
 func (op *Op) Unknown() bool {
 	return op.Status == NoAnswer || op.Status >= http.StatusInternalServerError
 }
-
-// A Clock stamps ops. It reads the wall clock once and then follows the
-// monotonic one, so that a step of the wall clock cannot reorder a history.
-type Clock struct{ origin time.Time }
-
-// NewClock returns a clock. All ops of one file should share one.
-func NewClock() Clock { return Clock{origin: time.Now()} }
-
-// Nanos returns the time since the Unix epoch.
-func (c Clock) Nanos() int64 { return c.origin.UnixNano() + int64(time.Since(c.origin)) }
 
 // Fields implements wire.Message.
 func (h *Header) Fields(c *wire.Codec) {

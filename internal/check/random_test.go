@@ -1,0 +1,151 @@
+package check_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/check"
+	"readgate/internal/history"
+)
+
+var (
+	seeds    = flag.Uint64("seeds", 1500, "random histories of each sort")
+	benchOps = flag.Int("ops", 1_000_000, "ops in the benchmark's history")
+)
+
+func smallWorld(seed uint64) *world {
+	return &world{
+		seed: seed, scope: readgate.Scope(seed % 2), requests: 400,
+		sessions: 1 + int(seed/2%4), names: 2 + int(seed/8%7), threads: 1 + int(seed/56%3),
+	}
+}
+
+func (w *world) check(options check.Options) *check.Report {
+	var ops []history.Op
+	w.run(func(op *history.Op) { ops = append(ops, *op) })
+	return check.Ops(history.Header{Scope: w.scope}, ops, options)
+}
+
+// files runs the world and records each op in the file that pick chooses, by a
+// clock that is as far off as that file's header allows.
+func (w *world) files(t testing.TB, offsets []int64, pick func(*history.Op) int) (paths []string) {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var writers []*history.Writer
+	dir := t.TempDir()
+	for i, offset := range offsets {
+		file, err := os.Create(filepath.Join(dir, fmt.Sprint(i)))
+		must(err)
+		defer file.Close()
+		writer, err := history.NewWriter(file, history.Header{Scope: w.scope, ClockUncertainty: time.Duration(offset).Abs()})
+		must(err)
+		paths, writers = append(paths, file.Name()), append(writers, writer)
+	}
+	w.run(func(op *history.Op) {
+		i, skewed := pick(op), *op
+		skewed.StartNanos, skewed.EndNanos = op.StartNanos+offsets[i], op.EndNanos+offsets[i]
+		writers[i].Write(&skewed)
+	})
+	for _, writer := range writers {
+		must(writer.Close())
+	}
+	return paths
+}
+
+func TestFaultlessModelPassesStrictly(t *testing.T) {
+	for seed := range *seeds {
+		if r := smallWorld(seed).check(check.Options{Strict: true}); !r.OK() || r.Needless > 0 || r.Accepted == 0 {
+			t.Fatalf("seed %d:\n%v", seed, r)
+		}
+	}
+}
+
+func TestModelPassesUnderFaults(t *testing.T) {
+	for seed := range *seeds {
+		w := smallWorld(seed)
+		w.faultPercent = []int{1, 3, 10, 20, 30}[seed%5]
+		if r := w.check(check.Options{}); !r.OK() {
+			t.Fatalf("seed %d:\n%v", seed, r)
+		}
+	}
+}
+
+func TestModelPassesOnSkewedClocks(t *testing.T) {
+	for seed := range *seeds / 5 {
+		w := smallWorld(seed)
+		w.faultPercent = int(seed % 5)
+		paths := w.files(t, []int64{-500, 0, 900}, func(op *history.Op) int {
+			if op.Session == "agent0" && seed%3 == 0 { // it roams between machines
+				return w.rand.IntN(3)
+			}
+			return int(op.Session[len(op.Session)-1]) % 3
+		})
+		if r, err := check.Files(t.Context(), paths, check.Options{}); err != nil || !r.OK() {
+			t.Fatalf("seed %d: %v\n%v", seed, err, r)
+		}
+	}
+}
+
+// Doubt must not blind the checker: each bug has to show in spite of faults.
+func TestPlantedBugsAreFound(t *testing.T) {
+	for planted, want := range map[bug]check.Kind{
+		"serves an old version":        check.WentBackward,
+		"garbles content":              check.WrongContent,
+		"loses a write":                check.LostCommit,
+		"skips a read record":          check.StaleAccepted,
+		"skips a listing's record":     check.StaleAccepted,
+		"lets a re-read overwrite":     check.StaleAccepted,
+		"takes a HEAD for a GET":       check.StaleAccepted,
+		"retires reads on a rejection": check.StaleAccepted,
+		"keeps reads in scope commit":  check.UnjustifiedRejection,
+		"names one stale read":         check.IncompleteRejection,
+		"allows a blind write":         check.UnreadAccepted,
+		"drops a name":                 check.WrongListing,
+		"forgets a key":                check.TwoOutcomes,
+	} {
+		const runs = 40
+		found := 0
+		for seed := range uint64(runs) {
+			w := &world{seed: seed, scope: readgate.Scope(seed % 2), bug: planted, sessions: 3, names: 6, threads: 1, requests: 2000, faultPercent: 1}
+			if w.check(check.Options{}).Found[want] > 0 {
+				found++
+			}
+		}
+		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
+			t.Errorf("a server that %s was never caught", planted)
+		}
+	}
+}
+
+func TestLostReplacementsAreNeedlessUnlessStrict(t *testing.T) {
+	w := world{bug: "never replaces", sessions: 3, names: 6, threads: 1, requests: 2000}
+	again := w
+	if r := w.check(check.Options{}); !r.OK() || r.Needless == 0 {
+		t.Errorf("want needless rejections alone, got\n%v", r)
+	}
+	if r := again.check(check.Options{Strict: true}); r.Found[check.UnjustifiedRejection] == 0 {
+		t.Errorf("want a violation, got\n%v", r)
+	}
+}
+
+func BenchmarkPeak(b *testing.B) {
+	w := &world{peak: true, sessions: 5000, names: 200_000, threads: 1, requests: *benchOps}
+	paths := w.files(b, []int64{0}, func(*history.Op) int { return 0 })
+	w.model = nil
+	if info, err := os.Stat(paths[0]); err == nil {
+		b.Logf("%s has %d bytes", paths[0], info.Size())
+	}
+	for b.Loop() {
+		if r, err := check.Files(b.Context(), paths, check.Options{Strict: true}); err != nil || !r.OK() {
+			b.Fatal(r, err)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package check
+
+import "readgate"
+
+// A session is one agent's part of the history. Everything derived from its ops
+// is timed by its clock.
+type session struct {
+	ops   []opID
+	clock clock
+	scope readgate.Scope
+
+	commits []*commit
+	resets  timeline[span]
+	pruned  timeline[*commit] // attempts refused with session_pruned
+	counts  Counts
+}
+
+// A clock is that of one source, or the reference that all are compared by.
+// Times of one clock compare exactly, which keeps a session's requests in order
+// however poorly its machine keeps time.
+type clock struct {
+	source           uint32
+	uncertaintyNanos int64 // 0 for the reference
+}
+
+func (c *checker) clockOf(source uint32) clock {
+	if nanos := int64(c.sources[source].ClockUncertainty); nanos > 0 {
+		return clock{source, nanos}
+	}
+	return clock{}
+}
+
+// splitSessions gives each session its ops. One that was recorded by several
+// clocks is timed by the reference.
+func (c *checker) splitSessions() {
+	groups := c.groupRows(len(c.sessionNames.text), func(r *row) (nameID, bool) { return r.session, true })
+	c.sessions = convert(groups, func(ops []opID) session {
+		first, last := c.row(ops[0]).source, c.row(ops[len(ops)-1]).source
+		s := session{ops: ops, scope: c.sources[first].Scope}
+		if first == last { // rows are in the order of their sources
+			s.clock = c.clockOf(first)
+		}
+		return s
+	})
+}
+
+// spanOf returns when one of the session's ops may have taken effect.
+func (c *checker) spanOf(s *session, id opID) span {
+	r := c.row(id)
+	during := r.span
+	if own := c.clockOf(r.source); own != s.clock {
+		during = during.widen(own.uncertaintyNanos)
+	}
+	if r.unknown() {
+		during.end = never
+	}
+	return during
+}
+
+// checkSession checks every answer that the session got.
+func (c *checker) checkSession(s *session) {
+	m := c.buildMemory(s)
+	for i := range m.subjects {
+		for _, r := range m.subjects[i].reads.closed {
+			m.checkRead(&m.subjects[i], r)
+		}
+	}
+	for _, cm := range s.commits {
+		m.checkVerdict(cm)
+	}
+}

@@ -1,0 +1,196 @@
+package check
+
+import (
+	"slices"
+	"sort"
+
+	"readgate"
+)
+
+// checkRead checks that a read was current when it was made, and that every
+// commit for which it counted after going stale was rejected for it.
+func (m *memory) checkRead(sub *subject, r *read) {
+	if !r.sure {
+		return
+	}
+	if sub.id.listing() {
+		if missed := m.checkPage(r); missed != nil {
+			m.checkStaleRead(sub, r, missed.by.position, missed.start, missed.by.op)
+		}
+		return
+	}
+	if r.write == nil {
+		m.checkCurrent(sub, r.version, r.span, r.op)
+	}
+	if next := m.shards[sub.id.name()].after(r.version); next != nil {
+		m.checkStaleRead(sub, r, next.position, next.start, next.witness)
+	}
+}
+
+// checkStaleRead follows a read that went stale at a position, no earlier than
+// a time on the reference clock, for as long as it must count.
+func (m *memory) checkStaleRead(sub *subject, r *read, at readgate.Position, startNanos int64, cause opID) {
+	from := max(r.end, startNanos-m.clock.uncertaintyNanos)
+	later := m.judged[sort.Search(len(m.judged), func(i int) bool { return m.judged[i].end >= from }):]
+	if len(later) == 0 {
+		return
+	}
+	stale := step{nanos: m.order.settled(at, m.clock).nanos, position: at}
+	name := m.name(sub.id.name())
+	for _, cm := range later {
+		switch {
+		case cm.start <= r.end, cm.verdict == accepted && cm.position <= at, cm.verdict != accepted && cm.start <= stale.nanos:
+			// The read may have come too late for this commit, or been current.
+		case !m.mustCount(sub, r, stale, cm):
+			return
+		case cm.verdict == accepted:
+			m.violation(StaleAccepted, ops(r.op, cause, cm.op),
+				"the commit at position %d was accepted, though its read of %q went stale at %d", cm.position, name, at)
+			return
+		case !slices.ContainsFunc(cm.stale, func(e staleEntry) bool { return e.subject == sub.id && (sub.id.listing() || e.read <= r.version) }):
+			m.violation(IncompleteRejection, ops(r.op, cause, cm.op), "the answer omits a read of %q that went stale at %d", name, at)
+			return
+		}
+	}
+}
+
+// checkVerdict checks the grounds for a commit's verdict, and counts it.
+func (m *memory) checkVerdict(cm *commit) {
+	needless := false
+	switch cm.verdict {
+	case unknown:
+		m.counts.Unknown++
+		return
+	case accepted:
+		m.counts.Accepted++
+		m.checkTargetsRead(cm)
+	case staleRead:
+		needless = !m.checkStaleList(cm)
+	case unreadTarget:
+		needless = !m.checkUnreadList(cm)
+		m.checkUnreadNamed(cm)
+	case notYourTurn:
+		m.counts.NotYourTurn++
+		needless = true // a stale read would have outranked it
+		m.checkUnreadNamed(cm)
+	case unfit:
+		m.checkUnreadNamed(cm)
+	}
+	if cm.verdict.rejection() {
+		m.counts.Rejected++
+	}
+	if needless {
+		m.counts.Needless++
+	}
+	if p, ok := m.pruned.lastBefore(cm.start, anything); ok && !m.resets.has(span{p.start, cm.end}, anything) {
+		m.violation(PrunedJudged, ops(p.op, cm.op), "a pruned session's commit was not refused")
+	}
+}
+
+// entitles reports whether a read may satisfy rule 6.
+func entitles(r *read) bool { return r.whole || r.write != nil }
+
+// checkTargetsRead checks rule 6 on an accepted commit.
+func (m *memory) checkTargetsRead(cm *commit) {
+	for _, w := range cm.writes {
+		old, was := m.shards[w.shard].before(cm)
+		if was != present {
+			continue
+		}
+		sub := m.subject(subjectOf(w.shard, false))
+		counted := m.unretired(sub, cm)
+		r, ok := sub.reads.find(counted, func(r *read) bool { return r.write != cm && entitles(r) })
+		if !ok {
+			m.violation(UnreadAccepted, ops(old.witness, cm.op), "a commit changed %q without a counted GET of it", m.name(w.shard))
+		} else if !sub.reads.has(counted, func(r *read) bool {
+			return r.write != cm && entitles(r) && (!r.sure || r.version >= old.position)
+		}) {
+			m.violation(StaleAccepted, ops(r.op, old.witness, cm.op),
+				"a commit overwrote version %d of %q, which its session never read", old.position, m.name(w.shard))
+		}
+	}
+}
+
+// checkStaleList checks each entry of a stale_read. It reports whether any read
+// that the agent could still rely on may have been stale.
+func (m *memory) checkStaleList(cm *commit) (needed bool) {
+	named := make(map[subjectID]bool, len(cm.stale))
+	for _, e := range cm.stale {
+		sub, name := m.subject(e.subject), m.name(e.subject.name())
+		if named[e.subject] || !e.subject.listing() && e.read >= e.current {
+			m.violation(Malformed, ops(cm.op), "%q is named twice, or has not moved on", name)
+		}
+		named[e.subject] = true
+
+		isNamed := func(r *read) bool { return !r.sure || r.version == e.read }
+		isStale := func(r *read) bool { return r.version < e.current }
+		if e.subject.listing() {
+			isNamed = func(r *read) bool { return m.canBeStale(r, cm) }
+			isStale = isNamed
+		} else {
+			m.checkCurrent(sub, e.current, cm.span, cm.op)
+		}
+		switch {
+		case m.mayCount(sub, cm, isNamed):
+		case m.impliesAbsence(cm, e):
+			needed = true
+		case !sub.reads.has(m.unretired(sub, cm), isNamed):
+			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named cannot both count and be stale", name)
+		case m.Strict:
+			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
+		}
+		// A failed fetch may count, but the agent cannot be relying on it.
+		needed = needed || m.mayCount(sub, cm, func(r *read) bool { return (r.sure || r.write != nil) && isStale(r) })
+	}
+	return needed
+}
+
+// impliesAbsence reports whether an entry can be the read that creating a shard
+// implies (rule 6).
+func (m *memory) impliesAbsence(cm *commit, e staleEntry) bool {
+	if _, ok := cm.write(e.subject.name()); !ok || e.subject.listing() {
+		return false
+	}
+	return m.presenceDuring(&m.shards[e.subject.name()], cm.span, m.clock)&absent != 0
+}
+
+func lastRead(sub *subject, cm *commit) opID {
+	if r, ok := sub.reads.lastBefore(cm.start, anything); ok {
+		return r.op
+	}
+	return noOp
+}
+
+// checkUnreadList checks each name of an unread_target. It reports whether any of
+// them may have lacked a counted GET.
+func (m *memory) checkUnreadList(cm *commit) (needed bool) {
+	for _, name := range cm.shards {
+		if _, ok := cm.write(name); !ok || m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent {
+			m.violation(UnjustifiedRejection, ops(cm.op), "%q is no existing shard that the commit writes", m.name(name))
+			continue
+		}
+		sub := m.subject(subjectOf(name, false))
+		r, ok := sub.reads.lastBefore(cm.start, func(r *read) bool { return r.sure && entitles(r) })
+		switch {
+		case !ok || !m.mustCount(sub, r, step{nanos: never, position: beyond}, cm):
+			needed = true
+		case m.Strict || r.write != nil: // only a GET's arrival can be in doubt
+			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
+		}
+	}
+	return needed
+}
+
+// checkUnreadNamed checks that a verdict which does not outrank unread_target
+// hides no target that was surely unread.
+func (m *memory) checkUnreadNamed(cm *commit) {
+	for _, w := range cm.writes {
+		if cm.verdict == unreadTarget && slices.Contains(cm.shards, w.shard) {
+			continue
+		}
+		sub := m.subject(subjectOf(w.shard, false))
+		if !sub.reads.has(m.unretired(sub, cm), entitles) && m.presenceDuring(&m.shards[w.shard], cm.span, m.clock) == present {
+			m.violation(IncompleteRejection, ops(cm.op), "the answer omits that %q was not read", m.name(w.shard))
+		}
+	}
+}

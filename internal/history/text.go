@@ -1,0 +1,90 @@
+package history
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// maxNamesShown bounds each list in an op's text.
+const maxNamesShown = 8
+
+// String returns the op on one line, with every name quoted.
+func (op Op) String() string {
+	start := time.Unix(0, op.StartNanos).UTC().Format("15:04:05.000000000")
+	took := time.Duration(op.EndNanos - op.StartNanos)
+	return fmt.Sprintf("%s +%v %q %s -> %s", start, took, op.Session, op.request(), op.answer())
+}
+
+func (op *Op) request() string {
+	var text string
+	switch op.Kind {
+	case Get:
+		text = fmt.Sprintf("get %q", op.Shard)
+	case Head:
+		text = fmt.Sprintf("head %q", op.Shard)
+	case List:
+		text = fmt.Sprintf("list %q", op.Shard)
+	case Commit:
+		text = "commit " + some("%v", op.Writes)
+	case Reset:
+		text = "reset"
+	}
+	if op.Cursor != "" {
+		text += fmt.Sprintf(" after %q", op.Cursor)
+	}
+	if op.Key != "" {
+		text += fmt.Sprintf(" key %q", op.Key)
+	}
+	return text
+}
+
+func (op *Op) answer() string {
+	if op.Status == NoAnswer {
+		return "no answer"
+	}
+	words := []string{fmt.Sprint(op.Status)}
+	add := func(present bool, format string, value any) {
+		if present {
+			words = append(words, fmt.Sprintf(format, value))
+		}
+	}
+	add(op.Code != "", "%q", op.Code)
+	add(op.Version != 0 || op.Status == http.StatusNotFound, "version %d", op.Version)
+	add(op.Content != Digest{}, "%v", op.Content)
+	add(op.Position != 0, "position %d", op.Position)
+	add(len(op.Stale) > 0, "%s", some("%v", op.Stale))
+	add(len(op.Shards) > 0, "%s", some("%q", op.Shards))
+	add(op.More, "%s", "and more")
+	add(op.Replayed, "%s", "replayed")
+	return strings.Join(words, " ")
+}
+
+func some[T any](verb string, list []T) string {
+	if len(list) <= maxNamesShown {
+		return fmt.Sprintf(verb, list)
+	}
+	return fmt.Sprintf(verb+" and %d others", list[:maxNamesShown], len(list)-maxNamesShown)
+}
+
+func (w Write) String() string {
+	switch {
+	case w.Delete:
+		return fmt.Sprintf("delete %q", w.Shard)
+	case w.After == Digest{}:
+		return fmt.Sprintf("write %q", w.Shard)
+	default:
+		return fmt.Sprintf("write %q %v", w.Shard, w.After)
+	}
+}
+
+func (s Stale) String() string {
+	subject := "shard"
+	if s.Listing {
+		subject = "prefix"
+	}
+	return fmt.Sprintf("%s %q read %d current %d", subject, s.Shard, s.Read, s.Current)
+}
+
+func (d Digest) String() string { return fmt.Sprintf("(%d bytes, hash %016x)", d.Bytes, d.Hash) }
