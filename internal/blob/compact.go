@@ -10,7 +10,7 @@ const (
 	// step is twice what was put since the last, within these bounds: small
 	// enough not to delay puts, large enough to outrun them.
 	minStepBytes = 128 << 10
-	maxStepBytes = 16 << 20
+	maxStepBytes = 8 << 20
 
 	maxSpares = 2
 )
@@ -130,7 +130,9 @@ func (s *Store) copy(copies []*write) error {
 		s.mu.Unlock()
 		return err
 	}
-	s.queue = append(s.queue, copies...)
+	// Copies go first. Behind a backlog of puts they would starve, and overload
+	// would fill the disk rather than be refused.
+	s.queue = slices.Insert(s.queue, 0, copies...)
 	s.writable.Signal()
 	s.mu.Unlock()
 	return <-synced
