@@ -28,12 +28,13 @@ func (s *Store) wakeCompactor() {
 
 // compact empties and retires segments until the store stops.
 func (s *Store) compact() error {
+	c := compactor{Store: s, stepBytes: minStepBytes}
 	for {
 		seg := s.awaitSparsest()
 		if seg == nil {
 			return nil
 		}
-		if err := s.evacuate(seg); err != nil {
+		if err := c.evacuate(seg); err != nil {
 			return err
 		}
 		if err := s.retire(seg); err != nil {
@@ -60,33 +61,38 @@ func (s *Store) awaitSparsest() (sparsest *segment) {
 	return sparsest
 }
 
+// A compactor is what one evacuation leaves to the next.
+type compactor struct {
+	*Store
+	stepBytes int64
+	buf       []byte
+}
+
 // evacuate returns once every live blob of seg has a synced copy elsewhere.
-func (s *Store) evacuate(seg *segment) error {
-	entries, err := s.liveEntries(seg)
-	if err != nil {
-		return err
+func (c *compactor) evacuate(seg *segment) error {
+	entries, err := c.liveEntries(seg)
+	for err == nil && len(entries) > 0 {
+		putBefore := c.bytesPut()
+		entries, err = c.step(seg, entries)
+		c.stepBytes = min(max(2*(c.bytesPut()-putBefore), minStepBytes), maxStepBytes)
 	}
-	var buf []byte
-	for stepBytes := int64(minStepBytes); len(entries) > 0; {
-		putBefore := s.bytesPut()
-		var copies []*write
-		buf = buf[:0]
-		for ; len(entries) > 0 && int64(len(buf)) < stepBytes; entries = entries[1:] {
-			e, start := entries[0], len(buf)
-			buf = slices.Grow(buf, int(e.recordBytes()))[:start+int(e.recordBytes())]
-			data, err := s.read(seg, e, buf[start:])
-			if err == nil {
-				copies = append(copies, &write{id: e.id, data: data, from: location{seg.number, e.extent}})
-			} else if !errors.Is(err, ErrNotFound) {
-				return err
-			}
+	return err
+}
+
+// step copies the first few of entries and returns the others.
+func (c *compactor) step(seg *segment, entries []entry) (rest []entry, err error) {
+	var copies []*write
+	for c.buf = c.buf[:0]; len(entries) > 0 && int64(len(c.buf)) < c.stepBytes; entries = entries[1:] {
+		e, start := entries[0], len(c.buf)
+		c.buf = slices.Grow(c.buf, int(e.recordBytes()))[:start+int(e.recordBytes())]
+		data, err := c.read(seg, e, c.buf[start:])
+		if err == nil {
+			copies = append(copies, &write{id: e.id, data: data, from: location{seg.number, e.extent}})
+		} else if !errors.Is(err, ErrNotFound) {
+			return nil, err
 		}
-		if err := s.copy(copies); err != nil {
-			return err
-		}
-		stepBytes = min(max(2*(s.bytesPut()-putBefore), minStepBytes), maxStepBytes)
 	}
-	return nil
+	return entries, c.copy(copies)
 }
 
 func (s *Store) bytesPut() int64 {

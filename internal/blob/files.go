@@ -97,6 +97,14 @@ func (d directory) open() (names []name, err error) {
 	}
 	slices.Sort(files)
 	for _, file := range files {
+		if stem, ok := strings.CutSuffix(file, indexSuffix); ok {
+			// A power loss can leave an index without its segment.
+			if _, found := slices.BinarySearch(files, stem+segmentSuffix); !found {
+				if err := d.fs.Remove(d.fs.PathJoin(d.path, file)); err != nil {
+					return nil, err
+				}
+			}
+		}
 		stem, ok := strings.CutSuffix(file, segmentSuffix)
 		if !ok {
 			continue

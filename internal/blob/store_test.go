@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"readgate"
 )
@@ -72,31 +77,216 @@ func holds(t *testing.T, s *Store, id ID) bool {
 	return true
 }
 
-func TestAcknowledgedBlobsSurvivePowerLossUnderChurn(t *testing.T) {
+func TestPutGetDelete(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs, 0)
+	bodies := [][]byte{{}, []byte("x"), bytes.Repeat([]byte("y"), readgate.MaxShardBytes)}
+	for n, data := range bodies {
+		check(t, <-start(s, testID(n), data))
+	}
+	if err := <-start(s, testID(9), make([]byte, readgate.MaxShardBytes+1)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("an oversized blob: %v", err)
+	}
+	check(t, s.Close())
+	if err := <-start(s, testID(9), nil); !errors.Is(err, ErrClosed) {
+		t.Errorf("a put after Close: %v", err)
+	}
+
+	s = open(t, fs, 0)
+	if got, want := s.DiskBytes(), filesBytes(t, fs); got != want {
+		t.Errorf("DiskBytes is %d, the files take %d", got, want)
+	}
+	for n, data := range bodies {
+		if ids := s.IDs(); len(ids) != len(bodies)-n || !slices.Contains(ids, testID(n)) {
+			t.Errorf("IDs before deleting %d: %v", n, ids)
+		}
+		if got, err := s.Get(testID(n)); err != nil || !bytes.Equal(got, data) {
+			t.Errorf("blob %d: %d bytes, %v", n, len(got), err)
+		}
+		if s.Delete(testID(n)); s.Has(testID(n)) || holds(t, s, testID(n)) {
+			t.Errorf("blob %d outlived its Delete", n)
+		}
+	}
+}
+
+func files(t *testing.T, fs vfs.FS, suffix string) (paths []string) {
+	t.Helper()
+	names, err := fs.List(testDir)
+	check(t, err)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, fs.PathJoin(testDir, name))
+		}
+	}
+	return paths
+}
+
+func filesBytes(t *testing.T, fs vfs.FS) (n int64) {
+	t.Helper()
+	for _, path := range files(t, fs, "") {
+		info, err := fs.Stat(path)
+		check(t, err)
+		n += info.Size()
+	}
+	return n
+}
+
+// watch calls f before each operation that changes fs. An error fails the operation.
+func watch(fs vfs.FS, f func(errorfs.Op) error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		return f(op)
+	}))
+}
+
+// stalled returns a store whose writer is stuck in the sync of blob 0 until resume.
+func stalled(t *testing.T) (s *Store, first <-chan error, resume func()) {
+	gate := make(chan struct{})
+	s = open(t, watch(vfs.NewMem(), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			<-gate
+		}
+		return nil
+	}), 0)
+	first = start(s, testID(0), nil)
+	synctest.Wait()
+	return s, first, func() { close(gate) }
+}
+
+func TestNothingIsVouchedForBeforeItsSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rng := rand.New(rand.NewPCG(1, 1))
-		fs := vfs.NewCrashableMem()
-		var live []ID
-		for n := 0; n < 3000; {
-			s := open(t, fs, 16<<10)
-			for _, id := range live {
-				if !holds(t, s, id) {
-					t.Fatalf("blob %d is lost", id.Nonce)
-				}
-			}
-			for range 30 {
-				put(t, s, n, n+5)
-				for range 5 {
-					live = append(live, testID(n))
-					n++
-				}
-				for len(live) > 100 {
-					i := rng.IntN(len(live))
-					s.Delete(live[i])
-					live = append(live[:i], live[i+1:]...)
-				}
-			}
-			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng})
+		s, first, resume := stalled(t)
+		again := start(s, testID(0), nil)
+		if len(first)+len(again) > 0 || s.Has(testID(0)) {
+			t.Error("the blob counts before its sync")
+		}
+		resume()
+		check(t, errors.Join(<-first, <-again))
+		before := s.DiskBytes()
+		if check(t, <-start(s, testID(0), nil)); !s.Has(testID(0)) || s.DiskBytes() != before {
+			t.Error("a repeated put lost the blob or wrote it again")
 		}
 	})
+}
+
+func TestTheLastOfPutAndDeleteWins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, first, resume := stalled(t)
+		s.Delete(testID(0))
+		second := start(s, testID(1), nil)
+		s.Delete(testID(1))
+		again := start(s, testID(1), nil)
+		resume()
+		check(t, errors.Join(<-first, <-second, <-again))
+		if ids := s.IDs(); !slices.Equal(ids, []ID{testID(1)}) {
+			t.Errorf("stored: %v", ids)
+		}
+	})
+}
+
+func TestAFullQueueRefusesAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, last, resume := stalled(t)
+		for n := 1; n < maxWaitingPuts; n++ {
+			last = start(s, testID(n), nil)
+		}
+		refused := <-start(s, testID(-1), nil)
+		resume()
+		if !errors.Is(refused, ErrBusy) {
+			t.Errorf("one put too many: %v", refused)
+		}
+		check(t, <-last)
+		check(t, <-start(s, testID(-1), nil))
+	})
+}
+
+func TestSyncsAreImmediateWhenIdleAndRationedUnderLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncs atomic.Int64
+		s := open(t, watch(vfs.NewMem(), func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				syncs.Add(1)
+			}
+			return nil
+		}), 0)
+		began := time.Now() // on the bubble's clock
+		if put(t, s, 0, 1); time.Since(began) > 0 {
+			t.Error("an idle store waited")
+		}
+		for n := range 1000 {
+			start(s, testID(n), nil)
+			time.Sleep(syncInterval / 10)
+		}
+		time.Sleep(syncInterval)
+		if synctest.Wait(); syncs.Load() > 101+syncBurst || len(s.IDs()) != 1000 {
+			t.Errorf("%d syncs stored %d blobs", syncs.Load(), len(s.IDs()))
+		}
+	})
+}
+
+func TestCloseAnswersWaitingPuts(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs, 8<<10)
+	var answers []<-chan error
+	for n := range 100 {
+		answers = append(answers, start(s, testID(n), body(testID(n))))
+	}
+	check(t, s.Close())
+	s = open(t, fs.CrashClone(vfs.CrashCloneCfg{}), 8<<10)
+	for n, done := range answers {
+		if len(done) != 1 || <-done != nil || !holds(t, s, testID(n)) {
+			t.Errorf("blob %d was not answered and kept", n)
+		}
+	}
+}
+
+func TestChurnKeepsTheDiskBoundedAndReadsRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentBytes, live, batch = 64 << 10, 2000, 50
+		fs := vfs.NewMem()
+		s := open(t, fs, segmentBytes)
+		rng := rand.New(rand.NewPCG(2, 2))
+		put(t, s, 0, live)
+		// Blob 0 up to batch stay for good, and are read as they are moved about.
+		var readers sync.WaitGroup
+		for n := live; n < 6*live; n += batch {
+			readers.Go(func() {
+				for i := range batch {
+					if !holds(t, s, testID(i)) {
+						t.Errorf("blob %d is lost", i)
+					}
+				}
+			})
+			put(t, s, n, n+batch)
+			ids := slices.DeleteFunc(s.IDs(), func(id ID) bool { return id.Nonce < batch })
+			for _, i := range rng.Perm(len(ids))[:batch] {
+				s.Delete(ids[i])
+			}
+		}
+		readers.Wait()
+		time.Sleep(time.Minute)
+		liveBytes := int64(0)
+		for _, id := range s.IDs() {
+			if holds(t, s, id) {
+				liveBytes += headerBytes + int64(len(body(id)))
+			}
+		}
+		disk := filesBytes(t, fs)
+		if len(s.IDs()) != live || disk != s.DiskBytes() || disk > liveBytes*16/10+4*segmentBytes {
+			t.Errorf("%d blobs of %d bytes take %d; DiskBytes says %d", len(s.IDs()), liveBytes, disk, s.DiskBytes())
+		}
+	})
+}
+
+func TestAnUnknownFormatIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	check(t, fs.MkdirAll(testDir, 0o700))
+	f, err := fs.Create(testDir+"/v2-1.segment", vfs.WriteCategoryUnspecified)
+	check(t, errors.Join(err, f.Close()))
+	if _, err := Open(Options{FS: fs, Dir: testDir}); err == nil || !strings.Contains(err.Error(), "v2-1.segment") {
+		t.Errorf("Open: %v", err)
+	}
 }

@@ -6,14 +6,17 @@ import (
 )
 
 const (
-	// A sync costs as much CPU as ten puts, so syncs are rationed to one per
+	// A sync costs as much CPU as several puts, so syncs are rationed to one per
 	// syncInterval. An idle store saves up syncBurst of them and does not wait.
 	syncInterval = 3 * time.Millisecond
 	syncBurst    = 4
 
 	// maxGroupBytes bounds what one sync flushes, and so how long it keeps the
 	// disk from the Raft log. A group may overshoot by one record.
-	maxGroupBytes = 2 << 20
+	maxGroupBytes = 4 << 20
+	// A large group is handed to the disk in parts of flushBytes, so that the
+	// disk works on one while the writer encodes the next.
+	flushBytes = 512 << 10
 
 	pageBytes = 4096
 )
@@ -107,25 +110,25 @@ func (w *writer) append(group []*write) error {
 		}
 	}
 	seg, first := w.active, len(w.entries)
-	w.buf = w.buf[:0]
 	for _, next := range group {
+		if len(w.buf) >= flushBytes {
+			if err := w.flush(); err != nil {
+				return err
+			}
+			if _, err := seg.file.SyncTo(w.usedBytes); err != nil {
+				return err
+			}
+		}
 		at := extent{offset: uint32(w.usedBytes) + uint32(len(w.buf)), dataBytes: uint32(len(next.data))}
 		w.entries = append(w.entries, entry{next.id, at})
 		w.buf = appendRecord(w.buf, seg.salt, next.id, next.data)
 	}
-	// A group ends on a page boundary. The next one then cannot tear a page that
-	// was acknowledged, and the kernel need not read a page to overwrite it.
-	// Segments too small to afford the padding do without.
-	if w.opts.SegmentBytes >= 16*pageBytes {
-		w.buf = append(w.buf, make([]byte, -len(w.buf)&(pageBytes-1))...)
-	}
-	if _, err := seg.file.Write(w.buf); err != nil {
+	if err := w.flush(); err != nil {
 		return err
 	}
 	if err := seg.file.SyncData(); err != nil {
 		return err
 	}
-	w.usedBytes += int64(len(w.buf))
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -138,6 +141,18 @@ func (w *writer) append(group []*write) error {
 		w.release(next)
 	}
 	return nil
+}
+
+// flush writes the buffer, up to a page boundary. The next write then cannot
+// tear a page that was acknowledged, and the kernel need not read a page to
+// overwrite it. Segments too small to afford the padding do without.
+func (w *writer) flush() error {
+	if w.opts.SegmentBytes >= 16*pageBytes {
+		w.buf = append(w.buf, make([]byte, -len(w.buf)&(pageBytes-1))...)
+	}
+	n, err := w.active.file.Write(w.buf)
+	w.usedBytes, w.buf = w.usedBytes+int64(n), w.buf[:0]
+	return err
 }
 
 // release closes a put to further callers, and frees its room in the queue. It
