@@ -41,6 +41,7 @@ var (
 	shards  = flag.Int("shards", 60000, "live blobs")
 	rates   = flag.String("rates", "1500:15,10000:6,25000:4", "puts a second:seconds,...")
 	profile = flag.String("profile", "", "file for a CPU profile")
+	texts   = flag.String("texts", "", "only compare encodings, on the files under this directory")
 	probing = flag.Duration("probe", 0, "only append and sync like a log, for this long")
 )
 
@@ -186,6 +187,10 @@ func probe() {
 
 func main() {
 	flag.Parse()
+	if *texts != "" {
+		encodings(*texts)
+		return
+	}
 	if *probing > 0 {
 		probe()
 		return
