@@ -1,0 +1,45 @@
+// Package memory fits a node's process to its share of the machine's memory.
+package memory
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// The range of the default budget.
+const (
+	MinBytes        = 128 << 20
+	MaxDefaultBytes = 5 << 30
+)
+
+// gcPercent lets the heap grow to five times its live size, or to the limit if
+// that comes first. Memory within the budget is there to be traded for CPU.
+const gcPercent = 400
+
+// DefaultBudget returns the bytes for each of some nodes on this machine, or in
+// this container. Half is left to the page cache, through which bodies are read.
+func DefaultBudget(nodes int) (int64, error) {
+	total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return 0, fmt.Errorf("cannot tell how much memory there is: %w", err)
+	}
+	return share(total, nodes), nil
+}
+
+func share(totalBytes uint64, nodes int) int64 {
+	return int64(min(max(totalBytes/2/uint64(nodes), MinBytes), MaxDefaultBytes)) &^ (1<<20 - 1)
+}
+
+// Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
+// A fifth is held back for what Pebble allocates outside Go's heap.
+func Enforce(budgetBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budgetBytes / 5 * 4)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}

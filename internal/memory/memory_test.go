@@ -1,0 +1,20 @@
+package memory
+
+import "testing"
+
+func TestNodesShareHalfOfTheMachine(t *testing.T) {
+	for _, c := range []struct {
+		totalBytes uint64
+		nodes      int
+		want       int64
+	}{
+		{128 << 30, 3, MaxDefaultBytes},
+		{12 << 30, 3, 2 << 30},
+		{4 << 30, 1, 2 << 30},
+		{1 << 30, 24, MinBytes},
+	} {
+		if got := share(c.totalBytes, c.nodes); got != c.want {
+			t.Errorf("%d nodes in %d bytes get %d each, want %d", c.nodes, c.totalBytes, got, c.want)
+		}
+	}
+}
