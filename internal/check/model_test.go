@@ -27,7 +27,7 @@ type model struct {
 	memories map[string]*memory
 }
 
-// A bug is a fault planted in the model. It strikes one time in five.
+// A bug is a fault planted in the model. Most strike one time in five.
 type bug string
 
 func (m *model) strikes(b bug) bool { return m.bug == b && m.rand.IntN(5) == 0 }
@@ -98,7 +98,7 @@ func (m *model) read(op *history.Op) (written func()) {
 	if !m.strikes("skips a read record") && (!r.Listing || !m.strikes("skips a listing's record")) {
 		mem.reads = append(mem.reads, r)
 	}
-	whole := op.Kind != history.Head && op.Cursor == "" || m.strikes("takes a HEAD for a GET")
+	whole := op.Kind != history.Head && op.Cursor == "" || m.bug == "takes a HEAD for a GET"
 	return func() {
 		if whole && !m.strikes("never replaces") {
 			mem.forget(replaced)
@@ -224,8 +224,6 @@ type world struct {
 	threads         int // concurrent clients in each session
 	requests        int
 	faultPercent    int
-	// peak keeps to gets and keyed commits on a working set, as a load run does.
-	peak bool
 
 	*model
 	record func(*history.Op)
@@ -272,9 +270,9 @@ func (w *world) run(record func(*history.Op)) {
 		shards: map[string]document{}, previous: map[string]document{}, memories: map[string]*memory{},
 	}
 	for i := range w.names { // the past that the history does not show
-		if w.peak || w.rand.IntN(3) > 0 {
+		if w.rand.IntN(3) > 0 {
 			w.position++
-			w.shards[w.name(i)] = document{w.position, w.peak || w.rand.IntN(4) > 0, history.Sum([]byte{byte(i)})}
+			w.shards[w.name(i)] = document{w.position, w.rand.IntN(4) > 0, history.Sum([]byte{byte(i)})}
 		}
 	}
 	for i := range w.sessions * w.threads {
@@ -292,8 +290,8 @@ func (w *world) act(session int, plan []history.Op) {
 	if w.requests--; w.requests < 0 {
 		return
 	}
-	if len(plan) == 0 || !w.peak && w.rand.IntN(10) == 0 {
-		plan = append(w.plan(session), plan...)
+	if len(plan) == 0 || w.rand.IntN(10) == 0 {
+		plan = append(w.plan(), plan...)
 	}
 	request := plan[0]
 	request.Session = fmt.Sprint("agent", session)
@@ -304,7 +302,7 @@ func (w *world) act(session int, plan []history.Op) {
 			next = append(next, request)
 		case answer.More:
 			next = append(next, history.Op{Kind: history.List, Shard: answer.Shard, Cursor: answer.Shards[len(answer.Shards)-1]})
-		case w.peak || w.rand.IntN(5) > 0:
+		case w.rand.IntN(5) > 0:
 			for _, s := range answer.Stale {
 				next = append(next, history.Op{Kind: map[bool]history.Kind{true: history.List}[s.Listing], Shard: s.Shard})
 			}
@@ -314,18 +312,11 @@ func (w *world) act(session int, plan []history.Op) {
 }
 
 // plan returns some reads and a commit, or something less sensible.
-func (w *world) plan(session int) (plan []history.Op) {
+func (w *world) plan() (plan []history.Op) {
 	w.serial++
 	pick := func() string { return w.name(w.rand.IntN(w.names)) }
 	commit := history.Op{Kind: history.Commit, Key: fmt.Sprint("k", w.serial)}
 	content := history.Sum([]byte(commit.Key))
-	if w.peak {
-		for range 7 {
-			plan = append(plan, history.Op{Shard: w.name((session*w.names/w.sessions + w.rand.IntN(42)) % w.names)})
-		}
-		commit.Writes = []history.Write{{Shard: plan[0].Shard, After: content}}
-		return append(plan, commit)
-	}
 	switch w.rand.IntN(16) {
 	case 0:
 		return []history.Op{{Kind: history.Reset, Key: commit.Key}}

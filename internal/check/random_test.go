@@ -2,9 +2,7 @@ package check_test
 
 import (
 	"flag"
-	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,10 +11,7 @@ import (
 	"readgate/internal/history"
 )
 
-var (
-	seeds    = flag.Uint64("seeds", 1500, "random histories of each sort")
-	benchOps = flag.Int("ops", 1_000_000, "ops in the benchmark's history")
-)
+var seeds = flag.Uint64("seeds", 1500, "random histories of each sort")
 
 func smallWorld(seed uint64) *world {
 	return &world{
@@ -33,29 +28,16 @@ func (w *world) check(options check.Options) *check.Report {
 
 // files runs the world and records each op in the file that pick chooses, by a
 // clock that is as far off as that file's header allows.
-func (w *world) files(t testing.TB, offsets []int64, pick func(*history.Op) int) (paths []string) {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	var writers []*history.Writer
-	dir := t.TempDir()
-	for i, offset := range offsets {
-		file, err := os.Create(filepath.Join(dir, fmt.Sprint(i)))
-		must(err)
-		defer file.Close()
-		writer, err := history.NewWriter(file, history.Header{Scope: w.scope, ClockUncertainty: time.Duration(offset).Abs()})
-		must(err)
-		paths, writers = append(paths, file.Name()), append(writers, writer)
-	}
+func (w *world) files(t *testing.T, offsets []int64, pick func(*history.Op) int) (paths []string) {
+	ops := make([][]history.Op, len(offsets))
 	w.run(func(op *history.Op) {
 		i, skewed := pick(op), *op
 		skewed.StartNanos, skewed.EndNanos = op.StartNanos+offsets[i], op.EndNanos+offsets[i]
-		writers[i].Write(&skewed)
+		ops[i] = append(ops[i], skewed)
 	})
-	for _, writer := range writers {
-		must(writer.Close())
+	for i, offset := range offsets {
+		h := history.Header{Scope: w.scope, ClockUncertainty: time.Duration(offset).Abs()}
+		paths = append(paths, writeFile(t, h, slices.Values(ops[i])))
 	}
 	return paths
 }
@@ -133,19 +115,5 @@ func TestLostReplacementsAreNeedlessUnlessStrict(t *testing.T) {
 	}
 	if r := again.check(check.Options{Strict: true}); r.Found[check.UnjustifiedRejection] == 0 {
 		t.Errorf("want a violation, got\n%v", r)
-	}
-}
-
-func BenchmarkPeak(b *testing.B) {
-	w := &world{peak: true, sessions: 5000, names: 200_000, threads: 1, requests: *benchOps}
-	paths := w.files(b, []int64{0}, func(*history.Op) int { return 0 })
-	w.model = nil
-	if info, err := os.Stat(paths[0]); err == nil {
-		b.Logf("%s has %d bytes", paths[0], info.Size())
-	}
-	for b.Loop() {
-		if r, err := check.Files(b.Context(), paths, check.Options{Strict: true}); err != nil || !r.OK() {
-			b.Fatal(r, err)
-		}
 	}
 }
