@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/check"
 	"readgate/internal/swarm"
 )
 
@@ -30,7 +31,7 @@ type swarmOptions struct {
 	clockUncertainty time.Duration
 	seedOnly, noSeed bool
 	historyFile      string
-	readBack         bool
+	readBack, check  bool
 	jsonFile         string
 	quiet            bool
 }
@@ -43,7 +44,7 @@ func swarmCommand() *cobra.Command {
 		Long: "Run stand-in agents against a cluster and report what they saw.\n\nShipped workloads:\n  " +
 			strings.Join(swarm.Shipped(), "\n  "),
 		Example: "  readgate swarm --workload peak --scale 0.1 --duration 20s\n" +
-			"  readgate swarm --workload hot --set group.writers.think=1s --url http://10.0.0.1:7400",
+			"  readgate swarm --workload hot --set group.writers.think=1s --check",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -81,10 +82,12 @@ func swarmCommand() *cobra.Command {
 	f.BoolVar(&o.noSeed, "no-seed", false, "the shards exist already")
 	f.StringVar(&o.historyFile, "history", "", "record every request in `file`, for readgate check")
 	f.BoolVar(&o.readBack, "read-back", false, "at the end, read every shard that was written")
+	f.BoolVar(&o.check, "check", false, "record, read back and check the history; exit with 1 if it breaks the contract")
 	f.StringVar(&o.jsonFile, "json", "", "also write the report to `file` as JSON")
 	f.BoolVarP(&o.quiet, "quiet", "q", false, "show no progress")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "url")
 	cmd.MarkFlagsMutuallyExclusive("seed-only", "no-seed")
+	cmd.MarkFlagsMutuallyExclusive("seed-only", "check")
 	cmd.AddCommand(swarmMergeCommand())
 	return cmd
 }
@@ -115,13 +118,23 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if !o.quiet {
 		config.Progress = func(line string) { fmt.Fprintln(progress, line) }
 	}
+	var record *os.File
 	if o.historyFile != "" {
-		file, err := os.Create(o.historyFile)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		config.History = file
+		record, err = os.Create(o.historyFile)
+	} else if o.check {
+		record, err = os.CreateTemp("", "readgate-*.history")
+	}
+	if err != nil {
+		return err
+	}
+	temporary := o.historyFile == ""
+	if record != nil {
+		config.History = record
+		defer func() {
+			if record.Close(); temporary {
+				_ = os.Remove(record.Name())
+			}
+		}()
 	}
 	s, err := swarm.Open(ctx, config)
 	if err != nil {
@@ -131,7 +144,28 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if err = errors.Join(err, s.Close()); report == nil {
 		return err
 	}
+	if o.check && ctx.Err() == nil {
+		checkErr := checkSwarmHistory(ctx, record.Name(), report, out)
+		temporary = temporary && checkErr == nil // keep the evidence
+		err = errors.Join(err, checkErr)
+	}
 	return errors.Join(err, writeSwarmReport(report, out, o.jsonFile))
+}
+
+func checkSwarmHistory(ctx context.Context, path string, report *swarm.Report, out io.Writer) error {
+	found, err := check.Files(ctx, []string{path}, check.Options{})
+	if err != nil {
+		return err
+	}
+	report.Check = &swarm.Check{Requests: found.Ops, Rejections: found.Rejected, Needless: found.Needless, NotYourTurn: found.NotYourTurn}
+	if found.OK() {
+		return nil
+	}
+	for _, count := range found.Found {
+		report.Check.Violations += count
+	}
+	fmt.Fprintln(out, found)
+	return fmt.Errorf("the history in %s breaks the contract", path)
 }
 
 func (o *swarmOptions) steps(s *swarm.Swarm) (*swarm.Report, error) {
@@ -141,7 +175,7 @@ func (o *swarmOptions) steps(s *swarm.Swarm) (*swarm.Report, error) {
 		}
 	}
 	report, err := s.Run(o.startAt)
-	if err == nil && o.readBack {
+	if err == nil && (o.readBack || o.check) {
 		err = s.ReadBack()
 	}
 	return report, err
@@ -154,6 +188,9 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	}
 	if _, err := fmt.Sscanf(o.part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Parts < 1 {
 		return c, fmt.Errorf("--part %s: give i/n, such as 0/4", o.part)
+	}
+	if o.check && c.Parts > 1 {
+		return c, errors.New("one part cannot be checked alone; use --history and --read-back, then readgate check on all parts' files")
 	}
 	if o.scale <= 0 {
 		return c, errors.New("--scale must be above 0")

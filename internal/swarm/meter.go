@@ -47,15 +47,10 @@ type Usage struct {
 // process that runs one of the nodes' commands: a node that was started again.
 // Where there is no /proc it measures nothing.
 type meter struct {
-	pids     []int
-	commands [][]string
-	seen     map[int]*process // every process at the last sample; nil before the first
-	usage    Usage
-}
-
-type process struct {
-	followed   bool
-	cpuSeconds float64
+	pids       []int
+	commands   [][]string
+	cpuSeconds map[int]float64 // of each followed process at the last sample; nil before the first
+	usage      Usage
 }
 
 func newMeter(c Cluster) *meter {
@@ -80,33 +75,29 @@ func (m *meter) sample() Usage {
 		return Usage{}
 	}
 	all, _ := procfs.AllProcs()
-	seen, rssBytes := make(map[int]*process, len(all)), 0
+	cpuSeconds, rssBytes := map[int]float64{}, 0
 	for _, proc := range all {
-		p := m.seen[proc.PID]
-		if p == nil {
-			p = &process{followed: m.follows(proc)}
-		}
-		if seen[proc.PID] = p; !p.followed {
-			continue
-		}
 		stat, err := proc.Stat()
-		if err != nil {
+		if err != nil || !m.follows(proc, stat.PPID) {
 			continue
 		}
-		if m.seen != nil {
-			m.usage.CPUSeconds += stat.CPUTime() - p.cpuSeconds
+		if cpuSeconds[proc.PID] = stat.CPUTime(); m.cpuSeconds != nil {
+			m.usage.CPUSeconds += stat.CPUTime() - m.cpuSeconds[proc.PID]
 		}
-		p.cpuSeconds = stat.CPUTime()
 		rssBytes += stat.ResidentMemory()
 		m.usage.LargestRSSBytes = max(m.usage.LargestRSSBytes, stat.ResidentMemory())
 	}
-	m.seen, m.usage.RSSBytes = seen, max(m.usage.RSSBytes, rssBytes)
+	m.cpuSeconds, m.usage.RSSBytes = cpuSeconds, max(m.usage.RSSBytes, rssBytes)
 	return m.usage
 }
 
-func (m *meter) follows(proc procfs.Proc) bool {
-	stat, _ := proc.Stat()
+func (m *meter) follows(proc procfs.Proc, parent int) bool {
+	if _, known := m.cpuSeconds[proc.PID]; known || slices.Contains(m.pids, proc.PID) || slices.Contains(m.pids, parent) {
+		return true
+	}
+	if len(m.commands) == 0 {
+		return false
+	}
 	command, _ := proc.CmdLine()
-	return slices.Contains(m.pids, proc.PID) || slices.Contains(m.pids, stat.PPID) ||
-		slices.ContainsFunc(m.commands, func(c []string) bool { return slices.Equal(c, command) })
+	return slices.ContainsFunc(m.commands, func(c []string) bool { return slices.Equal(c, command) })
 }

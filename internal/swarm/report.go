@@ -35,10 +35,11 @@ type Report struct {
 
 // A Check is what the checker made of a run's history, warm-up included.
 type Check struct {
-	Requests   int `json:"requests"`
-	Violations int `json:"violations"`
-	Rejections int `json:"rejections"`
-	Needless   int `json:"needless"`
+	Requests    int `json:"requests"`
+	Violations  int `json:"violations"`
+	Rejections  int `json:"rejections"`
+	Needless    int `json:"needless"`
+	NotYourTurn int `json:"not_your_turn"` // of the needless ones
 }
 
 // A GroupReport is one group's part of a Report.
