@@ -28,6 +28,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(checkCommand(), swarmCommand())
+	root.AddCommand(checkCommand(), swarmCommand(), tokenCommand())
 	return root
 }

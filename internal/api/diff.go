@@ -51,7 +51,7 @@ func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate
 	}
 	old, err := c.Gateway.Peek(ctx, shard, version)
 	if err != nil {
-		return readgate.Document{}, nil //nolint:nilerr // the whole content will do
+		return readgate.Document{}, nil
 	}
 	return old, nil
 }

@@ -54,6 +54,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		p = x.unreadable(io.ErrUnexpectedEOF)
 	}
 	if p != nil {
+		x.releaseBody()
 		x.last = true
 		return nil, p
 	}
@@ -115,7 +116,7 @@ func (x *exchange) readChunks(limitBytes int) *api.Problem {
 
 // growBody moves the body to a buffer of n bytes or more, if the budget allows.
 func (x *exchange) growBody(n int) bool {
-	class := bits.Len(uint(n - 1)) //nolint:gosec // n is positive
+	class := bits.Len(uint(n - 1))
 	if !x.server.bodyBytes.take(1 << class) {
 		return false
 	}

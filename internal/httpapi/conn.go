@@ -65,7 +65,7 @@ func newConn(s *Server, socket net.Conn, loopback bool) *conn {
 }
 
 func (c *conn) serve() {
-	defer c.stream.Close() //nolint:errcheck // nobody is left to tell
+	defer c.stream.Close()
 	if secure, ok := c.stream.(*tls.Conn); ok && !c.handshake(secure) {
 		return
 	}

@@ -11,15 +11,15 @@ type Kind string
 
 // The kinds of request.
 const (
-	KindOther   Kind = ""     // refused before its route was known
-	KindRead    Kind = "read" // a GET or HEAD of a shard
+	KindOther   Kind = "other" // refused before its route was known
+	KindRead    Kind = "read"  // a GET or HEAD of a shard
 	KindDiff    Kind = "diff"
 	KindList    Kind = "list"
 	KindCommit  Kind = "commit"
 	KindSession Kind = "session"
 	KindReset   Kind = "reset"
 	KindMCP     Kind = "mcp"
-	KindHealth  Kind = "health"
+	KindPublic  Kind = "public" // health and the OpenAPI document, which need no token
 	KindAdmin   Kind = "admin"
 )
 

@@ -73,7 +73,7 @@ func (x *exchange) requestBuffered() bool {
 }
 
 func (x *exchange) serveOne() (keep bool) {
-	x.conn.began = time.Now()
+	x.conn.began, x.event.Kind = time.Now(), KindOther
 	p := x.readHeader()
 	x.startClock()
 	if p == nil {

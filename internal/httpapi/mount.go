@@ -54,7 +54,8 @@ func (x *exchange) serveMCP() *api.Problem {
 	if p := x.attachBody(r); p != nil {
 		return p
 	}
-	x.serveStandard(x.server.mcp, r, func() {})
+	serve := func(w http.ResponseWriter, r *http.Request) { x.server.mcp().Serve(w, r, &x.caller) }
+	x.serveStandard(http.HandlerFunc(serve), r, func() {})
 	return nil
 }
 

@@ -21,7 +21,7 @@ func (p *probe) watch(c net.Conn) {
 		p.raw, _ = socket.SyscallConn()
 	}
 	p.poll = func(fd uintptr) {
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: pollHangUp}} //nolint:gosec // descriptors are small
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
 		for {
 			n, err := unix.Poll(fds[:], 0)
 			if n > 0 {

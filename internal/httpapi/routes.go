@@ -20,7 +20,7 @@ func (x *exchange) route() *api.Problem {
 	x.query.Parse(x.target.query)
 	var handle handler
 	x.event.Kind, handle = x.match()
-	if x.event.Kind == KindHealth {
+	if x.event.Kind == KindPublic {
 		return handle(x)
 	}
 	if x.conn.surplus || !x.server.requests.take(1) {
@@ -73,10 +73,12 @@ func (x *exchange) match() (Kind, handler) {
 		return KindOther, allow("GET") // no error may suggest a reset
 	case path == "/mcp":
 		return KindMCP, (*exchange).serveMCP
+	case path == "/v1/openapi.json":
+		return KindPublic, (*exchange).openAPI
 	case path == "/healthz":
-		return KindHealth, (*exchange).alive
+		return KindPublic, (*exchange).alive
 	case path == "/readyz":
-		return KindHealth, (*exchange).ready
+		return KindPublic, (*exchange).ready
 	}
 	return KindAdmin, (*exchange).serveAdmin
 }

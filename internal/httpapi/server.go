@@ -26,6 +26,7 @@ import (
 	"readgate/internal/access"
 	"readgate/internal/api"
 	"readgate/internal/cluster"
+	"readgate/internal/mcpapi"
 )
 
 // A TokenPolicy says whether a request needs a token.
@@ -79,7 +80,8 @@ type Server struct {
 	tokens    *access.Store
 	anyone    *access.Grant // of a request that needs no token
 	admin     *http.ServeMux
-	mcp       http.Handler
+	mcp       func() *mcpapi.Endpoint
+	openAPI   func() []byte
 	observers []func(*Event)
 
 	clock     clock
@@ -111,7 +113,8 @@ func New(cfg Config) *Server {
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
 		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
-		mcp:       http.NotFoundHandler(),
+		mcp:       sync.OnceValue(mcpapi.New),
+		openAPI:   sync.OnceValue(openAPIJSON),
 		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		requests:  budget{limit: int64(cmp.Or(cfg.MaxRequests, DefaultMaxRequests))},
 		bodyBytes: budget{limit: int64(cmp.Or(cfg.MaxBodyBytes, DefaultMaxBodyBytes))},

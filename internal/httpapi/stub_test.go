@@ -19,10 +19,9 @@ import (
 // A stub is a gateway that reports what it is asked, for tests of what only
 // the HTTP layer decides. Every shard is at version 7, and commits get 8.
 type stub struct {
-	api.Gateway // what is not overridden is not expected
-	content     []byte
-	hold        chan struct{} // if set, requests wait until it is closed
-	err         error
+	content []byte
+	hold    chan struct{} // if set, requests wait until it is closed
+	err     error
 
 	reads   chan gateway.ReadRequest
 	commits chan gateway.CommitRequest
@@ -60,6 +59,20 @@ func (s *stub) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outc
 	s.commits <- r
 	s.wait()
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, s.err
+}
+
+func (s *stub) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
+	return readgate.Document{}, s.err
+}
+
+func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error) {
+	return gateway.Page{}, gateway.Receipt{}, s.err
+}
+
+func (s *stub) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, s.err }
+
+func (s *stub) Session(context.Context, string) (gateway.SessionState, error) {
+	return gateway.SessionState{}, s.err
 }
 
 // A site is a server that is listening on loopback until its test ends.
@@ -146,7 +159,7 @@ func (s *site) do(method, path, body string, headers ...string) answer {
 			req.Host = value
 		}
 	}
-	resp, err := s.client.Do(req) //nolint:bodyclose // answerOf does
+	resp, err := s.client.Do(req)
 	return answerOf(s.t, resp, err)
 }
 
@@ -191,7 +204,7 @@ func (w *wire) say(text string) {
 
 func (w *wire) answer() answer {
 	w.t.Helper()
-	resp, err := http.ReadResponse(w.in, nil) //nolint:bodyclose // answerOf does
+	resp, err := http.ReadResponse(w.in, nil)
 	return answerOf(w.t, resp, err)
 }
 

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/admin"
+)
+
+// defaultURL is that of the first node of "readgate up".
+const defaultURL = "http://127.0.0.1:7400"
+
+// clientFlags gives cmd and its subcommands the flags that name a node. The
+// function that it returns makes the client, once they have been parsed.
+func clientFlags(cmd *cobra.Command) func() (*admin.Client, error) {
+	f := cmd.PersistentFlags()
+	url := f.String("url", "", "any node's URL (default $READGATE_URL, or "+defaultURL+")")
+	token := f.String("token", "", "the token to send (default $READGATE_TOKEN, which other users cannot see)")
+	caFile := f.String("ca", "", "the PEM file of the authority that signed the node's certificate (default $READGATE_CA)")
+	return func() (*admin.Client, error) {
+		return admin.New(
+			cmp.Or(*url, os.Getenv("READGATE_URL"), defaultURL),
+			cmp.Or(*token, os.Getenv("READGATE_TOKEN")),
+			cmp.Or(*caFile, os.Getenv("READGATE_CA")),
+		)
+	}
+}

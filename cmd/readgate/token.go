@@ -1,0 +1,140 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/access"
+	"readgate/internal/admin"
+	"readgate/internal/httpapi"
+)
+
+const tokensPath = "/v1/admin/tokens"
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
+	connect := clientFlags(cmd)
+	cmd.AddCommand(tokenIssueCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect))
+	return cmd
+}
+
+func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var grant access.Grant
+	cmd := &cobra.Command{
+		Use:   "issue HOLDER",
+		Short: "Issue a token and print its secret, which is shown only this once",
+		Long: "Issue a token and print its secret, which is shown only this once.\n\n" +
+			"Sessions belong to the holder. Tokens with the same holder share them; others cannot reach them.",
+		Example: "  readgate token issue planners --read / --write plans/\n" +
+			"  readgate token issue planners --reset    # for their launcher",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			grant.Holder = args[0]
+			for _, folders := range [][]string{grant.Read, grant.Write} {
+				for i, folder := range folders {
+					// Not "" for everything: that is what an unset variable gives.
+					if folder == "" {
+						return fmt.Errorf("a folder is empty; write / for every shard")
+					}
+					folders[i] = strings.TrimPrefix(folder, "/")
+				}
+			}
+			var issued httpapi.IssuedToken
+			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, grant, &issued); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Issued token %s to %s: %s.\n", issued.ID, issued.Holder, rights(&issued.Grant))
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), issued.Secret)
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.StringArrayVar(&grant.Read, "read", nil, "a `folder` that it may read, such as plans/, or / for all; repeatable")
+	f.StringArrayVar(&grant.Write, "write", nil, "a `folder` that it may read and write; repeatable")
+	f.StringVar(&grant.Session, "session", "", "the one session that it is for, so that requests need not name it")
+	f.StringVar(&grant.Scope, "read-scope", "", "session or commit (default: the node's)")
+	f.BoolVar(&grant.Reset, "reset", false, "let it reset its holder's sessions; for launchers, not agents")
+	f.BoolVar(&grant.Admin, "admin", false, "give it every right, over tokens and the cluster too")
+	return cmd
+}
+
+func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the tokens in force",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			var list httpapi.TokenList
+			if err := client.Call(cmd.Context(), http.MethodGet, tokensPath, nil, &list); err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "ID\tHOLDER\tISSUED\tRIGHTS")
+			for _, t := range list.Tokens {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.ID, t.Holder, t.Issued.Format(time.RFC3339), rights(&t.Grant))
+			}
+			return table.Flush()
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func tokenRevokeCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke ID",
+		Short: "Revoke a token",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			if err := client.Call(cmd.Context(), http.MethodDelete, tokensPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Revoked. Every node refuses it within %v.\n", access.MaxTableAge)
+			return nil
+		},
+	}
+}
+
+// rights sums up a grant in a line.
+func rights(g *access.Grant) string {
+	var parts []string
+	add := func(has bool, format string, args ...any) {
+		if has {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	add(g.Admin, "admin")
+	for _, folder := range g.Read {
+		add(true, "read %q", folder+"*")
+	}
+	for _, folder := range g.Write {
+		add(true, "write %q", folder+"*")
+	}
+	add(g.Reset, "reset")
+	add(g.Session != "", "session %q", g.Session)
+	add(g.Scope != "", "scope %s", g.Scope)
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,358 @@
+openapi: 3.0.3
+info:
+  title: Readgate
+  version: "1"
+  description: >-
+    Shared documents, called shards, for agents. Readgate records every read of a session and rejects its
+    commit if any of them has gone stale. Any path may be preceded by /s/{session}, /t/{token} or both.
+    The slashes of a shard's name may be sent as they are, or percent-encoded.
+security: [{}, {bearer: []}, {basic: []}]
+paths:
+  /v1/shards/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/session"
+      - {name: If-Match, in: header, description: 'Versions, as "n" or *, one of which the shard must have.', schema: {type: string}}
+      - {name: If-None-Match, in: header, description: 'Versions, as "n" or *, that the shard must not have.', schema: {type: string}}
+    get:
+      operationId: readShard
+      summary: Read a shard. Every later commit of the session is checked against this read.
+      responses: &read
+        "200":
+          description: The content, byte for byte, with the type that it was written with.
+          headers: &versioned
+            Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+            ETag: {required: true, description: The version in quotes., schema: {type: string}}
+          content: &bytes
+            "*/*": {}
+        "304":
+          description: The shard has a version named in If-None-Match. This is a read too.
+          headers: *versioned
+        "404": &absent
+          description: The shard does not exist. This is a read too.
+          headers:
+            Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+          content: &problem
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        default: &refusal {$ref: "#/components/responses/Refusal"}
+    head:
+      operationId: glanceAtShard
+      summary: Learn a shard's version. It counts as a read, but replaces none and does not permit a write.
+      responses: *read
+    put:
+      operationId: writeShard
+      summary: Commit a shard's whole content.
+      parameters: &keyed [{$ref: "#/components/parameters/key"}]
+      requestBody: {content: *bytes}
+      responses: &committed
+        "200": {$ref: "#/components/responses/Accepted"}
+        "409": {$ref: "#/components/responses/Rejected"}
+        default: *refusal
+    post:
+      operationId: postShard
+      summary: The same as PUT.
+      parameters: *keyed
+      requestBody: {content: *bytes}
+      responses: *committed
+    delete:
+      operationId: deleteShard
+      summary: Commit a shard's deletion.
+      parameters: *keyed
+      responses: *committed
+  /v1/commits:
+    post:
+      operationId: commit
+      summary: Commit several writes, all or none.
+      parameters: [{$ref: "#/components/parameters/session"}, {$ref: "#/components/parameters/key"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [writes]
+              additionalProperties: false
+              properties:
+                writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
+      responses: *committed
+  /v1/diffs/{name}:
+    get:
+      operationId: readChanges
+      summary: Read a shard as a diff from a version that the session has read. It counts as a GET of the current version.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/session"
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Position"}}
+      responses:
+        "200":
+          description: A unified diff if there is a Diff-From header, and otherwise the whole content.
+          headers:
+            Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+            Diff-From: {schema: {$ref: "#/components/schemas/Position"}}
+          content: *bytes
+        "404": *absent
+        default: *refusal
+  /v1/shards:
+    get:
+      operationId: listShards
+      summary: List the names under a prefix. The listing goes stale when another session creates or deletes a shard there.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - {name: prefix, in: query, description: Empty or ending in a slash., allowEmptyValue: true, schema: {type: string}}
+        - {name: cursor, in: query, description: The next of the page before., schema: {type: string}}
+        - {name: limit, in: query, description: The most names on the page; 10000 at most are sent., schema: {type: integer, minimum: 1, default: 1000}}
+      responses:
+        "200":
+          description: One page, in byte order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shards, next]
+                additionalProperties: false
+                properties:
+                  shards: &names {type: array, items: {type: string}}
+                  next: {type: string, nullable: true}
+        default: *refusal
+  /v1/session:
+    parameters: [{$ref: "#/components/parameters/session"}]
+    get:
+      operationId: showSession
+      summary: Show the reads that count now. This is not itself a read.
+      responses:
+        "200":
+          description: The session's reads.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reads]
+                additionalProperties: false
+                properties:
+                  reads: {type: array, items: {$ref: "#/components/schemas/Read"}}
+                  pruned: {type: boolean, description: The reads are incomplete and every commit is refused.}
+        default: *refusal
+    delete:
+      operationId: resetSession
+      tags: [launchers]
+      summary: Declare that the agent's memory is gone. Never offer this to the agent itself.
+      parameters: *keyed
+      responses: &done
+        "204": {description: Done.}
+        default: *refusal
+  /v1/cluster:
+    get:
+      operationId: showCluster
+      tags: &operators [operators]
+      summary: Show the cluster as this node sees it.
+      responses:
+        "200":
+          description: The cluster.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [leader]
+                properties:
+                  leader: {type: integer, description: The node that orders commits; -1 during an election.}
+        default: *refusal
+  /v1/cluster/nodes/{id}:
+    delete:
+      operationId: removeNode
+      tags: *operators
+      summary: Move a node's replicas elsewhere and take it out of the cluster.
+      parameters: [{name: id, in: path, required: true, schema: {type: integer, minimum: 0}}]
+      responses: *done
+  /v1/admin/tokens:
+    get:
+      operationId: listTokens
+      tags: *operators
+      summary: List the tokens in force.
+      responses:
+        "200":
+          description: The tokens, without their secrets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        default: *refusal
+    post:
+      operationId: issueToken
+      tags: *operators
+      summary: Issue a token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Grant"}
+      responses:
+        "200":
+          description: The token, with the secret that is shown only this once.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Token"
+                  - {type: object, required: [secret], properties: {secret: {type: string}}}
+        default: *refusal
+  /v1/admin/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      tags: *operators
+      summary: Revoke a token.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses: *done
+  /healthz:
+    get:
+      operationId: checkAlive
+      tags: *operators
+      summary: Check that the node is alive.
+      security: []
+      responses: &healthy
+        "200": {description: It is., content: {text/plain: {}}}
+        default: *refusal
+  /readyz:
+    get:
+      operationId: checkReady
+      tags: *operators
+      summary: Check that the node can serve and has caught up, so that the next one may be taken down.
+      security: []
+      responses: *healthy
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: "The user name, if not empty, is the session. The password is the token."}
+  parameters:
+    name:
+      name: name
+      in: path
+      required: true
+      description: 1 to 512 bytes of UTF-8, with / between folders and no empty, . or .. part.
+      schema: {type: string}
+    session:
+      name: Agent-Session
+      in: header
+      description: The session. Required, unless the base URL, the Basic user name or the token names it.
+      schema: {type: string, maxLength: 512}
+    key:
+      name: Idempotency-Key
+      in: header
+      description: The same key with the same request gets the first outcome again. A revised commit needs a new key.
+      schema: {type: string, minLength: 1}
+  headers:
+    Shard-Version:
+      required: true
+      description: The position of the commit that last wrote or deleted the shard; 0 if it never existed.
+      schema: {$ref: "#/components/schemas/Position"}
+    Idempotent-Replayed:
+      description: Present if the outcome is that of an earlier request with the same key.
+      schema: {type: boolean, enum: [true]}
+  responses:
+    Accepted:
+      description: The commit is accepted and durable.
+      headers:
+        Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+        Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [position]
+            additionalProperties: false
+            properties:
+              position: {$ref: "#/components/schemas/Position"}
+    Rejected:
+      description: The commit is rejected as stale_read, unread_target or not_your_turn. Read again, then send a new one.
+      headers:
+        Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+      content: *problem
+    Refusal:
+      description: Nothing was applied, except perhaps after a 503. After 429 or 503, send the same request with the same key.
+      headers:
+        Retry-After: {description: Whole seconds., schema: {type: integer}}
+      content: *problem
+  schemas:
+    Position: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    Write:
+      type: object
+      description: A shard, and exactly one of content, append, edits and delete.
+      required: [shard]
+      additionalProperties: false
+      properties:
+        shard: {type: string}
+        content: {type: string, description: The whole new content.}
+        append: {type: string, description: Text to add at the end.}
+        edits:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            required: [old, new]
+            additionalProperties: false
+            properties:
+              old: {type: string, minLength: 1, description: A passage that occurs exactly once.}
+              new: {type: string}
+        delete: {type: boolean}
+        content_type: {type: string, description: Left out to keep the shard's own.}
+    Read:
+      type: object
+      required: [version]
+      additionalProperties: false
+      properties:
+        shard: {type: string}
+        prefix: &prefix {type: string, description: In place of shard for a listing.}
+        version: {$ref: "#/components/schemas/Position"}
+        carried: &carried {type: boolean, description: The read was made before the session's last accepted commit.}
+    Stale:
+      type: object
+      required: [read, current]
+      additionalProperties: false
+      properties:
+        shard: {type: string}
+        prefix: *prefix
+        read: {$ref: "#/components/schemas/Position"}
+        current: {$ref: "#/components/schemas/Position"}
+        by: {type: string, description: The session that moved it.}
+        carried: *carried
+        diff: {type: string, description: A path on the same host. Fetching it shows the change and counts as a GET of the shard.}
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      additionalProperties: false
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
+            edit_mismatch, too_large, version_gone, overloaded, unavailable, no_session, ambiguous_session, bad_name,
+            bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
+            unsupported_encoding, headers_too_large]
+        detail: {type: string, description: What to do next.}
+        stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
+        shards: *names
+        hidden: {type: integer, description: How many stale reads the token may not see.}
+    Grant:
+      type: object
+      required: [holder]
+      properties:
+        holder: {type: string, description: Tokens with one holder share its sessions.}
+        read: {type: array, items: {type: string}, description: Folders ending in a slash; the empty one holds every shard.}
+        write: {type: array, items: {type: string}, description: Folders that it may read and write.}
+        session: {type: string, description: The one session that the token is for.}
+        scope: {type: string, enum: [session, commit]}
+        reset: {type: boolean}
+        admin: {type: boolean}
+    Token:
+      allOf:
+        - $ref: "#/components/schemas/Grant"
+        - type: object
+          required: [id, issued]
+          properties:
+            id: {type: string}
+            issued: {type: string, format: date-time}
