@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,6 +50,17 @@ func main() {
 	ln, err := net.Listen("tcp", *addr)
 	if err != nil {
 		log.Fatal(err)
+	}
+	if name, algorithm, ok := strings.Cut(*front, "+"); ok { // as in own+cubic
+		*front = name
+		raw, _ := ln.(*net.TCPListener).SyscallConn()
+		_ = raw.Control(func(fd uintptr) {
+			const tcpCongestion = 13 // on Linux
+			err = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, tcpCongestion, algorithm)
+		})
+		if err != nil {
+			log.Fatal(err)
+		}
 	}
 	// The libraries' handlers do the least that the job needs: no tokens, no
 	// checks of names or origins, no look for a hang-up.
