@@ -1,0 +1,57 @@
+# HTTP: our own loop around fasthttp's parser
+
+## The problem
+Each commit brings about 7.5 GETs of 15 KB, so the HTTP front runs more often than anything else. Reading fasthttp's server (v1.80) showed three
+things that it cannot do for us, whatever its speed:
+
+- Read rule 4 needs to know whether the answer was written. The server writes after the handler returns and tells nobody.
+  Wrapping the connection to find out loses its `writev`, which it uses only on a bare socket.
+- It allocates a body of the declared length before any handler can refuse it. Its streaming mode avoids that, at the price of a copy.
+- By default each connection keeps its buffers, the largest body that it ever received among them.
+
+So `internal/httpapi` has its own loop, and keeps the libraries for the parts where mistakes are dangerous: fasthttp parses headers, and net/http chunks.
+
+## Measurements
+The trial is `internal/httpapi/trial` in `f48d52e`: 10,000 bodies of 15 KB in memory, wrk with 1,000 connections, 7.5 GETs to each PUT,
+skewed keys, the server on 2 cores of an AMD EPYC. The machine was shared and busy (load 20 to 37), so differences under about 3 µs mean nothing.
+Variants ran in turn. Our loop did all its checks; the libraries' handlers only set the headers and made a context with a timeout.
+
+| front | µs of server CPU per request, three runs | bytes resident per idle connection |
+|---|---|---|
+| **own loop** | **28.9, 26.7, 28.1** | **7,400** |
+| own loop, not looking for a hang-up | 29.3, 25.8, 23.7 | |
+| fasthttp's server | 37.7, 36.7, 32.9 | 47,100 |
+| fasthttp's server, `ReduceMemoryUsage` | 31.7, 33.1, 30.6 | 6,300 |
+| net/http | 47.2, 54.7, 50.6 | 20,600 |
+
+Memory is one run with 19,900 connections, each after a PUT and a GET; the machine allowed a process 20,000 descriptors, so 50,000 was not measured.
+Behind a real gateway, a connection's stack is larger until the collector shrinks it.
+
+In a profile of our loop, 73% is inside system calls: 57% of the total is the one `writev`, which on loopback also does the client's receiving, and 13% is `read`.
+Parsing the header is 4%, and finding the token and session 3%. Little is left to gain above the kernel.
+
+## Wrong guesses
+- That `ReduceMemoryUsage` would cost CPU, as its documentation says. It was faster in all three runs, probably because a pooled buffer is warm
+  in the cache and one of a thousand private buffers is not. Our loop pools everything but the first kilobyte of a request.
+- That BBR, this kernel's default, was wasting time on pacing. With the listener's congestion control changed, nothing moved:
+  BBR 29.9, 29.4, 26.2; Reno 30.0, 29.9, 24.8; CUBIC 30.0, 26.4, 28.9. Nodes leave it alone.
+
+## Looking for a hang-up
+A write to a client that has closed its connection succeeds, so "delivered" would be true for an agent that timed out and never saw the answer.
+One `poll` for `POLLRDHUP` before the write catches that, also under TLS, where a peek would only find the closing alert. It is 3% of the profile.
+Looking only after slow reads would save most of that, but would make a safety rule depend on a clock. It stays on every read.
+A client that half-closes after sending is taken for gone: it gets its answer, but that read replaces nothing.
+
+## Deadlines
+Requests that arrive within 30 ms of each other share one context, and so one timer. Socket deadlines are moved only once half of their time has passed,
+or when a request needs a second read. A GET on a busy connection touches no timer at all. These were not measured on their own.
+
+## Not tried
+Go reads once more after each answer, finds nothing, and only then waits. Skipping that read means running the whole request inside a
+`RawConn.Read` callback, where a body cannot be waited for. It would save part of the 13%, and cost a second path through the loop.
+
+## Tokens
+- A listing wider than a token's folders is refused, not filtered: its going stale, and its cursors, would reveal the hidden shards.
+- The table is refreshed by the requests that use it, not by a goroutine. One request a second pays a read, and a tokenless node pays nothing.
+- A miss waits for a fetch that began after it arrived. Answering 401 from the cache would fail an agent started right after its token was issued,
+  and agents treat an error as fatal.
