@@ -109,7 +109,7 @@ func (c *client) try(n *node, r *request) {
 	op.EndNanos, c.lastErr = c.clock.Nanos(), err
 	c.release(reusable)
 	if c.history != nil {
-		c.history.Write(op)
+		c.history.record(op)
 	}
 	switch {
 	case errors.Is(err, errHungUp):

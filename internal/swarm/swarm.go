@@ -51,7 +51,7 @@ type Swarm struct {
 	folders map[string]*folder
 	corpus  corpus
 	clock   history.Clock
-	history *history.Writer
+	history *recorder // nil if there is none
 
 	start       time.Time // of the warm-up
 	interrupted atomic.Bool
@@ -106,7 +106,10 @@ func Open(ctx context.Context, c Config) (*Swarm, error) {
 	}
 	err := s.learnScope()
 	if err == nil && c.History != nil {
-		s.history, err = history.NewWriter(c.History, history.Header{Scope: s.scope, ClockUncertainty: c.ClockUncertainty})
+		var w *history.Writer
+		if w, err = history.NewWriter(c.History, history.Header{Scope: s.scope, ClockUncertainty: c.ClockUncertainty}); err == nil {
+			s.history = newRecorder(w)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -124,7 +127,7 @@ func (s *Swarm) Close() error {
 	if s.history == nil {
 		return nil
 	}
-	return s.history.Close()
+	return s.history.close()
 }
 
 // learnScope creates a shard and writes it again without reading it, which

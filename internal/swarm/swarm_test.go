@@ -2,12 +2,16 @@ package swarm
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -125,6 +129,7 @@ func record(t *testing.T, c Config, do func(*Swarm) error) (ops []history.Op) {
 	if !errors.Is(err, io.EOF) {
 		t.Fatal(err)
 	}
+	slices.SortFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.StartNanos, b.StartNanos) })
 	return ops
 }
 
@@ -220,5 +225,22 @@ func TestARefusedTokenStopsTheRun(t *testing.T) {
 	_, err := Open(t.Context(), Config{Workload: tiny(t), Cluster: Cluster{Nodes: []Member{serve(t, newStore())}}})
 	if err == nil || !strings.Contains(err.Error(), "401") {
 		t.Errorf("got %v, want the 401", err)
+	}
+}
+
+func TestOnlyATrustedCertificateIsAccepted(t *testing.T) {
+	server := httptest.NewTLSServer(newStore())
+	defer server.Close()
+	n, err := newNode(server.URL, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := n.dial(); err == nil {
+		t.Error("an unknown authority was trusted")
+	}
+	c := Config{Workload: tiny(t), Cluster: Cluster{Nodes: []Member{{URL: server.URL}}}, TLS: &tls.Config{RootCAs: x509.NewCertPool()}}
+	c.TLS.RootCAs.AddCert(server.Certificate())
+	if ops := record(t, c, (*Swarm).Seed); len(ops) != 5 {
+		t.Errorf("seeding five shards took %d requests", len(ops))
 	}
 }
