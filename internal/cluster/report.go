@@ -13,7 +13,7 @@ type PartitionSet [MaxPartitions / 8]byte
 func (s *PartitionSet) Add(p int) { s[p/8] |= 1 << (p % 8) }
 
 // Has reports whether partition p is in the set.
-func (s *PartitionSet) Has(p int) bool { return s[p/8]&(1<<(p%8)) != 0 }
+func (s *PartitionSet) Has(p int) bool { return uint(p) < MaxPartitions && s[p/8]&(1<<(p%8)) != 0 }
 
 // A Report is what a node tells the leader about itself, several times a second.
 type Report struct {
@@ -24,11 +24,12 @@ type Report struct {
 	Offer Seat
 	// Epoch is that of the map which Whole answers to.
 	Epoch uint64
-	// Whole holds the partitions that it has on disk, with every body, and is
-	// keeping up to date.
-	Whole PartitionSet
-	// Durable is the log index up to which its disk holds all of those.
+	// Stored holds the partitions that it has on disk, up to the log index
+	// Durable at least.
+	Stored  PartitionSet
 	Durable uint64
+	// Whole holds those of them that are up to date and lack no body.
+	Whole PartitionSet
 }
 
 // Fields implements wire.Message.
@@ -37,6 +38,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Offer)
 	wire.Int(c, &r.Epoch)
 	c.Array(r.Whole[:])
+	c.Array(r.Stored[:])
 	wire.Int(c, &r.Durable)
 }
 

@@ -7,8 +7,10 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync"
 )
 
 // ErrMalformed is the error for input that Marshal cannot have made.
@@ -30,6 +32,24 @@ func Writer(buf []byte) Codec { return Codec{buf: buf} }
 // Reader returns a codec that reads buf. Byte slices that it yields point into buf.
 func Reader(buf []byte) Codec { return Codec{buf: buf, reading: true} }
 
+// These spare each pass an allocation: a codec escapes through Message.
+var (
+	writers = sync.Pool{New: func() any { return new(Codec) }}
+	readers = sync.Pool{New: func() any { return new(Codec) }}
+)
+
+// Marshal returns the encodings of the messages, one after the other, in a
+// buffer of just their size.
+func Marshal(messages ...Message) []byte {
+	c := writers.Get().(*Codec)
+	defer writers.Put(c)
+	c.buf = c.buf[:0]
+	for _, m := range messages {
+		m.Fields(c)
+	}
+	return bytes.Clone(c.buf)
+}
+
 // Append adds the encoding of m to buf.
 func Append(buf []byte, m Message) []byte {
 	c := Writer(buf)
@@ -37,13 +57,12 @@ func Append(buf []byte, m Message) []byte {
 	return c.buf
 }
 
-// Marshal returns the encoding of m.
-func Marshal(m Message) []byte { return Append(make([]byte, 0, 128), m) }
-
 // Unmarshal fills m from the whole of buf.
 func Unmarshal(buf []byte, m Message) error {
-	c := Reader(buf)
-	m.Fields(&c)
+	c := readers.Get().(*Codec)
+	defer readers.Put(c)
+	*c = Reader(buf)
+	m.Fields(c)
 	return c.Finish()
 }
 
@@ -137,6 +156,22 @@ func Slice[T any, P interface {
 }](c *Codec, v *[]T) {
 	for i := range Len(c, v) {
 		P(&(*v)[i]).Fields(c)
+	}
+}
+
+// Optional codes a message that may be nil.
+func Optional[T any, P interface {
+	*T
+	Message
+}](c *Codec, v **T) {
+	present := *v != nil
+	if c.Bool(&present); c.reading {
+		if *v = nil; present {
+			*v = new(T)
+		}
+	}
+	if present {
+		P(*v).Fields(c)
 	}
 }
 

@@ -1,0 +1,157 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"readgate/internal/cluster"
+	"readgate/internal/event"
+	"readgate/internal/raftlog"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// The log can be cut at a point this often, in log time or in bytes.
+const (
+	cutPointEvery      = time.Second
+	cutPointEveryBytes = 16 << 20
+)
+
+// applied is what a member derives from the committed log.
+type applied struct {
+	state
+	index, term uint64
+	conf        *pb.ConfState
+	cut         uint64
+
+	// writes has seen every committed write. It is nil while the office has it.
+	writes     *sequencer.Window
+	windowSize int
+
+	// cutPoints are snapshots at which the log could start, oldest first. A
+	// snapshot has no events, so the log must stay until partitions have saved them.
+	cutPoints  []*pb.Snapshot
+	pointTime  time.Duration
+	pointBytes int
+}
+
+func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
+	at := snapshot.GetMetadata()
+	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), windowSize: windowSize}
+	if a.index > 0 {
+		if err := wire.Unmarshal(snapshot.GetData(), &a.state); err != nil {
+			return nil, err
+		}
+	}
+	a.writes = sequencer.NewWindow(windowSize, a.stamp.Position)
+	return a, nil
+}
+
+func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
+	a.index, a.term = e.GetIndex(), e.GetTerm()
+	if e.GetType() == pb.EntryConfChange {
+		change := new(pb.ConfChange)
+		if err := proto.Unmarshal(e.GetData(), change); err != nil {
+			return err
+		}
+		a.conf = node.ApplyConfChange(change)
+		return nil
+	}
+	if len(e.GetData()) == 0 {
+		return nil
+	}
+	batch := event.Open(e.GetData())
+	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
+	if len(batch.Header.Map) > 0 {
+		a.cluster = new(cluster.Map)
+		if err := wire.Unmarshal(batch.Header.Map, a.cluster); err != nil {
+			return err
+		}
+	}
+	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= cutPointEveryBytes {
+		a.cutPoints = append(a.cutPoints, snapshotOf(a.index, a.term, a.conf, a.state))
+		a.pointTime, a.pointBytes = a.stamp.Time, 0
+	}
+	if a.writes == nil {
+		return nil
+	}
+	for batch.Next() {
+		sequencer.Observe(a.writes, &batch.Event)
+	}
+	return batch.Err()
+}
+
+// lendWindow gives the window of writes to a sequencer, which runs ahead of the log.
+func (a *applied) lendWindow() *sequencer.Window {
+	writes := a.writes
+	a.writes = nil
+	return writes
+}
+
+// reclaimWindow starts a new window once the sequencer has stopped.
+// The old one may hold writes that never commit.
+func (a *applied) reclaimWindow() {
+	a.writes = sequencer.NewWindow(a.windowSize, a.stamp.Position)
+}
+
+// cutPoint returns the latest new snapshot at which the leader lets the log start, if any.
+func (a *applied) cutPoint() *pb.Snapshot {
+	var point *pb.Snapshot
+	for len(a.cutPoints) > 0 && a.cutPoints[0].GetMetadata().GetIndex() <= a.cut {
+		point, a.cutPoints = a.cutPoints[0], a.cutPoints[1:]
+	}
+	return point
+}
+
+func (a *applied) voters() []cluster.Seat { return seats(a.conf.GetVoters()) }
+
+// settled reports whether seat is a voter and the map grants it.
+func (a *applied) settled(seat cluster.Seat) bool {
+	return slices.Contains(a.conf.GetVoters(), uint64(seat)) && a.grants(seat)
+}
+
+func (a *applied) grants(seat cluster.Seat) bool {
+	n := a.cluster.Node(seat.Node())
+	return n != nil && n.Seat == seat
+}
+
+func seats(ids []uint64) []cluster.Seat {
+	out := make([]cluster.Seat, len(ids))
+	for i, id := range ids {
+		out[i] = cluster.Seat(id)
+	}
+	slices.Sort(out)
+	return out
+}
+
+// committedVoters returns the voters as of a log's commit index, without running Raft.
+func committedVoters(log *raftlog.Log) ([]cluster.Seat, error) {
+	hard, conf, _ := log.InitialState() // these are in memory
+	next, _ := log.FirstIndex()
+	voters := conf.GetVoters()
+	for next <= hard.GetCommit() {
+		entries, err := log.Entries(next, hard.GetCommit()+1, cutPointEveryBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			next = e.GetIndex() + 1
+			if e.GetType() != pb.EntryConfChange {
+				continue
+			}
+			change := new(pb.ConfChange)
+			if err := proto.Unmarshal(e.GetData(), change); err != nil {
+				return nil, err
+			}
+			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == change.GetNodeId() })
+			if change.GetType() == pb.ConfChangeAddNode {
+				voters = append(voters, change.GetNodeId())
+			}
+		}
+	}
+	return seats(voters), nil
+}

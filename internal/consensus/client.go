@@ -1,0 +1,256 @@
+package consensus
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/cluster"
+	"readgate/internal/rpc"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// Errors of Submit.
+const (
+	// ErrFull means that too many operations are waiting for a leader.
+	ErrFull rpc.Error = "too many operations are waiting for the sequencer"
+	// ErrUnwanted means that the operation was withheld on its caller's word.
+	ErrUnwanted rpc.Error = "the operation is no longer wanted"
+)
+
+const (
+	maxQueuedOps       = 1 << 18
+	maxSubmissionBytes = 1 << 20
+	// resendAfter is how long a leader may take before a submission counts as lost.
+	resendAfter = 500 * time.Millisecond
+)
+
+// An Answer is the sequencer's committed result for one operation.
+type Answer struct {
+	sequencer.Result
+	// Barrier covers every answer given before the operation reached the leader.
+	Barrier readgate.Position
+}
+
+// A Client submits one node's operations to the leader, in batches and in order.
+// It submits them again, to whoever leads, until it has their results.
+type Client struct {
+	rpc       *rpc.Endpoint
+	directory *cluster.Directory
+	id        uint64
+	wake      chan struct{}
+	waiters   sync.Pool
+	stop      context.CancelFunc
+	stopped   chan struct{}
+
+	mu     sync.Mutex
+	queue  []*waiter
+	sent   []sent // oldest first
+	number uint64
+	pace   time.Duration
+}
+
+type sent struct {
+	stream
+	at      time.Time
+	waiters []*waiter
+}
+
+// A waiter is one operation on its way. The client's mutex guards it.
+type waiter struct {
+	op       *sequencer.Op // nil once its caller has given up
+	unwanted func() bool
+	done     chan struct{} // nil if nobody waits
+	answer   Answer
+	err      error
+}
+
+// NewClient registers the client's handlers and starts it.
+func NewClient(endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
+		rpc: endpoint, directory: directory, id: rand.Uint64(),
+		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
+	}
+	c.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
+	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
+	endpoint.OnLost(func(peer string) {
+		if leader, _ := directory.Leader(); leader.Address == peer {
+			c.mu.Lock()
+			c.requeue(len(c.sent))
+			c.mu.Unlock()
+		}
+	})
+	go c.run(ctx)
+	return c
+}
+
+// Stop ends the client's work.
+func (c *Client) Stop() {
+	c.stop()
+	<-c.stopped
+}
+
+// Submit returns the operation's result. After an error it may have been placed.
+//
+// If unwanted is set, it is asked each time that the operation is about to be
+// sent, on another goroutine, but never after Submit has returned.
+func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (Answer, error) {
+	w := c.waiters.Get().(*waiter)
+	w.op, w.unwanted, w.err = op, unwanted, nil
+	if !c.enqueue(w) {
+		return Answer{}, ErrFull
+	}
+	select {
+	case <-w.done:
+		answer, err := w.answer, w.err
+		w.op, w.unwanted = nil, nil
+		c.waiters.Put(w)
+		return answer, err
+	case <-ctx.Done():
+		c.mu.Lock()
+		w.op = nil
+		c.mu.Unlock()
+		return Answer{}, ctx.Err()
+	}
+}
+
+// Post submits an operation whose result nobody waits for. It is placed after
+// any that this client was given earlier, unless the node stops or is overrun.
+func (c *Client) Post(op *sequencer.Op) { c.enqueue(&waiter{op: op}) }
+
+// Barrier returns a position that covers every answer given before the call.
+func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
+	answer, err := c.Submit(ctx, &sequencer.Op{}, nil)
+	return answer.Position, err
+}
+
+func (c *Client) enqueue(w *waiter) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) >= maxQueuedOps {
+		return false
+	}
+	if c.queue = append(c.queue, w); len(c.queue) == 1 {
+		c.signal()
+	}
+	return true
+}
+
+func (c *Client) signal() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) run(ctx context.Context) {
+	defer close(c.stopped)
+	review := time.NewTicker(resendAfter / 10)
+	defer review.Stop()
+	var s submission
+	for changed := c.directory.Changed(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = c.directory.Changed()
+		case <-c.wake:
+		case <-review.C:
+		}
+		leader, alive := c.directory.Leader()
+		pace, ok := c.fill(&s, leader, alive)
+		if !ok {
+			continue
+		}
+		if !c.rpc.Notify(leader.Address, rpc.Submission, &s) {
+			c.mu.Lock()
+			c.requeue(len(c.sent))
+			c.mu.Unlock()
+			pace = tickEvery
+		}
+		if pace > minPause {
+			time.Sleep(pace)
+		}
+	}
+}
+
+// minPause is the shortest pause that is worth a timer.
+const minPause = 200 * time.Microsecond
+
+// fill moves queued operations into s. It reports whether there were any, and
+// how long to leave before the next submission.
+func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace time.Duration, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.sent) > 0 && (c.sent[0].term != leader.Term || time.Since(c.sent[0].at) > resendAfter) {
+		c.requeue(len(c.sent))
+	}
+	if !alive {
+		c.queue = slices.DeleteFunc(c.queue, func(w *waiter) bool { return w.op == nil })
+		return 0, false
+	}
+	ops, taken := wire.Writer(s.ops[:0]), 0
+	waiters := make([]*waiter, 0, len(c.queue))
+	for ; taken < len(c.queue) && len(ops.Buffer()) < maxSubmissionBytes; taken++ {
+		switch w := c.queue[taken]; {
+		case w.op == nil:
+		case w.unwanted != nil && w.unwanted():
+			w.finish(Answer{}, ErrUnwanted)
+		default:
+			w.op.Fields(&ops)
+			waiters = append(waiters, w)
+		}
+	}
+	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
+		c.signal()
+	}
+	if len(waiters) == 0 {
+		return 0, false
+	}
+	c.number++
+	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops.Buffer()
+	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters})
+	return c.pace / 2, true
+}
+
+// requeue gives up on the oldest n submissions, and puts their operations first in the queue.
+func (c *Client) requeue(n int) {
+	if n == 0 {
+		return
+	}
+	var again []*waiter
+	for _, s := range c.sent[:n] {
+		again = append(again, s.waiters...)
+	}
+	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
+	c.signal()
+}
+
+func (c *Client) onVerdicts(_ string, v *verdicts) {
+	c.directory.Learn(v.stamp, nil)
+	c.mu.Lock()
+	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
+	if i < 0 || len(v.results) != len(c.sent[i].waiters) {
+		c.mu.Unlock()
+		return
+	}
+	c.requeue(i) // the leader answers in order, so these were lost
+	waiters := c.sent[0].waiters
+	c.sent, c.pace = slices.Delete(c.sent, 0, 1), v.pace
+	c.mu.Unlock()
+	for j, w := range waiters {
+		w.finish(Answer{v.results[j], v.barrier}, nil)
+	}
+}
+
+func (w *waiter) finish(answer Answer, err error) {
+	if w.done != nil {
+		w.answer, w.err = answer, err
+		w.done <- struct{}{}
+	}
+}

@@ -1,0 +1,269 @@
+// Package consensus runs the sequencer on Raft.
+//
+// Every node has a Peer, which reports to the members and learns from them who
+// leads and who holds what. A node that the map gives a seat is also a member:
+// it replicates the log, and while it leads it orders operations and maintains
+// the map. A Client submits operations to the leader, and a Feed follows what
+// has committed.
+//
+// Raft is safe only if members never forget, yet any start may be from an old or
+// empty disk. So a node never votes on the word of its disk alone; see seat.go.
+package consensus
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"readgate/internal/cluster"
+	"readgate/internal/placement"
+	"readgate/internal/raftlog"
+	"readgate/internal/rpc"
+	"readgate/internal/watermark"
+	"readgate/internal/wire"
+)
+
+// Timing. An election starts 300 to 400 ms after the leader's last word, or at
+// once if its connections break.
+const (
+	tickEvery     = 10 * time.Millisecond
+	pulseTicks    = 10
+	silentAfter   = 5 * pulseTicks * tickEvery
+	inboxMessages = 4096
+)
+
+// Config is what a Peer needs.
+type Config struct {
+	// Self is this node, without a seat.
+	Self cluster.Node
+	// Seeds are addresses at which to look for the cluster.
+	Seeds     []string
+	Log       *raftlog.Log
+	RPC       *rpc.Endpoint
+	Directory *cluster.Directory
+	Logger    *slog.Logger
+	Fatal     func(error)
+	// Holdings fills in what a report says about partitions.
+	Holdings func(*cluster.Report)
+
+	Placement placement.Policy
+	// WindowSize is the least number of shards whose last write the sequencer remembers.
+	WindowSize int
+	// LogBytes is how much log is kept for absent nodes. At twice that, which
+	// means that partitions cannot save what they apply, operations are shed.
+	LogBytes int64
+}
+
+// A Peer is one node's part in the cluster's consensus.
+type Peer struct {
+	Config
+	// inbox is how other goroutines reach the one that owns the fields below.
+	inbox     chan func()
+	durable   durableQueue
+	committed watermark.Mark // the log index applied here
+	silent    atomic.Pointer[[]cluster.NodeID]
+	voting    atomic.Bool
+	stop      context.CancelFunc
+	stopped   chan struct{}
+
+	offer     cluster.Seat
+	search    *search // set while the node may yet resume the seat on its disk
+	member    *member // set while it runs Raft
+	addresses map[cluster.NodeID]string
+	retiring  bool // it is shutting down and will not stand for election
+	ticks     int
+}
+
+// Found writes the log with which a founding member of a cluster starts.
+func Found(log *raftlog.Log, self cluster.NodeID, genesis *cluster.Map) {
+	var contacts []string
+	conf := new(pb.ConfState)
+	for _, n := range genesis.Nodes {
+		if n.Seat != 0 {
+			conf.Voters, contacts = append(conf.Voters, uint64(n.Seat)), append(contacts, n.Address)
+		}
+	}
+	log.SetContacts(contacts)
+	if seat := genesis.Node(self).Seat; seat != 0 {
+		log.TakeSeat(seat, genesis.Epoch)
+		snapshot := snapshotOf(GenesisIndex, 1, conf, state{cluster: genesis})
+		log.Append(snapshot, nil, &pb.HardState{Term: new(uint64(1)), Commit: new(GenesisIndex)}, func() {})
+	}
+}
+
+// GenesisIndex is the log index at which a cluster starts, with every partition empty.
+const GenesisIndex uint64 = 1
+
+func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     wire.Marshal(&s),
+		Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: pb.EnsureConfState(conf)},
+	}
+}
+
+// NewPeer registers the peer's handlers. Call Start once the endpoint has started.
+func NewPeer(cfg Config) *Peer {
+	p := &Peer{
+		Config: cfg, inbox: make(chan func(), inboxMessages),
+		stopped: make(chan struct{}), addresses: map[cluster.NodeID]string{},
+	}
+	p.durable.ready = make(chan struct{}, 1)
+	p.silent.Store(new([]cluster.NodeID))
+	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
+		if m := new(pb.Message); proto.Unmarshal(e.message, m) == nil {
+			p.post(func() { p.onRaft(from, e.mark, m) })
+		}
+	})
+	rpc.OnNotice(p.RPC, rpc.Pulse, func(_ string, m *pulse) { p.post(func() { p.onPulse(m) }) })
+	rpc.OnNotice(p.RPC, rpc.Echo, func(from string, m *echo) { p.post(func() { p.onEcho(from, m) }) })
+	rpc.OnNotice(p.RPC, rpc.Submission, func(from string, s *submission) {
+		s.from = from
+		p.post(func() {
+			if o := p.office(); o != nil {
+				o.admit(s)
+			}
+		})
+	})
+	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
+		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
+	})
+	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
+	p.RPC.OnLost(func(peer string) {
+		p.post(func() {
+			if p.member != nil {
+				p.member.onLost(peer)
+			}
+		})
+	})
+	return p
+}
+
+// Start runs the peer until Stop.
+func (p *Peer) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	p.stop, p.offer, p.search = stop, cluster.NewSeat(p.Self.ID, rand.Uint64()), p.newSearch()
+	go p.run(ctx)
+}
+
+// Stop ends the peer's work.
+func (p *Peer) Stop() {
+	p.stop()
+	<-p.stopped
+}
+
+// post queues work for the peer's goroutine. When that is too far behind the
+// work is dropped, like any message.
+func (p *Peer) post(f func()) {
+	select {
+	case p.inbox <- f:
+	default:
+	}
+}
+
+func (p *Peer) run(ctx context.Context) {
+	defer close(p.stopped)
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	due := time.NewTimer(time.Hour) // when the leader may propose its next batch
+	defer due.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case f := <-p.inbox:
+			f()
+		case <-p.durable.ready:
+		case <-due.C:
+		case <-ticker.C:
+			p.tick()
+		}
+		// Take all that has arrived, so that one batch and one sync serve it.
+		for n := len(p.inbox); n > 0; n-- {
+			(<-p.inbox)()
+		}
+		if p.member != nil {
+			if wait := p.member.advance(); wait > 0 {
+				due.Reset(wait)
+			}
+		}
+	}
+}
+
+func (p *Peer) tick() {
+	if p.ticks%pulseTicks == 0 {
+		p.sendPulses()
+	}
+	p.ticks++
+	p.reviewSeat()
+	if p.member != nil {
+		p.member.tick()
+	}
+}
+
+// office returns the leader's state if this node is ordering operations.
+func (p *Peer) office() *office {
+	if p.member == nil {
+		return nil
+	}
+	return p.member.office
+}
+
+// Voting reports whether the node has a vote in the sequencer, and the
+// sequencer is not in the middle of replacing a member.
+func (p *Peer) Voting() bool { return p.voting.Load() }
+
+// Silent returns the nodes from which the leader has not heard lately.
+func (p *Peer) Silent() []cluster.NodeID { return *p.silent.Load() }
+
+// HandOver passes the lead to another member, if this node has it, and keeps
+// the node from taking it again. It returns when that is done or ctx ends.
+func (p *Peer) HandOver(ctx context.Context) {
+	for {
+		leads := make(chan bool, 1)
+		p.post(func() {
+			p.retiring = true
+			leads <- p.member != nil && p.member.handOver()
+		})
+		select {
+		case still := <-leads:
+			if !still {
+				return
+			}
+			time.Sleep(tickEvery)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A durableQueue holds Raft's messages to itself that have waited for the disk.
+// Unlike the inbox it never drops one.
+type durableQueue struct {
+	mu       sync.Mutex
+	messages []*pb.Message
+	ready    chan struct{}
+}
+
+func (q *durableQueue) push(m *pb.Message) {
+	q.mu.Lock()
+	q.messages = append(q.messages, m)
+	q.mu.Unlock()
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (q *durableQueue) drain() []*pb.Message {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	messages := q.messages
+	q.messages = nil
+	return messages
+}

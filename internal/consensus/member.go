@@ -1,0 +1,317 @@
+package consensus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"readgate/internal/cluster"
+	"readgate/internal/raftlog"
+	"readgate/internal/rpc"
+)
+
+const (
+	heartbeatTicks = 5
+	// leaseTicks is how long a follower ignores candidates after a leader's word,
+	// and how long a leader lasts without a majority.
+	leaseTicks = 28
+	// A follower stands after 300 to 400 ms of silence, drawn here and not by Raft,
+	// whose range of one to two leases would make failover slow.
+	patienceTicks, patienceSpreadTicks = 30, 10
+	// After a lost election, or a broken connection to the leader, it takes less.
+	retryTicks, retrySpreadTicks = 6, 10
+)
+
+// A member runs Raft in one seat. The peer's goroutine owns it.
+type member struct {
+	*Peer
+	seat    cluster.Seat
+	raft    *raft.RawNode
+	applied *applied
+	office  *office // set while it leads and has applied all earlier terms
+
+	standIn   int       // ticks until it stands for election
+	holdUntil time.Time // before which it does not
+	lastLed   time.Time // when it last heard from a leader
+}
+
+func newMember(p *Peer, holdOff time.Duration) (*member, error) {
+	m := &member{Peer: p, seat: p.Log.Standing().Seat, holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks)}
+	snapshot, _ := p.Log.Snapshot() // it is in memory
+	var err error
+	if m.applied, err = restore(snapshot, p.WindowSize); err != nil {
+		return nil, err
+	}
+	m.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(m.seat), Storage: p.Log, Logger: raftLogger{p.Logger},
+		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 8 << 20,
+		MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	return m, err
+}
+
+// leader returns the seat that this member follows, or 0.
+func (m *member) leader() cluster.Seat {
+	status := m.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > leaseTicks*tickEvery {
+		return 0
+	}
+	return cluster.Seat(status.Lead)
+}
+
+// retired reports whether Raft can do without this seat, which a map no longer grants.
+func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
+	if known == nil || known.Epoch < m.Log.Standing().Mark.Epoch || granted == m.seat {
+		return false
+	}
+	// A removed member may never be sent its own removal. A leader that the
+	// directory hears from, and Raft does not, has gone on without it.
+	_, alive := m.Directory.Leader()
+	return alive && m.leader() == 0 && time.Since(m.lastLed) > 2*time.Second
+}
+
+func (m *member) tick() {
+	if m.raft.BasicStatus().RaftState == raft.StateLeader {
+		m.raft.Tick()
+		m.lastLed = time.Now()
+		if m.office != nil {
+			m.office.tick()
+		}
+		return
+	}
+	if time.Since(m.lastLed) > leaseTicks*tickEvery {
+		_ = m.raft.ForgetLeader() // it cannot fail
+	}
+	if m.standIn--; m.standIn <= 0 && !m.retiring && time.Now().After(m.holdUntil) {
+		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
+		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
+			m.standIn += patienceTicks // votes wait for disks, which may be slow
+			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(patienceTicks)) * tickEvery)
+		}
+		_ = m.raft.Campaign() // as above
+	}
+}
+
+// onLost starts an election at once if the leader's process seems to be gone.
+// If it is not, the other members still hear it and refuse their pre-votes.
+func (m *member) onLost(peer string) {
+	lead := cluster.Seat(m.raft.BasicStatus().Lead)
+	if lead == 0 || lead == m.seat || m.address(lead.Node()) != peer {
+		return
+	}
+	_ = m.raft.ForgetLeader() // it cannot fail
+	// Members stand one after the other, so that they do not split the vote.
+	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.Seat) bool { return s == lead })
+	m.standIn = 1 + 2*max(0, slices.Index(others, m.seat))
+}
+
+func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
+	sender := cluster.Seat(msg.GetFrom()).Node()
+	p.addresses[sender] = from
+	p.Log.Remember(sender, mark)
+	m := p.member
+	if m == nil || cluster.Seat(msg.GetTo()) != m.seat {
+		return
+	}
+	switch msg.GetType() {
+	case pb.MsgApp:
+		if p.Log.Backlogged() {
+			return
+		}
+	case pb.MsgHeartbeat:
+		if own := p.Log.Standing(); msg.GetTerm() >= own.Term && msg.GetCommit() > own.LastIndex {
+			p.stand("the leader has had acknowledgements that this disk does not bear out")
+			return
+		}
+	case pb.MsgTimeoutNow:
+		if p.retiring {
+			return
+		}
+	}
+	before := m.raft.BasicStatus()
+	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
+	switch status := m.raft.BasicStatus(); {
+	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
+		m.lastLed, m.holdUntil = time.Now(), time.Time{}
+		fallthrough
+	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
+		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
+	}
+}
+
+// advance does all that Raft has asked for. If the leader has operations that
+// are not yet due, it returns how long until they are.
+func (m *member) advance() (wait time.Duration) {
+	for {
+		for _, msg := range m.durable.drain() {
+			if cluster.Seat(msg.GetTo()) == m.seat {
+				_ = m.raft.Step(msg) // see onRaft
+			}
+		}
+		for m.raft.HasReady() {
+			if err := m.handle(m.raft.Ready()); err != nil {
+				m.Fatal(err)
+				m.stand(err.Error())
+				return 0
+			}
+		}
+		m.reviewOffice()
+		if m.office != nil {
+			wait = m.office.propose()
+		}
+		if !m.raft.HasReady() {
+			return wait
+		}
+	}
+}
+
+func (m *member) handle(ready raft.Ready) error {
+	// Raft puts its messages to storage last: followers get a batch as early as they can.
+	for _, msg := range ready.Messages {
+		var err error
+		switch msg.GetType() {
+		case pb.MsgStorageAppend:
+			err = m.store(msg)
+		case pb.MsgStorageApply:
+			err = m.apply(msg)
+		default:
+			m.send(msg)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// store appends to the log. Raft may read the entries back at once, and apply
+// those that a majority has; but no vote or acknowledgement leaves, or counts
+// here, until they are durable.
+func (m *member) store(msg *pb.Message) error {
+	var visible []*pb.Message
+	var promises []func()
+	for _, r := range msg.GetResponses() {
+		switch {
+		case r.GetType() == pb.MsgStorageAppendResp:
+			visible = append(visible, r)
+		case cluster.Seat(r.GetTo()) == m.seat:
+			promises = append(promises, func() { m.durable.push(r) })
+		default:
+			address := m.address(cluster.Seat(r.GetTo()).Node())
+			promises = append(promises, func() { m.transmit(address, r) })
+		}
+	}
+	hard := &pb.HardState{Term: msg.Term, Vote: msg.Vote, Commit: msg.Commit}
+	m.Log.Append(msg.GetSnapshot(), msg.GetEntries(), hard, func() {
+		for _, keep := range promises {
+			keep()
+		}
+	})
+	if !raft.IsEmptySnap(msg.GetSnapshot()) {
+		var err error
+		if m.applied, err = restore(msg.GetSnapshot(), m.WindowSize); err != nil {
+			return err
+		}
+	}
+	return m.step(visible)
+}
+
+func (m *member) apply(msg *pb.Message) error {
+	m.reviewOffice()
+	for _, e := range msg.GetEntries() {
+		if err := m.applied.apply(e, m.raft); err != nil {
+			return fmt.Errorf("apply log entry %d: %w", e.GetIndex(), err)
+		}
+	}
+	m.Directory.Learn(m.applied.stamp, m.applied.cluster)
+	m.committed.Raise(m.applied.index)
+	if m.office != nil {
+		m.office.release()
+	}
+	if snapshot := m.applied.cutPoint(); snapshot != nil {
+		m.Log.Compact(snapshot)
+	}
+	m.voting.Store(m.applied.settled(m.seat))
+	return m.step(msg.GetResponses())
+}
+
+func (m *member) step(messages []*pb.Message) error {
+	for _, msg := range messages {
+		if err := m.raft.Step(msg); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *member) send(msg *pb.Message) {
+	to := msg.GetTo()
+	if msg.GetType() == pb.MsgSnap {
+		// The snapshot is of the log's start, which may be from before the receiver
+		// was added; Raft would ignore it. Naming it as a learner changes no majority.
+		conf := msg.GetSnapshot().GetMetadata().GetConfState()
+		if !slices.Contains(conf.GetVoters(), to) && !slices.Contains(conf.GetLearners(), to) {
+			conf.Learners = append(conf.Learners, to)
+		}
+		defer m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it is lost, Raft probes and sends another
+	}
+	if !m.transmit(m.address(cluster.Seat(to).Node()), msg) {
+		m.raft.ReportUnreachable(to)
+	}
+}
+
+// transmit may be called from any goroutine.
+func (p *Peer) transmit(address string, msg *pb.Message) bool {
+	encoded, err := proto.Marshal(msg)
+	return err == nil && address != "" && p.RPC.Notify(address, rpc.Raft, &envelope{p.Log.Standing().Mark, encoded})
+}
+
+// reviewOffice opens the office once a new leader has applied an entry of its
+// own term, and with it every earlier one; and closes it when the term is over.
+func (m *member) reviewOffice() {
+	status := m.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if m.office != nil && (!leads || status.GetTerm() != m.office.term) {
+		m.Logger.Info("no longer leading", "term", m.office.term)
+		m.applied.reclaimWindow()
+		m.office, m.standIn = nil, patienceTicks+rand.IntN(patienceSpreadTicks)
+	}
+	if m.office == nil && leads && m.applied.term == status.GetTerm() {
+		m.Logger.Info("leading", "term", status.GetTerm())
+		m.office = openOffice(m)
+		for _, n := range m.applied.cluster.Nodes {
+			m.sendEcho(n.ID, n.Address, m.applied.cluster.Epoch-1)
+		}
+	}
+}
+
+// handOver asks the voter that is furthest along to lead. It reports whether
+// this member still leads and has anyone to ask.
+func (m *member) handOver() bool {
+	status := m.raft.Status()
+	if status.RaftState != raft.StateLeader {
+		return false
+	}
+	var heir uint64
+	for id, p := range status.Progress {
+		granted := m.applied.cluster.Node(cluster.Seat(id).Node())
+		if id == status.ID || p.IsLearner || granted == nil || uint64(granted.Seat) != id {
+			continue
+		}
+		if heir == raft.None || p.Match > status.Progress[heir].Match {
+			heir = id
+		}
+	}
+	if heir != raft.None && status.LeadTransferee == raft.None {
+		m.raft.TransferLeader(heir)
+	}
+	return heir != raft.None
+}

@@ -1,0 +1,153 @@
+package consensus
+
+import (
+	"time"
+
+	"readgate"
+	"readgate/internal/cluster"
+	"readgate/internal/raftlog"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// An envelope carries a Raft message, and the sender's mark for the receiver to remember.
+type envelope struct {
+	mark    raftlog.Mark
+	message []byte
+}
+
+func (e *envelope) Fields(c *wire.Codec) {
+	e.mark.Fields(c)
+	c.Bytes(&e.message)
+}
+
+// A pulse is a node's regular word to the members.
+type pulse struct {
+	report cluster.Report
+	mark   raftlog.Mark
+}
+
+func (p *pulse) Fields(c *wire.Codec) {
+	p.report.Fields(c)
+	p.mark.Fields(c)
+}
+
+// An echo answers a pulse.
+type echo struct {
+	from     cluster.NodeID
+	standing raftlog.Standing
+	seated   bool         // it is running Raft
+	leads    uint64       // the term in which it is ordering operations, or 0
+	follows  bool         // it has lately heard from a leader other than the asker
+	yours    raftlog.Mark // the furthest it has known the asker's disk
+	stamp    cluster.Stamp
+	cluster  *cluster.Map     // if the asker's is older
+	silent   []cluster.NodeID // from a leader: nodes that have stopped reporting
+}
+
+func (e *echo) Fields(c *wire.Codec) {
+	wire.Int(c, &e.from)
+	e.standing.Fields(c)
+	c.Bool(&e.seated)
+	wire.Int(c, &e.leads)
+	c.Bool(&e.follows)
+	e.yours.Fields(c)
+	e.stamp.Fields(c)
+	wire.Optional(c, &e.cluster)
+	wire.Ints(c, &e.silent)
+}
+
+// A stream numbers one client's submissions. A leader takes only those meant
+// for its term, and only in order, so once a client has the results of one it
+// knows that the earlier ones were placed before it or never will be.
+type stream struct {
+	term, client, number uint64
+}
+
+func (s *stream) Fields(c *wire.Codec) {
+	wire.Int(c, &s.term)
+	wire.Int(c, &s.client)
+	wire.Int(c, &s.number)
+}
+
+// A submission is a client's operations since its last.
+type submission struct {
+	stream
+	ops []byte // encoded one after the other
+
+	from string // not sent
+}
+
+func (s *submission) Fields(c *wire.Codec) {
+	s.stream.Fields(c)
+	c.Bytes(&s.ops)
+}
+
+// verdicts answers a submission, once the batch that it went into has committed.
+type verdicts struct {
+	stream
+	stamp   cluster.Stamp
+	barrier readgate.Position
+	pace    time.Duration // the time that the leader is leaving between batches
+	results []sequencer.Result
+}
+
+func (v *verdicts) Fields(c *wire.Codec) {
+	v.stream.Fields(c)
+	v.stamp.Fields(c)
+	wire.Int(c, &v.barrier)
+	wire.Int(c, &v.pace)
+	wire.Slice(c, &v.results)
+}
+
+// A feedRequest asks for some partitions' events after a log index.
+type feedRequest struct {
+	after      uint64
+	partitions cluster.PartitionSet
+}
+
+func (r *feedRequest) Fields(c *wire.Codec) {
+	wire.Int(c, &r.after)
+	c.Array(r.partitions[:])
+}
+
+// An Entry is a committed batch of events.
+type Entry struct {
+	Index uint64
+	Batch []byte // empty in the entries that Raft makes for itself
+}
+
+// Fields implements wire.Message.
+func (e *Entry) Fields(c *wire.Codec) {
+	wire.Int(c, &e.Index)
+	c.Bytes(&e.Batch)
+}
+
+// A Stretch is consecutive entries of the log.
+type Stretch struct {
+	Entries []Entry
+	// More is set if its source had already committed later ones.
+	More bool
+}
+
+// Fields implements wire.Message.
+func (s *Stretch) Fields(c *wire.Codec) {
+	wire.Slice(c, &s.Entries)
+	c.Bool(&s.More)
+}
+
+// A removal asks the leader to take a node out of the cluster.
+type removal struct{ node cluster.NodeID }
+
+func (r *removal) Fields(c *wire.Codec) { wire.Int(c, &r.node) }
+
+// state is all that members replicate besides the events: Raft's snapshot.
+type state struct {
+	stamp   cluster.Stamp
+	cluster *cluster.Map
+}
+
+func (s *state) Fields(c *wire.Codec) {
+	s.stamp.Fields(c)
+	wire.Optional(c, &s.cluster)
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"readgate/internal/cluster"
+	"readgate/internal/event"
+	"readgate/internal/rpc"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+const (
+	// Under load the leader leaves time between batches, since a round of Raft costs
+	// the same however little it carries. The gap grows with the last batch, so an
+	// idle cluster does not wait at all.
+	pacePerOp = 40 * time.Microsecond
+	maxPace   = 3 * time.Millisecond
+	// idleBatchEvery keeps log time moving when there is nothing to order.
+	idleBatchEvery = 200 * time.Millisecond
+
+	maxBatchBytes    = 1 << 20
+	maxBatchesFlying = 4
+	maxWaitingBytes  = 64 << 20
+	// activityShare is the window of writes' size over that of sessions and keys.
+	activityShare = 32
+)
+
+// An office is a leader's state for one term.
+type office struct {
+	*member
+	steward
+	term      uint64
+	sequencer *sequencer.Sequencer
+	opened    time.Time
+	openedAt  time.Duration // in log time
+
+	latest       map[uint64]uint64 // by client, the number of its last submission
+	waiting      []*submission
+	waitingBytes int
+	flying       []flight
+	proposed     time.Time
+	pace         time.Duration
+	op           sequencer.Op // reused
+}
+
+// A flight is a proposed batch, and what to tell its clients when it commits.
+type flight struct {
+	index   uint64
+	answers []answer
+}
+
+type answer struct {
+	to       string
+	verdicts verdicts
+}
+
+func openOffice(m *member) *office {
+	a := m.applied
+	return &office{
+		member: m, steward: newSteward(a.cluster), term: a.term,
+		sequencer: sequencer.New(a.stamp.Position, a.lendWindow(), max(2, m.WindowSize/activityShare)),
+		opened:    time.Now(), openedAt: a.stamp.Time, latest: map[uint64]uint64{},
+	}
+}
+
+func (o *office) admit(s *submission) {
+	if s.term != o.term || s.number <= o.latest[s.client] || o.waitingBytes > maxWaitingBytes {
+		return
+	}
+	o.latest[s.client] = s.number
+	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
+}
+
+// propose orders the waiting operations into a batch, if one is due. If one
+// will be due by the clock alone, it returns how long until then.
+func (o *office) propose() time.Duration {
+	since, status := time.Since(o.proposed), o.raft.BasicStatus()
+	switch {
+	case len(o.waiting) == 0 && o.next == nil && since < idleBatchEvery,
+		len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
+		status.LeadTransferee != raft.None: // Raft would drop it
+		return 0
+	case since < o.pace && o.waitingBytes < maxBatchBytes:
+		return o.pace - since
+	}
+	header := event.Header{
+		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
+		Barrier:    o.applied.stamp.Position,
+		WallMillis: time.Now().UnixMilli(),
+		Cut:        o.cut,
+	}
+	if status.GetCommit() > o.applied.index {
+		header.Barrier = o.sequencer.Position() // followers may have answered from beyond what is applied here
+	}
+	if o.next != nil {
+		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
+	}
+	o.sequencer.Open(header, o.current)
+	answers, ops := o.order()
+	o.proposed, o.pace = time.Now(), min(maxPace, time.Duration(ops)*pacePerOp)
+	for i := range answers {
+		v := &answers[i].verdicts
+		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
+	}
+	// advance has stored all that Raft had, so the batch goes at the next index.
+	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
+	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
+		// The sequencer has run ahead of a log that will not follow.
+		o.stand("a batch was dropped: " + err.Error())
+		o.member.office = nil
+	}
+	return 0
+}
+
+// order puts waiting submissions through the sequencer until the batch is full.
+func (o *office) order() (answers []answer, ops int) {
+	shed := o.Log.Bytes() > 2*o.LogBytes
+	taken := 0
+	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
+		s := o.waiting[taken]
+		v := verdicts{stream: s.stream}
+		for c := wire.Reader(s.ops); len(c.Buffer()) > 0; ops++ {
+			if o.op.Fields(&c); c.Buffer() == nil {
+				break // malformed: the client sees too few results
+			}
+			result := sequencer.Result{Status: sequencer.Shed}
+			if !shed || o.op.Read == nil && o.op.Commit == nil {
+				result = o.sequencer.Order(&o.op)
+			}
+			v.results = append(v.results, result)
+		}
+		answers = append(answers, answer{s.from, v})
+		o.waitingBytes -= len(s.ops)
+	}
+	clear(o.waiting[:taken])
+	o.waiting = o.waiting[taken:]
+	return answers, ops
+}
+
+// release sends the results of the batches that have committed.
+func (o *office) release() {
+	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
+		for i := range o.flying[0].answers {
+			a := &o.flying[0].answers[i]
+			o.RPC.Notify(a.to, rpc.Verdicts, &a.verdicts)
+		}
+		o.flying = o.flying[1:]
+	}
+}

@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"slices"
+
+	"readgate/internal/cluster"
+	"readgate/internal/rpc"
+)
+
+// sendPulses reports to the members. A node that has no leader also tries every
+// other address that it knows.
+func (p *Peer) sendPulses() {
+	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer}, mark: p.Log.Standing().Mark}
+	if p.member != nil {
+		m.report.Node.Seat = p.member.seat
+	}
+	known := p.Directory.Map()
+	if known != nil {
+		m.report.Epoch = known.Epoch
+	}
+	p.Holdings(&m.report)
+
+	members := p.Log.Contacts()
+	if known != nil {
+		members = nil
+		for _, n := range known.Nodes {
+			if n.Seat != 0 {
+				members = append(members, n.Address)
+			}
+		}
+	}
+	targets := slices.Clone(members)
+	if leader, alive := p.Directory.Leader(); alive {
+		p.Log.SetContacts(members)
+		targets = append(targets, leader.Address)
+	} else {
+		targets = slices.Concat(targets, p.Seeds, p.Log.Contacts())
+		for _, n := range known.AllNodes() {
+			targets = append(targets, n.Address)
+		}
+	}
+	slices.Sort(targets)
+	for _, address := range slices.Compact(targets) {
+		p.RPC.Notify(address, rpc.Pulse, m)
+	}
+}
+
+func (p *Peer) onPulse(m *pulse) {
+	from := m.report.Node
+	p.addresses[from.ID] = from.Address
+	if m.mark.Epoch != 0 {
+		p.Log.Remember(from.ID, m.mark)
+	}
+	if o := p.office(); o != nil {
+		o.hear(&m.report)
+	}
+	p.sendEcho(from.ID, from.Address, m.report.Epoch)
+}
+
+// sendEcho tells a node, whose map is of the given epoch, what this one knows.
+func (p *Peer) sendEcho(to cluster.NodeID, address string, epoch uint64) {
+	e := &echo{from: p.Self.ID, standing: p.Log.Standing(), yours: p.Log.Remembered()[to], seated: p.member != nil}
+	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
+		e.cluster = known
+	}
+	e.stamp = p.Directory.Stamp()
+	if p.member != nil {
+		lead := p.member.leader()
+		e.follows = lead != 0 && lead.Node() != to
+	}
+	if o := p.office(); o != nil {
+		e.leads, e.silent = o.term, o.silent()
+	}
+	p.RPC.Notify(address, rpc.Echo, e)
+}
+
+func (p *Peer) onEcho(from string, e *echo) {
+	p.addresses[e.from] = from
+	p.Directory.Learn(e.stamp, e.cluster)
+	if e.leads != 0 {
+		p.Directory.Follow(cluster.Leader{Node: e.from, Address: from, Term: e.leads})
+		p.silent.Store(&e.silent)
+	}
+	if p.search != nil && e.from != p.Self.ID {
+		p.search.hear(e)
+	}
+}
+
+// address returns where a node was last heard from, or else where the map puts it.
+func (p *Peer) address(id cluster.NodeID) string {
+	if address, ok := p.addresses[id]; ok {
+		return address
+	}
+	for _, n := range p.Directory.Map().AllNodes() {
+		if n.ID == id {
+			return n.Address
+		}
+	}
+	return ""
+}

@@ -1,0 +1,208 @@
+package consensus
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"readgate/internal/cluster"
+	"readgate/internal/placement"
+	"readgate/internal/rpc"
+)
+
+// A steward is the part of the leader's office that looks after the cluster: it
+// keeps the map true to the nodes, Raft true to the map, and the log short.
+type steward struct {
+	current *cluster.Map // in force at the end of the proposed log
+	next    *cluster.Map // to go out with the next batch
+	cut     uint64
+	reports map[cluster.NodeID]received
+}
+
+type received struct {
+	*cluster.Report
+	at time.Time
+}
+
+func newSteward(current *cluster.Map) steward {
+	return steward{current: current, reports: map[cluster.NodeID]received{}}
+}
+
+func (o *office) hear(r *cluster.Report) {
+	// A second host that claims a live node's ID must not speak for it.
+	if old, ok := o.reports[r.Node.ID]; ok && old.Node.Address != r.Node.Address && time.Since(old.at) < silentAfter {
+		return
+	}
+	o.reports[r.Node.ID] = received{r, time.Now()}
+}
+
+func (o *office) health() map[cluster.NodeID]cluster.Health {
+	health := make(map[cluster.NodeID]cluster.Health, len(o.current.Nodes))
+	for _, n := range o.current.Nodes {
+		health[n.ID] = cluster.Health{Silent: time.Since(o.opened)}
+	}
+	for id, r := range o.reports {
+		health[id] = cluster.Health{Report: r.Report, Silent: time.Since(r.at)}
+	}
+	return health
+}
+
+func (o *office) silent() (nodes []cluster.NodeID) {
+	for _, n := range o.current.Nodes {
+		last := o.opened
+		if r, ok := o.reports[n.ID]; ok {
+			last = r.at
+		}
+		if time.Since(last) > silentAfter {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+func (o *office) tick() {
+	if o.ticks%(pulseTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
+		return // one change at a time, each on a committed map
+	}
+	o.cut = max(o.cut, o.cutIndex())
+	if !o.reconfigure() {
+		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
+	}
+}
+
+// reconfigure takes one step to make Raft's members those of the map. It reports
+// whether the map should wait for that step.
+func (o *office) reconfigure() bool {
+	status := o.raft.Status()
+	change := func(kind pb.ConfChangeType, seat uint64) bool {
+		// Raft turns it into an empty entry if another is pending, and it is tried again.
+		_ = o.raft.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &seat})
+		return true
+	}
+	if !o.applied.grants(o.seat) && o.handOver() {
+		return true
+	}
+	for _, id := range slices.Concat(o.applied.conf.GetVoters(), o.applied.conf.GetLearners()) {
+		if !o.applied.grants(cluster.Seat(id)) && id != status.ID && o.canSpare(id) {
+			return change(pb.ConfChangeRemoveNode, id)
+		}
+	}
+	for _, n := range o.current.Nodes {
+		progress, known := status.Progress[uint64(n.Seat)]
+		switch {
+		case n.Seat == 0:
+		case !known:
+			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
+		case progress.IsLearner && progress.Match > 0 && progress.Match+2*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
+			return change(pb.ConfChangeAddNode, uint64(n.Seat))
+		}
+	}
+	return false
+}
+
+// canSpare reports whether a majority of the voters would be running without a seat.
+func (o *office) canSpare(seat uint64) bool {
+	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return uint64(s) == seat })
+	running := 0
+	for _, s := range left {
+		if s == o.seat || o.running(s) {
+			running++
+		}
+	}
+	return running > len(left)/2
+}
+
+func (o *office) running(seat cluster.Seat) bool {
+	r, ok := o.reports[seat.Node()]
+	return ok && r.Node.Seat == seat && time.Since(r.at) < silentAfter
+}
+
+// cutIndex returns the index up to which the log may be dropped. The log is the
+// only durable copy of an event until a majority of its partition has saved it.
+// Within its budget it is also kept for the other holders, which would otherwise
+// have to copy the partition whole.
+func (o *office) cutIndex() uint64 {
+	saved := func(id cluster.NodeID, partition int) uint64 {
+		if r, ok := o.reports[id]; ok && r.Node.Life == o.current.Node(id).Life && r.Stored.Has(partition) {
+			return r.Durable
+		}
+		return 0
+	}
+	var byMajority, byAll uint64 = math.MaxUint64, math.MaxUint64
+	var indexes []uint64
+	for i := range o.current.Partitions {
+		p := &o.current.Partitions[i]
+		for _, replicas := range [][]cluster.NodeID{p.Replicas, p.Next()} {
+			indexes = indexes[:0]
+			for _, id := range replicas {
+				indexes = append(indexes, saved(id, i))
+			}
+			slices.Sort(indexes)
+			byAll = min(byAll, indexes[0])
+			// A newcomer that has yet to copy the partition takes all that a replica has.
+			if slices.Equal(replicas, p.Replicas) || p.Incoming != cluster.NoNode && saved(p.Incoming, i) > 0 {
+				byMajority = min(byMajority, indexes[(len(indexes)-1)/2])
+			}
+		}
+	}
+	if o.Log.Bytes() > o.LogBytes {
+		return byMajority
+	}
+	return byAll
+}
+
+// Errors of Remove.
+const (
+	errNotLeader rpc.Error = "this node does not lead"
+	// ErrNoSuchNode means that the map has no node with that ID.
+	ErrNoSuchNode rpc.Error = "the cluster has no such node"
+	// ErrTooFew means that the nodes left would be fewer than the replicas.
+	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
+)
+
+func (p *Peer) onRemoval(r *removal) error {
+	o := p.office()
+	if o == nil {
+		return errNotLeader
+	}
+	if o.next == nil {
+		o.next = o.current.Clone()
+		o.next.Epoch++
+	}
+	staying := 0
+	for _, n := range o.next.Nodes {
+		if !n.Leaving && n.ID != r.node {
+			staying++
+		}
+	}
+	switch {
+	case o.next.Node(r.node) == nil:
+		return ErrNoSuchNode
+	case staying < o.next.Settings.Replicas:
+		return ErrTooFew
+	}
+	o.next.Node(r.node).Leaving = true
+	return nil
+}
+
+// Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
+func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
+	for {
+		m, err := p.Directory.Serving(ctx)
+		if err != nil {
+			return err
+		}
+		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
+			return nil
+		}
+		leader, _ := p.Directory.Leader()
+		err = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Remove, &removal{id}, &rpc.None{})
+		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
+			return err
+		}
+		time.Sleep(pulseTicks * tickEvery)
+	}
+}

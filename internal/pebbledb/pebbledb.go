@@ -1,0 +1,105 @@
+// Package pebbledb opens Pebble the way a node needs it: quietly, and so that
+// any failure of the disk stops the node.
+package pebbledb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged marks an error that is the fault of the files, not of the device.
+// Starting again from the same files would not help.
+var ErrDamaged = errors.New("damaged files")
+
+// An Env is where a store lives and whom it tells of trouble.
+type Env struct {
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	// Fatal stops the node. Pebble cannot go on after a failed sync, so a
+	// goroutine that meets one calls Fatal and then blocks until Stopped closes.
+	Fatal   func(error)
+	Stopped <-chan struct{}
+}
+
+// In returns the environment for a subdirectory.
+func (e Env) In(name string) Env {
+	e.Dir = e.FS.PathJoin(e.Dir, name)
+	return e
+}
+
+// Open opens the database in env.Dir, creating it if need be.
+func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
+	options.FS, options.Logger = env.FS, logger{env}
+	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { env.Fatal(Classify(err)) },
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { env.Fatal(Damaged(info.Details)) },
+	}
+	db, err := pebble.Open(env.Dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", env.Dir, Classify(err))
+	}
+	return db, nil
+}
+
+// Damaged marks err with ErrDamaged.
+func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
+
+// Classify marks an error from Pebble with ErrDamaged if that is what it means.
+func Classify(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return Damaged(err)
+	}
+	return err
+}
+
+// A Getter is a database or an indexed batch.
+type Getter interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+}
+
+// Get returns a copy of the value under key, and whether there is one.
+func Get(from Getter, key []byte) (value []byte, found bool, err error) {
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, Classify(err)
+	}
+	return bytes.Clone(value), true, closer.Close()
+}
+
+// Scan calls visit on each key from lower up to upper, until it returns false.
+// The key and the value are valid only during the call.
+func Scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return Classify(err)
+	}
+	for ok := it.First(); ok && visit(it.Key(), it.Value()); ok = it.Next() {
+	}
+	if err := it.Close(); err != nil {
+		return Classify(err)
+	}
+	return nil
+}
+
+type logger struct{ env Env }
+
+func (l logger) Infof(format string, args ...any) { l.env.Logger.Debug(fmt.Sprintf(format, args...)) }
+
+func (l logger) Errorf(format string, args ...any) { l.env.Logger.Warn(fmt.Sprintf(format, args...)) }
+
+func (l logger) Fatalf(format string, args ...any) {
+	l.env.Fatal(fmt.Errorf(format, args...))
+	<-l.env.Stopped
+}

@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"time"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/wire"
+)
+
+// An Op asks for events to be given a position. A read or a commit sets the
+// conditions on which they get one; an Op with neither always does. One with no
+// events changes nothing, but is checked all the same.
+//
+// Every Op may be submitted again when its result is lost.
+type Op struct {
+	Read   *Read
+	Commit *Commit
+	Events []event.Event
+}
+
+// A Check claims that a subject has not been written since a position.
+type Check struct {
+	Subject readgate.ID
+	AsOf    readgate.Position
+}
+
+// A Read asks for a subject's current version, and gives the sequencer the one
+// that stood at AsOf in case the window shows no later write.
+type Read struct {
+	Check
+	Version readgate.Position
+}
+
+// A Commit is the evidence on which a gateway made a decision.
+type Commit struct {
+	// Began is a log time before the gateway looked at anything.
+	Began time.Duration
+	// Session claims that the gateway's view missed nothing of the session. Once
+	// the sequencer has fixed the view's position it is Fenced, and later
+	// activity no longer matters.
+	Session Check
+	Fenced  bool
+	// Key claims that the idempotency key has no outcome.
+	Key    Check
+	Checks []Check
+	Staged []Staged
+}
+
+// Staged is the receipt for one blob.
+type Staged struct {
+	Shard readgate.ID
+	Lives []uint64 // of the nodes that have it on disk
+}
+
+// A Status says whether an Op was placed, and if not, what to refresh.
+type Status uint8
+
+// The statuses.
+const (
+	Placed  Status = iota
+	Behind         // the view of the session or the key is too old
+	Moved          // the window does not bear out some checks
+	Restage        // a blob is not on a majority of today's replicas
+	Expired        // the commit is older than event.Lifetime
+	Shed           // the log is at its budget
+)
+
+// A Result answers an Op. It is true only once its batch has committed.
+type Result struct {
+	Status Status
+	// Position is the Op's own if it placed events, or else the one before it.
+	Position readgate.Position
+	Version  readgate.Position // that a Read found
+	Moved    []int             // indexes into Commit.Checks
+}
+
+// Fields implements wire.Message.
+func (o *Op) Fields(c *wire.Codec) {
+	wire.Optional(c, &o.Read)
+	wire.Optional(c, &o.Commit)
+	wire.Slice(c, &o.Events)
+}
+
+// Fields implements wire.Message.
+func (k *Check) Fields(c *wire.Codec) {
+	c.Array(k.Subject[:])
+	wire.Int(c, &k.AsOf)
+}
+
+// Fields implements wire.Message.
+func (r *Read) Fields(c *wire.Codec) {
+	r.Check.Fields(c)
+	wire.Int(c, &r.Version)
+}
+
+// Fields implements wire.Message.
+func (m *Commit) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Began)
+	m.Session.Fields(c)
+	c.Bool(&m.Fenced)
+	m.Key.Fields(c)
+	wire.Slice(c, &m.Checks)
+	wire.Slice(c, &m.Staged)
+}
+
+// Fields implements wire.Message.
+func (s *Staged) Fields(c *wire.Codec) {
+	c.Array(s.Shard[:])
+	wire.Ints(c, &s.Lives)
+}
+
+// Fields implements wire.Message.
+func (r *Result) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Status)
+	wire.Int(c, &r.Position)
+	wire.Int(c, &r.Version)
+	wire.Ints(c, &r.Moved)
+}

@@ -1,0 +1,138 @@
+// Package sequencer gives operations their positions in the one total order.
+//
+// It is a pure function from operations to results and a batch of events: it
+// has no network, disk or clock. Checking a commit and placing it are one step,
+// so nothing can come between them.
+//
+// It keeps no table of versions, only bounded windows of recent activity. A
+// gateway brings claims of the form "unchanged since position p". What a window
+// cannot prove goes back to the gateway for a newer p, and never through.
+//
+// Only the Raft leader runs it, ahead of the log. That is sound because a leader
+// starts from the end of the committed log, its entries commit in order or not
+// at all, and no result is released before its batch commits.
+package sequencer
+
+import (
+	"readgate"
+	"readgate/internal/cluster"
+	"readgate/internal/event"
+	"readgate/internal/wire"
+)
+
+// A Sequencer serves one leader for one term.
+type Sequencer struct {
+	writes   *Window // shards and folders
+	activity *Window // sessions and keys
+	position readgate.Position
+
+	// The open batch.
+	header  event.Header
+	cluster *cluster.Map
+	events  wire.Codec
+}
+
+// New returns a sequencer that goes on from a position. It takes over writes,
+// which must have seen every write up to there; see Observe.
+func New(position readgate.Position, writes *Window, activitySize int) *Sequencer {
+	return &Sequencer{writes: writes, activity: NewWindow(activitySize, position), position: position}
+}
+
+// Observe adds a committed event to a window of writes. Followers keep one, so
+// that a new leader need not send every check back.
+func Observe(writes *Window, e *event.Event) {
+	if e.Kind == event.KindRevision || e.Kind == event.KindTouch {
+		writes.Write(e.Owner, e.Position)
+	}
+}
+
+// Position returns the last position given out.
+func (s *Sequencer) Position() readgate.Position { return s.position }
+
+// Open starts a batch under a map. The header's position is filled in by Close.
+func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
+	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
+	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
+}
+
+// Bytes returns the size of the open batch's events.
+func (s *Sequencer) Bytes() int { return len(s.events.Buffer()) }
+
+// Close ends the batch and returns its encoding.
+func (s *Sequencer) Close() []byte {
+	s.header.Position = s.position
+	return append(wire.Marshal(&s.header), s.events.Buffer()...)
+}
+
+// Order decides one operation and, if it passes, adds its events to the batch.
+func (s *Sequencer) Order(op *Op) Result {
+	var r Result
+	switch {
+	case op.Read != nil:
+		r = s.read(op.Read)
+	case op.Commit != nil:
+		r = s.check(op.Commit)
+	}
+	if r.Status == Placed && len(op.Events) > 0 {
+		s.place(op, r.Version)
+	}
+	r.Position = s.position
+	return r
+}
+
+func (s *Sequencer) read(r *Read) Result {
+	if version, ok := s.writes.last(r.Subject); ok {
+		return Result{Version: version}
+	}
+	if r.AsOf < s.writes.horizon {
+		return Result{Status: Moved}
+	}
+	return Result{Version: r.Version}
+}
+
+func (s *Sequencer) check(c *Commit) Result {
+	if s.header.Time-c.Began > event.Lifetime {
+		return Result{Status: Expired}
+	}
+	// The view must hold all that the session was told before the commit arrived.
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.activity.proves(c.Session)
+	if !complete || !s.activity.proves(c.Key) {
+		return Result{Status: Behind}
+	}
+	var moved []int
+	for i, check := range c.Checks {
+		if !s.writes.proves(check) {
+			moved = append(moved, i)
+		}
+	}
+	if moved != nil {
+		return Result{Status: Moved, Moved: moved}
+	}
+	for _, staged := range c.Staged {
+		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Lives) {
+			return Result{Status: Restage}
+		}
+	}
+	return Result{}
+}
+
+func (s *Sequencer) place(op *Op, version readgate.Position) {
+	s.position++
+	if op.Commit != nil {
+		s.activity.Write(op.Commit.Key.Subject, s.position)
+	}
+	for i := range op.Events {
+		e := &op.Events[i]
+		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, version
+		e.Fields(&s.events)
+		switch e.Kind {
+		case event.KindRevision, event.KindTouch:
+			Observe(s.writes, e)
+		case event.KindDelivered:
+			// A view that misses this shows the read as unsettled, and the gateway
+			// waits for it where it matters.
+		default:
+			s.activity.Write(e.Owner, s.position)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package sequencer
+
+import "readgate"
+
+// A Window remembers when each recently written ID was last written.
+//
+// It holds two generations, and forgets the older when the newer is full. Its
+// invariant: every write after the horizon is in one of them.
+type Window struct {
+	young, old map[readgate.ID]readgate.Position
+	limit      int
+	horizon    readgate.Position
+	oldest     readgate.Position // no write in old is later
+}
+
+// NewWindow returns a window that knows of no write up to horizon, and holds
+// between size and twice size IDs once it is full.
+func NewWindow(size int, horizon readgate.Position) *Window {
+	return &Window{
+		young: map[readgate.ID]readgate.Position{}, old: map[readgate.ID]readgate.Position{},
+		limit: size, horizon: horizon, oldest: horizon,
+	}
+}
+
+// Write records a write. Positions never go down from one call to the next.
+func (w *Window) Write(id readgate.ID, at readgate.Position) {
+	w.young[id] = at
+	if len(w.young) >= w.limit {
+		clear(w.old)
+		w.young, w.old = w.old, w.young
+		w.horizon, w.oldest = w.oldest, at
+	}
+}
+
+// last returns the position of the last write to id, if the window has it.
+func (w *Window) last(id readgate.ID) (readgate.Position, bool) {
+	at, ok := w.young[id]
+	if !ok {
+		at, ok = w.old[id]
+	}
+	return at, ok
+}
+
+// proves reports whether the window shows the check to be true. False means
+// that it is false or that the window cannot tell.
+func (w *Window) proves(c Check) bool {
+	if at, ok := w.last(c.Subject); ok {
+		return at <= c.AsOf
+	}
+	return w.horizon <= c.AsOf
+}
