@@ -6,7 +6,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -225,9 +224,6 @@ func (e *Endpoint) Lost(peer string) {
 		f(peer)
 	}
 }
-
-// IsUnreachable reports whether a call failed without an answer from its peer.
-func IsUnreachable(err error) bool { return errors.Is(err, ErrUnreachable) }
 
 func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
 	if to == e.self {

@@ -1,0 +1,198 @@
+package partition
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"readgate"
+	"readgate/internal/cluster"
+	"readgate/internal/consensus"
+	"readgate/internal/event"
+	"readgate/internal/pebbledb"
+	"readgate/internal/wire"
+)
+
+// A replicaSet is replicas by partition number.
+type replicaSet [cluster.MaxPartitions]*replica
+
+// cursor returns the partitions in the set, and the index that all have applied.
+// Only the goroutine that applies to them may call it.
+func (set *replicaSet) cursor() (partitions cluster.PartitionSet, index uint64) {
+	for _, r := range set {
+		if r != nil {
+			partitions.Add(r.number)
+			if index == 0 || r.at.index < index {
+				index = r.at.index
+			}
+		}
+	}
+	return partitions, index
+}
+
+// follow applies the log to the live replicas, until ctx ends.
+func (s *Store) follow(ctx context.Context) {
+	feed := s.Peer.Feed()
+	for ctx.Err() == nil {
+		live := s.live.Load()
+		partitions, index := live.cursor()
+		if index == 0 {
+			sleep(ctx, reviewEvery)
+			continue
+		}
+		stretch, err := feed.Next(ctx, index, &partitions)
+		switch {
+		case errors.Is(err, consensus.ErrCut):
+			for _, r := range live {
+				if r != nil && r.at.index == index {
+					s.withdraw(r) // it will be copied from a peer
+				}
+			}
+		case err == nil:
+			s.applying.Lock()
+			stamp := s.apply(live, stretch)
+			s.applying.Unlock()
+			s.Directory.Learn(stamp, nil)
+			s.logTime.Store(max(s.logTime.Load(), int64(stamp.Time)))
+			s.applied.Raise(uint64(stamp.Position))
+		}
+	}
+}
+
+// apply applies a stretch of the log to each replica that has yet to, and
+// returns the stamp of its last batch.
+func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluster.Stamp) {
+	var index uint64
+	var scratch bodies
+	for _, entry := range stretch.Entries {
+		if index = entry.Index; len(entry.Batch) == 0 {
+			continue
+		}
+		batch, bytes := event.Open(entry.Batch), 0
+		for batch.Next() {
+			e := &batch.Event
+			if r := set[e.Partition%len(set)]; r != nil && r.at.index < index && r.lock() == nil {
+				r.apply(&batch.Header, e, &scratch)
+				r.mu.Unlock()
+				bytes += len(e.Body)
+			}
+		}
+		if err := batch.Err(); err != nil {
+			s.Env.Fatal(pebbledb.Damaged(err))
+			return stamp
+		}
+		stamp = batch.Header.Stamp
+		s.appliedBytes.Add(int64(bytes))
+	}
+	for _, r := range set {
+		if r == nil || r.at.index >= index {
+			continue
+		}
+		if r.at.index = index; stamp != (cluster.Stamp{}) {
+			r.reach(stamp)
+		}
+	}
+	return stamp
+}
+
+// bodies is room to decode the most frequent events in.
+type bodies struct {
+	read     event.Read
+	decision event.Decision
+	revision Revision
+}
+
+func (r *replica) apply(h *event.Header, e *event.Event, b *bodies) {
+	switch e.Kind {
+	case event.KindRevision:
+		if b.revision = (Revision{WallMillis: h.WallMillis}); r.decode(e.Body, &b.revision.Revision) {
+			r.revise(h, e, &b.revision)
+		}
+	case event.KindTouch:
+		r.touch(e)
+	default:
+		s := r.session(e.Owner, h.Restored)
+		s.dirty, r.sessions[e.Owner] = true, s
+		r.applyToSession(s, h, e, b)
+	}
+}
+
+func (r *replica) applyToSession(s *cachedSession, h *event.Header, e *event.Event, b *bodies) {
+	switch e.Kind {
+	case event.KindRead:
+		if !r.decode(e.Body, &b.read) {
+			return
+		}
+		version := e.Version
+		if b.read.Subject.Listing {
+			version = e.Position // a listing's version is when it was read
+		}
+		s.Read(h, e.Position, version, &b.read)
+	case event.KindDelivered, event.KindBroken, event.KindWithdrawn:
+		if r.decode(e.Body, &b.read.Receipt) {
+			s.Settle(h, e.Position, e.Kind, &b.read.Receipt)
+		}
+	case event.KindDecision:
+		if d := &b.decision; r.decode(e.Body, d) {
+			s.Decide(h, e.Position, d)
+			held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
+			r.set(r.key(outcomes, d.Key[:]...), wire.Marshal(&held))
+		}
+	case event.KindPrune:
+		// An empty session is forgotten outright, once no commit or reset from
+		// before its last reset can still arrive.
+		var p event.Prune
+		if r.decode(e.Body, &p) && s.Prune(&p) && s.Empty() && h.Time-s.Active().Time > event.Lifetime {
+			r.unstore(e.Owner, s, 0)
+			delete(r.sessions, e.Owner)
+		}
+	default:
+		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
+	}
+}
+
+func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
+	old := r.head(e.Owner)
+	now := old
+	if rev.Form != event.Delta {
+		now = head{exists: rev.Form != event.Deleted}
+		delete(r.missing, e.Owner)
+		if old.version != 0 {
+			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
+			r.set(key, wire.Marshal(&oldChain{old.version, old.chainBytes, h.Time}))
+			r.at.historyBytes += old.chainBytes
+		}
+	}
+	if rev.Form == event.Staged {
+		now.staged, now.blob, now.chainBytes = true, rev.Blob, int64(rev.Bytes)
+		if !r.store.blobs.Has(rev.Blob) {
+			r.miss(missingBlob{rev.Blob, e.Position, time.Now()})
+		}
+	}
+	now.version, now.chainBytes = e.Position, now.chainBytes+int64(len(e.Body))
+	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
+	r.set(r.revisionKey(e.Owner, e.Position), wire.Marshal(rev))
+
+	switch {
+	case now.exists == old.exists || readgate.IsSystemShard(rev.Shard):
+	case now.exists:
+		r.set(r.key(names, []byte(rev.Shard)...), nil)
+	default:
+		r.delete(r.key(names, []byte(rev.Shard)...))
+	}
+}
+
+func (r *replica) touch(e *event.Event) {
+	var t event.Touch
+	var f folder
+	key := r.key(folders, e.Owner[:]...)
+	if !r.decode(e.Body, &t) {
+		return
+	}
+	if r.get(key, &f); f.last.session != t.Session {
+		f.other = f.last
+	}
+	f.last = touch{e.Position, t.Session}
+	r.set(key, wire.Marshal(&f))
+}

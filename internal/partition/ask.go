@@ -1,0 +1,177 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/rpc"
+	"readgate/internal/wire"
+)
+
+// Why a replica did not answer.
+const (
+	ErrNotHere rpc.Error = "this node has no replica of the partition"
+	ErrBehind  rpc.Error = "this replica is behind"
+	// ErrGone means that the version, or the view, is too old to be given.
+	ErrGone rpc.Error = "that is no longer kept"
+)
+
+const (
+	// hedgeAfter is how long one replica has before the next is asked too, so a
+	// stalled one costs this much until the leader reports it silent.
+	hedgeAfter = 30 * time.Millisecond
+	// roundPatience is how long all of them have before they are asked afresh.
+	roundPatience = 500 * time.Millisecond
+	retryAfter    = 5 * time.Millisecond
+)
+
+// replica returns the live replica of a partition, once it has applied a position.
+func (s *Store) replica(ctx context.Context, partition int, atLeast readgate.Position) (*replica, error) {
+	live := s.live.Load()
+	if partition < 0 || partition >= len(live) || live[partition] == nil {
+		return nil, ErrNotHere
+	}
+	r := live[partition]
+	if s.lagging() {
+		return nil, ErrBehind
+	}
+	if r.position.Load() < uint64(atLeast) {
+		if s.applied.Await(ctx, uint64(atLeast), hedgeAfter); r.position.Load() < uint64(atLeast) {
+			return nil, ErrBehind
+		}
+	}
+	return r, nil
+}
+
+// A target is the part of a query that says who may answer it.
+type target struct {
+	partition int
+	atLeast   readgate.Position
+}
+
+func (t *target) Fields(c *wire.Codec) {
+	wire.Int(c, &t.partition)
+	wire.Int(c, &t.atLeast)
+}
+
+func (t *target) where() *target { return t }
+
+func (s *Store) target(owner readgate.ID, atLeast readgate.Position) target {
+	return target{s.Directory.Map().PartitionOf(owner), atLeast}
+}
+
+// A query is a question that any replica can answer with an A.
+type query[A any] interface {
+	wire.Message
+	where() *target
+	// answer runs without the replica's lock.
+	answer(r *replica) (*A, error)
+}
+
+type message[A any] interface {
+	*A
+	wire.Message
+}
+
+func answerHere[A any](ctx context.Context, s *Store, q query[A]) (*A, error) {
+	r, err := s.replica(ctx, q.where().partition, q.where().atLeast)
+	if err != nil {
+		return nil, err
+	}
+	return q.answer(r)
+}
+
+func serve[Q, A any, PQ interface {
+	*Q
+	query[A]
+}, PA message[A]](s *Store, kind rpc.Kind) {
+	rpc.OnCall[Q, A, PQ, PA](s.RPC, kind, func(ctx context.Context, q *Q) (*A, error) { return answerHere[A](ctx, s, PQ(q)) })
+}
+
+// ask puts a query to this node's replica, or failing that to the others, until
+// one answers or ctx ends.
+func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q query[A]) (*A, error) {
+	for {
+		answer, err := answerHere(ctx, s, q)
+		if err == nil {
+			return answer, nil
+		}
+		answer = new(A)
+		remote := s.askPeers(ctx, kind, q, q.where().partition, PA(answer))
+		switch {
+		case remote == nil:
+			return answer, nil
+		case errors.Is(err, ErrGone) || errors.Is(remote, ErrGone):
+			return nil, ErrGone
+		case !sleep(ctx, retryAfter):
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// askPeers asks each of a partition's other replicas at most once: the next as
+// soon as the last has failed or is slow.
+func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, answer wire.Message) error {
+	sources := s.sources(partition, true)
+	replies, calls := make(chan rpc.Reply, len(sources)), make([]uint64, 0, len(sources))
+	defer func() { s.RPC.Forget(calls...) }()
+	timer := time.NewTimer(hedgeAfter)
+	defer timer.Stop()
+	failure := error(ErrNotHere)
+	for failed := 0; failed < len(sources); {
+		if len(calls) < len(sources) {
+			calls = append(calls, s.RPC.Go(sources[len(calls)], kind, q, replies))
+			if timer.Reset(hedgeAfter); len(calls) == len(sources) {
+				timer.Reset(roundPatience)
+			}
+		}
+		select {
+		case reply := <-replies:
+			err := reply.Into(answer)
+			if err == nil {
+				return nil
+			}
+			if failed++; !errors.Is(failure, ErrGone) {
+				failure = err
+			}
+		case <-timer.C:
+			if len(calls) == len(sources) {
+				return failure
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return failure
+}
+
+// sources returns the addresses of a partition's other replicas that the leader
+// is hearing from. They are in random order, or, if steady, in one that stays the
+// same so that a replica's caches serve it.
+func (s *Store) sources(partition int, steady bool) []string {
+	m := s.Directory.Map()
+	replicas := m.Partitions[partition].Replicas
+	first := partition / len(replicas)
+	if !steady {
+		first = rand.IntN(len(replicas))
+	}
+	addresses := make([]string, 0, len(replicas))
+	for i := range replicas {
+		if id := replicas[(first+i)%len(replicas)]; id != s.Self.ID && !slices.Contains(s.Peer.Silent(), id) {
+			addresses = append(addresses, m.Node(id).Address)
+		}
+	}
+	return addresses
+}
+
+func (s *Store) serveQueries() {
+	serve[viewQuery, View](s, rpc.View)
+	serve[headQuery, Head](s, rpc.Heads)
+	serve[contentQuery, Content](s, rpc.Revisions)
+	serve[historyQuery, history](s, rpc.History)
+	serve[namesQuery, namesPage](s, rpc.Names)
+}

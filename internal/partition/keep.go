@@ -1,0 +1,219 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/blob"
+	"readgate/internal/event"
+	"readgate/internal/pebbledb"
+	"readgate/internal/sequencer"
+	"readgate/internal/session"
+	"readgate/internal/wire"
+)
+
+const (
+	reviewEvery = 25 * time.Millisecond
+	// A round of checkpoints takes at most this many positions, which bounds the
+	// log however small this node's share of it is.
+	roundPositions = 2_000_000
+	// memoryPerEventByte is roughly what applying a byte of events allocates.
+	memoryPerEventByte = 4
+	// minHistoryAge lets a gateway fetch the version that it has just recorded.
+	minHistoryAge = 2 * time.Second
+	maxPrunes     = 20_000 // from one partition in one round
+)
+
+// keep checkpoints the replicas one at a time, evenly over a round, so that
+// none holds up the log for long. It runs until ctx ends.
+func (s *Store) keep(ctx context.Context) {
+	for ctx.Err() == nil {
+		replicas := s.replicas()
+		start, startPosition, startBytes := time.Now(), s.applied.Get(), s.appliedBytes.Load()
+		// await waits until a fraction of the round is over, by any measure.
+		await := func(fraction float64) bool {
+			for fraction > max(
+				float64(time.Since(start))/float64(s.CheckpointEvery),
+				float64(s.applied.Get()-startPosition)/roundPositions,
+				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/2),
+			) {
+				if !sleep(ctx, reviewEvery) {
+					return false
+				}
+			}
+			return ctx.Err() == nil
+		}
+		indexes := make([]uint64, len(replicas))
+		for i, r := range replicas {
+			if !await(float64(i+1) / float64(len(replicas))) {
+				return
+			}
+			if indexes[i] = s.checkpoint(r); indexes[i] != 0 {
+				s.tidy(r)
+			}
+		}
+		if !await(1) || !s.flush() {
+			return
+		}
+		for i, r := range replicas {
+			r.saved.Store(max(r.saved.Load(), indexes[i]))
+		}
+		s.copies.closeOlder(copyIdle)
+	}
+}
+
+// checkpoint returns the index that the replica's checkpoint reaches, or 0 if it has gone.
+func (s *Store) checkpoint(r *replica) uint64 {
+	s.applying.Lock()
+	defer s.applying.Unlock()
+	index, _ := r.checkpoint() // a failure of the disk has been reported
+	return index
+}
+
+// flush makes all checkpoints so far durable.
+func (s *Store) flush() bool {
+	err := s.db.Flush()
+	if err != nil {
+		s.Env.Fatal(err)
+	}
+	return err == nil
+}
+
+// tidy brings a replica that has just been checkpointed back within its budgets.
+// It reads the database without the replica's lock, and leaves its changes in the
+// batch for the next checkpoint.
+func (s *Store) tidy(r *replica) {
+	var sessionBytes, historyBytes int64
+	if r.with(func() { sessionBytes, historyBytes = r.at.sessionBytes, r.at.historyBytes }) != nil {
+		return
+	}
+	now := time.Duration(r.logTime.Load())
+	err := s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now)
+	if budget := s.share(s.SessionBytes); err == nil && sessionBytes > budget && s.prunes(r) {
+		err = s.pruneSessions(r, sessionBytes-budget*9/10)
+	}
+	if retention := max(s.KeyRetention, 2*event.Lifetime); err == nil && now-r.keysExpired > retention/8 && now > retention {
+		r.keysExpired, err = now, s.expireKeys(r, now-retention)
+	}
+	if err != nil {
+		s.Env.Fatal(err)
+	}
+}
+
+// each decodes the records of a range of keys, until visit returns false.
+func each[M any, P interface {
+	*M
+	wire.Message
+}](s *Store, lower, upper []byte, visit func(key []byte, m *M, bytes int) bool) error {
+	var bad error
+	err := pebbledb.Scan(s.db, lower, upper, func(key, value []byte) bool {
+		m := new(M)
+		bad = wire.Unmarshal(value, P(m))
+		return bad == nil && visit(key, m, len(value))
+	})
+	if bad != nil {
+		return pebbledb.Damaged(bad)
+	}
+	return err
+}
+
+// trimHistory drops the longest superseded chains, whole, until excess bytes are gone.
+// Replicas need not agree on this: only operators and diffs read history.
+func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
+	var keys [][]byte
+	var blobs []blob.ID
+	var freed int64
+	var inner error
+	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain, _ int) bool {
+		if freed >= excess || now-chain.ended < minHistoryAge {
+			return false
+		}
+		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
+		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
+		inner = each(s, r.revisionKey(shard, 0), r.revisionKey(shard, chain.last+1), func(key []byte, rev *Revision, _ int) bool {
+			if keys = append(keys, bytes.Clone(key)); rev.Form == event.Staged {
+				blobs = append(blobs, rev.Blob)
+			}
+			return true
+		})
+		return inner == nil
+	})
+	if err = cmp.Or(err, inner); err != nil {
+		return err
+	}
+	_ = r.with(func() { // if it has gone, the sweep finds its blobs
+		for _, key := range keys {
+			r.delete(key)
+		}
+		r.at.historyBytes -= freed
+		for _, id := range blobs {
+			s.blobs.Delete(id)
+		}
+	})
+	return nil
+}
+
+// prunes reports whether this node is the one to choose a partition's sessions to prune.
+func (s *Store) prunes(r *replica) bool {
+	for _, id := range s.Directory.Map().Partitions[r.number].Replicas {
+		if !slices.Contains(s.Peer.Silent(), id) {
+			return id == s.Self.ID
+		}
+	}
+	return false
+}
+
+// pruneSessions asks the sequencer to prune the longest idle sessions, until
+// excess bytes are gone. It goes through the log so that all replicas agree.
+func (s *Store) pruneSessions(r *replica, excess int64) error {
+	type candidate struct {
+		id    readgate.ID
+		idle  readgate.Position
+		bytes int
+	}
+	var candidates []candidate
+	err := each(s, r.key(sessions), r.key(sessions+1), func(key []byte, state *session.State, bytes int) bool {
+		candidates = append(candidates, candidate{readgate.ID(key[2:]), state.Active().Position, bytes})
+		return true
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.idle, b.idle) })
+	for _, c := range candidates[:min(len(candidates), maxPrunes)] {
+		if excess <= 0 {
+			break
+		}
+		excess -= int64(c.bytes + sessionOverheadBytes)
+		s.Sequencer.Post(&sequencer.Op{Events: []event.Event{event.New(event.KindPrune, c.id, &event.Prune{Idle: c.idle})}})
+	}
+	return err
+}
+
+// expireKeys shrinks the outcomes decided before a log time to fingerprints.
+// Replicas need not agree on when: with either, the key is never run again.
+func (s *Store) expireKeys(r *replica, before time.Duration) error {
+	type expiry struct {
+		key      readgate.ID
+		internal bool
+	}
+	var expired []expiry
+	var outcome event.Outcome
+	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome, _ int) bool {
+		if held.Time < before {
+			expired = append(expired, expiry{readgate.ID(key[2:]), wire.Unmarshal(held.outcome, &outcome) == nil && outcome.Internal})
+		}
+		return true
+	})
+	for chunk := range slices.Chunk(expired, 512) {
+		_ = r.with(func() { // as above
+			for _, e := range chunk {
+				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
+					r.set(r.key(expiredKeys, e.key[:]...), nil)
+				}
+			}
+		})
+	}
+	return err
+}

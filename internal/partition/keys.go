@@ -1,0 +1,127 @@
+package partition
+
+import (
+	"encoding/binary"
+	"time"
+
+	"readgate"
+	"readgate/internal/blob"
+	"readgate/internal/cluster"
+	"readgate/internal/event"
+	"readgate/internal/wire"
+)
+
+// A table is the second byte of a key. The first is the partition's number, so
+// a partition is one range of keys, to copy or to drop.
+type table byte
+
+const (
+	checkpoints table = 'c' // → checkpoint. A partition is on disk if and only if this is.
+	sessions    table = 's' // session ID → session.State
+	prunedNames table = 'p' // session ID → session.State, with no reads
+	outcomes    table = 'o' // key ID → heldOutcome
+	expiredKeys table = 'x' // key ID → nothing
+	heads       table = 'h' // shard ID → head
+	revisions   table = 'r' // shard ID, version → Revision
+	superseded  table = 'q' // position, shard ID → oldChain
+	folders     table = 'f' // folder ID → folder
+	names       table = 'n' // shard name → nothing
+)
+
+func (r *replica) key(t table, rest ...byte) []byte {
+	return append(append(make([]byte, 0, 2+len(rest)+8), byte(r.number), byte(t)), rest...)
+}
+
+func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []byte {
+	return binary.BigEndian.AppendUint64(r.key(revisions, shard[:]...), uint64(version))
+}
+
+// bounds returns the range of keys that holds a whole partition.
+func bounds(partition int) (lower, upper []byte) {
+	return []byte{byte(partition)}, []byte{byte(partition), 0xff}
+}
+
+// A checkpoint says how much of the log the rest of a partition's keys reflect.
+type checkpoint struct {
+	index uint64
+	stamp cluster.Stamp
+	// The sizes of the sessions table, and of the chains in superseded.
+	sessionBytes, historyBytes int64
+}
+
+func (k *checkpoint) Fields(c *wire.Codec) {
+	wire.Int(c, &k.index)
+	k.stamp.Fields(c)
+	wire.Int(c, &k.sessionBytes)
+	wire.Int(c, &k.historyBytes)
+}
+
+// A head is a shard's current version. A deleted shard keeps one.
+type head struct {
+	version    readgate.Position
+	exists     bool
+	staged     bool // its chain starts with blob
+	blob       blob.ID
+	chainBytes int64
+}
+
+func (h *head) Fields(c *wire.Codec) {
+	wire.Int(c, &h.version)
+	c.Bool(&h.exists)
+	if c.Bool(&h.staged); h.staged {
+		h.blob.Fields(c)
+	}
+	wire.Int(c, &h.chainBytes)
+}
+
+// A Revision is a stored version of a shard.
+type Revision struct {
+	WallMillis int64
+	event.Revision
+}
+
+// Fields implements wire.Message.
+func (r *Revision) Fields(c *wire.Codec) {
+	wire.Int(c, &r.WallMillis)
+	r.Revision.Fields(c)
+}
+
+// An oldChain is history: revisions that the current version does not need.
+type oldChain struct {
+	last  readgate.Position
+	bytes int64
+	ended time.Duration // in log time
+}
+
+func (o *oldChain) Fields(c *wire.Codec) {
+	wire.Int(c, &o.last)
+	wire.Int(c, &o.bytes)
+	wire.Int(c, &o.ended)
+}
+
+// A folder is the last create or delete beneath a prefix, and the last by any
+// other session: between them they give every session the last that it did not make.
+type folder struct{ last, other touch }
+
+type touch struct {
+	at      readgate.Position
+	session string
+}
+
+func (f *folder) Fields(c *wire.Codec) {
+	for _, t := range []*touch{&f.last, &f.other} {
+		wire.Int(c, &t.at)
+		c.String(&t.session)
+	}
+}
+
+// A heldOutcome is a key's outcome, and when it was decided.
+type heldOutcome struct {
+	cluster.Stamp
+	outcome []byte // an event.Outcome
+}
+
+func (h *heldOutcome) Fields(c *wire.Codec) {
+	h.Stamp.Fields(c)
+	c.Bytes(&h.outcome)
+}

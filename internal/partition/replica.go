@@ -1,0 +1,267 @@
+package partition
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"readgate"
+	"readgate/internal/blob"
+	"readgate/internal/cluster"
+	"readgate/internal/pebbledb"
+	"readgate/internal/session"
+	"readgate/internal/wire"
+)
+
+// A replica is this node's copy of one partition.
+//
+// What it has applied since its last checkpoint is in memory only: sessions and
+// heads in maps, the rest in an indexed batch, through which all reads go. So a
+// session that lives for a second costs one write, however much it reads.
+type replica struct {
+	store  *Store
+	number int
+
+	// These are how far it has applied. Its state may already show a later event.
+	position atomic.Uint64
+	logTime  atomic.Int64
+	// saved is the log index of a checkpoint that is known to be on disk.
+	saved atomic.Uint64
+	// heldSince is one past a position at which the map gave it to this node, in
+	// this life. It is 0 until the node has seen such a map.
+	heldSince atomic.Uint64
+	// earliestMissing is no later than any version in missing, or 0 if that is empty.
+	earliestMissing atomic.Uint64
+
+	// keysExpired is the log time of the last search for old outcomes. Store.keep owns it.
+	keysExpired time.Duration
+
+	mu sync.Mutex
+	// Store.applying, and not mu, guards at.index and at.stamp.
+	at         checkpoint
+	batch      *pebble.Batch // nil once the replica has been dropped
+	sessions   map[readgate.ID]*cachedSession
+	heads      map[readgate.ID]head
+	dirtyHeads map[readgate.ID]struct{}
+	missing    map[readgate.ID]missingBlob // by shard
+	err        error                       // the first failure of the disk; the node is stopping
+}
+
+type cachedSession struct {
+	session.State
+	dirty       bool
+	storedIn    table // 0 if it is not on disk
+	storedBytes int
+}
+
+// A missingBlob starts a shard's current chain, and is not on this node yet.
+type missingBlob struct {
+	id      blob.ID
+	version readgate.Position
+	noticed time.Time
+}
+
+// loadReplica returns the partition as the database has it, or nil if it has none.
+func (s *Store) loadReplica(number int) (*replica, error) {
+	r := &replica{
+		store: s, number: number, batch: s.db.NewIndexedBatch(),
+		sessions: map[readgate.ID]*cachedSession{}, heads: map[readgate.ID]head{},
+		dirtyHeads: map[readgate.ID]struct{}{}, missing: map[readgate.ID]missingBlob{},
+	}
+	if !r.get(r.key(checkpoints), &r.at) {
+		return nil, r.err
+	}
+	r.reach(r.at.stamp)
+	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
+		var h head
+		if r.decode(value, &h) && h.staged && !s.blobs.Has(h.blob) {
+			r.miss(missingBlob{id: h.blob, version: h.version})
+		}
+		return true
+	})
+	return r, r.err
+}
+
+func (r *replica) reach(stamp cluster.Stamp) {
+	r.at.stamp = stamp
+	r.position.Store(uint64(stamp.Position))
+	r.logTime.Store(int64(stamp.Time))
+}
+
+// A failure of the disk stops the node. Until it has stopped, lock keeps
+// anything that was computed from a failed read from being used or saved.
+
+// lock takes the replica's mutex, or reports why the replica cannot be used.
+func (r *replica) lock() error {
+	r.mu.Lock()
+	if r.batch == nil || r.err != nil {
+		r.mu.Unlock()
+		return ErrNotHere
+	}
+	return nil
+}
+
+// unlock releases the mutex, and returns any failure met while it was held.
+func (r *replica) unlock() error {
+	err := r.err
+	r.mu.Unlock()
+	return err
+}
+
+// with runs f under the mutex.
+func (r *replica) with(f func()) error {
+	if err := r.lock(); err != nil {
+		return err
+	}
+	f()
+	return r.unlock()
+}
+
+func (r *replica) check(err error) bool {
+	if err != nil && r.err == nil {
+		r.err = err
+		r.store.Env.Fatal(err)
+	}
+	return err == nil
+}
+
+func (r *replica) decode(value []byte, into wire.Message) bool {
+	err := wire.Unmarshal(value, into)
+	return err == nil || r.check(pebbledb.Damaged(err))
+}
+
+// get reads a record, and reports whether there is one.
+func (r *replica) get(key []byte, into wire.Message) bool {
+	value, found, err := pebbledb.Get(r.batch, key)
+	return r.check(err) && found && r.decode(value, into)
+}
+
+func (r *replica) set(key, value []byte) { r.check(r.batch.Set(key, value, nil)) }
+func (r *replica) delete(key []byte)     { r.check(r.batch.Delete(key, nil)) }
+
+func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
+	r.check(pebbledb.Scan(from, lower, upper, visit))
+}
+
+// session returns a session's state, loading it if need be.
+func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
+	if s, ok := r.sessions[id]; ok {
+		return s
+	}
+	s := new(cachedSession)
+	for _, t := range []table{sessions, prunedNames} {
+		value, found, err := pebbledb.Get(r.batch, r.key(t, id[:]...))
+		if r.check(err) && found && r.decode(value, s) {
+			s.storedIn, s.storedBytes = t, len(value)
+			break
+		}
+	}
+	if s.storedIn == 0 && restored {
+		s.State = session.Lost()
+	}
+	return s
+}
+
+func (r *replica) head(shard readgate.ID) head {
+	h, ok := r.heads[shard]
+	if !ok {
+		var stored head
+		r.get(r.key(heads, shard[:]...), &stored)
+		h, r.heads[shard] = stored, stored
+	}
+	return h
+}
+
+// sessionOverheadBytes is what a session costs on disk besides its value.
+const sessionOverheadBytes = 32
+
+// unstore takes a session's record off the disk's books, and deletes it unless
+// it is about to be overwritten.
+func (r *replica) unstore(id readgate.ID, s *cachedSession, next table) {
+	if s.storedIn == sessions {
+		r.at.sessionBytes -= int64(s.storedBytes + sessionOverheadBytes)
+	}
+	if s.storedIn != 0 && s.storedIn != next {
+		r.delete(r.key(s.storedIn, id[:]...))
+	}
+	s.storedIn = next
+}
+
+// checkpoint hands all that the replica has applied to the database, as one
+// batch, and returns the log index that it reaches. It is durable at the next
+// flush. The caller holds Store.applying, so no batch of events is half applied.
+func (r *replica) checkpoint() (index uint64, err error) {
+	err = r.with(func() {
+		var value []byte
+		for id, s := range r.sessions {
+			if !s.dirty {
+				continue
+			}
+			t := sessions
+			if s.Pruned() {
+				t = prunedNames
+			}
+			r.unstore(id, s, t)
+			value = wire.Append(value[:0], s)
+			if s.dirty, s.storedBytes = false, len(value); t == sessions {
+				r.at.sessionBytes += int64(len(value) + sessionOverheadBytes)
+			}
+			r.set(r.key(t, id[:]...), value)
+		}
+		for id := range r.dirtyHeads {
+			h := r.heads[id]
+			r.set(r.key(heads, id[:]...), wire.Append(value[:0], &h))
+		}
+		clear(r.dirtyHeads)
+		r.set(r.key(checkpoints), wire.Marshal(&r.at))
+		if r.err == nil {
+			r.check(errors.Join(r.batch.Commit(pebble.NoSync), r.batch.Close()))
+			r.batch, index = r.store.db.NewIndexedBatch(), r.at.index
+			r.evict()
+		}
+	})
+	return index, err
+}
+
+const (
+	// idleSessionAge is how long a saved session stays in memory without an event.
+	idleSessionAge = 3 * time.Second
+	headBytes      = 128
+)
+
+// evict drops idle sessions from memory, and then whatever else is over the
+// replica's share of the budget. Nothing is dirty.
+func (r *replica) evict() {
+	budget := int(r.store.share(r.store.MemoryBytes) / 4)
+	left := budget
+	for id, s := range r.sessions {
+		if r.at.stamp.Time-s.Active().Time > idleSessionAge || s.MemoryBytes() > left {
+			delete(r.sessions, id)
+		} else {
+			left -= s.MemoryBytes()
+		}
+	}
+	r.evictHeads(budget / headBytes)
+}
+
+func (r *replica) evictHeads(keep int) {
+	for id := range r.heads {
+		if len(r.heads) <= keep {
+			return
+		}
+		delete(r.heads, id)
+	}
+}
+
+// close makes the replica unusable.
+func (r *replica) close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.batch != nil {
+		r.check(r.batch.Close())
+	}
+	r.batch, r.sessions, r.heads = nil, nil, nil
+}
