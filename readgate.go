@@ -57,6 +57,18 @@ type Subject struct {
 	Listing bool
 }
 
+// Compare orders subjects by name, a shard before a listing.
+func (s Subject) Compare(other Subject) int {
+	switch c := strings.Compare(s.Name, other.Name); {
+	case c != 0 || s.Listing == other.Listing:
+		return c
+	case s.Listing:
+		return 1
+	default:
+		return -1
+	}
+}
+
 // A Read is a subject and a version of it that a session has seen.
 type Read struct {
 	Subject

@@ -37,11 +37,12 @@ type member struct {
 
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
+	seated    time.Time
 	lastLed   time.Time // when it last heard from a leader
 }
 
 func newMember(p *Peer, holdOff time.Duration) (*member, error) {
-	m := &member{Peer: p, seat: p.Log.Standing().Seat, holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks)}
+	m := &member{Peer: p, seat: p.Log.Standing().Seat, seated: time.Now(), holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks)}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
 	if m.applied, err = restore(snapshot, p.WindowSize); err != nil {
@@ -75,7 +76,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
 	// A removed member may never be sent its own removal. A leader that the
 	// directory hears from, and Raft does not, has gone on without it.
 	_, alive := m.Directory.Leader()
-	return alive && m.leader() == 0 && time.Since(m.lastLed) > 2*time.Second
+	return alive && min(time.Since(m.lastLed), time.Since(m.seated)) > 2*time.Second
 }
 
 func (m *member) tick() {

@@ -108,7 +108,7 @@ func (p *Peer) reviewSeat() {
 		granted = known.Node(p.Self.ID).Seat
 	}
 	switch {
-	case granted == p.offer:
+	case p.member == nil && granted == p.offer:
 		p.Logger.Info("taking a new seat in the sequencer", "seat", granted)
 		p.Log.TakeSeat(granted, known.Epoch)
 		p.sit(0)

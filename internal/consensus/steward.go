@@ -32,31 +32,32 @@ func newSteward(current *cluster.Map) steward {
 }
 
 func (o *office) hear(r *cluster.Report) {
-	// A second host that claims a live node's ID must not speak for it.
-	if old, ok := o.reports[r.Node.ID]; ok && old.Node.Address != r.Node.Address && time.Since(old.at) < silentAfter {
-		return
+	if placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
+		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
-	o.reports[r.Node.ID] = received{r, time.Now()}
+}
+
+func (o *office) healthOf(id cluster.NodeID) cluster.Health {
+	if r, ok := o.reports[id]; ok {
+		return cluster.Health{Report: r.Report, Silent: time.Since(r.at)}
+	}
+	return cluster.Health{Silent: time.Since(o.opened)}
 }
 
 func (o *office) health() map[cluster.NodeID]cluster.Health {
 	health := make(map[cluster.NodeID]cluster.Health, len(o.current.Nodes))
 	for _, n := range o.current.Nodes {
-		health[n.ID] = cluster.Health{Silent: time.Since(o.opened)}
+		health[n.ID] = o.healthOf(n.ID)
 	}
-	for id, r := range o.reports {
-		health[id] = cluster.Health{Report: r.Report, Silent: time.Since(r.at)}
+	for id := range o.reports {
+		health[id] = o.healthOf(id)
 	}
 	return health
 }
 
 func (o *office) silent() (nodes []cluster.NodeID) {
 	for _, n := range o.current.Nodes {
-		last := o.opened
-		if r, ok := o.reports[n.ID]; ok {
-			last = r.at
-		}
-		if time.Since(last) > silentAfter {
+		if o.healthOf(n.ID).Silent > silentAfter {
 			nodes = append(nodes, n.ID)
 		}
 	}

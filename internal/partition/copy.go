@@ -180,7 +180,7 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 }
 
 type copyPage struct {
-	id uint64
+	id      uint64
 	records []copyRecord
 	final   bool
 }

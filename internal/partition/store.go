@@ -82,6 +82,9 @@ type Store struct {
 	workers sync.WaitGroup
 }
 
+// DatabaseDir is the subdirectory that holds everything but the blobs.
+const DatabaseDir = "partitions"
+
 func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	options := &pebble.Options{
 		DisableWAL:   true, // the sequencer's log is the write-ahead log
@@ -94,7 +97,7 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 16 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return pebbledb.Open(env.In("partitions"), options)
+	return pebbledb.Open(env.In(DatabaseDir), options)
 }
 
 // Found writes the empty replicas that a new cluster's map gives a node.

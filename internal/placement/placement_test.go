@@ -190,7 +190,9 @@ func TestAnyHistorySettles(t *testing.T) {
 		replicas := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas")
 		zones := rapid.SampledFrom([][]string{{""}, {"a", "b"}, {"a", "b", "c"}, {"a", "a", "a", "b", "c", "d", "e"}}).Draw(t, "zones")
 		w := newWorld(t, rapid.IntRange(1, 22).Draw(t, "nodes"), replicas, rapid.IntRange(1, 64).Draw(t, "partitions"), zones...)
-		pick := func(t *rapid.T) cluster.NodeID { return cluster.NodeID(rapid.IntRange(0, len(w.hosts)-1).Draw(t, "node")) }
+		pick := func(t *rapid.T) cluster.NodeID {
+			return cluster.NodeID(rapid.IntRange(0, len(w.hosts)-1).Draw(t, "node"))
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"join":    func(t *rapid.T) { w.add(rapid.SampledFrom(zones).Draw(t, "zone")) },
 			"stop":    func(t *rapid.T) { w.hosts[pick(t)].down = true },

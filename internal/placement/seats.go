@@ -16,7 +16,12 @@ func (p *plan) votes(m *member) bool { return m.seated() && slices.Contains(p.vo
 // it has restarted and may have forgotten what it promised there.
 func (p *plan) renewSeats() {
 	for _, m := range p.members {
-		if m.live && m.seated() && m.running != m.Seat && m.offer != m.Seat && m.offer != 0 {
+		switch {
+		case !m.live || !m.seated() || m.running == m.Seat:
+		case slices.Contains(p.voters, m.running):
+			// It resumed its old seat, as Raft had no majority without it, before it heard of the new one.
+			m.Seat, p.changed = m.running, true
+		case m.offer != m.Seat && m.offer != 0:
 			m.Seat, p.changed = m.offer, true
 		}
 	}

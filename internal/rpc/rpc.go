@@ -8,6 +8,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate/internal/transport"
@@ -38,6 +39,7 @@ type Endpoint struct {
 	net      transport.Network
 	handlers [kinds]func(from string, id uint64, payload []byte)
 	onLost   []func(peer string)
+	muted    atomic.Bool
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -94,6 +96,9 @@ func (e *Endpoint) Close() error {
 	e.serving.Wait()
 	return err
 }
+
+// Mute drops every message from now on, even to the node itself.
+func (e *Endpoint) Mute() { e.muted.Store(true) }
 
 // Notify sends a message that has no answer. It reports false if the message
 // was dropped at once.
@@ -226,6 +231,9 @@ func (e *Endpoint) Lost(peer string) {
 }
 
 func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
+	if e.muted.Load() {
+		return false
+	}
 	if to == e.self {
 		e.Receive(to, frame)
 		return true

@@ -8,7 +8,6 @@ package session
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"readgate"
@@ -225,7 +224,7 @@ func (s *State) edit(subject readgate.Subject, change func([]record) []record) {
 // span returns where a subject's records are, or would go.
 func (s *State) span(subject readgate.Subject) (from, to int) {
 	for hi := len(s.records); from < hi; {
-		if mid := (from + hi) / 2; compareSubjects(s.records[mid].Subject, subject) < 0 {
+		if mid := (from + hi) / 2; s.records[mid].Compare(subject) < 0 {
 			from = mid + 1
 		} else {
 			hi = mid
@@ -268,16 +267,6 @@ func mergeOldest(records []record) []record {
 	a.fetched = a.fetched && a.ticket == 0 || b.fetched && b.ticket == 0
 	a.last, a.ticket, a.began = max(a.last, b.last), 0, 0
 	return slices.Delete(records, i+1, i+2)
-}
-
-func compareSubjects(a, b readgate.Subject) int {
-	if c := strings.Compare(a.Name, b.Name); c != 0 || a.Listing == b.Listing {
-		return c
-	}
-	if a.Listing {
-		return 1
-	}
-	return -1
 }
 
 func countSubjects(records []record) (n int) {

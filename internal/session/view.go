@@ -49,7 +49,7 @@ func (s *State) View(at readgate.Position) (View, bool) {
 	}
 	if len(v.Reads) > live {
 		slices.SortFunc(v.Reads, func(a, b Counted) int {
-			return cmp.Or(compareSubjects(a.Subject, b.Subject), cmp.Compare(a.AsOf, b.AsOf))
+			return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf))
 		})
 	}
 	return v, true

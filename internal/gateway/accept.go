@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/blob"
+	"readgate/internal/delta"
+	"readgate/internal/event"
+	"readgate/internal/sequencer"
+)
+
+// Small content and small changes go in the log. The rest is staged as a blob.
+const (
+	maxInlineBytes = 1 << 10
+	maxDeltaBytes  = 8 << 10
+	// maxDepth bounds the deltas that a cold read has to apply.
+	maxDepth = 24
+	// maxLoggedBytes is the most content that one commit puts in the log.
+	maxLoggedBytes = 256 << 10
+	// maxEventBytes is the most of anything.
+	maxEventBytes = 8 << 20
+)
+
+// accept stages what has to be, and returns the events that apply the writes.
+func (c *commit) accept(ctx context.Context) (*judgement, error) {
+	var unstaged []*target
+	room := maxLoggedBytes
+	for _, t := range c.targets {
+		if t.revision == nil {
+			t.revision = c.revise(t, room)
+		}
+		if room -= len(t.revision.Data); t.revision.Form == event.Staged && t.lives == nil {
+			unstaged = append(unstaged, t)
+		}
+	}
+	if unstaged != nil {
+		err := forEach(unstaged, func(t *target) (err error) {
+			t.lives, err = c.Partitions.Stage(ctx, t.revision.Blob, t.content)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+
+	j := &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}, events: make([]event.Event, 0, len(c.targets)+1)}
+	for _, t := range c.targets {
+		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
+		if t.revision.Form == event.Staged {
+			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Lives: t.lives})
+		}
+	}
+	if folders := c.touched(); folders != nil {
+		touch := event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
+		if len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
+			return &judgement{refusal: tooLarge("The commit creates or deletes shards in %d folders; write fewer in one commit.", len(folders))}, nil
+		}
+		for prefix := range folders {
+			touch.Owner = readgate.Subject{Name: prefix, Listing: true}.ID()
+			j.events = append(j.events, touch)
+		}
+	}
+	return j, nil
+}
+
+// revise chooses the cheapest form for a write that puts at most room bytes in the log.
+func (c *commit) revise(t *target, room int) *event.Revision {
+	rev := &event.Revision{Shard: t.Shard, Session: c.CommitRequest.Session}
+	if t.Kind == readgate.Delete {
+		return rev
+	}
+	size, base := len(t.content), t.base
+	rev.Bytes, rev.Checksum = size, xxh3.Hash(t.content)
+	rev.ContentType = cmp.Or(t.ContentType, base.ContentType, defaultContentType)
+	if size <= min(maxInlineBytes, room) {
+		rev.Form, rev.Data = event.Inline, t.content
+		return rev
+	}
+	// A chain ends once its deltas would come to half the content.
+	if limit := min(maxDeltaBytes, room, size/2-base.deltaBytes); base.Exists && base.depth < maxDepth && limit > 0 {
+		if d, ok := delta.Make(base.Content, t.content, limit); ok {
+			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
+			rev.Depth, rev.DeltaBytes = base.depth+1, base.deltaBytes+len(d)
+			return rev
+		}
+	}
+	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: c.began, Nonce: rand.Uint64()}
+	return rev
+}
+
+// touched returns the prefixes whose listings the writes change.
+func (c *commit) touched() (folders map[string]struct{}) {
+	for _, t := range c.targets {
+		if t.base.Exists == (t.Kind != readgate.Delete) || readgate.IsSystemShard(t.Shard) {
+			continue
+		}
+		if folders == nil {
+			folders = map[string]struct{}{"": {}}
+		}
+		for rest := t.Shard; strings.Contains(rest, "/"); {
+			rest = rest[:strings.LastIndexByte(rest, '/')]
+			folders[t.Shard[:len(rest)+1]] = struct{}{}
+		}
+	}
+	return folders
+}

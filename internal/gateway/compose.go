@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/wire"
+)
+
+// defaultContentType is that of a shard created without one.
+const defaultContentType = "text/plain; charset=utf-8"
+
+// A target is one write, and what has been worked out about it so far.
+type target struct {
+	*readgate.Write
+	subject *subject
+	base    *document // the version that it follows
+
+	content  []byte // the shard's content after it
+	revision *event.Revision
+	lives    []uint64 // of the nodes that have its blob
+}
+
+// compose works out each shard's new content, or why there is none.
+func (c *commit) compose() *readgate.Refusal {
+	for _, t := range c.targets {
+		if !holds(t.Condition, &t.base.Document) {
+			return &readgate.Refusal{
+				Code:   readgate.PreconditionFailed,
+				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, t.base.Version),
+			}
+		}
+	}
+	total := 0
+	for _, t := range c.targets {
+		var refusal *readgate.Refusal
+		switch t.Kind {
+		case readgate.Put:
+			t.content = t.Content
+		case readgate.Append:
+			t.content = slices.Concat(t.base.Content, t.Content)
+		case readgate.Edit:
+			t.content, refusal = edit(t.Shard, t.base.Content, t.Edits)
+		case readgate.Delete:
+		}
+		switch total += len(t.content); {
+		case refusal != nil:
+			return refusal
+		case len(t.content) > readgate.MaxShardBytes:
+			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes)
+		case total > readgate.MaxCommitBytes:
+			return tooLarge("The shards written would be over %d bytes together; write fewer in one commit.", readgate.MaxCommitBytes)
+		}
+	}
+	return nil
+}
+
+func tooLarge(format string, args ...any) *readgate.Refusal {
+	return &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(format, args...)}
+}
+
+func holds(condition *readgate.Condition, doc *readgate.Document) bool {
+	if condition == nil {
+		return true
+	}
+	matches := func(v *readgate.Versions) bool { return doc.Exists && (v.Any || slices.Contains(v.List, doc.Version)) }
+	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
+}
+
+func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *readgate.Refusal) {
+	mismatch := func(i int, how string) *readgate.Refusal {
+		return &readgate.Refusal{
+			Code:   readgate.EditMismatch,
+			Detail: fmt.Sprintf("The old text of edit %d %s in %q; quote a passage that occurs exactly once.", i+1, how, shard),
+		}
+	}
+	content = bytes.Clone(content)
+	for i, e := range edits {
+		old := []byte(e.Old)
+		at := bytes.Index(content, old)
+		switch {
+		case at < 0 || len(old) == 0:
+			return nil, mismatch(i, "does not occur")
+		case bytes.Contains(content[at+1:], old): // overlaps count
+			return nil, mismatch(i, "occurs more than once")
+		}
+		content = slices.Replace(content, at, at+len(old), []byte(e.New)...)
+	}
+	return content, nil
+}
+
+// written returns the version that the write made.
+func (t *target) written(at readgate.Position) *document {
+	if t.Kind == readgate.Put {
+		t.content = bytes.Clone(t.content) // it is the request's memory
+	}
+	return newDocument(at, at, t.revision, t.content)
+}
+
+// digest tells one request from another that reuses its key.
+func digest(writes []readgate.Write) [16]byte {
+	c := wire.Writer(make([]byte, 0, 128))
+	for i := range writes {
+		w := &writes[i]
+		sum := xxh3.Hash128(w.Content).Bytes()
+		c.String(&w.Shard)
+		wire.Int(&c, &w.Kind)
+		c.String(&w.ContentType)
+		c.Array(sum[:])
+		for j := range wire.Len(&c, &w.Edits) {
+			c.String(&w.Edits[j].Old)
+			c.String(&w.Edits[j].New)
+		}
+		var condition readgate.Condition
+		if w.Condition != nil {
+			condition = *w.Condition
+		}
+		for _, versions := range []*readgate.Versions{condition.Match, condition.NoneMatch} {
+			given := versions != nil
+			if c.Bool(&given); given {
+				c.Bool(&versions.Any)
+				wire.Ints(&c, &versions.List)
+			}
+		}
+	}
+	return xxh3.Hash128(c.Buffer()).Bytes()
+}

@@ -1,0 +1,95 @@
+// Package gateway carries out agents' requests: see Read and Commit.
+//
+// A gateway has no state that matters, so any node serves any request of any
+// session. It works from what some replica last told it, and has the sequencer
+// check that. What is out of date costs another round, never a wrong answer.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/cluster"
+	"readgate/internal/consensus"
+	"readgate/internal/event"
+	"readgate/internal/partition"
+)
+
+// Config is what a Gateway needs.
+type Config struct {
+	Directory  *cluster.Directory
+	Sequencer  *consensus.Client
+	Partitions *partition.Store
+	// CacheBytes is the memory for shards' content.
+	CacheBytes int64
+}
+
+// A Gateway is safe for concurrent use. Its methods fail only with a
+// *readgate.Refusal, and go on trying until their context ends.
+type Gateway struct {
+	Config
+	bodies *bodies
+}
+
+// New returns a gateway.
+func New(cfg Config) *Gateway {
+	return &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes)}
+}
+
+// formed waits until the cluster serves agents. It has done so if it ever did.
+func (g *Gateway) formed(ctx context.Context) error {
+	if m := g.Directory.Map(); m != nil && m.Formed {
+		return nil
+	}
+	_, err := g.Directory.Serving(ctx)
+	return err
+}
+
+// barrier returns a position that covers every answer given before the call.
+func (g *Gateway) barrier(ctx context.Context) (readgate.Position, error) {
+	if err := g.formed(ctx); err != nil {
+		return 0, err
+	}
+	return g.Sequencer.Barrier(ctx)
+}
+
+var (
+	errUnavailable = &readgate.Refusal{
+		Code:   readgate.Unavailable,
+		Detail: "The cluster could not answer in time; send the same request again, with the same Idempotency-Key if it had one.",
+	}
+	errShed = errors.New("the sequencer's log is at its budget")
+)
+
+// refusal turns any failure to finish into the refusal that says to try again.
+func refusal(err error) error {
+	if err == nil {
+		return nil
+	}
+	if r, ok := errors.AsType[*readgate.Refusal](err); ok {
+		return r
+	}
+	return errUnavailable
+}
+
+func newTicket() event.Ticket { return event.Ticket(rand.Uint64() | 1) }
+
+// maxParallel bounds the lookups that one request has under way.
+const maxParallel = 64
+
+// forEach calls f on all items side by side, and returns the first error.
+func forEach[T any](items []T, f func(T) error) error {
+	if len(items) == 1 {
+		return f(items[0])
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallel)
+	for _, item := range items {
+		group.Go(func() error { return f(item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"readgate"
+	"readgate/internal/partition"
+	"readgate/internal/sequencer"
+)
+
+// Nothing here is recorded as a read, so none of it may be shown to an agent as
+// a shard's content. All of it sees every commit answered before the call.
+
+// Session returns the reads that count for a session.
+func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error) {
+	at, err := g.barrier(ctx)
+	if err != nil {
+		return SessionState{}, refusal(err)
+	}
+	view, err := g.view(ctx, partition.ViewRequest{Session: readgate.SessionID(name), AtLeast: at})
+	if err != nil {
+		return SessionState{}, refusal(err)
+	}
+	state := SessionState{Pruned: view.Pruned}
+	for _, r := range view.Reads {
+		state.Reads = append(state.Reads, r.Read)
+	}
+	state.Reads = slices.CompactFunc(state.Reads, func(a, b readgate.Read) bool {
+		return a.Subject == b.Subject && a.Version == b.Version
+	})
+	return state, nil
+}
+
+var errVersionGone = &readgate.Refusal{
+	Code:   readgate.VersionGone,
+	Detail: "The shard has no such version, or no longer keeps it; read the current one instead.",
+}
+
+// Peek returns a version of a shard, or the current one if version is 0.
+func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error) {
+	doc, err := g.peek(ctx, readgate.ShardID(shard), version)
+	if errors.Is(err, partition.ErrGone) {
+		err = errVersionGone
+	}
+	if err != nil {
+		return readgate.Document{}, refusal(err)
+	}
+	return doc.Document, nil
+}
+
+func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
+	if err := g.formed(ctx); err != nil {
+		return nil, err
+	}
+	if version == 0 {
+		return g.read(ctx, shard, &sequencer.Op{})
+	}
+	if version > g.Directory.Stamp().Position {
+		at, err := g.barrier(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if version > at {
+			return nil, partition.ErrGone
+		}
+	}
+	return g.bodies.version(ctx, shard, version)
+}
+
+// History returns the versions of a shard that are kept, newest first.
+func (g *Gateway) History(ctx context.Context, shard string) ([]readgate.Change, error) {
+	at, err := g.barrier(ctx)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	changes, err := g.Partitions.History(ctx, readgate.ShardID(shard), at)
+	return changes, refusal(err)
+}
+
+// Names returns up to limit shards under a prefix that come after a name.
+func (g *Gateway) Names(ctx context.Context, prefix, after string, limit int) (page Page, err error) {
+	at, err := g.barrier(ctx)
+	if err == nil {
+		page.Shards, page.More, err = g.Partitions.Names(ctx, prefix, after, limit, at)
+	}
+	return page, refusal(err)
+}

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/partition"
+	"readgate/internal/sequencer"
+)
+
+// A subject is something that a commit rests on: what its session has read, or
+// a shard that it writes.
+type subject struct {
+	readgate.Read // the oldest that counts
+	id            readgate.ID
+	counted       bool // false for a shard that is written without having been read
+	fetched       bool
+	head          partition.Head // the latest that the gateway knows
+	known         bool           // head has been set
+}
+
+func (s *subject) stale() bool { return s.counted && s.head.Version > s.Version }
+
+// A judgement is what a commit comes to, if the gateway's knowledge is current.
+type judgement struct {
+	outcome event.Outcome
+	refusal *readgate.Refusal // in place of an outcome
+	events  []event.Event     // the writes
+	staged  []sequencer.Staged
+}
+
+// gather lists the subjects of the view and the writes.
+func (c *commit) gather() {
+	c.subjects, c.checked = make([]subject, 0, len(c.view.Reads)+len(c.Writes)), false
+	for _, r := range c.view.Reads {
+		if n := len(c.subjects); n == 0 || c.subjects[n-1].Subject != r.Subject {
+			c.subjects = append(c.subjects, subject{
+				Read: r.Read, id: r.ID(), counted: true,
+				head: partition.Head{Version: r.Version, AsOf: r.AsOf}, known: true,
+			})
+		}
+		last := &c.subjects[len(c.subjects)-1]
+		last.fetched = last.fetched || r.Fetched
+	}
+	read := c.subjects
+	if c.targets == nil {
+		for i := range c.Writes {
+			c.targets = append(c.targets, &target{Write: &c.Writes[i]})
+		}
+	}
+	for _, t := range c.targets {
+		shard := readgate.Subject{Name: t.Shard}
+		i, found := slices.BinarySearchFunc(read, shard, func(s subject, shard readgate.Subject) int { return s.Compare(shard) })
+		if !found {
+			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
+		}
+		t.subject = &c.subjects[i]
+	}
+	// This node's own replicas are cheap to ask, and spare most rejections a round.
+	for i := range c.subjects {
+		if s := &c.subjects[i]; !s.Listing {
+			if head, ok := c.Partitions.LocalHead(s.id); ok && head.AsOf >= s.head.AsOf {
+				s.head, s.known = head, true
+			}
+		}
+	}
+}
+
+// refresh asks the subjects' replicas for their versions, as of atLeast or later.
+func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
+	return forEach(subjects, func(s *subject) error {
+		head, err := c.Partitions.Head(ctx, s.Subject, c.CommitRequest.Session, max(atLeast, s.head.AsOf))
+		if err == nil {
+			s.head, s.known = *head, true
+		}
+		return err
+	})
+}
+
+var errPruned = &readgate.Refusal{
+	Code:   readgate.SessionPruned,
+	Detail: "What this session has read is no longer known in full and this request applied nothing; stop, and start again with empty memory.",
+}
+
+// judge applies the contract's tests, in the contract's order.
+func (c *commit) judge(ctx context.Context) (*judgement, error) {
+	switch {
+	case c.reset:
+		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
+	case c.view.Pruned:
+		return &judgement{refusal: errPruned}, nil
+	}
+	stale, err := c.stale(ctx)
+	if err != nil || stale != nil {
+		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
+	}
+	if err := forEach(c.targets, func(t *target) error { return c.loadBase(ctx, t) }); errors.Is(err, errOvertaken) {
+		return c.judge(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	if unread := c.unread(); unread != nil {
+		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
+	}
+	if refusal := c.compose(); refusal != nil {
+		return &judgement{refusal: refusal}, nil
+	}
+	return c.accept(ctx)
+}
+
+// stale returns the counted reads that are known to have moved on, and who moved them.
+func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) {
+	var ask []*subject
+	for i := range c.subjects {
+		if s := &c.subjects[i]; !s.known || s.stale() && s.head.By == "" {
+			ask = append(ask, s)
+		}
+	}
+	if ask != nil {
+		err = c.refresh(ctx, ask, 0)
+	}
+	for i := range c.subjects {
+		if s := &c.subjects[i]; s.stale() {
+			stale = append(stale, readgate.Stale{Read: s.Read, Current: s.head.Version, By: s.head.By})
+		}
+	}
+	return stale, err
+}
+
+var errOvertaken = errors.New("the version to write over has been replaced")
+
+// loadBase finds the version that a write would follow.
+func (c *commit) loadBase(ctx context.Context, t *target) error {
+	s := t.subject
+	if t.base != nil && t.base.Version == s.head.Version {
+		return nil
+	}
+	base, err := c.bodies.version(ctx, s.id, s.head.Version)
+	if errors.Is(err, partition.ErrGone) {
+		if err = pause(ctx); err == nil {
+			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)
+		}
+		if err == nil {
+			err = errOvertaken
+		}
+	}
+	*t = target{Write: t.Write, subject: s, base: base}
+	return err
+}
+
+// unread returns the shards that exist, and that the session would write unseen.
+func (c *commit) unread() (shards []string) {
+	for _, t := range c.targets {
+		if t.base.Exists && !t.subject.fetched {
+			shards = append(shards, t.Shard)
+		}
+	}
+	return shards
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/partition"
+	"readgate/internal/sequencer"
+)
+
+// A Receipt stands for a recorded read whose answer is still to be written.
+type Receipt struct {
+	session readgate.ID
+	read    event.Receipt
+}
+
+func newReceipt(session string, subject readgate.Subject) Receipt {
+	return Receipt{readgate.SessionID(session), event.Receipt{Subject: subject, Ticket: newTicket()}}
+}
+
+// record returns the operation that puts the read in its session's log.
+func (r Receipt) record(fetch bool) *sequencer.Op {
+	return &sequencer.Op{Events: []event.Event{event.New(event.KindRead, r.session, &event.Read{Receipt: r.read, Fetch: fetch})}}
+}
+
+// Read records that the session reads a shard, and returns the version recorded.
+// Call Settle once the answer has been written.
+func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
+	if err := g.formed(ctx); err != nil {
+		return readgate.Document{}, Receipt{}, refusal(err)
+	}
+	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Shard})
+	doc, err := g.read(ctx, readgate.ShardID(request.Shard), receipt.record(!request.Glance))
+	if err != nil {
+		g.settle(receipt, event.KindWithdrawn)
+		return readgate.Document{}, Receipt{}, refusal(err)
+	}
+	return doc.Document, receipt, nil
+}
+
+// read takes one round of Raft, which both finds the version that is current at
+// the read's place in the order and puts the read on a majority of disks.
+func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op) (*document, error) {
+	for atLeast := readgate.Position(0); ; {
+		guess, err := g.head(ctx, shard, atLeast)
+		if err != nil {
+			return nil, err
+		}
+		op.Read = &sequencer.Read{Check: sequencer.Check{Subject: shard, AsOf: guess.AsOf}, Version: guess.Version}
+		answer, err := g.Sequencer.Submit(ctx, op, nil)
+		switch atLeast = answer.Position; {
+		case err != nil:
+			return nil, err
+		case answer.Status == sequencer.Shed:
+			return nil, errShed
+		case answer.Status == sequencer.Moved:
+			continue // the guess is older than the window
+		}
+		doc, err := g.bodies.version(ctx, shard, answer.Version)
+		if errors.Is(err, partition.ErrGone) {
+			continue // it has been overwritten and dropped already: read the next
+		}
+		if err == nil {
+			doc.confirm(answer.Position)
+		}
+		return doc, err
+	}
+}
+
+// head returns a shard's version as of atLeast or later, as cheaply as it can.
+func (g *Gateway) head(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, error) {
+	if h, ok := g.Partitions.LocalHead(shard); ok && h.AsOf >= atLeast {
+		return h, nil
+	}
+	doc, err := g.bodies.latest(ctx, shard, atLeast)
+	if err != nil {
+		return partition.Head{}, err
+	}
+	return doc.head(), nil
+}
+
+// List records that the session reads a prefix, and returns a page of its names.
+// Call Settle once the answer has been written.
+func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt, error) {
+	if err := g.formed(ctx); err != nil {
+		return Page{}, Receipt{}, refusal(err)
+	}
+	// The record comes first: any change that the names miss is after it.
+	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Prefix, Listing: true})
+	answer, err := g.Sequencer.Submit(ctx, receipt.record(request.After == ""), nil)
+	var page Page
+	if err == nil {
+		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, answer.Position)
+	}
+	if err != nil {
+		g.settle(receipt, event.KindWithdrawn)
+		return Page{}, Receipt{}, refusal(err)
+	}
+	return page, receipt, nil
+}
+
+// Settle says whether the answer to a read reached its client. Only then does
+// the read replace older ones, so losing this step can only cause a rejection.
+func (g *Gateway) Settle(receipt Receipt, delivered bool) {
+	if delivered {
+		g.settle(receipt, event.KindDelivered)
+	} else {
+		g.settle(receipt, event.KindBroken)
+	}
+}
+
+func (g *Gateway) settle(receipt Receipt, kind event.Kind) {
+	g.Sequencer.Post(&sequencer.Op{Events: []event.Event{event.New(kind, receipt.session, &receipt.read)}})
+}

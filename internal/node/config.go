@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/cluster"
+	"readgate/internal/placement"
+	"readgate/internal/transport"
+)
+
+// The default budgets.
+const (
+	DefaultMemoryBytes  = 1 << 30
+	DefaultSessionBytes = 16 << 30
+	DefaultHistoryBytes = 512 << 20
+	DefaultLogBytes     = 1 << 30
+	DefaultKeyRetention = time.Hour
+)
+
+// Config describes one node. A zero budget or setting means its default.
+type Config struct {
+	ClusterID string
+	ID        cluster.NodeID
+	Address   string // where its peers reach it
+	URL       string // where agents reach it
+	Zone      string
+	Seeds     []string // addresses at which to look for the cluster
+
+	FS      vfs.FS
+	Dir     string
+	Network transport.Network
+	Logger  *slog.Logger
+
+	MemoryBytes  int64 // for the whole process
+	SessionBytes int64 // of disk for read logs
+	HistoryBytes int64 // of disk for old versions
+	LogBytes     int64 // of log kept for absent nodes
+	KeyRetention time.Duration
+	Placement    placement.Policy
+
+	// Tests shrink these to reach the rare paths.
+	WindowSize      int
+	CheckpointEvery time.Duration
+	SegmentBytes    int64
+}
+
+func (c *Config) setDefaults() {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
+	c.SessionBytes = cmp.Or(c.SessionBytes, DefaultSessionBytes)
+	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
+	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
+	c.KeyRetention = cmp.Or(c.KeyRetention, DefaultKeyRetention)
+	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
+	const bytesPerWindowEntry = 2 * 40 // in two generations
+	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))
+}
+
+// How the memory budget is shared, in percent. The rest is for requests in
+// flight and for garbage.
+const (
+	cachePercent    = 46
+	sessionPercent  = 10
+	databasePercent = 10
+	windowPercent   = 2
+	logPercent      = 1
+)
+
+func (c *Config) percent(n int64) int64 { return c.MemoryBytes * n / 100 }

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/cluster"
+	"readgate/internal/consensus"
+	"readgate/internal/partition"
+	"readgate/internal/pebbledb"
+	"readgate/internal/raftlog"
+)
+
+// diskFormat is the version of everything in a node's directory.
+const diskFormat = 1
+
+// What a node's directory holds, besides the stores.
+const (
+	labelFile = "node.json"
+	// damageFile is left by a node that stopped because its files were damaged.
+	damageFile = "DAMAGED"
+	// setAsideDir keeps the last damaged stores, in case they are the only copy.
+	setAsideDir = "damaged"
+	logDir      = "log"
+)
+
+// A label says whose directory this is.
+type label struct {
+	Format  int            `json:"format"`
+	Cluster string         `json:"cluster"`
+	Node    cluster.NodeID `json:"node"`
+}
+
+// Format makes dir the directory of a founding node of a new cluster. Only this
+// founds one: a node that starts on an empty directory looks for its peers.
+func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *cluster.Map) error {
+	if _, err := files.Stat(files.PathJoin(dir, labelFile)); err == nil {
+		return fmt.Errorf("%s already belongs to a node", dir)
+	}
+	if err := claim(files, dir, label{diskFormat, clusterID, id}); err != nil {
+		return err
+	}
+	env := pebbledb.Env{FS: files, Dir: dir, Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
+	log, err := raftlog.Open(env.In(logDir), 1<<20)
+	if err != nil {
+		return err
+	}
+	consensus.Found(log, id, genesis)
+	return errors.Join(log.Close(), partition.Found(env, id, genesis))
+}
+
+// claim labels a directory that has no label, and refuses one that has another.
+func claim(files vfs.FS, dir string, want label) error {
+	path := files.PathJoin(dir, labelFile)
+	f, err := files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		encoded, _ := json.Marshal(want) // strings and integers always encode
+		return writeFile(files, dir, labelFile, encoded)
+	} else if err != nil {
+		return err
+	}
+	encoded, err := io.ReadAll(f)
+	var got label
+	switch err = errors.Join(err, f.Close(), json.Unmarshal(encoded, &got)); {
+	case err != nil:
+		return fmt.Errorf("%s: %w; empty the directory and the node will copy its data from its peers", path, err)
+	case got.Format != want.Format:
+		return fmt.Errorf("%s is in format %d, and this version of Readgate reads format %d", dir, got.Format, want.Format)
+	case got != want:
+		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
+	}
+	return nil
+}
+
+// writeFile makes a file durably, whole or not at all, and its directory if need be.
+func writeFile(files vfs.FS, dir, name string, content []byte) error {
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	path := files.PathJoin(dir, name)
+	f, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(files.Rename(path+".new", path), syncDir(files, dir), syncDir(files, files.PathDir(dir)))
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	d, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// setAside moves the databases out of the way, so that the node starts as if on an
+// empty disk. Blobs stay: each has its own checksum, and is not trusted without it.
+func setAside(files vfs.FS, dir string) error {
+	aside := files.PathJoin(dir, setAsideDir)
+	names, err := files.List(dir)
+	if err = errors.Join(err, files.RemoveAll(aside), files.MkdirAll(aside, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{logDir, partition.DatabaseDir, damageFile} {
+		if slices.Contains(names, name) {
+			err = errors.Join(err, files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, name)))
+		}
+	}
+	return errors.Join(err, syncDir(files, aside), syncDir(files, dir))
+}

@@ -1,0 +1,168 @@
+// Package node puts one node together from its parts, on whatever disk and
+// network it is given. The command and the simulator both run this.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate/internal/cluster"
+	"readgate/internal/consensus"
+	"readgate/internal/gateway"
+	"readgate/internal/partition"
+	"readgate/internal/pebbledb"
+	"readgate/internal/raftlog"
+	"readgate/internal/rpc"
+)
+
+// A Node is a running gateway, its share of the partitions and, if the map says
+// so, a member of the sequencer.
+type Node struct {
+	cfg       Config
+	self      cluster.Node
+	directory *cluster.Directory
+	log       *raftlog.Log
+	endpoint  *rpc.Endpoint
+	peer      *consensus.Peer
+	sequencer *consensus.Client
+	store     *partition.Store
+	gateway   *gateway.Gateway
+
+	failOnce sync.Once
+	failed   chan error
+	closing  chan struct{}
+}
+
+// Start opens the node's directory and starts it. It does not wait for the
+// cluster; see Ready. If the directory's databases are damaged and there are
+// peers to copy from, they are set aside.
+func Start(cfg Config) (*Node, error) {
+	cfg.setDefaults()
+	if err := claim(cfg.FS, cfg.Dir, label{diskFormat, cfg.ClusterID, cfg.ID}); err != nil {
+		return nil, err
+	}
+	n, err := open(cfg)
+	if errors.Is(err, pebbledb.ErrDamaged) && slices.ContainsFunc(cfg.Seeds, func(seed string) bool { return seed != cfg.Address }) {
+		cfg.Logger.Error("setting damaged files aside, to copy the data from peers", "error", err)
+		if err = setAside(cfg.FS, cfg.Dir); err == nil {
+			n, err = open(cfg)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.endpoint.Start()
+	n.peer.Start()
+	n.store.Start()
+	return n, nil
+}
+
+func open(cfg Config) (n *Node, err error) {
+	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg, path) {
+		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
+	}
+	n = &Node{
+		cfg:       cfg,
+		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
+		directory: cluster.NewDirectory(), endpoint: rpc.New(cfg.Address, cfg.Network),
+		failed: make(chan error, 1), closing: make(chan struct{}),
+	}
+	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopped: n.closing}
+	if n.log, err = raftlog.Open(env.In(logDir), int(cfg.percent(logPercent))); err != nil {
+		return nil, err
+	}
+	n.peer = consensus.NewPeer(consensus.Config{
+		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
+		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
+		Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+	})
+	n.sequencer = consensus.NewClient(n.endpoint, n.directory)
+	n.store, err = partition.Open(partition.Config{
+		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
+		Budgets: partition.Budgets{
+			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
+			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes, KeyRetention: cfg.KeyRetention,
+			CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,
+		},
+	})
+	if err != nil {
+		n.sequencer.Stop()
+		return nil, errors.Join(err, n.log.Close())
+	}
+	n.gateway = gateway.New(gateway.Config{
+		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
+	})
+	return n, nil
+}
+
+func exists(cfg Config, path string) bool {
+	_, err := cfg.FS.Stat(path)
+	return err == nil
+}
+
+// fail cuts the node off at once, so that nothing it does next is heard of.
+func (n *Node) fail(err error) {
+	n.failOnce.Do(func() {
+		n.endpoint.Mute()
+		if errors.Is(err, pebbledb.ErrDamaged) {
+			err = errors.Join(err, writeFile(n.cfg.FS, n.cfg.Dir, damageFile, []byte(err.Error())))
+		}
+		n.failed <- err
+	})
+}
+
+// Failed yields the error after which the node cannot go on. Its process should
+// then exit, as in a crash.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+// Gateway returns the node's gateway.
+func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
+
+// readyTimeout is how long Ready waits for the node to have caught up.
+const readyTimeout = time.Second
+
+// Ready reports whether the node can serve and has everything that it should, so
+// that another may be taken down.
+func (n *Node) Ready() bool {
+	if _, alive := n.directory.Leader(); !alive || !n.inPlace() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
+	defer cancel()
+	at, err := n.sequencer.Barrier(ctx)
+	return err == nil && n.store.CaughtUp(ctx, at) && n.inPlace()
+}
+
+// inPlace reports whether the map knows this life of the node, and the node has
+// any vote that the map gives it.
+func (n *Node) inPlace() bool {
+	m := n.directory.Map()
+	if m == nil || !m.Formed {
+		return false
+	}
+	known := m.Node(n.self.ID)
+	return known != nil && known.Life == n.self.Life && (known.Seat == 0 || n.peer.Voting())
+}
+
+// Remove asks the cluster to move everything off a node and forget it.
+func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error { return n.peer.Remove(ctx, id) }
+
+// HandOver passes the sequencer's lead to another node, if this one has it.
+func (n *Node) HandOver(ctx context.Context) error {
+	n.peer.HandOver(ctx)
+	return ctx.Err()
+}
+
+// Close stops the node and closes its network. No request may be in progress.
+func (n *Node) Close() error {
+	close(n.closing)
+	n.store.Stop()
+	n.sequencer.Stop()
+	n.peer.Stop()
+	return errors.Join(n.endpoint.Close(), n.store.Close(), n.log.Close())
+}

@@ -1,0 +1,154 @@
+// Package nodetest runs whole clusters inside a test, on a network and disks in
+// memory. It works with the real clock and inside testing/synctest.
+package nodetest
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/cluster"
+	"readgate/internal/node"
+	"readgate/internal/placement"
+	"readgate/internal/transport/memnet"
+)
+
+// Options describes a cluster. The zero value is one node.
+type Options struct {
+	Nodes, Replicas int // Replicas defaults to 3, or to Nodes if that is less
+	MaxReads        int
+	// Configure, if set, may change each node's configuration before it starts.
+	Configure func(*node.Config)
+}
+
+// A Cluster is some nodes, each up or down. It is for one goroutine.
+type Cluster struct {
+	Net   *memnet.Net
+	Nodes []*node.Node // nil while down
+	// Disks may be replaced while their nodes are down.
+	Disks []*vfs.MemFS
+
+	t       testing.TB
+	options Options
+}
+
+// Address returns node i's address on the network.
+func Address(i int) string { return fmt.Sprintf("n%d", i) }
+
+// Start founds a cluster and waits until it is ready. It is stopped with the test.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Nodes = max(1, options.Nodes)
+	if options.Replicas == 0 {
+		options.Replicas = min(3, options.Nodes)
+	}
+	if options.MaxReads == 0 {
+		options.MaxReads = 10_000
+	}
+	c := &Cluster{Net: memnet.New(1), Nodes: make([]*node.Node, options.Nodes), t: t, options: options}
+	t.Cleanup(func() {
+		for i := range c.Nodes {
+			c.Stop(i)
+		}
+		c.Net.Close()
+	})
+	var founders []cluster.Node
+	for i := range options.Nodes {
+		id := cluster.NodeID(i)
+		founders = append(founders, cluster.Node{ID: id, Address: Address(i), Seat: cluster.NewSeat(id, 0)})
+	}
+	genesis := placement.Genesis(founders, 16, cluster.Settings{Replicas: options.Replicas, MaxReads: options.MaxReads})
+	for i, founder := range founders {
+		c.Disks = append(c.Disks, vfs.NewCrashableMem())
+		if err := node.Format(c.Disks[i], "/data", "test", founder.ID, genesis); err != nil {
+			t.Fatal(err)
+		}
+		c.Restart(i)
+	}
+	c.AwaitReady()
+	return c
+}
+
+// Restart starts node i on its disk, without waiting for it to be ready.
+func (c *Cluster) Restart(i int) {
+	c.t.Helper()
+	logger := slog.New(slog.DiscardHandler)
+	if os.Getenv("READGATE_TEST_LOG") != "" {
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
+	}
+	cfg := node.Config{
+		ClusterID: "test", ID: cluster.NodeID(i), Address: Address(i),
+		FS: c.Disks[i], Dir: "/data", Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20,
+	}
+	for j := range c.options.Nodes {
+		cfg.Seeds = append(cfg.Seeds, Address(j))
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(&cfg)
+	}
+	var err error
+	if c.Nodes[i], err = node.Start(cfg); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Stop closes node i, if it is up.
+func (c *Cluster) Stop(i int) {
+	c.t.Helper()
+	n := c.Nodes[i]
+	if n == nil {
+		return
+	}
+	select {
+	case err := <-n.Failed():
+		c.t.Errorf("node %d failed: %v", i, err)
+	default:
+	}
+	if err := n.Close(); err != nil {
+		c.t.Errorf("close node %d: %v", i, err)
+	}
+	c.Nodes[i] = nil
+}
+
+// Crash cuts the power of the given nodes, all at once: what they have not
+// synced is lost.
+func (c *Cluster) Crash(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.Net.Crash(Address(i))
+	}
+	for _, i := range nodes {
+		c.Disks[i] = c.Disks[i].CrashClone(vfs.CrashCloneCfg{})
+		c.Stop(i)
+	}
+}
+
+// AwaitReady waits until every node that is up is ready.
+func (c *Cluster) AwaitReady() {
+	c.t.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for i, n := range c.Nodes {
+		for n != nil && !n.Ready() {
+			if time.Now().After(deadline) {
+				c.t.Fatalf("node %d did not become ready: %+v", i, n.Status())
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+}
+
+// Leader returns the index of the node that leads, once all that are up are ready.
+func (c *Cluster) Leader() int {
+	c.t.Helper()
+	c.AwaitReady()
+	for _, n := range c.Nodes {
+		if n != nil {
+			return int(n.Status().Leader)
+		}
+	}
+	return -1
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/cluster"
+)
+
+// Status is the cluster as one node knows it.
+type Status struct {
+	// Leader is the ID of the node that orders commits, or -1 if none is known.
+	Leader   cluster.NodeID    `json:"leader"`
+	Term     uint64            `json:"term"`
+	Node     cluster.NodeID    `json:"node"`
+	Position readgate.Position `json:"position"`
+	Epoch    uint64            `json:"epoch"`
+	Formed   bool              `json:"formed"`
+	Replicas int               `json:"replicas"`
+	// Moving counts the partitions that are being copied to another node.
+	Moving int      `json:"moving"`
+	Nodes  []Member `json:"nodes"`
+	Usage  Usage    `json:"usage"`
+}
+
+// A Member is one node of a Status.
+type Member struct {
+	ID         cluster.NodeID `json:"id"`
+	URL        string         `json:"url"`
+	Address    string         `json:"address"`
+	Zone       string         `json:"zone,omitempty"`
+	Up         bool           `json:"up"`
+	Sequencer  bool           `json:"sequencer"`
+	Leaving    bool           `json:"leaving,omitempty"`
+	Partitions int            `json:"partitions"`
+}
+
+// Usage is what the node that made a Status holds.
+type Usage struct {
+	Partitions    int               `json:"partitions"`
+	Applied       readgate.Position `json:"applied"`
+	LogBytes      int64             `json:"log_bytes"`
+	DatabaseBytes int64             `json:"database_bytes"`
+	BlobBytes     int64             `json:"blob_bytes"`
+	SessionBytes  int64             `json:"session_bytes"`
+	HistoryBytes  int64             `json:"history_bytes"`
+	MissingBlobs  int               `json:"missing_blobs"`
+}
+
+// Status returns what the node knows now, without asking any other.
+func (n *Node) Status() Status {
+	u := n.store.Usage()
+	s := Status{
+		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position,
+		Usage: Usage{u.Partitions, u.Applied, n.log.Bytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
+	}
+	if leader, alive := n.directory.Leader(); alive {
+		s.Leader, s.Term = leader.Node, leader.Term
+	}
+	m := n.directory.Map()
+	if m == nil {
+		return s
+	}
+	s.Epoch, s.Formed, s.Replicas = m.Epoch, m.Formed, m.Settings.Replicas
+	held := map[cluster.NodeID]int{}
+	for _, p := range m.Partitions {
+		for _, id := range p.Replicas {
+			held[id]++
+		}
+		if p.Incoming != cluster.NoNode {
+			s.Moving++
+		}
+	}
+	for _, peer := range m.Nodes {
+		s.Nodes = append(s.Nodes, Member{
+			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
+			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.Seat != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
+		})
+	}
+	return s
+}
