@@ -50,6 +50,11 @@ or when a request needs a second read. A GET on a busy connection touches no tim
 Go reads once more after each answer, finds nothing, and only then waits. Skipping that read means running the whole request inside a
 `RawConn.Read` callback, where a body cannot be waited for. It would save part of the 13%, and cost a second path through the loop.
 
+## Diffs
+The first version diffed whatever it was given. Timing go-udiff on random text showed the hole: two unrelated versions of 15 KB take 2 ms,
+of 1 MiB 27 ms, of 4 MiB 186 ms, and of 4 MiB in two-byte lines 1.9 s (one run each), with a diff twice as long as the shard or more.
+Past 1 MiB or 50,000 lines, and after a rewrite, the link now serves the whole content. It counts as the same read either way.
+
 ## Tokens
 - A listing wider than a token's folders is refused, not filtered: its going stale, and its cursors, would reveal the hidden shards.
 - The table is refreshed by the requests that use it, not by a goroutine. One request a second pays a read, and a tokenless node pays nothing.

@@ -2,19 +2,19 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"readgate/internal/admin"
+	"readgate/internal/local"
 )
-
-// defaultURL is that of the first node of "readgate up".
-const defaultURL = "http://127.0.0.1:7400"
 
 // clientFlags gives cmd and its subcommands the flags that name a node. The
 // function that it returns makes the client, once they have been parsed.
 func clientFlags(cmd *cobra.Command) func() (*admin.Client, error) {
+	defaultURL := fmt.Sprint("http://127.0.0.1:", local.DefaultPort) // the first node of "readgate up"
 	f := cmd.PersistentFlags()
 	url := f.String("url", "", "any node's URL (default $READGATE_URL, or "+defaultURL+")")
 	token := f.String("token", "", "the token to send (default $READGATE_TOKEN, which other users cannot see)")

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -87,6 +88,11 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 		return grant, nil
 	}
 	return nil, ErrUnknownToken
+}
+
+// Resembles reports whether a secret is meant for us, be it in force or not.
+func (s *Store) Resembles(secret string) bool {
+	return strings.HasPrefix(secret, SecretPrefix) || s.root[sha256.Sum256([]byte(secret))] != nil
 }
 
 // tryRefresh makes one request fetch the table while the others carry on.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -11,13 +12,21 @@ import (
 	"readgate"
 )
 
+const (
+	// These keep one diff to some tens of milliseconds of a core.
+	maxDiffedBytes = 1 << 20
+	maxDiffedLines = 50_000
+	// diffOverheadBytes lets a short shard have a diff, for what it says has changed.
+	diffOverheadBytes = 2048
+)
+
 // Diff reads the current version of a shard, exactly as Read does, and returns
 // it with the unified diff to it from an earlier version.
 //
 // The diff is empty wherever the whole content must be served instead: the
 // session does not hold that version, so that a diff would both show it old
 // text and leave it ignorant of the new; the version is no longer kept; or the
-// content is not text, or has not changed.
+// content is not text, is too long to compare, is unchanged, or is rewritten.
 func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position) (doc readgate.Document, diff string, _ *Problem) {
 	if p := c.mayRead(shard); p != nil {
 		return doc, "", p
@@ -29,11 +38,20 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 	if doc, p = c.Read(ctx, shard, false); p != nil {
 		return doc, "", p
 	}
-	if !old.Exists || !doc.Exists || !utf8.Valid(old.Content) || !utf8.Valid(doc.Content) {
+	if !diffable(old) || !diffable(doc) {
 		return doc, "", nil
 	}
 	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
-	return doc, udiff.Unified(label(old), label(doc), string(old.Content), string(doc.Content)), nil
+	diff = udiff.Unified(label(old), label(doc), string(old.Content), string(doc.Content))
+	if len(diff) > len(doc.Content)+diffOverheadBytes {
+		return doc, "", nil
+	}
+	return doc, diff, nil
+}
+
+func diffable(d readgate.Document) bool {
+	return d.Exists && len(d.Content) <= maxDiffedBytes &&
+		bytes.Count(d.Content, []byte("\n")) <= maxDiffedLines && utf8.Valid(d.Content)
 }
 
 // heldVersion returns a version of a shard if the session's read of it still

@@ -77,7 +77,7 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 		session.add("the Basic user name", user)
 		// Agents send keys and passwords that are meant for other services,
 		// or for none. Only what looks like ours, or has to be, is judged.
-		if strings.HasPrefix(password, access.SecretPrefix) || password == cfg.AdminToken || tokenRequired && token == "" {
+		if tokenRequired && token == "" || x.server.tokens.Resembles(password) {
 			secret.add("the Authorization header", password)
 		}
 	}

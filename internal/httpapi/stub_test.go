@@ -82,6 +82,7 @@ type site struct {
 	addr   string
 	url    string
 	client *http.Client
+	check  func(answer) // if set, sees every answer to do
 }
 
 func serve(t testing.TB, cfg httpapi.Config, prepare ...func(*httpapi.Server)) *site {
@@ -160,7 +161,11 @@ func (s *site) do(method, path, body string, headers ...string) answer {
 		}
 	}
 	resp, err := s.client.Do(req)
-	return answerOf(s.t, resp, err)
+	a := answerOf(s.t, resp, err)
+	if s.check != nil {
+		s.check(a)
+	}
+	return a
 }
 
 func (a answer) want(status int, code readgate.Code) answer {
