@@ -25,9 +25,10 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "readgate",
 		Short:         "A gateway that rejects commits made on stale reads",
+		Version:       buildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(checkCommand(), swarmCommand(), tokenCommand())
+	root.AddCommand(upCommand(), nodeCommand(), clusterCommand(), checkCommand(), swarmCommand(), tokenCommand())
 	return root
 }

@@ -53,7 +53,7 @@ func ParseSecret(data []byte) (*Secret, error) {
 
 // A Home is the directory that holds everything of one node.
 type Home struct {
-	Dir, Config, Identity, AdminToken, Secret, Data string // absolute paths
+	Dir, Config, Identity, AdminToken, Secret, Seeds, Data string // absolute paths
 }
 
 // NewHome makes dir ready to be a home. It fails if it is one already.
@@ -63,7 +63,7 @@ func NewHome(dir string) (*Home, error) {
 		return nil, err
 	}
 	in := func(name string) string { return filepath.Join(dir, name) }
-	h := &Home{dir, in("node.toml"), in("node.pem"), in("admin.token"), in("cluster.secret"), in("data")}
+	h := &Home{dir, in("node.toml"), in("node.pem"), in("admin.token"), in("cluster.secret"), in("seeds"), in("data")}
 	if _, err := os.Stat(h.Config); err == nil {
 		return nil, fmt.Errorf("%s has a node already: run it with readgate node --config %s", dir, h.Config)
 	}

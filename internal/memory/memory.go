@@ -34,10 +34,10 @@ func share(totalBytes uint64, nodes int) int64 {
 }
 
 // Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
-// A fifth is held back for what Pebble allocates outside Go's heap.
+// A tenth is held back for what Pebble allocates outside Go's heap.
 func Enforce(budgetBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budgetBytes / 5 * 4)
+		debug.SetMemoryLimit(budgetBytes / 10 * 9)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"readgate/internal/cluster"
+	"readgate/internal/credentials"
+	"readgate/internal/enroll"
+	"readgate/internal/local"
+)
+
+func clusterCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink and inspect a cluster that spans hosts"}
+	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterStatusCommand())
+	return cmd
+}
+
+// enrolment holds what init and join share: a home, and the flags of readgate node
+// that go into its config file.
+type enrolment struct {
+	place
+	home      string
+	nodeFlags *pflag.FlagSet
+}
+
+func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
+	e.nodeFlags = pflag.NewFlagSet("node", pflag.ContinueOnError)
+	e.nodeFlags.SortFlags = false
+	e.addFlags(e.nodeFlags)
+	e.nodeFlags.AddFlagSet(newTuning().flags)
+	cmd.Args, cmd.Flags().SortFlags = cobra.NoArgs, false
+	cmd.Flags().StringVar(&e.home, "home", "/var/lib/readgate", "`directory` for the node's config, credentials and data")
+	cmd.Flags().AddFlagSet(e.nodeFlags)
+	cobra.CheckErr(cmd.MarkFlagRequired("address"))
+	return configurable(cmd)
+}
+
+func (e *enrolment) newHome() (*enroll.Home, error) {
+	if err := e.resolve(); err != nil {
+		return nil, err
+	}
+	return enroll.NewHome(e.home)
+}
+
+// complete gives the home its credentials and its config.
+func (e *enrolment) complete(home *enroll.Home, secret *enroll.Secret, id cluster.NodeID) error {
+	if err := home.SaveCredentials(secret, id); err != nil {
+		return err
+	}
+	settings := map[string]any{"dir": home.Data, "identity": home.Identity, "admin-token-file": home.AdminToken, "seeds-file": home.Seeds}
+	maps.Copy(settings, givenSettings(e.nodeFlags))
+	settings["address"], settings["listen"] = e.address, e.listen
+	settings["seeds"] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.seeds, secret.Seeds))))
+	return home.SaveConfig(settings)
+}
+
+func clusterInitCommand() *cobra.Command {
+	var (
+		e        enrolment
+		founding founding
+		replicas int
+	)
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster, with this host as node 0",
+		Long: `Found a cluster, with this host as node 0.
+
+It makes the cluster's secret and this node's credentials, config and data. The
+cluster serves agents once it has as many nodes as replicas.`,
+		Example: "  readgate cluster init --address 10.0.0.1 --zone a",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			home, err := e.newHome()
+			if err != nil {
+				return err
+			}
+			clusterID := credentials.NewClusterID()
+			secret, err := enroll.NewSecret(clusterID, e.address)
+			if err != nil {
+				return err
+			}
+			first := cluster.Node{Address: e.address, URL: e.url, Zone: e.zone}
+			if err := founding.found(clusterID, replicas, []cluster.Node{first}, []string{home.Data}); err != nil {
+				return err
+			}
+			if err := home.SaveSecret(secret); err != nil {
+				return err
+			}
+			if err := e.complete(home, secret, first.ID); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, replicas, home.AdminToken)
+			return nil
+		},
+	}
+	cmd.Flags().IntVar(&replicas, "replicas", local.DefaultReplicas, "`copies` of everything: 3 survive the loss of one node, and 5 of two")
+	founding.addFlags(cmd.Flags())
+	return e.command(cmd)
+}
+
+const initAdvice = `Founded cluster %s. Start this node:
+
+  readgate node --config %s
+
+Take %s to each other host, and give each a number of its own:
+
+  readgate cluster join --secret cluster.secret --id 1 --address HOST
+
+Agents are served once %d nodes are up. The admin token is in %s.
+Keep the secret safe: it admits nodes and holds that token. No running node needs it.
+`
+
+func clusterJoinCommand() *cobra.Command {
+	var (
+		e          enrolment
+		secretFile pathValue
+		id         uint16
+	)
+	cmd := &cobra.Command{
+		Use:   "join",
+		Short: "Prepare this host to join a cluster",
+		Long: `Prepare this host to join a cluster.
+
+The node joins when it first runs, and takes its share of the partitions while
+agents are served. To replace a host that is lost, give its number to the new one.
+If node 0 may be down, name other nodes with --seeds.`,
+		Example: "  readgate cluster join --secret cluster.secret --id 1 --address 10.0.0.2 --zone b",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			text, err := os.ReadFile(string(secretFile))
+			if err != nil {
+				return err
+			}
+			secret, err := enroll.ParseSecret(text)
+			if err != nil {
+				return fmt.Errorf("%s: %w", secretFile, err)
+			}
+			home, err := e.newHome()
+			if err != nil {
+				return err
+			}
+			if err := e.complete(home, secret, cluster.NodeID(id)); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Node %d is prepared, and has no more need of %s. Start it:\n\n  readgate node --config %s\n", id, secretFile, home.Config)
+			return nil
+		},
+	}
+	cmd.Flags().Var(&secretFile, "secret", "the cluster.secret `file` that readgate cluster init made")
+	cmd.Flags().Uint16Var(&id, "id", 0, "a `number` that no other node has or has been removed with")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("secret"), cmd.MarkFlagRequired("id")))
+	return e.command(cmd)
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/pflag"
+
+	"readgate/internal/cluster"
+	"readgate/internal/node"
+	"readgate/internal/placement"
+)
+
+const defaultMaxReads = 10_000
+
+// founding holds the settings that are fixed when a cluster is founded.
+type founding struct {
+	maxReads int
+}
+
+func (f *founding) addFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&f.maxReads, "max-reads", defaultMaxReads, "distinct reads past which a session is pruned; fixed when the cluster is founded")
+}
+
+// found writes a new cluster's first map into each of its nodes' directories.
+func (f *founding) found(clusterID string, replicas int, nodes []cluster.Node, dirs []string) error {
+	if replicas < 1 || f.maxReads < 1 {
+		return fmt.Errorf("--replicas %d --max-reads %d: both must be 1 at least", replicas, f.maxReads)
+	}
+	for i := range nodes {
+		nodes[i].Seat = cluster.NewSeat(nodes[i].ID, rand.Uint64())
+	}
+	genesis := placement.Genesis(nodes, cluster.MaxPartitions, cluster.Settings{Replicas: replicas, MaxReads: f.maxReads})
+	for i, n := range nodes {
+		if err := node.Format(vfs.Default, dirs[i], clusterID, n.ID, genesis); err != nil {
+			return err
+		}
+	}
+	return nil
+}

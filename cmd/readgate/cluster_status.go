@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/admin"
+	"readgate/internal/cluster"
+	"readgate/internal/node"
+)
+
+const removalPollInterval = 250 * time.Millisecond
+
+func fetchStatus(ctx context.Context, client *admin.Client) (s node.Status, err error) {
+	err = client.Call(ctx, http.MethodGet, "/v1/cluster", nil, &s)
+	return s, err
+}
+
+func clusterStatusCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{Use: "status", Short: "Show the nodes and what each holds", Args: cobra.NoArgs}
+	connect := clientFlags(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		s, err := fetchStatus(cmd.Context(), client)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
+		}
+		return printStatus(cmd.OutOrStdout(), &s)
+	}
+	return cmd
+}
+
+func printStatus(out io.Writer, s *node.Status) error {
+	switch {
+	case len(s.Nodes) == 0:
+		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach.\n", s.Node)
+		return err
+	case s.Leader == cluster.NoNode:
+		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
+	case !s.Formed:
+		fmt.Fprintf(out, "Not serving yet: %d of %d nodes have joined.\n\n", len(s.Nodes), s.Replicas)
+	default:
+		fmt.Fprintf(out, "Serving at position %d, with %d replicas and %d partitions moving.\n\n", s.Position, s.Replicas, s.Moving)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tSTATE\tSEQUENCER\tPARTITIONS\tZONE\tADDRESS\tURL")
+	for _, m := range s.Nodes {
+		state, role := "up", "-"
+		if s.Leader == cluster.NoNode {
+			state = "unknown"
+		} else if !m.Up {
+			state = "down"
+		}
+		if m.Leaving {
+			state += ", leaving"
+		}
+		if m.ID == s.Leader {
+			role = "leader"
+		} else if m.Sequencer {
+			role = "member"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL)
+	}
+	return table.Flush()
+}
+
+func clusterRemoveCommand() *cobra.Command {
+	var noWait bool
+	cmd := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Move everything off a node and forget it",
+		Long: `Move everything off a node and forget it, while agents are served.
+
+The node may be up or lost for good. If it is up, stop it only after this has
+finished. Its number cannot be used again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	connect := clientFlags(cmd)
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 16)
+		if err != nil {
+			return fmt.Errorf("%q is not a node's number: take one from readgate cluster status", args[0])
+		}
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		if err := client.Call(cmd.Context(), http.MethodDelete, fmt.Sprint("/v1/cluster/nodes/", id), nil, nil); err != nil || noWait {
+			return err
+		}
+		if err := awaitRemoval(cmd.Context(), client, cluster.NodeID(id), cmd.ErrOrStderr()); err != nil {
+			return fmt.Errorf("the removal goes on, but cannot be followed: %w", err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has been removed. It can be stopped, and its data deleted.\n", id)
+		return err
+	}
+	return cmd
+}
+
+func awaitRemoval(ctx context.Context, client *admin.Client, id cluster.NodeID, progress io.Writer) error {
+	for shown := -1; ; time.Sleep(removalPollInterval) {
+		s, err := fetchStatus(ctx, client)
+		if err != nil {
+			return err
+		}
+		switch i := slices.IndexFunc(s.Nodes, func(m node.Member) bool { return m.ID == id }); {
+		case i < 0 && len(s.Nodes) > 0:
+			return nil
+		case i >= 0 && s.Nodes[i].Partitions != shown:
+			shown = s.Nodes[i].Partitions
+			fmt.Fprintf(progress, "Node %d holds %d partitions.\n", id, shown)
+		}
+	}
+}

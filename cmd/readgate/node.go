@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cluster"
+	"readgate/internal/credentials"
+	"readgate/internal/enroll"
+	"readgate/internal/httpapi"
+	"readgate/internal/memory"
+	"readgate/internal/node"
+	"readgate/internal/transport"
+)
+
+// handOverTimeout bounds the wait for a successor, since all nodes may be stopping.
+const handOverTimeout = time.Second
+
+type nodeOptions struct {
+	place
+	*tuning
+	dir, identityFile, seedsFile pathValue
+	id                           uint16
+	clusterID                    string
+	insecurePeers                bool
+	peerTLS                      *tls.Config
+}
+
+func nodeCommand() *cobra.Command {
+	o := nodeOptions{tuning: newTuning()}
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
+
+It never founds a cluster; readgate up and readgate cluster init do. If its
+directory is empty or out of date, it catches up from the other nodes.`,
+		Example: "  readgate node --config /var/lib/readgate/node.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := o.resolve(cmd.Flags().Changed("id")); err != nil {
+				return err
+			}
+			logger, flush := o.logger(cmd.ErrOrStderr())
+			defer flush()
+			return o.run(cmd.Context(), logger.With("node", o.id))
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.Var(&o.dir, "dir", "`directory` for the node's data")
+	f.Var(&o.identityFile, "identity", "PEM `file` that names the node and its cluster, and secures traffic between nodes")
+	f.Uint16Var(&o.id, "id", 0, "the node's `number`, if there is no --identity")
+	f.StringVar(&o.clusterID, "cluster-id", "", "the cluster's `ID`, if there is no --identity")
+	f.BoolVar(&o.insecurePeers, "insecure-peers", false, "allow traffic between nodes off loopback with no authentication or encryption")
+	o.addFlags(f)
+	f.Var(&o.seedsFile, "seeds-file", "`file` outside --dir in which the node keeps more seeds, for when it has lost its data")
+	f.AddFlagSet(o.flags)
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
+	cmd.MarkFlagsMutuallyExclusive("identity", "id")
+	cmd.MarkFlagsMutuallyExclusive("identity", "cluster-id")
+	return configurable(cmd)
+}
+
+// resolve works out who the node is, where it is, and how much memory it has.
+func (o *nodeOptions) resolve(hasID bool) error {
+	if o.identityFile != "" {
+		pem, err := os.ReadFile(string(o.identityFile))
+		if err != nil {
+			return err
+		}
+		identity, err := credentials.ParseIdentity(pem)
+		if err != nil {
+			return fmt.Errorf("%s: %w", o.identityFile, err)
+		}
+		o.id, o.clusterID, o.peerTLS = uint16(identity.Node), identity.ClusterID, identity.TLS
+	} else if !hasID || o.clusterID == "" {
+		return errors.New("give --identity, or --id and --cluster-id; readgate cluster init and join make an identity")
+	}
+	if o.insecurePeers {
+		o.peerTLS = nil
+	}
+	if o.seedsFile != "" {
+		kept, err := enroll.ReadSeeds(string(o.seedsFile))
+		if err != nil {
+			return err
+		}
+		o.seeds = append(o.seeds, kept...)
+	}
+	return errors.Join(o.place.resolve(), o.resolveMemory(1))
+}
+
+// resolveMemory sets the budget for each of some nodes on this machine, unless it is given.
+func (t *tuning) resolveMemory(nodes int) error {
+	if t.memoryBytes == 0 {
+		budget, err := memory.DefaultBudget(nodes)
+		if err != nil {
+			return fmt.Errorf("%w; give --memory", err)
+		}
+		return t.flags.Set("memory", fmt.Sprint(budget))
+	}
+	if t.memoryBytes < memory.MinBytes {
+		return fmt.Errorf("--memory must be %s at least", humanize.IBytes(memory.MinBytes))
+	}
+	return nil
+}
+
+func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
+	memory.Enforce(int64(o.memoryBytes))
+	if o.procs > 0 {
+		runtime.GOMAXPROCS(o.procs)
+	}
+	config, err := o.httpConfig()
+	if err != nil {
+		return err
+	}
+	network, err := o.openNetwork(logger)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	n, err := node.Start(o.nodeConfig(network, logger))
+	if err != nil {
+		return err
+	}
+	if o.seedsFile != "" {
+		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
+	}
+	config.Gateway, config.Ready, config.Remove, config.Logger = n.Gateway(), n.Ready, n.Remove, logger
+	config.Status = func() any { return n.Status() }
+	err = o.serve(ctx, n, httpapi.New(config), logger)
+	if errors.Is(err, errNodeFailed) {
+		// Closing would wait for a disk that has failed, and a crash loses nothing.
+		return err
+	}
+	return errors.Join(err, n.Close())
+}
+
+func addressesOf(members []node.Member) (addresses []string) {
+	for _, m := range members {
+		addresses = append(addresses, m.Address)
+	}
+	return addresses
+}
+
+var errNodeFailed = errors.New("the node cannot go on")
+
+// serve answers agents until ctx ends, and then leaves so that none of them notices.
+func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.Server, logger *slog.Logger) error {
+	// Until now connections were refused, which sends agents to another node at once.
+	listener, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return err
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	logger.Info("started", "version", buildVersion(), "url", o.url, "address", o.address, "memory", humanize.IBytes(uint64(o.memoryBytes)))
+	select {
+	case err := <-n.Failed():
+		return fmt.Errorf("%w: %w", errNodeFailed, err)
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+
+	logger.Info("stopping")
+	ctx = context.WithoutCancel(ctx)
+	draining, cancel := context.WithTimeout(ctx, o.timeout+time.Second)
+	defer cancel()
+	if err := server.Shutdown(draining); err != nil {
+		logger.Warn("some requests were cut short", "error", err)
+	}
+	handingOver, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	if err := n.HandOver(handingOver); err != nil {
+		logger.Warn("no other node took over", "error", err)
+	}
+	return nil
+}
+
+func (o *nodeOptions) openNetwork(logger *slog.Logger) (*transport.TCP, error) {
+	address, err := net.ResolveTCPAddr("tcp", o.peerListen)
+	if err != nil {
+		return nil, err
+	}
+	if o.peerTLS == nil && !o.insecurePeers && !address.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is not on loopback, so nodes must prove who they are: give --identity (see readgate cluster init), or --insecure-peers", o.peerListen)
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Logger: logger}), nil
+}
+
+func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger) node.Config {
+	return node.Config{
+		ClusterID:    o.clusterID,
+		ID:           cluster.NodeID(o.id),
+		Address:      o.address,
+		URL:          o.url,
+		Zone:         o.zone,
+		Seeds:        o.seeds,
+		FS:           vfs.Default,
+		Dir:          string(o.dir),
+		Network:      network,
+		Logger:       logger,
+		MemoryBytes:  int64(o.memoryBytes),
+		SessionBytes: int64(o.sessionBytes),
+		HistoryBytes: int64(o.historyBytes),
+		LogBytes:     int64(o.logBytes),
+		KeyRetention: o.keyRetention,
+	}
+}

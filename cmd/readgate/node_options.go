@@ -1,0 +1,113 @@
+package main
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"readgate"
+	"readgate/internal/httpapi"
+	"readgate/internal/logqueue"
+	"readgate/internal/node"
+)
+
+// tuning holds the settings of a node that say nothing of who or where it is. The
+// commands that set nodes up take them too, and pass them on.
+type tuning struct {
+	flags *pflag.FlagSet
+
+	scope, tokens                              choiceValue
+	sessionHeader, sessionCookie, sessionQuery string
+	allowedHosts                               []string
+	adminTokenFile                             pathValue
+	timeout                                    time.Duration
+	maxConnections                             int
+
+	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
+	keyRetention                                      time.Duration
+	procs                                             int
+
+	logLevel, logFormat choiceValue
+}
+
+func newTuning() *tuning {
+	f := pflag.NewFlagSet("tuning", pflag.ContinueOnError)
+	f.SortFlags = false
+	t := &tuning{
+		flags:     f,
+		scope:     choiceOf("session", "commit"),
+		tokens:    choiceOf("auto", "required", "optional"),
+		logLevel:  choiceOf("info", "debug", "warn", "error"),
+		logFormat: choiceOf("text", "json"),
+
+		sessionBytes: node.DefaultSessionBytes,
+		historyBytes: node.DefaultHistoryBytes,
+		logBytes:     node.DefaultLogBytes,
+	}
+	f.Var(&t.scope, "read-scope", "how long a read counts: for its whole session, or until an accepted commit")
+	f.StringVar(&t.sessionHeader, "session-header", "", "`name` of a header that also names the session")
+	f.StringVar(&t.sessionCookie, "session-cookie", "", "`name` of a cookie that also names the session")
+	f.StringVar(&t.sessionQuery, "session-query", "", "`name` of a query parameter that also names the session")
+	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
+	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
+	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request without a token may use")
+	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take")
+	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
+	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5GiB)")
+	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
+	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
+	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
+	f.DurationVar(&t.keyRetention, "key-retention", node.DefaultKeyRetention, "how long the outcomes of idempotency keys are held")
+	f.IntVar(&t.procs, "procs", 0, "the most cores that a node uses at once (default: all)")
+	f.Var(&t.logLevel, "log-level", "the least that is logged")
+	f.Var(&t.logFormat, "log-format", "the form of log lines")
+	return t
+}
+
+// logger returns a logger that never blocks, and a function that flushes it.
+func (t *tuning) logger(out io.Writer) (logger *slog.Logger, flush func()) {
+	levels := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
+	options := &slog.HandlerOptions{Level: levels[t.logLevel.String()]}
+	queue := logqueue.New(out, func(lines int) { logger.Warn("the log's output fell behind", "dropped_lines", lines) })
+	if logger = slog.New(slog.NewTextHandler(queue, options)); t.logFormat.String() == "json" {
+		logger = slog.New(slog.NewJSONHandler(queue, options))
+	}
+	return logger, queue.Close
+}
+
+// httpConfig returns the server's settings, still without the node behind it.
+func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
+	scopes := map[string]readgate.Scope{"session": readgate.ScopeSession, "commit": readgate.ScopeCommit}
+	policies := map[string]httpapi.TokenPolicy{"auto": httpapi.TokensOffLoopback, "required": httpapi.TokensRequired, "optional": httpapi.TokensOptional}
+	c := httpapi.Config{
+		Timeout:        o.timeout,
+		Scope:          scopes[o.scope.String()],
+		SessionHeader:  o.sessionHeader,
+		SessionCookie:  o.sessionCookie,
+		SessionQuery:   o.sessionQuery,
+		Tokens:         policies[o.tokens.String()],
+		AllowedHosts:   o.allowedHosts,
+		MaxConnections: o.maxConnections,
+	}
+	if o.adminTokenFile != "" {
+		token, err := os.ReadFile(string(o.adminTokenFile))
+		if err != nil {
+			return c, err
+		}
+		c.AdminToken = strings.TrimSpace(string(token))
+	}
+	if o.tlsCert != "" || o.tlsKey != "" {
+		pair, err := tls.LoadX509KeyPair(string(o.tlsCert), string(o.tlsKey))
+		if err != nil {
+			return c, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		c.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+	}
+	return c, nil
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/spf13/pflag"
+
+	"readgate/internal/local"
+)
+
+const defaultPeerPort = "7500"
+
+// A place says where a node is. cluster init and cluster join take it too.
+type place struct {
+	address, peerListen string
+	listen, url         string
+	zone                string
+	seeds               []string
+	tlsCert, tlsKey     pathValue
+}
+
+func (p *place) addFlags(f *pflag.FlagSet) {
+	f.StringVar(&p.address, "address", "", "`host[:port]` at which other nodes reach this one (default port "+defaultPeerPort+")")
+	f.StringVar(&p.peerListen, "peer-listen", "", "`host:port` to accept other nodes on (default: --address)")
+	f.StringVar(&p.listen, "listen", "", fmt.Sprintf("`host:port` to accept agents on (default: port %d of the same host)", local.DefaultPort))
+	f.StringVar(&p.url, "advertise-url", "", "`URL` at which agents reach this node (default: from --address and --listen)")
+	f.StringVar(&p.zone, "zone", "", "`name` of the rack or zone; replicas are spread over zones")
+	f.StringSliceVar(&p.seeds, "seeds", nil, "`addresses` of nodes through which to find the cluster")
+	f.Var(&p.tlsCert, "tls-cert", "PEM `file` of the certificate with which to serve agents over TLS")
+	f.Var(&p.tlsKey, "tls-key", "PEM `file` of its key")
+}
+
+// resolve checks the place and fills in its defaults.
+func (p *place) resolve() error {
+	p.address = withPeerPort(p.address)
+	host, port, _ := net.SplitHostPort(p.address)
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || isWildcard(host) {
+		return fmt.Errorf("--address %s: give a host and port at which other nodes reach this one, such as 10.0.0.1:%s", p.address, defaultPeerPort)
+	}
+	for i, seed := range p.seeds {
+		p.seeds[i] = withPeerPort(seed)
+	}
+	p.peerListen = cmp.Or(p.peerListen, p.address)
+	peerHost, _, err := net.SplitHostPort(p.peerListen)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	p.listen = cmp.Or(p.listen, net.JoinHostPort(peerHost, strconv.Itoa(local.DefaultPort)))
+	agentHost, agentPort, err := net.SplitHostPort(p.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if isWildcard(agentHost) {
+		agentHost = host
+	}
+	scheme := "http://"
+	if p.tlsCert != "" {
+		scheme = "https://"
+	}
+	p.url = cmp.Or(p.url, scheme+net.JoinHostPort(agentHost, agentPort))
+	return nil
+}
+
+func withPeerPort(address string) string {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return net.JoinHostPort(address, defaultPeerPort)
+	}
+	return address
+}
+
+func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

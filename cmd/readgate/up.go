@@ -1,0 +1,92 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cluster"
+	"readgate/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	var (
+		shape    local.Shape
+		dir      string
+		founding founding
+		tuning   = newTuning()
+	)
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster on this machine",
+		Long: `Run a cluster on this machine, one process for each node, until SIGINT or SIGTERM.
+
+Node i serves agents on loopback port P+i, with no token needed, and other nodes
+on P+100+i. Once all are ready, cluster.json in the directory gives each one's URL,
+process, data and command. A node that dies is not restarted. Run again on the
+same directory, it brings the same cluster back, with more nodes if asked.`,
+		Example: "  readgate up\n  readgate up --nodes 6 --dir /tmp/six --port 8400 --read-scope commit",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := local.Open(dir, shape, founding.foundLocal)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			if err := setCommands(c, tuning); err != nil {
+				return err
+			}
+			// The commands hold all that was meant for the nodes. The rest, such as
+			// a config file, was meant for up.
+			c.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, environmentPrefix) })
+			return c.Run(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.IntVar(&shape.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes (default %d)", local.DefaultNodes))
+	f.StringVar(&dir, "dir", "readgate-data", "`directory` for the nodes' data and logs")
+	f.IntVar(&shape.Port, "port", 0, fmt.Sprintf("the first node's port, `P` (default %d)", local.DefaultPort))
+	f.IntVar(&shape.Replicas, "replicas", 0, fmt.Sprintf("`copies` of everything (default %d, or the number of nodes if less)", local.DefaultReplicas))
+	founding.addFlags(f)
+	f.AddFlagSet(tuning.flags)
+	return configurable(cmd)
+}
+
+func (f *founding) foundLocal(c *local.Cluster) error {
+	var nodes []cluster.Node
+	var dirs []string
+	for _, n := range c.Nodes {
+		nodes, dirs = append(nodes, cluster.Node{ID: n.ID, Address: n.Address, URL: n.URL}), append(dirs, n.Dir)
+	}
+	return f.found(c.ID, c.Replicas, nodes, dirs)
+}
+
+// setCommands gives each node a command that needs nothing from its directory, the
+// working directory or the environment.
+func setCommands(c *local.Cluster, t *tuning) error {
+	program, err := os.Executable()
+	if err = errors.Join(err, t.resolveMemory(len(c.Nodes))); err != nil {
+		return err
+	}
+	var seeds []string
+	for _, n := range c.Nodes {
+		seeds = append(seeds, n.Address)
+	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].Command = slices.Concat([]string{
+			program, "node",
+			"--id=" + fmt.Sprint(n.ID),
+			"--cluster-id=" + c.ID,
+			"--dir=" + n.Dir,
+			"--listen=" + n.Listen,
+			"--address=" + n.Address,
+			"--seeds=" + strings.Join(seeds, ","),
+		}, givenArguments(t.flags))
+	}
+	return nil
+}
