@@ -278,3 +278,33 @@ func FuzzIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestASlowReadKeepsItsSegmentAndBlocksNoPut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stall atomic.Bool
+		gate := make(chan struct{})
+		s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && stall.Swap(false) {
+				<-gate
+			}
+			return nil
+		})), 16<<10)
+		put(t, s, 0, 20)
+		time.Sleep(time.Minute)
+		stall.Store(true)
+		found := make(chan bool)
+		go func() { found <- holds(t, s, testID(1)) }()
+		synctest.Wait()
+
+		// Blob 1 moves, and the writer would now overwrite the file that it was in.
+		for n := 2; n < 20; n++ {
+			s.Delete(testID(n))
+		}
+		time.Sleep(time.Minute)
+		put(t, s, 20, 100)
+		close(gate)
+		if !<-found {
+			t.Error("the read lost its blob")
+		}
+	})
+}
