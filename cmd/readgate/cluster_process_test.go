@@ -173,9 +173,18 @@ func TestUpKeepsItsContract(t *testing.T) {
 	}
 
 	port = freePorts()
-	startProgram(t, "up", "--dir", dir, "--port", fmt.Sprint(port), "--nodes", "4", "--memory", "256MiB")
+	again := []string{"up", "--dir", dir, "--port", fmt.Sprint(port), "--nodes", "4", "--memory", "256MiB"}
+	stopUp = startProgram(t, again...)
 	awaitClusterFile(t, dir, 4)
 	expectPlan(t, urlOf(port+3))
+
+	// A node that has been removed is never ready, and must not be waited for.
+	runProgram(t, "cluster", "remove", "3", "--url", urlOf(port))
+	must(t, stopUp(syscall.SIGTERM))
+	must(t, os.Remove(filepath.Join(dir, "cluster.json")))
+	startProgram(t, again...)
+	awaitClusterFile(t, dir, 4)
+	expectPlan(t, urlOf(port))
 }
 
 func TestAClusterIsFoundedJoinedAndLeft(t *testing.T) {

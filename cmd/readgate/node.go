@@ -15,7 +15,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"readgate/internal/api"
 	"readgate/internal/cluster"
+	"readgate/internal/consensus"
 	"readgate/internal/credentials"
 	"readgate/internal/enroll"
 	"readgate/internal/httpapi"
@@ -137,7 +139,8 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if o.seedsFile != "" {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 	}
-	config.Gateway, config.Ready, config.Remove, config.Logger = n.Gateway(), n.Ready, n.Remove, logger
+	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
+	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
 	err = o.serve(ctx, n, httpapi.New(config), logger)
 	if errors.Is(err, errNodeFailed) {
@@ -145,6 +148,17 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	return errors.Join(err, n.Close())
+}
+
+// removalProblem keeps a refusal from passing for a fault that a retry would cure.
+func removalProblem(id cluster.NodeID, err error) error {
+	switch {
+	case errors.Is(err, consensus.ErrNoSuchNode):
+		return api.Problemf(api.NotFound, "Cannot remove node %d: %v.", id, err)
+	case errors.Is(err, consensus.ErrTooFew):
+		return api.Problemf(api.BadRequest, "Cannot remove node %d: %v.", id, err)
+	}
+	return err
 }
 
 func addressesOf(members []node.Member) (addresses []string) {

@@ -67,8 +67,9 @@ type Cluster struct {
 	// Env is the nodes' environment, or nil for this process's.
 	Env []string
 
-	founded bool // before Open
-	lock    io.Closer
+	// hadNodes is the number of nodes before Open: 0 for a new cluster.
+	hadNodes int
+	lock     io.Closer
 }
 
 // A Node is one node's entry in cluster.json.
@@ -113,10 +114,10 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 	if err != nil {
 		return err
 	}
-	c.ID, c.founded = old.ClusterID, old.Founded
 	if !old.Founded {
-		c.ID, old.Shape = credentials.NewClusterID(), Shape{}
+		old.ClusterID, old.Shape = credentials.NewClusterID(), Shape{}
 	}
+	c.ID, c.hadNodes = old.ClusterID, old.Nodes
 	if c.Shape, err = want.resolve(old.Shape); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 			Listen: listen, URL: "http://" + listen, Dir: name, Log: name + ".log",
 		})
 	}
-	if !c.founded {
+	if !old.Founded {
 		if err := c.found(found, old.Version != 0); err != nil {
 			return err
 		}

@@ -15,11 +15,14 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"readgate/internal/admin"
+	"readgate/internal/cluster"
 )
 
 const (
 	pollInterval = 20 * time.Millisecond
-	pollTimeout  = time.Second
+	pollTimeout  = 2 * time.Second
 	nagInterval  = 10 * time.Second
 	// stopTimeout is how long a node has between SIGTERM and SIGKILL.
 	stopTimeout = 8 * time.Second
@@ -123,8 +126,13 @@ func (n *Node) start(ctx context.Context, env []string) (*exec.Cmd, error) {
 // before comes back without a node that cannot start, as it went on without one
 // that died.
 func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writer) error {
-	client := &http.Client{Timeout: pollTimeout, Transport: &http.Transport{}}
-	defer client.CloseIdleConnections()
+	clients := make([]*admin.Client, len(c.Nodes))
+	for i, n := range c.Nodes {
+		var err error
+		if clients[i], err = admin.New(n.URL, "", ""); err != nil {
+			return err
+		}
+	}
 	waiting, alive := slices.Clone(c.Nodes), len(c.Nodes)
 	for nag := time.Tick(nagInterval); len(waiting) > 0; {
 		select {
@@ -134,7 +142,7 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 			if ctx.Err() != nil {
 				return nil
 			}
-			if alive--; !c.founded || alive <= c.Replicas/2 {
+			if alive--; c.hadNodes == 0 || alive <= c.Replicas/2 {
 				return e
 			}
 			fmt.Fprintln(out, e)
@@ -142,22 +150,20 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 		case <-nag:
 			fmt.Fprintf(out, "Waiting for %d of %d nodes to be ready; see %s\n", len(waiting), len(c.Nodes), waiting[0].Log)
 		case <-time.After(pollInterval):
-			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return n.ready(ctx, client) })
+			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return c.settled(ctx, clients[n.ID], n.ID) })
 		}
 	}
 	return nil
 }
 
-func (n *Node) ready(ctx context.Context, client *http.Client) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz", nil)
-	if err != nil {
-		return false
+// settled reports whether a node is ready, or never will be since it was removed.
+func (c *Cluster) settled(ctx context.Context, client *admin.Client, id cluster.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if client.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil {
+		return true
 	}
-	answer, err := client.Do(request)
-	if err != nil {
-		return false
-	}
-	defer answer.Body.Close()
-	_, _ = io.Copy(io.Discard, answer.Body)
-	return answer.StatusCode == http.StatusOK
+	var status struct{ Nodes []Node }
+	return int(id) < c.hadNodes && client.Call(ctx, http.MethodGet, "/v1/cluster", nil, &status) == nil &&
+		len(status.Nodes) > 0 && !slices.ContainsFunc(status.Nodes, func(n Node) bool { return n.ID == id })
 }
