@@ -36,6 +36,9 @@ Parsing the header is 4%, and finding the token and session 3%. Little is left t
 - That BBR, this kernel's default, was wasting time on pacing. With the listener's congestion control changed, nothing moved:
   BBR 29.9, 29.4, 26.2; Reno 30.0, 29.9, 24.8; CUBIC 30.0, 26.4, 28.9. Nodes leave it alone.
 
+`BenchmarkRoundTrip` shows what a request leaves for the collector: 2 allocations and 33 bytes for a GET, 3 and 41 for a PUT of 15 KB.
+They are the names, which the gateway may keep. Under strace, 5,001 answers were 5,001 calls of `writev`.
+
 ## Looking for a hang-up
 A write to a client that has closed its connection succeeds, so "delivered" would be true for an agent that timed out and never saw the answer.
 One `poll` for `POLLRDHUP` before the write catches that, also under TLS, where a peek would only find the closing alert. It is 3% of the profile.
@@ -49,6 +52,11 @@ or when a request needs a second read. A GET on a busy connection touches no tim
 ## Not tried
 Go reads once more after each answer, finds nothing, and only then waits. Skipping that read means running the whole request inside a
 `RawConn.Read` callback, where a body cannot be waited for. It would save part of the 13%, and cost a second path through the loop.
+
+## Real clients
+curl, urllib, requests, Node's fetch and Go's client needed nothing special, and each sees the 413 for a body that it is still sending.
+nginx found the one hole. With `proxy_cache` on it turns a HEAD into a GET, and nothing in the request says so. `TestThroughNginx` without
+`proxy_cache_convert_head off` gets a stale write accepted. The server cannot tell, so the docs say it in bold.
 
 ## Diffs
 The first version diffed whatever it was given. Timing go-udiff on random text showed the hole: two unrelated versions of 15 KB take 2 ms,

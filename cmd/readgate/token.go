@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -45,7 +46,7 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 				for i, folder := range folders {
 					// Not "" for everything: that is what an unset variable gives.
 					if folder == "" {
-						return fmt.Errorf("a folder is empty; write / for every shard")
+						return errors.New("a folder is empty; write / for every shard")
 					}
 					folders[i] = strings.TrimPrefix(folder, "/")
 				}

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/access"
 	"readgate/internal/api"
 	"readgate/internal/cluster"
+	"readgate/internal/consensus"
 )
 
 // An IssuedToken is the answer to POST /v1/admin/tokens: the only place where
@@ -73,7 +74,14 @@ func (s *Server) removeNode(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", r.PathValue("id"))
 	}
-	return nil, s.cfg.Remove(r.Context(), cluster.NodeID(id))
+	err = s.cfg.Remove(r.Context(), cluster.NodeID(id))
+	switch {
+	case errors.Is(err, consensus.ErrNoSuchNode):
+		return nil, api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
+	case errors.Is(err, consensus.ErrTooFew):
+		return nil, api.Problemf(api.BadRequest, "Without node %d there would be fewer nodes than replicas: add a node first.", id)
+	}
+	return nil, err
 }
 
 func (s *Server) listTokens(r *http.Request) (any, error) {

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"readgate/internal/access"
+	"readgate/internal/httpapi"
+	"readgate/internal/node/nodetest"
+)
+
+func TestTokenCommands(t *testing.T) {
+	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute})
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = server.Serve(ln) }()
+	t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
+	t.Setenv("READGATE_URL", "http://"+ln.Addr().String()+"/")
+	t.Setenv("READGATE_TOKEN", "root\n")
+
+	// token returns what the command printed, or its error, which must have want in it.
+	token := func(want string, args ...string) string {
+		t.Helper()
+		var out strings.Builder
+		cmd := rootCommand()
+		cmd.SetArgs(append([]string{"token"}, args...))
+		cmd.SetOut(&out)
+		cmd.SetErr(io.Discard)
+		if err := cmd.ExecuteContext(t.Context()); err != nil {
+			out.WriteString(err.Error())
+		}
+		if !strings.Contains(out.String(), want) {
+			t.Fatalf("token %q gave %q, want %q", args, &out, want)
+		}
+		return out.String()
+	}
+	token("end it with a slash", "issue", "planners", "--write", "plans")
+	token("a folder is empty", "issue", "planners", "--write", "")
+	secret := token(access.SecretPrefix, "issue", "planners", "--read", "/", "--write", "plans/", "--read-scope", "commit")
+	token("forbidden", "list", "--token", secret)
+	_, row, _ := strings.Cut(token(`read "*", write "plans/*", scope commit`, "list"), "\n")
+	token("", "revoke", strings.Fields(row)[0])
+	token("unauthorized", "list", "--token", secret)
+	token(`{"tokens":[]}`, "list", "--json")
+}
