@@ -25,7 +25,7 @@ Variants ran in turn. Our loop did all its checks; the libraries' handlers only 
 | net/http | 47.2, 54.7, 50.6 | 20,600 |
 
 Memory is one run with 19,900 connections, each after a PUT and a GET; the machine allowed a process 20,000 descriptors, so 50,000 was not measured.
-Behind a real gateway, a connection's stack is larger until the collector shrinks it.
+On a real node, 15,000 connections that had each made one GET took 8,900 resident bytes each (one run).
 
 In a profile of our loop, 73% is inside system calls: 57% of the total is the one `writev`, which on loopback also does the client's receiving, and 13% is `read`.
 Parsing the header is 4%, and finding the token and session 3%. Little is left to gain above the kernel.
@@ -55,7 +55,10 @@ Go reads once more after each answer, finds nothing, and only then waits. Skippi
 
 ## Real clients
 curl, urllib, requests, Node's fetch and Go's client needed nothing special, and each sees the 413 for a body that it is still sending.
-nginx found the one hole. With `proxy_cache` on it turns a HEAD into a GET, and nothing in the request says so. `TestThroughNginx` without
+One wrong guess showed on a real cluster with the token in the base URL: every script added the rejection's link to its base URL, as an agent would,
+and got 400 for naming the token twice. A repeated prefix is now allowed if it is the same.
+
+nginx found a hole. With `proxy_cache` on it turns a HEAD into a GET, and nothing in the request says so. `TestThroughNginx` without
 `proxy_cache_convert_head off` gets a stale write accepted. The server cannot tell, so the docs say it in bold.
 
 ## Diffs

@@ -47,8 +47,9 @@ func TestBadRequestsNeverReachTheGateway(t *testing.T) {
 		head("GET /v1/session"):      api.NoSession,
 		head("POST /v1/commits"):     api.NoSession,
 		head("GET /s//v1/shards/a"):  api.NoSession,
-		head("GET /s/a/s/b/healthz"): api.BadRequest,
+		head("GET /t/a/t/b/healthz"): api.BadRequest,
 
+		head("GET /s/a/s/b/v1/shards/a"):                                 api.AmbiguousSession,
 		head("GET /s/a/v1/shards/a", "Agent-Session: b"):                 api.AmbiguousSession,
 		head("GET /s/a/v1/shards/a", basic("b", "")):                     api.AmbiguousSession,
 		head("GET /v1/shards/a", "Agent-Session: a", "Agent-Session: b"): api.AmbiguousSession,

@@ -56,6 +56,8 @@ func TestTwoAgentsCollideAndOneRecovers(t *testing.T) {
 	equal(t, "diff's versions", diff.header.Get("Diff-From")+" "+diff.version(), first+" "+second)
 	equal(t, "diff "+diff.body, strings.HasSuffix(diff.body, "-rent 10\n+rent 12\n food 5\n"), true)
 
+	equal(t, "the link after the base URL", s.do("GET", "/s/bob"+stale.Diff, "").ok().version(), second)
+
 	replayed := s.do("PUT", bob+"plan", "spend 15", `Idempotency-Key: "1"`).want(409, api.StaleRead)
 	equal(t, "replay", replayed.header.Get("Idempotent-Replayed")+replayed.body, "true"+rejected.body)
 	s.do("PUT", bob+"plan", "spend 17", "Idempotency-Key: 1").want(422, readgate.KeyReused)

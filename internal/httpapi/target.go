@@ -40,14 +40,19 @@ func parseTarget(uri string) (target, *api.Problem) {
 			return t, nil
 		}
 		value, _, _ := strings.Cut(t.path[len("/s/"):], "/")
-		if value == "" && part == &t.session {
-			return t, api.Problemf(api.NoSession, "The session's name after /s/ is empty: use /s/{session}/v1/... as the path.")
-		}
-		if value == "" || *part != "" {
-			return t, api.Problemf(api.BadRequest, "The base URL is malformed: give /t/{token} and /s/{session} at most once each, and neither empty.")
-		}
 		end := len("/s/") + len(value)
-		*part, t.base, t.path = value, t.base+t.path[:end], t.path[end:]
+		switch isSession := part == &t.session; {
+		case value == "" && isSession:
+			return t, api.Problemf(api.NoSession, "The session's name after /s/ is empty: use /s/{session}/v1/... as the path.")
+		case value != "" && *part == "":
+			*part, t.base = value, t.base+t.path[:end]
+		case value != "" && *part == value: // a link, which has the base, was added to the base URL
+		case isSession:
+			return t, api.Problemf(api.AmbiguousSession, "The URL names two different sessions: keep one /s/{session}.")
+		default:
+			return t, api.Problemf(api.BadRequest, "The URL has an empty token, or two different ones: keep one /t/{token}.")
+		}
+		t.path = t.path[end:]
 	}
 }
 
