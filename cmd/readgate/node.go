@@ -189,6 +189,7 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	}
 
 	logger.Info("stopping")
+	n.Gateway().Turns.Release()
 	ctx = context.WithoutCancel(ctx)
 	draining, cancel := context.WithTimeout(ctx, o.timeout+time.Second)
 	defer cancel()
@@ -235,5 +236,6 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		HistoryBytes: int64(o.historyBytes),
 		LogBytes:     int64(o.logBytes),
 		KeyRetention: o.keyRetention,
+		NoTurns:      !o.turns,
 	}
 }

@@ -27,6 +27,7 @@ type tuning struct {
 	allowedHosts                               []string
 	adminTokenFile                             pathValue
 	timeout                                    time.Duration
+	turns                                      bool
 	maxConnections                             int
 
 	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
@@ -57,7 +58,8 @@ func newTuning() *tuning {
 	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
 	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request without a token may use")
-	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take")
+	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
+	f.BoolVar(&t.turns, "turns", true, "give the writers of a contended shard turns")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")

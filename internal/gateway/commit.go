@@ -16,7 +16,11 @@ import (
 
 // Commit decides a commit. A rejection is an outcome, not an error.
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
-	outcome, err := g.newCommit(request, false).run(ctx)
+	c := g.newCommit(request, false)
+	outcome, err := c.run(ctx)
+	if err == nil {
+		c.report(ctx, &outcome)
+	}
 	return outcome, refusal(err)
 }
 
@@ -81,7 +85,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
-		if answer.Status == sequencer.Placed {
+		if answer.Status == sequencer.Placed && !judgement.deferred {
 			return c.finish(judgement, answer.Position)
 		}
 		if err := c.catchUp(ctx, answer); err != nil {
@@ -99,6 +103,8 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		}
 	}
 	switch answer.Status {
+	case sequencer.Placed:
+		return nil // it was deferred
 	case sequencer.Behind:
 		return c.look(ctx, answer.Position)
 	case sequencer.Moved:
@@ -170,7 +176,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}
 	}
-	if j.refusal != nil {
+	if j.refusal != nil || j.deferred {
 		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
 	}
 	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket

@@ -17,6 +17,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/event"
 	"readgate/internal/partition"
+	"readgate/internal/turns"
 )
 
 // Config is what a Gateway needs.
@@ -24,6 +25,9 @@ type Config struct {
 	Directory  *cluster.Directory
 	Sequencer  *consensus.Client
 	Partitions *partition.Store
+	Turns      *turns.Client
+	// NoTurns leaves the writers of a hot shard to race.
+	NoTurns bool
 	// CacheBytes is the memory for shards' content.
 	CacheBytes int64
 }

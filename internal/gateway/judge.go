@@ -26,10 +26,11 @@ func (s *subject) stale() bool { return s.counted && s.head.Version > s.Version 
 
 // A judgement is what a commit comes to, if the gateway's knowledge is current.
 type judgement struct {
-	outcome event.Outcome
-	refusal *readgate.Refusal // in place of an outcome
-	events  []event.Event     // the writes
-	staged  []sequencer.Staged
+	outcome  event.Outcome
+	refusal  *readgate.Refusal // in place of an outcome
+	deferred bool              // in place of either: fix the fence, and judge again
+	events   []event.Event     // the writes
+	staged   []sequencer.Staged
 }
 
 // gather lists the subjects of the view and the writes.
@@ -108,7 +109,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if refusal := c.compose(); refusal != nil {
 		return &judgement{refusal: refusal}, nil
 	}
-	return c.accept(ctx)
+	return c.acceptInTurn(ctx)
 }
 
 // stale returns the counted reads that are known to have moved on, and who moved them.

@@ -31,6 +31,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 	if err := g.formed(ctx); err != nil {
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
+	g.awaitTurnToRead(ctx, request)
 	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Shard})
 	doc, err := g.read(ctx, readgate.ShardID(request.Shard), receipt.record(!request.Glance))
 	if err != nil {

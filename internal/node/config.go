@@ -41,6 +41,7 @@ type Config struct {
 	LogBytes     int64 // of log kept for absent nodes
 	KeyRetention time.Duration
 	Placement    placement.Policy
+	NoTurns      bool // leave the writers of a hot shard to race
 
 	// Tests shrink these to reach the rare paths.
 	WindowSize      int

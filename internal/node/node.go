@@ -18,6 +18,7 @@ import (
 	"readgate/internal/pebbledb"
 	"readgate/internal/raftlog"
 	"readgate/internal/rpc"
+	"readgate/internal/turns"
 )
 
 // A Node is a running gateway, its share of the partitions and, if the map says
@@ -31,6 +32,7 @@ type Node struct {
 	peer      *consensus.Peer
 	sequencer *consensus.Client
 	store     *partition.Store
+	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
 
 	failOnce sync.Once
@@ -94,8 +96,10 @@ func open(cfg Config) (n *Node, err error) {
 		n.sequencer.Stop()
 		return nil, errors.Join(err, n.log.Close())
 	}
+	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
 		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
+		Turns: turns.NewClient(n.endpoint, n.directory), NoTurns: cfg.NoTurns,
 	})
 	return n, nil
 }
@@ -161,6 +165,7 @@ func (n *Node) HandOver(ctx context.Context) error {
 // Close stops the node and closes its network. No request may be in progress.
 func (n *Node) Close() error {
 	close(n.closing)
+	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()
 	n.peer.Stop()

@@ -28,6 +28,11 @@ const (
 	Blob      // fetch a blob
 	Copy      // a page of a whole partition
 
+	Turn      // a session's step on a hot shard, answered when it may go on
+	TurnNews  // a step that does not wait
+	HotShards // the shards whose steps the leader wants to hear of
+	Queues    // those shards' queues, for an operator
+
 	kinds
 )
 

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/turns"
+)
+
+// maxCommitHold is how long a commit waits for another session's turn to end. It
+// is well within event.Lifetime.
+const maxCommitHold = 3 * time.Second
+
+// HotShards returns the cluster's contended shards and their queues, longest first.
+func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
+	hot, err := g.Turns.HotShards(ctx)
+	return hot, refusal(err)
+}
+
+// awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
+func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
+	if !g.NoTurns && !request.Glance {
+		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
+	}
+}
+
+// acceptInTurn accepts the commit, once no other session has a turn on its shards.
+//
+// Waiting wastes less than rejecting at once. If the other session commits, the
+// sequencer finds this one stale; if it walks away, this one is still good.
+func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
+	if c.NoTurns {
+		return c.accept(ctx)
+	}
+	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
+	var limit time.Duration
+	if c.fenced {
+		limit = maxCommitHold - (c.Directory.Stamp().Time - c.began)
+	}
+	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, limit); {
+	case !c.fenced && !answer.Clear():
+		return &judgement{deferred: true}, nil
+	case len(answer.Reserved) > 0:
+		return &judgement{outcome: event.Outcome{Verdict: readgate.NotYourTurn, Shards: answer.Reserved}}, nil
+	}
+	return c.accept(ctx)
+}
+
+// report tells the queues of an outcome, and holds a rejection for as long as they say.
+func (c *commit) report(ctx context.Context, outcome *readgate.Outcome) {
+	if !c.NoTurns && !outcome.Replayed {
+		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome)
+	}
+}

@@ -1,0 +1,110 @@
+package turns
+
+import (
+	"slices"
+	"time"
+)
+
+// dispatch answers every hold that need not or cannot wait any longer. Commits come
+// first, so one that was waiting for a turn to end goes before the next begins.
+func (q *Queues) dispatch(now time.Time) {
+	for _, h := range q.holds {
+		if w := h.waiter; w != nil {
+			for _, claims := range [][]*shard{w.writes, w.reads} {
+				for _, s := range claims {
+					s.ahead, s.wanted, s.spared = 0, false, false
+				}
+			}
+		}
+	}
+	q.release(func(h *hold) (answer Answer, free bool) {
+		late := !now.Before(h.deadline)
+		w := h.waiter
+		if w == nil {
+			answer = q.obstacles(h.Writes)
+			return answer, late || answer.Clear()
+		}
+		if w.phase != rejected {
+			return answer, true
+		}
+		if h.Step == Reading {
+			if free = w.admit(now) || late; free && w.phase == rejected {
+				w.phase = thinking
+			}
+		} else {
+			// A turn is given to a read. So the rejection goes out once the read that
+			// follows it can be held for the rest of the wait.
+			free = late || w.expectedWait() < h.Patience/2
+		}
+		for _, s := range w.writes {
+			s.ahead++
+		}
+		if free {
+			w.seen, w.answered = now, now
+		}
+		return answer, free
+	})
+}
+
+// release answers and drops the holds for which decide, called in order, says so.
+func (q *Queues) release(decide func(*hold) (answer Answer, free bool)) {
+	kept := q.holds[:0]
+	for _, h := range q.holds {
+		if answer, free := decide(h); free {
+			h.answer(answer)
+		} else {
+			kept = append(kept, h)
+		}
+	}
+	clear(q.holds[len(kept):])
+	q.holds = kept
+}
+
+// obstacles returns the turns that stand in a commit's way.
+func (q *Queues) obstacles(writes []string) (a Answer) {
+	for _, name := range writes {
+		if s := q.shards[name]; s != nil {
+			if a.Guarded = a.Guarded || s.guards > 0; s.writer != nil {
+				a.Reserved = append(a.Reserved, name)
+			}
+		}
+	}
+	return a
+}
+
+// admit reports whether a waiter's read may be served, and begins its turn if it
+// deserves one.
+func (w *waiter) admit(now time.Time) bool {
+	var guards []*shard
+	if w.starving(now) {
+		guards = w.reads
+	}
+	blocked := slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.spared }) ||
+		slices.ContainsFunc(guards, func(s *shard) bool { return s.writer != nil || s.spared && s.guards == 0 })
+	if !blocked {
+		if w.deserves(now) {
+			w.begin(now, guards)
+		}
+		return true
+	}
+	// The oldest waiter on all of its shards has those that are free kept for it, or
+	// they might never be free together. Keeping them for everybody would idle most.
+	wanted := func(s *shard) bool { return s.wanted }
+	oldest := !slices.ContainsFunc(w.writes, wanted) && !slices.ContainsFunc(guards, wanted)
+	for _, claims := range [][]*shard{w.writes, guards} {
+		for _, s := range claims {
+			s.wanted, s.spared = true, s.spared || oldest
+		}
+	}
+	return false
+}
+
+// expectedWait is how long the turns of the older waiters on hold will take.
+func (w *waiter) expectedWait() (wait time.Duration) {
+	for _, s := range w.writes {
+		if s.crowded {
+			wait = max(wait, time.Duration(s.ahead)*s.pace())
+		}
+	}
+	return wait
+}

@@ -1,0 +1,266 @@
+package turns
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Bounds. Past them a session, a claim or a shard is left to race.
+const (
+	maxWaiters = 1 << 14
+	maxHolds   = 1 << 14
+	maxClaims  = 16 // of each kind, for one waiter
+	maxHot     = 1 << 10
+	// maxShown is the most waiters of one shard in a snapshot.
+	maxShown = 50
+
+	forgetAfter = 2 * maxLease
+	// commitGrace keeps a turn from running out while its commit is being decided.
+	commitGrace = time.Second
+)
+
+// Queues decides who waits and whose turn it is. It changes only through its
+// methods, which are told the time, and is not safe for concurrent use.
+//
+// A turn covers all of a session's claims or none, and a session that has a turn
+// is never held. So nobody waits while holding, and there is no deadlock.
+type Queues struct {
+	waiters map[string]*waiter
+	shards  map[string]*shard
+	holds   []*hold // commits first, and then by their waiters' places
+	places  uint64
+}
+
+// A hold is a request that has not been answered.
+type hold struct {
+	Request
+	waiter   *waiter // nil for a commit
+	deadline time.Time
+	answer   func(Answer)
+}
+
+func (h *hold) place() uint64 {
+	if h.waiter == nil {
+		return 0
+	}
+	return h.waiter.place
+}
+
+// NewQueues returns queues in which nobody waits.
+func NewQueues() *Queues {
+	return &Queues{waiters: map[string]*waiter{}, shards: map[string]*shard{}}
+}
+
+// Handle takes one step of a session. It calls answer once, when the session may
+// go on: now, or at the latest in the first Review after its patience has run out.
+func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
+	h := &hold{Request: r, waiter: q.waiters[r.Session], deadline: now.Add(r.Patience), answer: answer}
+	var waits bool
+	switch r.Step {
+	case Reading:
+		if waits = q.reading(h.waiter, r.Reads); !waits {
+			answer(Answer{}) // a watcher changes nothing, so it costs no pass over the holds
+			return
+		}
+	case Committing:
+		waits, h.waiter = q.committing(now, h.waiter), nil
+	case Lost:
+		h.waiter = q.lost(now, h.waiter, r)
+		waits = h.waiter != nil
+	case Won:
+		q.won(now, h.waiter, r.Writes)
+	}
+	if waits && len(q.holds) < maxHolds {
+		i, _ := slices.BinarySearchFunc(q.holds, h.place()+1, func(h *hold, place uint64) int { return cmp.Compare(h.place(), place) })
+		q.holds = slices.Insert(q.holds, i, h)
+	} else {
+		answer(Answer{})
+	}
+	q.dispatch(now)
+}
+
+// reading reports whether a read may have to wait. Only an attempt's first read of
+// a claimed shard does: a turn that came later would rest on an unreserved read.
+func (q *Queues) reading(w *waiter, reads []string) bool {
+	if w == nil || w.phase != rejected || !slices.ContainsFunc(w.claims(), func(s *shard) bool { return slices.Contains(reads, s.name) }) {
+		return false
+	}
+	w.returned = true
+	return true
+}
+
+// committing reports whether a commit may have to wait.
+func (q *Queues) committing(now time.Time, w *waiter) bool {
+	if w == nil {
+		return true
+	}
+	if w.phase == holding && !w.answered.IsZero() {
+		w.until = now.Add(commitGrace)
+	}
+	w.committed(now)
+	return w.phase != holding
+}
+
+// lost puts a session in the queue, or leaves it its place, and returns its waiter.
+func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
+	if w != nil {
+		w.committed(now)
+		if w.phase == holding {
+			w = q.waste(now, w)
+		}
+	}
+	if w == nil {
+		if len(q.waiters) == maxWaiters {
+			return nil
+		}
+		q.places++
+		w = &waiter{session: r.Session, place: q.places, joined: now}
+		q.waiters[r.Session] = w
+	}
+	// Reads go stale by turns, so those that did before stay claimed.
+	reads := slices.Clone(r.Reads)
+	for _, s := range w.reads {
+		reads = append(reads, s.name)
+	}
+	q.unclaim(w)
+	w.writes = q.claim(r.Writes, nil)
+	w.reads = q.claim(reads, w.writes)
+	w.losses++
+	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
+	return w
+}
+
+func (q *Queues) won(now time.Time, w *waiter, writes []string) {
+	if w != nil {
+		q.remove(now, w)
+	}
+	// The commits that were waiting to write the same shards are stale now.
+	q.release(func(h *hold) (Answer, bool) {
+		return Answer{}, h.Step == Committing && slices.ContainsFunc(h.Writes, func(name string) bool { return slices.Contains(writes, name) })
+	})
+}
+
+// waste ends a turn that brought no accept. It returns nil if that cost the waiter its place.
+func (q *Queues) waste(now time.Time, w *waiter) *waiter {
+	w.end(now)
+	if w.wasted++; w.wasted < maxWasted {
+		return w
+	}
+	q.remove(now, w)
+	return nil
+}
+
+func (q *Queues) remove(now time.Time, w *waiter) {
+	w.end(now)
+	w.phase = thinking // so that whatever it has on hold goes free
+	q.unclaim(w)
+	delete(q.waiters, w.session)
+}
+
+// claim returns the named shards, each once, leaving out those in except.
+func (q *Queues) claim(names []string, except []*shard) (claimed []*shard) {
+	for _, name := range names {
+		if len(claimed) == maxClaims {
+			break
+		}
+		s := q.shards[name]
+		if s == nil {
+			s = &shard{name: name}
+			q.shards[name] = s
+		}
+		if !slices.Contains(claimed, s) && !slices.Contains(except, s) {
+			s.claims++
+			claimed = append(claimed, s)
+		}
+	}
+	return claimed
+}
+
+func (q *Queues) unclaim(w *waiter) {
+	for _, s := range w.claims() {
+		s.claims--
+	}
+	w.writes, w.reads = nil, nil
+}
+
+// Review does what is due by the clock alone, and returns the hot shards in order:
+// those whose reads and commits the queues need to hear of. Call it often, for as
+// long as the queues are not Idle.
+func (q *Queues) Review(now time.Time) (hot []string) {
+	for _, h := range q.holds {
+		if h.waiter != nil {
+			h.waiter.seen = now
+		}
+	}
+	for _, w := range q.waiters {
+		switch {
+		case w.phase == holding && !now.Before(w.until):
+			for _, s := range slices.Concat(w.writes, w.guards) {
+				s.lapses++
+			}
+			q.waste(now, w)
+		case now.Sub(w.seen) > forgetAfter:
+			q.remove(now, w)
+		case w.active(now):
+			for _, s := range w.writes {
+				s.crowd++
+			}
+			if w.starving(now) || len(w.guards) > 0 {
+				for _, s := range w.claims() {
+					s.hot = true
+				}
+			}
+		}
+	}
+	for name, s := range q.shards {
+		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
+		if s.crowded || s.hot || s.taken() {
+			hot = append(hot, name)
+		} else if s.claims == 0 && !now.Before(s.restsTil) {
+			delete(q.shards, name)
+		}
+		s.crowd, s.hot = 0, false
+	}
+	q.dispatch(now)
+	slices.Sort(hot)
+	return hot[:min(len(hot), maxHot)]
+}
+
+// Idle reports whether the queues remember nothing.
+func (q *Queues) Idle() bool { return len(q.waiters)+len(q.shards)+len(q.holds) == 0 }
+
+// Describe returns the queues of the given shards, longest first.
+func (q *Queues) Describe(now time.Time, shards []string) []HotShard {
+	described := make([]HotShard, 0, len(shards))
+	index := map[*shard]int{}
+	for _, name := range shards {
+		if s := q.shards[name]; s != nil {
+			index[s] = len(described)
+			described = append(described, HotShard{Shard: name, ThinkMillis: s.think.Milliseconds(), Turns: s.turns, Lapses: s.lapses})
+		}
+	}
+	states := map[*waiter]string{}
+	for _, h := range q.holds {
+		states[h.waiter] = "held"
+	}
+	for _, w := range slices.SortedFunc(maps.Values(q.waiters), func(a, b *waiter) int { return cmp.Compare(a.place, b.place) }) {
+		state := cmp.Or(states[w], "away")
+		if w.phase == holding {
+			state = "turn"
+		} else if state == "away" && !w.active(now) {
+			continue
+		}
+		for _, s := range w.claims() {
+			if i, ok := index[s]; ok {
+				d := &described[i]
+				if d.Waiting++; d.Waiting <= maxShown {
+					d.Queue = append(d.Queue, Waiter{w.session, state, w.losses, now.Sub(w.joined).Milliseconds()})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(described, func(a, b HotShard) int { return cmp.Compare(b.Waiting, a.Waiting) })
+	return described
+}

@@ -1,0 +1,169 @@
+package turns
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A shard takes turns from crowdOn writers who keep losing on it until fewer
+	// than crowdOff are left. Below that a race is faster, and wastes little.
+	crowdOn  = 10
+	crowdOff = 5
+	// starvingLosses in a row earn a session a turn however few it competes with.
+	starvingLosses = 8
+
+	// A turn lasts for a multiple of the think time, and leaseSlack for the requests.
+	leaseSlack = 100 * time.Millisecond
+	maxLease   = 2 * time.Minute
+	// unknownThink stands in for a shard's think time until one has been seen.
+	unknownThink = 250 * time.Millisecond
+	// A session that wastes maxWasted turns loses its place.
+	maxWasted = 3
+
+	// A turn guards reads only for a session that thinks for maxGuardedThink or less.
+	// The shard then rests restFactor times as long, so its writers lose 5% at most.
+	maxGuardedThink = 2 * time.Second
+	restFactor      = 19
+
+	// A session counts toward a crowd for minActive at least after it was last seen.
+	minActive = 2 * time.Second
+)
+
+// A phase is how far a waiter is through its attempt.
+type phase uint8
+
+const (
+	rejected phase = iota // its next read may be held
+	thinking              // it has read, and has no turn
+	holding               // it has read, and has the turn
+)
+
+// A waiter is a session that has lost and has not won since.
+type waiter struct {
+	session string
+	place   uint64 // lower is older; never 0
+	// writes and reads are its claims: what a turn would reserve for it, and guard.
+	writes, reads []*shard
+
+	phase          phase
+	losses, wasted int
+	returned       bool          // it has tried again, so it is no passer-by
+	think          time.Duration // the longest seen
+	joined, seen   time.Time
+	answered       time.Time // when it could start to think; zero once it has committed
+
+	// Of the turn, while it is holding.
+	until  time.Time
+	guards []*shard
+}
+
+// A shard is kept while a waiter claims it, and while it rests.
+type shard struct {
+	name    string
+	claims  int
+	crowded bool
+	think   time.Duration // a moving average
+
+	// It has a writer, or guards, or neither.
+	writer            *waiter
+	guards            int
+	guarded, restsTil time.Time
+
+	turns, lapses int
+
+	// Scratch for one pass over the waiters or the holds.
+	crowd, ahead   int
+	hot            bool
+	wanted, spared bool
+}
+
+func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
+
+// committed learns a think time from a commit's arrival.
+func (w *waiter) committed(now time.Time) {
+	if w.answered.IsZero() {
+		return
+	}
+	took := now.Sub(w.answered)
+	w.think, w.answered = max(w.think, took), time.Time{}
+	for _, s := range w.writes {
+		if s.think == 0 {
+			s.think = took
+		}
+		s.think += (min(took, 4*s.think) - s.think) / 8 // one idler must not make all turns long
+	}
+}
+
+// lease is how long a turn lasts if the waiter does not commit.
+func (w *waiter) lease() time.Duration {
+	think := w.think * 3 / 2
+	for _, s := range w.writes {
+		think = max(think, 2*s.pace())
+	}
+	return min(think+leaseSlack, maxLease)
+}
+
+// active reports whether the waiter is likely to try again.
+func (w *waiter) active(now time.Time) bool {
+	return w.phase == holding || w.returned && now.Sub(w.seen) < max(minActive, w.lease())
+}
+
+// deserves reports whether the waiter should be given a turn, rather than left to race.
+func (w *waiter) deserves(now time.Time) bool {
+	return w.starving(now) || slices.ContainsFunc(w.writes, func(s *shard) bool { return s.crowded })
+}
+
+// starving reports whether the waiter keeps losing, and a turn now would end that.
+func (w *waiter) starving(now time.Time) bool {
+	return w.losses >= starvingLosses && (len(w.reads) == 0 || w.guardable(now))
+}
+
+// guardable reports whether a turn that began now could guard the waiter's reads.
+// Readers share a guard, but only those who come soon after the first.
+func (w *waiter) guardable(now time.Time) bool {
+	return w.think <= maxGuardedThink && !slices.ContainsFunc(w.reads, func(s *shard) bool {
+		return now.Before(s.restsTil) || s.guards > 0 && now.Sub(s.guarded) > w.think
+	})
+}
+
+// begin gives the waiter its turn on all of its shards.
+func (w *waiter) begin(now time.Time, guards []*shard) {
+	w.phase, w.until, w.guards = holding, now.Add(w.lease()), guards
+	for _, s := range w.writes {
+		s.writer = w
+		s.turns++
+	}
+	for _, s := range guards {
+		if s.guards++; s.guards == 1 {
+			s.guarded = now
+		}
+		s.turns++
+	}
+}
+
+// end frees what the waiter holds.
+func (w *waiter) end(now time.Time) {
+	if w.phase != holding {
+		return
+	}
+	for _, s := range w.writes {
+		s.writer = nil
+	}
+	for _, s := range w.guards {
+		if s.guards--; s.guards == 0 {
+			s.restsTil = now.Add(restFactor * now.Sub(s.guarded))
+		}
+	}
+	w.phase, w.guards = thinking, nil
+}
+
+// pace is how long a turn on the shard usually takes.
+func (s *shard) pace() time.Duration {
+	if s.think == 0 {
+		return unknownThink
+	}
+	return s.think
+}
+
+func (s *shard) taken() bool { return s.writer != nil || s.guards > 0 }
