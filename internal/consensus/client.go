@@ -27,6 +27,7 @@ const (
 	maxSubmissionBytes = 1 << 20
 	// resendAfter is how long a leader may take before a submission counts as lost.
 	resendAfter = 500 * time.Millisecond
+	reviewEvery = 20 * time.Millisecond
 )
 
 // An Answer is the sequencer's committed result for one operation.
@@ -52,21 +53,26 @@ type Client struct {
 	sent   []sent // oldest first
 	number uint64
 	pace   time.Duration
+	closed bool
 }
 
 type sent struct {
 	stream
 	at      time.Time
-	waiters []*waiter
+	waiters []*waiter // nil where one has expired
 }
 
-// A waiter is one operation on its way. The client's mutex guards it.
+// A waiter is one operation on its way. Whoever takes it out of the client's
+// lists finishes it, so its caller needs to wait on nothing else.
 type waiter struct {
-	op       *sequencer.Op // nil once its caller has given up
+	op *sequencer.Op
+	// These are nil if nobody waits.
+	ctx      context.Context
 	unwanted func() bool
-	done     chan struct{} // nil if nobody waits
-	answer   Answer
-	err      error
+	done     chan struct{}
+
+	answer Answer
+	err    error
 }
 
 // NewClient registers the client's handlers and starts it.
@@ -96,27 +102,20 @@ func (c *Client) Stop() {
 }
 
 // Submit returns the operation's result. After an error it may have been placed.
+// It notices the end of ctx within reviewEvery.
 //
 // If unwanted is set, it is asked each time that the operation is about to be
-// sent, on another goroutine, but never after Submit has returned.
+// sent, on another goroutine.
 func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (Answer, error) {
 	w := c.waiters.Get().(*waiter)
-	w.op, w.unwanted, w.err = op, unwanted, nil
+	defer c.waiters.Put(w)
+	w.op, w.ctx, w.unwanted = op, ctx, unwanted
 	if !c.enqueue(w) {
 		return Answer{}, ErrFull
 	}
-	select {
-	case <-w.done:
-		answer, err := w.answer, w.err
-		w.op, w.unwanted = nil, nil
-		c.waiters.Put(w)
-		return answer, err
-	case <-ctx.Done():
-		c.mu.Lock()
-		w.op = nil
-		c.mu.Unlock()
-		return Answer{}, ctx.Err()
-	}
+	<-w.done
+	w.op, w.ctx, w.unwanted = nil, nil, nil
+	return w.answer, w.err
 }
 
 // Post submits an operation whose result nobody waits for. It is placed after
@@ -132,7 +131,7 @@ func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 func (c *Client) enqueue(w *waiter) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.queue) >= maxQueuedOps {
+	if len(c.queue) >= maxQueuedOps || c.closed {
 		return false
 	}
 	if c.queue = append(c.queue, w); len(c.queue) == 1 {
@@ -150,17 +149,19 @@ func (c *Client) signal() {
 
 func (c *Client) run(ctx context.Context) {
 	defer close(c.stopped)
-	review := time.NewTicker(resendAfter / 10)
+	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
 	var s submission
 	for changed := c.directory.Changed(); ; {
 		select {
 		case <-ctx.Done():
+			c.shut()
 			return
 		case <-changed:
 			changed = c.directory.Changed()
 		case <-c.wake:
 		case <-review.C:
+			c.expire(context.Context.Err)
 		}
 		leader, alive := c.directory.Leader()
 		pace, ok := c.fill(&s, leader, alive)
@@ -179,6 +180,37 @@ func (c *Client) run(ctx context.Context) {
 	}
 }
 
+// expire finishes the waiters for whose context ended returns an error.
+func (c *Client) expire(ended func(context.Context) error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	expired := func(w *waiter) bool {
+		if w == nil || w.ctx == nil {
+			return false
+		}
+		err := ended(w.ctx)
+		if err != nil {
+			w.finish(Answer{}, err)
+		}
+		return err != nil
+	}
+	c.queue = slices.DeleteFunc(c.queue, expired)
+	for _, s := range c.sent {
+		for i, w := range s.waiters {
+			if expired(w) {
+				s.waiters[i] = nil
+			}
+		}
+	}
+}
+
+func (c *Client) shut() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.expire(func(context.Context) error { return context.Canceled })
+}
+
 // minPause is the shortest pause that is worth a timer.
 const minPause = 200 * time.Microsecond
 
@@ -191,14 +223,12 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 		c.requeue(len(c.sent))
 	}
 	if !alive {
-		c.queue = slices.DeleteFunc(c.queue, func(w *waiter) bool { return w.op == nil })
 		return 0, false
 	}
 	ops, taken := wire.Writer(s.ops[:0]), 0
 	waiters := make([]*waiter, 0, len(c.queue))
 	for ; taken < len(c.queue) && len(ops.Buffer()) < maxSubmissionBytes; taken++ {
 		switch w := c.queue[taken]; {
-		case w.op == nil:
 		case w.unwanted != nil && w.unwanted():
 			w.finish(Answer{}, ErrUnwanted)
 		default:
@@ -225,7 +255,7 @@ func (c *Client) requeue(n int) {
 	}
 	var again []*waiter
 	for _, s := range c.sent[:n] {
-		again = append(again, s.waiters...)
+		again = append(again, slices.DeleteFunc(s.waiters, func(w *waiter) bool { return w == nil })...)
 	}
 	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
 	c.signal()
@@ -249,7 +279,7 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 }
 
 func (w *waiter) finish(answer Answer, err error) {
-	if w.done != nil {
+	if w != nil && w.done != nil {
 		w.answer, w.err = answer, err
 		w.done <- struct{}{}
 	}

@@ -14,10 +14,9 @@ import (
 
 const (
 	// Under load the leader leaves time between batches, since a round of Raft costs
-	// the same however little it carries. The gap grows with the last batch, so an
-	// idle cluster does not wait at all.
-	pacePerOp = 40 * time.Microsecond
-	maxPace   = 3 * time.Millisecond
+	// the same however little it carries; see paceAfter.
+	pacePerOp        = 100 * time.Microsecond
+	minPace, maxPace = time.Millisecond, 4 * time.Millisecond
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 
@@ -100,7 +99,7 @@ func (o *office) propose() time.Duration {
 	}
 	o.sequencer.Open(header, o.current)
 	answers, ops := o.order()
-	o.proposed, o.pace = time.Now(), min(maxPace, time.Duration(ops)*pacePerOp)
+	o.proposed, o.pace = time.Now(), paceAfter(ops)
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
@@ -113,6 +112,15 @@ func (o *office) propose() time.Duration {
 		o.member.office = nil
 	}
 	return 0
+}
+
+// paceAfter returns the time to leave after a batch. A lone agent, whose batch has
+// one operation and perhaps a receipt, does not wait at all.
+func paceAfter(ops int) time.Duration {
+	if ops <= 2 {
+		return 0
+	}
+	return min(maxPace, max(minPace, time.Duration(ops)*pacePerOp))
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.

@@ -55,7 +55,8 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 		return nil, err
 	}
 	if version == 0 {
-		return g.read(ctx, shard, &sequencer.Op{})
+		doc, _, err := g.read(ctx, shard, &sequencer.Op{})
+		return doc, err
 	}
 	if version > g.Directory.Stamp().Position {
 		at, err := g.barrier(ctx)

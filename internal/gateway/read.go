@@ -14,10 +14,11 @@ import (
 type Receipt struct {
 	session readgate.ID
 	read    event.Receipt
+	at      readgate.Position // of its last record, or later
 }
 
 func newReceipt(session string, subject readgate.Subject) Receipt {
-	return Receipt{readgate.SessionID(session), event.Receipt{Subject: subject, Ticket: newTicket()}}
+	return Receipt{session: readgate.SessionID(session), read: event.Receipt{Subject: subject, Ticket: newTicket()}}
 }
 
 // record returns the operation that puts the read in its session's log.
@@ -33,29 +34,30 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 	}
 	g.awaitTurnToRead(ctx, request)
 	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Shard})
-	doc, err := g.read(ctx, readgate.ShardID(request.Shard), receipt.record(!request.Glance))
+	doc, at, err := g.read(ctx, readgate.ShardID(request.Shard), receipt.record(!request.Glance))
 	if err != nil {
 		g.settle(receipt, event.KindWithdrawn)
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
+	receipt.at = at
 	return doc.Document, receipt, nil
 }
 
 // read takes one round of Raft, which both finds the version that is current at
 // the read's place in the order and puts the read on a majority of disks.
-func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op) (*document, error) {
+func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op) (*document, readgate.Position, error) {
 	for atLeast := readgate.Position(0); ; {
 		guess, err := g.head(ctx, shard, atLeast)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		op.Read = &sequencer.Read{Check: sequencer.Check{Subject: shard, AsOf: guess.AsOf}, Version: guess.Version}
 		answer, err := g.Sequencer.Submit(ctx, op, nil)
 		switch atLeast = answer.Position; {
 		case err != nil:
-			return nil, err
+			return nil, 0, err
 		case answer.Status == sequencer.Shed:
-			return nil, errShed
+			return nil, 0, errShed
 		case answer.Status == sequencer.Moved:
 			continue // the guess is older than the window
 		}
@@ -66,7 +68,7 @@ func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op)
 		if err == nil {
 			doc.confirm(answer.Position)
 		}
-		return doc, err
+		return doc, answer.Position, err
 	}
 }
 
@@ -99,16 +101,18 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 		g.settle(receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
+	receipt.at = answer.Position
 	return page, receipt, nil
 }
 
 // Settle says whether the answer to a read reached its client. Only then does
 // the read replace older ones, so losing this step can only cause a rejection.
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
-	if delivered {
-		g.settle(receipt, event.KindDelivered)
-	} else {
+	switch {
+	case !delivered:
 		g.settle(receipt, event.KindBroken)
+	case !g.Partitions.Alone(receipt.session, &receipt.read, receipt.at):
+		g.settle(receipt, event.KindDelivered)
 	}
 }
 

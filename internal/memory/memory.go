@@ -36,6 +36,7 @@ func share(totalBytes uint64, nodes int) int64 {
 // Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
 // A tenth is held back for what Pebble allocates outside Go's heap.
 func Enforce(budgetBytes int64) {
+	preferHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budgetBytes / 10 * 9)
 	}

@@ -63,9 +63,9 @@ func (c *Config) setDefaults() {
 // How the memory budget is shared, in percent. The rest is for requests in
 // flight and for garbage.
 const (
-	cachePercent    = 46
-	sessionPercent  = 10
-	databasePercent = 10
+	cachePercent    = 42
+	sessionPercent  = 22
+	databasePercent = 6
 	windowPercent   = 2
 	logPercent      = 1
 )

@@ -137,6 +137,7 @@ func (r *replica) applyToSession(s *cachedSession, h *event.Header, e *event.Eve
 		if d := &b.decision; r.decode(e.Body, d) {
 			s.Decide(h, e.Position, d)
 			held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
+			r.known.add(d.Key)
 			r.set(r.key(outcomes, d.Key[:]...), wire.Marshal(&held))
 		}
 	case event.KindPrune:
@@ -157,6 +158,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 	now := old
 	if rev.Form != event.Delta {
 		now = head{exists: rev.Form != event.Deleted}
+		r.linkBytes -= old.linkBytes()
 		delete(r.missing, e.Owner)
 		if old.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
@@ -171,8 +173,10 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 		}
 	}
 	now.version, now.chainBytes = e.Position, now.chainBytes+int64(len(e.Body))
+	stored := link{e.Position, wire.Marshal(rev)}
+	now.links, r.linkBytes = append(now.links, stored), r.linkBytes+stored.bytes()
 	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
-	r.set(r.revisionKey(e.Owner, e.Position), wire.Marshal(rev))
+	r.set(r.revisionKey(e.Owner, e.Position), stored.revision)
 
 	switch {
 	case now.exists == old.exists || readgate.IsSystemShard(rev.Shard):

@@ -92,7 +92,7 @@ func (s *Store) tidy(r *replica) {
 		return
 	}
 	now := time.Duration(r.logTime.Load())
-	err := s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now)
+	err := cmp.Or(s.fillFilter(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now))
 	if budget := s.share(s.SessionBytes); err == nil && sessionBytes > budget && s.prunes(r) {
 		err = s.pruneSessions(r, sessionBytes-budget*9/10)
 	}

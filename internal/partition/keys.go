@@ -63,7 +63,27 @@ type head struct {
 	staged     bool // its chain starts with blob
 	blob       blob.ID
 	chainBytes int64
+	// links are the revisions of its chain that were applied while it was in
+	// memory. They are not stored with it: they spare a read the database.
+	links []link
 }
+
+type link struct {
+	version  readgate.Position
+	revision []byte
+}
+
+// headBytes is roughly the memory that a head takes without its links.
+const headBytes = 160
+
+func (h *head) linkBytes() (n int) {
+	for _, l := range h.links {
+		n += l.bytes()
+	}
+	return n
+}
+
+func (l link) bytes() int { return cap(l.revision) + 48 }
 
 func (h *head) Fields(c *wire.Codec) {
 	wire.Int(c, &h.version)

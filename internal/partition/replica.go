@@ -2,6 +2,7 @@ package partition
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,8 +46,10 @@ type replica struct {
 	batch      *pebble.Batch // nil once the replica has been dropped
 	sessions   map[readgate.ID]*cachedSession
 	heads      map[readgate.ID]head
+	linkBytes  int // in heads
 	dirtyHeads map[readgate.ID]struct{}
 	missing    map[readgate.ID]missingBlob // by shard
+	known      filter                      // of the sessions and keys that it has
 	err        error                       // the first failure of the disk; the node is stopping
 }
 
@@ -75,6 +78,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		return nil, r.err
 	}
 	r.reach(r.at.stamp)
+	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
 		var h head
 		if r.decode(value, &h) && h.staged && !s.blobs.Has(h.blob) {
@@ -153,6 +157,9 @@ func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
 	}
 	s := new(cachedSession)
 	for _, t := range []table{sessions, prunedNames} {
+		if !r.known.mayHave(id) {
+			break
+		}
 		value, found, err := pebbledb.Get(r.batch, r.key(t, id[:]...))
 		if r.check(err) && found && r.decode(value, s) {
 			s.storedIn, s.storedBytes = t, len(value)
@@ -204,6 +211,9 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			if s.Pruned() {
 				t = prunedNames
 			}
+			if s.storedIn == 0 {
+				r.known.add(id)
+			}
 			r.unstore(id, s, t)
 			value = wire.Append(value[:0], s)
 			if s.dirty, s.storedBytes = false, len(value); t == sessions {
@@ -226,17 +236,17 @@ func (r *replica) checkpoint() (index uint64, err error) {
 	return index, err
 }
 
-const (
-	// idleSessionAge is how long a saved session stays in memory without an event.
-	idleSessionAge = 3 * time.Second
-	headBytes      = 128
-)
+// idleSessionAge is how long a saved session stays in memory without an event.
+const idleSessionAge = 3 * time.Second
+
+// Store.MemoryBytes over these is the memory for each purpose. The rest is for
+// what accumulates between checkpoints.
+const sessionShare, headShare, filterShare = 5, 3, 16
 
 // evict drops idle sessions from memory, and then whatever else is over the
 // replica's share of the budget. Nothing is dirty.
 func (r *replica) evict() {
-	budget := int(r.store.share(r.store.MemoryBytes) / 4)
-	left := budget
+	left := int(r.store.share(r.store.MemoryBytes / sessionShare))
 	for id, s := range r.sessions {
 		if r.at.stamp.Time-s.Active().Time > idleSessionAge || s.MemoryBytes() > left {
 			delete(r.sessions, id)
@@ -244,16 +254,24 @@ func (r *replica) evict() {
 			left -= s.MemoryBytes()
 		}
 	}
-	r.evictHeads(budget / headBytes)
-}
-
-func (r *replica) evictHeads(keep int) {
-	for id := range r.heads {
-		if len(r.heads) <= keep {
+	budget := int(r.store.share(r.store.MemoryBytes / headShare))
+	for id, h := range r.heads {
+		if len(r.heads)*headBytes+r.linkBytes <= budget {
 			return
 		}
+		r.linkBytes -= h.linkBytes()
 		delete(r.heads, id)
 	}
+}
+
+// revision reads one version of a shard whose head is h, and reports whether it is kept.
+func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
+	for _, l := range slices.Backward(h.links) {
+		if l.version == version {
+			return r.decode(l.revision, into)
+		}
+	}
+	return r.get(r.revisionKey(shard, version), into)
 }
 
 // close makes the replica unusable.

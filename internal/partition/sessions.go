@@ -51,6 +51,18 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
 }
 
+// Alone reports whether this node can tell at once that a read, recorded by a
+// position, is all that its session has of its subject.
+func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, at readgate.Position) bool {
+	r := s.live.Load()[s.Directory.Map().PartitionOf(session)]
+	if r == nil || r.position.Load() < uint64(at) || r.lock() != nil {
+		return false
+	}
+	state, ok := r.sessions[session]
+	alone := ok && state.Alone(receipt)
+	return r.unlock() == nil && alone
+}
+
 type viewQuery struct {
 	target
 	ViewRequest
@@ -76,6 +88,9 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 			v.At = q.At
 		}
 		v.View, kept = r.session(q.Session, m.Settings.Restored).View(v.At)
+		if !r.known.mayHave(q.Key) {
+			return
+		}
 		if held := new(heldOutcome); r.get(r.key(outcomes, q.Key[:]...), held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)

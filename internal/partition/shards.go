@@ -80,8 +80,9 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 			return
 		}
 		var rev Revision
-		if h.Version = r.head(q.subject).version; h.Version != 0 {
-			r.get(r.revisionKey(q.subject, h.Version), &rev)
+		current := r.head(q.subject)
+		if h.Version = current.version; h.Version != 0 {
+			r.revision(q.subject, &current, h.Version, &rev)
 		}
 		h.AsOf, h.By = r.asOf(h.Version), rev.Session
 	})
@@ -142,14 +143,14 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 func (q *contentQuery) answer(r *replica) (*Content, error) {
 	t, rev, found := new(Content), new(Revision), true
 	err := r.with(func() {
-		current := r.head(q.Shard).version
-		if t.Version, t.AsOf = q.Want, q.Want; q.Want == 0 || q.Want == current {
-			t.Version, t.AsOf = current, r.asOf(current)
+		h := r.head(q.Shard)
+		if t.Version, t.AsOf = q.Want, q.Want; q.Want == 0 || q.Want == h.version {
+			t.Version, t.AsOf = h.version, r.asOf(h.version)
 		}
 		// Walk back to the version that the gateway has, or to the start of the chain.
 		for version := t.Version; version != q.Have && version != 0; version = rev.Base {
 			*rev = Revision{}
-			if found = r.get(r.revisionKey(q.Shard, version), rev); version == t.Version {
+			if found = r.revision(q.Shard, &h, version, rev); version == t.Version {
 				t.Revision, t.Revision.Data = *rev, nil
 			}
 			if t.Whole = rev.Form != event.Delta; t.Whole {

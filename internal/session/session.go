@@ -113,6 +113,13 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 	})
 }
 
+// Alone reports whether a read is its subject's only record. If so its delivery
+// changes nothing that can be seen, and need not be settled.
+func (s *State) Alone(receipt *event.Receipt) bool {
+	from, to := s.span(receipt.Subject)
+	return to == from+1 && s.records[from].ticket == receipt.Ticket
+}
+
 // Decide applies the end of a commit or a reset.
 func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision) {
 	s.advance(h, at)
@@ -170,11 +177,14 @@ func (s *State) Prune(p *event.Prune) bool {
 
 func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }
 
-// advance notes an event, and forgets records that ended a while before it.
 func (s *State) advance(h *event.Header, at readgate.Position) {
 	s.active = cluster.Stamp{Position: at, Time: h.Time}
+}
+
+// forgetEnded drops the records that ended a while ago.
+func (s *State) forgetEnded() {
 	n := 0
-	for ; n < len(s.ended) && h.Time-s.ended[n].time > keepEnded; n++ {
+	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > keepEnded; n++ {
 		s.floor = max(s.floor, s.ended[n].until)
 	}
 	s.ended = slices.Delete(s.ended, 0, n)
@@ -182,6 +192,7 @@ func (s *State) advance(h *event.Header, at readgate.Position) {
 
 // end takes the records that match out of a slice, as of a position.
 func (s *State) end(records []record, until readgate.Position, match func(*record) bool) []record {
+	s.forgetEnded()
 	kept := records[:0]
 	for i := range records {
 		if r := &records[i]; match(r) {
