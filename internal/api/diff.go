@@ -10,6 +10,7 @@ import (
 	"github.com/aymanbagabas/go-udiff"
 
 	"readgate"
+	"readgate/internal/session"
 )
 
 const (
@@ -54,15 +55,15 @@ func diffable(d readgate.Document) bool {
 		bytes.Count(d.Content, []byte("\n")) <= maxDiffedLines && utf8.Valid(d.Content)
 }
 
-// heldVersion returns a version of a shard if the session's read of it still
-// counts and it is still kept, and otherwise a Document that does not exist.
+// heldVersion returns a version of a shard if the session was sent it, that read
+// still counts and it is still kept, and otherwise a Document that does not exist.
 func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Position) (readgate.Document, *Problem) {
 	state, err := c.Gateway.Session(ctx, c.Session)
 	if err != nil {
 		return readgate.Document{}, ProblemOf(err)
 	}
-	held := slices.ContainsFunc(state.Reads, func(r readgate.Read) bool {
-		return r.Subject == readgate.Subject{Name: shard} && r.Version == version
+	held := slices.ContainsFunc(state.Reads, func(r session.Counted) bool {
+		return r.Subject == readgate.Subject{Name: shard} && r.Version == version && r.Fetched
 	})
 	if !held || version == 0 {
 		return readgate.Document{}, nil

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"readgate"
 	"readgate/internal/partition"
@@ -25,11 +24,12 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	}
 	state := SessionState{Pruned: view.Pruned}
 	for _, r := range view.Reads {
-		state.Reads = append(state.Reads, r.Read)
+		if n := len(state.Reads) - 1; n >= 0 && state.Reads[n].Subject == r.Subject && state.Reads[n].Version == r.Version {
+			state.Reads[n].Fetched = state.Reads[n].Fetched || r.Fetched
+		} else {
+			state.Reads = append(state.Reads, r)
+		}
 	}
-	state.Reads = slices.CompactFunc(state.Reads, func(a, b readgate.Read) bool {
-		return a.Subject == b.Subject && a.Version == b.Version
-	})
 	return state, nil
 }
 

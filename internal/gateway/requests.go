@@ -1,6 +1,9 @@
 package gateway
 
-import "readgate"
+import (
+	"readgate"
+	"readgate/internal/session"
+)
 
 // A ReadRequest asks for the current version of a shard on a session's behalf.
 type ReadRequest struct {
@@ -46,6 +49,6 @@ type ResetRequest struct {
 // A SessionState is what counts for a session now.
 type SessionState struct {
 	// Reads has each version of a subject that counts, oldest first.
-	Reads  []readgate.Read
+	Reads  []session.Counted
 	Pruned bool
 }
