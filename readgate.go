@@ -130,3 +130,18 @@ func SystemShard(name string) string { return "/" + name }
 
 // IsSystemShard reports whether name came from SystemShard.
 func IsSystemShard(name string) bool { return strings.HasPrefix(name, "/") }
+
+// SystemSession returns the name of one of the system's own sessions. Agents
+// cannot spell it.
+func SystemSession(name string) string { return "\x00" + name }
+
+// IsSystemSession reports whether name came from SystemSession.
+func IsSystemSession(name string) bool { return strings.HasPrefix(name, "\x00") }
+
+// ShowSession returns a session's name as people and agents are told it.
+func ShowSession(name string) string {
+	if IsSystemSession(name) {
+		return "(" + name[1:] + ")"
+	}
+	return name
+}

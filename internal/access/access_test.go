@@ -40,6 +40,8 @@ func (c *cluster) Read(_ context.Context, r gateway.ReadRequest) (readgate.Docum
 
 func (c *cluster) Settle(gateway.Receipt, bool) {}
 
+func (c *cluster) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, nil }
+
 func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -72,8 +72,8 @@ func (g *Grant) Qualify(session string) string {
 // Describe returns what the holder is told of a qualified session's name.
 // Another holder's names are hidden: an operator may take them from a cookie.
 func (g *Grant) Describe(qualified string) string {
-	if g.Holder == "" || qualified == "" {
-		return qualified
+	if g.Holder == "" || qualified == "" || readgate.IsSystemSession(qualified) {
+		return readgate.ShowSession(qualified)
 	}
 	holder, session, ok := strings.Cut(qualified, "/")
 	switch {

@@ -34,6 +34,7 @@ type Shards interface {
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
 	Settle(r gateway.Receipt, delivered bool)
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
+	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 }
 
@@ -198,7 +199,11 @@ func (s *Store) Revoke(ctx context.Context, id string) error {
 // so that no other attempt's read can vouch for it.
 func (s *Store) update(ctx context.Context, change func(*table) error) error {
 	for ctx.Err() == nil {
-		session := "\x00tokens " + rand.Text() // not a ValidSession
+		session := readgate.SystemSession("tokens " + rand.Text())
+		// A restored cluster trusts no session that it has not seen reset.
+		if _, err := s.shards.Reset(ctx, gateway.ResetRequest{Session: session}); err != nil {
+			return err
+		}
 		doc, receipt, err := s.shards.Read(ctx, gateway.ReadRequest{Session: session, Shard: s.shard})
 		if err != nil {
 			return err

@@ -18,7 +18,6 @@ import (
 type Gateway interface {
 	access.Shards
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
-	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	Session(ctx context.Context, name string) (gateway.SessionState, error)
 }
 

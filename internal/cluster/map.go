@@ -78,7 +78,14 @@ type Settings struct {
 	MaxReads int
 	// Restored is set on a cluster that was made from a backup. It knows nothing
 	// of the reads made since, so a session must be reset before it may commit.
+	// An operator lifts this quarantine once no earlier agent is left.
 	Restored bool
+	// Awaits is the ID of the backup that the cluster was founded for, until that
+	// has been loaded. Meanwhile it serves no agent.
+	Awaits uint64
+	// Floor is the position at which the cluster began. A restored one begins above
+	// every position of the cluster that it replaces.
+	Floor readgate.Position
 }
 
 // A Map is the cluster's membership and placement.
@@ -128,6 +135,8 @@ func (m *Map) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Settings.Replicas)
 	wire.Int(c, &m.Settings.MaxReads)
 	c.Bool(&m.Settings.Restored)
+	wire.Int(c, &m.Settings.Awaits)
+	wire.Int(c, &m.Settings.Floor)
 	c.Bool(&m.Formed)
 	wire.Slice(c, &m.Nodes)
 	wire.Slice(c, &m.Partitions)

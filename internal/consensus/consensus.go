@@ -92,7 +92,7 @@ func Found(log *raftlog.Log, self cluster.NodeID, genesis *cluster.Map) {
 	log.SetContacts(contacts)
 	if seat := genesis.Node(self).Seat; seat != 0 {
 		log.TakeSeat(seat, genesis.Epoch)
-		snapshot := snapshotOf(GenesisIndex, 1, conf, state{cluster: genesis})
+		snapshot := snapshotOf(GenesisIndex, 1, conf, state{stamp: cluster.Stamp{Position: genesis.Settings.Floor}, cluster: genesis})
 		log.Append(snapshot, nil, &pb.HardState{Term: new(uint64(1)), Commit: new(GenesisIndex)}, func() {})
 	}
 }
@@ -132,6 +132,9 @@ func NewPeer(cfg Config) *Peer {
 	})
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
+	})
+	rpc.OnCallAsync(p.RPC, rpc.Advance, func(s *RestoreStep, answer func(wire.Message, error)) {
+		p.post(func() { answer(&rpc.None{}, p.onRestoreStep(*s)) })
 	})
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	p.RPC.OnLost(func(peer string) {

@@ -155,6 +155,15 @@ func (o *office) cutIndex() uint64 {
 	return byAll
 }
 
+// amend returns the map that goes out with the next batch, for an operator's change.
+func (o *office) amend() *cluster.Map {
+	if o.next == nil {
+		o.next = o.current.Clone()
+		o.next.Epoch++
+	}
+	return o.next
+}
+
 // Errors of Remove.
 const (
 	errNotLeader rpc.Error = "this node does not lead"
@@ -169,10 +178,7 @@ func (p *Peer) onRemoval(r *removal) error {
 	if o == nil {
 		return errNotLeader
 	}
-	if o.next == nil {
-		o.next = o.current.Clone()
-		o.next.Epoch++
-	}
+	o.amend()
 	staying := 0
 	for _, n := range o.next.Nodes {
 		if !n.Leaving && n.ID != r.node {

@@ -62,6 +62,7 @@ const (
 	KindPrune                     // a Prune, of a session
 	KindRevision                  // a Revision, of a shard
 	KindTouch                     // a Touch, of a folder
+	KindSpent                     // a Spent, of a partition
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

@@ -162,6 +162,16 @@ type Touch struct{ Session string }
 // Fields implements wire.Message.
 func (t *Touch) Fields(c *wire.Codec) { c.String(&t.Session) }
 
+// Spent lists idempotency keys that the cluster behind a backup had used.
+type Spent struct{ Keys []readgate.ID }
+
+// Fields implements wire.Message.
+func (s *Spent) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, &s.Keys) {
+		c.Array(s.Keys[i][:])
+	}
+}
+
 // Subject codes a subject.
 func Subject(c *wire.Codec, s *readgate.Subject) {
 	c.String(&s.Name)

@@ -71,6 +71,9 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	if _, err := c.Directory.Serving(ctx); err != nil {
 		return readgate.Outcome{}, err
 	}
+	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
+		return readgate.Outcome{}, err
+	}
 	now := c.Directory.Stamp()
 	c.began = now.Time
 	if err := c.look(ctx, now.Position); err != nil {
@@ -165,7 +168,7 @@ func pause(ctx context.Context) error {
 func (c *commit) op(j *judgement) *sequencer.Op {
 	evidence := &sequencer.Commit{
 		Began:   c.began,
-		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced,
+		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
 		Key:    sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
 		Staged: j.staged,
 	}
@@ -234,5 +237,8 @@ func (c *commit) replay() (readgate.Outcome, error) {
 }
 
 func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
+	for i := range o.Stale {
+		o.Stale[i].Version = c.shown(o.Stale[i].Version)
+	}
 	return readgate.Outcome{Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Replayed: o.Ticket != c.ticket}
 }

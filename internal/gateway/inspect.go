@@ -24,6 +24,7 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	}
 	state := SessionState{Pruned: view.Pruned}
 	for _, r := range view.Reads {
+		r.Version = g.shown(r.Version)
 		if n := len(state.Reads) - 1; n >= 0 && state.Reads[n].Subject == r.Subject && state.Reads[n].Version == r.Version {
 			state.Reads[n].Fetched = state.Reads[n].Fetched || r.Fetched
 		} else {
@@ -87,4 +88,27 @@ func (g *Gateway) Names(ctx context.Context, prefix, after string, limit int) (p
 		page.Shards, page.More, err = g.Partitions.Names(ctx, prefix, after, limit, at)
 	}
 	return page, refusal(err)
+}
+
+// Standing returns each of a session's reads beside its subject's current
+// version. The read is stale if that is the later of the two.
+func (g *Gateway) Standing(ctx context.Context, name string) (reads []readgate.Stale, pruned bool, err error) {
+	state, err := g.Session(ctx, name)
+	if err != nil {
+		return nil, false, err
+	}
+	at := g.Directory.Stamp().Position
+	reads = make([]readgate.Stale, len(state.Reads))
+	each := make([]*readgate.Stale, len(reads))
+	for i, r := range state.Reads {
+		reads[i].Read, each[i] = r.Read, &reads[i]
+	}
+	err = forEach(each, func(r *readgate.Stale) error {
+		head, err := g.Partitions.Head(ctx, r.Subject, name, at)
+		if err == nil {
+			r.Current, r.By = max(head.Version, r.Version), head.By
+		}
+		return err
+	})
+	return reads, state.Pruned, refusal(err)
 }

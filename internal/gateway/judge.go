@@ -91,7 +91,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.reset:
 		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
-	case c.view.Pruned:
+	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
 	}
 	stale, err := c.stale(ctx)
@@ -103,7 +103,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if unread := c.unread(); unread != nil {
+	if unread := c.unread(); unread != nil && !c.Blind {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
 	if refusal := c.compose(); refusal != nil {

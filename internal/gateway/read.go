@@ -29,7 +29,7 @@ func (r Receipt) record(fetch bool) *sequencer.Op {
 // Read records that the session reads a shard, and returns the version recorded.
 // Call Settle once the answer has been written.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
-	if err := g.formed(ctx); err != nil {
+	if err := g.open(ctx, request.Session); err != nil {
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
@@ -40,7 +40,9 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	receipt.at = at
-	return doc.Document, receipt, nil
+	shown := doc.Document
+	shown.Version = g.shown(doc.Version)
+	return shown, receipt, nil
 }
 
 // read takes one round of Raft, which both finds the version that is current at
@@ -87,7 +89,7 @@ func (g *Gateway) head(ctx context.Context, shard readgate.ID, atLeast readgate.
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt, error) {
-	if err := g.formed(ctx); err != nil {
+	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first: any change that the names miss is after it.

@@ -35,6 +35,9 @@ type CommitRequest struct {
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
+	// Blind marks an operator's commit, which rests on no reads, waits for no
+	// turn and may replace any shard. Session must be a system session that never reads.
+	Blind bool
 	// HungUp, if set, reports whether the client is seen to have gone.
 	HungUp func() bool
 }

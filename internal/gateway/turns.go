@@ -31,7 +31,7 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
 // Waiting wastes less than rejecting at once. If the other session commits, the
 // sequencer finds this one stale; if it walks away, this one is still good.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
-	if c.NoTurns {
+	if c.NoTurns || c.Blind {
 		return c.accept(ctx)
 	}
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
@@ -50,7 +50,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 
 // report tells the queues of an outcome, and holds a rejection for as long as they say.
 func (c *commit) report(ctx context.Context, outcome *readgate.Outcome) {
-	if !c.NoTurns && !outcome.Replayed {
+	if !c.NoTurns && !c.Blind && !outcome.Replayed {
 		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome)
 	}
 }

@@ -156,6 +156,11 @@ func (n *Node) inPlace() bool {
 // Remove asks the cluster to move everything off a node and forget it.
 func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error { return n.peer.Remove(ctx, id) }
 
+// Advance takes a step in a restore.
+func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {
+	return n.peer.Advance(ctx, step)
+}
+
 // HandOver passes the sequencer's lead to another node, if this one has it.
 func (n *Node) HandOver(ctx context.Context) error {
 	n.peer.HandOver(ctx)

@@ -17,6 +17,10 @@ type Status struct {
 	Epoch    uint64            `json:"epoch"`
 	Formed   bool              `json:"formed"`
 	Replicas int               `json:"replicas"`
+	// Restoring is set until a backup has been loaded, and Quarantine from then
+	// until an operator lifts it.
+	Restoring  bool `json:"restoring,omitempty"`
+	Quarantine bool `json:"quarantine,omitempty"`
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
@@ -62,6 +66,7 @@ func (n *Node) Status() Status {
 		return s
 	}
 	s.Epoch, s.Formed, s.Replicas = m.Epoch, m.Formed, m.Settings.Replicas
+	s.Restoring, s.Quarantine = m.Settings.Awaits != 0, m.Settings.Restored && m.Settings.Awaits == 0
 	held := map[cluster.NodeID]int{}
 	for _, p := range m.Partitions {
 		for _, id := range p.Replicas {

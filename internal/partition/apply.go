@@ -111,6 +111,8 @@ func (r *replica) apply(h *event.Header, e *event.Event, b *bodies) {
 		}
 	case event.KindTouch:
 		r.touch(e)
+	case event.KindSpent:
+		r.spend(e)
 	default:
 		s := r.session(e.Owner, h.Restored)
 		s.dirty, r.sessions[e.Owner] = true, s

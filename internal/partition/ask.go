@@ -173,5 +173,8 @@ func (s *Store) serveQueries() {
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
 	serve[historyQuery, history](s, rpc.History)
+	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
+	serve[spentQuery, SpentPage](s, rpc.Spent)
+	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(h.at) })
 	serve[namesQuery, namesPage](s, rpc.Names)
 }

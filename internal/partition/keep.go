@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -122,16 +123,20 @@ func each[M any, P interface {
 }
 
 // trimHistory drops the longest superseded chains, whole, until excess bytes are gone.
-// Replicas need not agree on this: only operators and diffs read history.
+// Replicas need not agree on this: only operators, snapshots and diffs read history.
 func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	var keys [][]byte
 	var blobs []blob.ID
 	var freed int64
 	var inner error
+	var reached trimmed
+	held := s.holds.oldest()
 	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain, _ int) bool {
-		if freed >= excess || now-chain.ended < minHistoryAge {
+		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
+		if freed >= excess || now-chain.ended < minHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
 			return false
 		}
+		reached.to = ended
 		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
 		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
 		inner = each(s, r.revisionKey(shard, 0), r.revisionKey(shard, chain.last+1), func(key []byte, rev *Revision, _ int) bool {
@@ -149,7 +154,9 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 		for _, key := range keys {
 			r.delete(key)
 		}
-		r.at.historyBytes -= freed
+		if r.at.historyBytes -= freed; reached.to != 0 {
+			r.set(r.key(horizon), wire.Marshal(&reached))
+		}
 		for _, id := range blobs {
 			s.blobs.Delete(id)
 		}

@@ -24,6 +24,7 @@ const (
 	heads       table = 'h' // shard ID → head
 	revisions   table = 'r' // shard ID, version → Revision
 	superseded  table = 'q' // position, shard ID → oldChain
+	horizon     table = 't' // → trimmed
 	folders     table = 'f' // folder ID → folder
 	names       table = 'n' // shard name → nothing
 )

@@ -76,6 +76,7 @@ type Store struct {
 
 	copies  copies
 	orphans orphans
+	holds   holds
 	lowDisk atomic.Bool
 
 	stop    context.CancelFunc

@@ -33,6 +33,11 @@ const (
 	HotShards // the shards whose steps the leader wants to hear of
 	Queues    // those shards' queues, for an operator
 
+	Hold     // keep the history that a snapshot needs
+	Snapshot // the versions that stood at a position
+	Spent    // the idempotency keys that have been used
+	Advance  // an operator's step in a restore
+
 	kinds
 )
 

@@ -21,6 +21,8 @@ import (
 type Options struct {
 	Nodes, Replicas int // Replicas defaults to 3, or to Nodes if that is less
 	MaxReads        int
+	// Found, if set, may change the cluster's settings before it is founded.
+	Found func(*cluster.Settings)
 	// Configure, if set, may change each node's configuration before it starts.
 	Configure func(*node.Config)
 }
@@ -61,7 +63,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		id := cluster.NodeID(i)
 		founders = append(founders, cluster.Node{ID: id, Address: Address(i), Seat: cluster.NewSeat(id, 0)})
 	}
-	genesis := placement.Genesis(founders, 16, cluster.Settings{Replicas: options.Replicas, MaxReads: options.MaxReads})
+	settings := cluster.Settings{Replicas: options.Replicas, MaxReads: options.MaxReads}
+	if options.Found != nil {
+		options.Found(&settings)
+	}
+	genesis := placement.Genesis(founders, 16, settings)
 	for i, founder := range founders {
 		c.Disks = append(c.Disks, vfs.NewCrashableMem())
 		if err := node.Format(c.Disks[i], "/data", "test", founder.ID, genesis); err != nil {

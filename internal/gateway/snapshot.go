@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/partition"
+)
+
+// snapshotPatience is how long one step of a snapshot may take, so that it rides
+// out a failover but not the loss of the cluster.
+const snapshotPatience = time.Minute
+
+// A Snapshot is the cluster as it stood at one position. Commits go on while it
+// is read. It gives exactly that state or fails.
+type Snapshot struct {
+	Position   readgate.Position
+	Partitions int
+	gateway    *Gateway
+}
+
+// Snapshot returns one that has every commit answered before the call. The
+// history that it needs is held until ctx ends.
+func (g *Gateway) Snapshot(ctx context.Context) (*Snapshot, error) {
+	at, err := patiently(ctx, g.barrier)
+	if err != nil {
+		return nil, err
+	}
+	go g.Partitions.Hold(ctx, at)
+	return &Snapshot{at, len(g.Directory.Map().Partitions), g}, nil
+}
+
+// Measure returns the number and the size of the shards that match.
+func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (shards int, bytes int64, err error) {
+	var mu sync.Mutex
+	err = s.eachEntry(ctx, match, func(_ context.Context, e partition.Entry) error {
+		mu.Lock()
+		defer mu.Unlock()
+		shards, bytes = shards+1, bytes+int64(e.Bytes)
+		return nil
+	})
+	return shards, bytes, err
+}
+
+// EachShard calls visit on the shards that match, system shards included, from
+// many goroutines.
+func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
+	return s.eachEntry(ctx, match, func(ctx context.Context, e partition.Entry) error {
+		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
+			return s.gateway.bodies.version(ctx, readgate.ShardID(e.Shard), e.Version)
+		})
+		if err != nil {
+			return err
+		}
+		return visit(e.Shard, doc.Document)
+	})
+}
+
+func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit func(context.Context, partition.Entry) error) error {
+	return s.eachPage(ctx, func(ctx context.Context, cursor *partition.Cursor) (bool, error) {
+		page, err := patiently(ctx, func(ctx context.Context) (*partition.SnapshotPage, error) {
+			return s.gateway.Partitions.Snapshot(ctx, *cursor, s.Position)
+		})
+		if err != nil {
+			return false, err
+		}
+		for _, e := range page.Entries {
+			if err == nil && match(e.Shard) {
+				err = visit(ctx, e)
+			}
+		}
+		cursor.From = page.Next
+		return page.More, err
+	})
+}
+
+// EachSpent calls visit on the idempotency keys that had been used, and perhaps
+// on some that were used later, from many goroutines.
+func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, keys []readgate.ID) error) error {
+	return s.eachPage(ctx, func(ctx context.Context, cursor *partition.Cursor) (bool, error) {
+		page, err := patiently(ctx, func(ctx context.Context) (*partition.SpentPage, error) {
+			return s.gateway.Partitions.Spent(ctx, *cursor, s.Position)
+		})
+		if err != nil {
+			return false, err
+		}
+		if cursor.From = page.Next; len(page.Keys) > 0 {
+			err = visit(cursor.Partition, page.Keys)
+		}
+		return page.More, err
+	})
+}
+
+// eachPage calls step for every partition, until it reports that there is no more.
+func (s *Snapshot) eachPage(ctx context.Context, step func(context.Context, *partition.Cursor) (more bool, err error)) error {
+	const workers = 16 // few, to leave the node to its agents
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for number := range s.Partitions {
+		group.Go(func() (err error) {
+			cursor := partition.Cursor{Partition: number}
+			for more := true; more && err == nil; {
+				if err = ctx.Err(); err == nil {
+					more, err = step(ctx, &cursor)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+var errSnapshotGone = &readgate.Refusal{
+	Code:   readgate.VersionGone,
+	Detail: "Commits have pushed the versions at this position out of the history; try again on a faster link, or with a larger --history-budget.",
+}
+
+// patiently runs one step of a snapshot. One replica may lack an old version
+// that another, slow to answer just then, still has; so it asks a few times.
+func patiently[T any](ctx context.Context, step func(context.Context) (T, error)) (T, error) {
+	const attempts = 5
+	ctx, cancel := context.WithTimeout(ctx, snapshotPatience)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		value, err := step(ctx)
+		if !errors.Is(err, partition.ErrGone) {
+			return value, refusal(err)
+		}
+		if attempt == attempts {
+			return value, errSnapshotGone
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}

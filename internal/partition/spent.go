@@ -1,0 +1,94 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/rpc"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// A key is spent once it has had an outcome. A backup takes the fingerprints of
+// spent keys, so that the restored cluster refuses to run them again.
+
+// spentPageKeys bounds what a page reads of each table, under the replica's lock.
+const spentPageKeys = 2048
+
+// A SpentPage is some of a partition's spent keys, perhaps none.
+type SpentPage struct {
+	event.Spent
+	More bool
+	Next readgate.ID
+}
+
+// Fields implements wire.Message.
+func (p *SpentPage) Fields(c *wire.Codec) {
+	p.Spent.Fields(c)
+	c.Bool(&p.More)
+	c.Array(p.Next[:])
+}
+
+// Spent returns a page of the keys that clients have spent: all up to atLeast,
+// and perhaps some later.
+func (s *Store) Spent(ctx context.Context, cursor Cursor, atLeast readgate.Position) (*SpentPage, error) {
+	return ask[SpentPage](ctx, s, rpc.Spent, &spentQuery{target{cursor.Partition, atLeast}, cursor.From})
+}
+
+type spentQuery struct {
+	target
+	from readgate.ID
+}
+
+func (q *spentQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.from[:])
+}
+
+// answer takes the same range from both tables under one lock, since a key moves
+// from one to the other when it expires. A key may be on two pages.
+func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
+	page := new(SpentPage)
+	return page, r.with(func() {
+		for _, t := range []table{outcomes, expiredKeys} {
+			read := 0
+			r.scan(r.batch, r.key(t, q.from[:]...), r.key(t+1), func(key, value []byte) bool {
+				id := readgate.ID(key[2:])
+				if page.More && bytes.Compare(id[:], page.Next[:]) >= 0 {
+					return false
+				}
+				if read++; read > spentPageKeys {
+					page.More, page.Next = true, id
+					return false
+				}
+				var held heldOutcome
+				var outcome event.Outcome
+				if t == expiredKeys || r.decode(value, &held) && r.decode(held.outcome, &outcome) && !outcome.Internal {
+					page.Keys = append(page.Keys, id)
+				}
+				return true
+			})
+		}
+	})
+}
+
+// Spend marks keys of one partition as expired, through the log.
+func (s *Store) Spend(ctx context.Context, partition int, keys []readgate.ID) error {
+	var owner readgate.ID
+	binary.BigEndian.PutUint16(owner[:], uint16(partition)) // see Map.PartitionOf
+	_, err := s.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindSpent, owner, &event.Spent{Keys: keys})}}, nil)
+	return err
+}
+
+func (r *replica) spend(e *event.Event) {
+	var spent event.Spent
+	if r.decode(e.Body, &spent) {
+		for _, key := range spent.Keys {
+			r.known.add(key)
+			r.set(r.key(expiredKeys, key[:]...), nil)
+		}
+	}
+}
