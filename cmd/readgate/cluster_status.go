@@ -57,6 +57,10 @@ func printStatus(out io.Writer, s *node.Status) error {
 		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
 	case !s.Formed:
 		fmt.Fprintf(out, "Not serving yet: %d of %d nodes have joined.\n\n", len(s.Nodes), s.Replicas)
+	case s.Restoring:
+		fmt.Fprint(out, "Not serving yet: waiting for readgate restore.\n\n")
+	case s.Quarantine:
+		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore: see readgate lift-quarantine.\n\n", s.Position)
 	default:
 		fmt.Fprintf(out, "Serving at position %d, with %d replicas and %d partitions moving.\n\n", s.Position, s.Replicas, s.Moving)
 	}

@@ -23,6 +23,7 @@ import (
 	"readgate/internal/httpapi"
 	"readgate/internal/memory"
 	"readgate/internal/node"
+	"readgate/internal/operator"
 	"readgate/internal/transport"
 )
 
@@ -142,7 +143,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
-	err = o.serve(ctx, n, httpapi.New(config), logger)
+	server := httpapi.New(config)
+	operator.Mount(server, n)
+	err = o.serve(ctx, n, server, logger)
 	if errors.Is(err, errNodeFailed) {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.
 		return err

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/admin"
+	"readgate/internal/transfer"
+)
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import DIR",
+		Short: "Make a shard of each file in a directory",
+		Long: `Make a shard of each file in a directory, named by its path there.
+
+A shard that differs is replaced, one that is the same is left alone, and none is
+deleted. So an import that was cut short can be run again. It takes many commits,
+and agents see each as it lands.`,
+		Example: "  readgate import ./docs\n  readgate import ./repo --prefix code/ --exclude .git",
+		Args:    cobra.ExactArgs(1),
+	}
+	prefix := cmd.Flags().String("prefix", "", "the `folder` to put the shards in")
+	exclude := cmd.Flags().StringArray("exclude", nil, "leave out files and directories whose last name matches a `pattern`; repeatable")
+	skip := cmd.Flags().Bool("skip-unfit", false, "go on without links, and files whose size or name is past the limits")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		progress := newProgress(cmd.ErrOrStderr())
+		tree, err := transfer.Scan(ctx, args[0], folder(*prefix), *exclude)
+		if err != nil {
+			return err
+		}
+		if printSkips(cmd, tree.Skips); len(tree.Skips) > 0 && !*skip {
+			return fmt.Errorf("nothing was imported, since %s cannot be: use --exclude or --skip-unfit", count(len(tree.Skips), "file"))
+		}
+		written, err := tree.Import(ctx, client, progress)
+		took := progress.end()
+		if err != nil {
+			return fmt.Errorf("the import stopped after writing %s, and can be run again: %w", count(written, "shard"), err)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(written, "shard"))
+		return nil
+	})
+}
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export DIR",
+		Short: "Write each shard as a file in a new directory",
+		Long: `Write each shard as a file in a directory that is new or empty.
+
+The files show one position, however many commits land meanwhile. They have no
+content types or tokens; readgate backup keeps those.`,
+		Example: "  readgate export ./copy\n  readgate export ./plans --prefix plans/",
+		Args:    cobra.ExactArgs(1),
+	}
+	prefix := cmd.Flags().String("prefix", "", "the `folder` to export, which is left out of the files' paths")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		progress := newProgress(cmd.ErrOrStderr())
+		header, skips, err := transfer.Export(ctx, client, args[0], folder(*prefix), progress)
+		took := progress.end()
+		if err != nil {
+			return err
+		}
+		if printSkips(cmd, skips); len(skips) > 0 {
+			return fmt.Errorf("exported all but %d of %s; readgate get and readgate backup take any name", len(skips), count(header.Shards, "shard"))
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Exported %s (%s) as of position %d in %v.\n", count(header.Shards, "shard"), size(header.Bytes), header.Position, took)
+		return nil
+	})
+}
+
+func printSkips(cmd *cobra.Command, skips []transfer.Skip) {
+	for _, s := range skips {
+		cmd.PrintErrf("%s: %s\n", plain(s.Name), s.Reason)
+	}
+}

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+	"unicode/utf8"
+
+	"github.com/aymanbagabas/go-udiff"
+	"github.com/spf13/cobra"
+
+	"readgate"
+	"readgate/internal/admin"
+	"readgate/internal/operator"
+)
+
+// withClient gives cmd the flags that name a node, and has it call run with a client.
+func withClient(cmd *cobra.Command, run func(ctx context.Context, client *admin.Client, args []string) error) *cobra.Command {
+	connect := clientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		return run(cmd.Context(), client, args)
+	}
+	return cmd
+}
+
+func named(path, name string) string { return path + "?name=" + url.QueryEscape(name) }
+
+// fetch returns a version of a shard, or the current one if version is 0.
+func fetch(ctx context.Context, client *admin.Client, shard string, version readgate.Position) ([]byte, error) {
+	answer, err := client.Open(ctx, http.MethodGet, fmt.Sprint(named(operator.ShardPath, shard), "&version=", version), nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return io.ReadAll(answer.Body)
+}
+
+func getCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get SHARD",
+		Short:   "Print a shard",
+		Long:    "Print a shard, byte for byte. This is no session's read, so do not show it to an agent.",
+		Example: "  readgate get plans/q3.md\n  readgate get plans/q3.md --version 1041",
+		Args:    cobra.ExactArgs(1),
+	}
+	version := cmd.Flags().Uint64("version", 0, "an earlier `version`, from readgate history")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		content, err := fetch(ctx, client, args[0], readgate.Position(*version))
+		if err == nil {
+			_, err = cmd.OutOrStdout().Write(content)
+		}
+		return err
+	})
+}
+
+func putCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "put SHARD [FILE]",
+		Short: "Write a shard from a file or standard input, and print its version",
+		Long: "Write a shard from a file or standard input, and print its version.\n\n" +
+			"It replaces whatever is there, unless --if-version is given. Agents that have\nread the shard must read it again before they can commit.",
+		Example: "  readgate put plans/q3.md q3.md\n  echo 'total: 100' | readgate put budget --if-version 1041",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	contentType := cmd.Flags().String("type", "", "the content `type` (default: the shard's own, or plain text for a new one)")
+	ifVersion := cmd.Flags().Uint64("if-version", 0, "write only if the shard is at this `version`; 0 if it must not exist")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		in := cmd.InOrStdin()
+		if len(args) == 2 && args[1] != "-" {
+			f, err := os.Open(args[1])
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			in = f
+		}
+		content, err := io.ReadAll(io.LimitReader(in, readgate.MaxShardBytes+1))
+		if err != nil {
+			return err
+		}
+		path := named(operator.ShardPath, args[0])
+		if cmd.Flags().Changed("if-version") {
+			path += fmt.Sprint("&if-version=", *ifVersion)
+		}
+		answer, err := client.Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {*contentType}}, bytes.NewReader(content))
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		var written operator.Written
+		if err = json.NewDecoder(answer.Body).Decode(&written); err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), written.Position)
+		}
+		return err
+	})
+}
+
+func lsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ls [FOLDER]",
+		Short: "List the shards beneath a folder, or all of them",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		query := url.Values{}
+		if len(args) == 1 {
+			query.Set("prefix", folder(args[0]))
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		for {
+			var page operator.Names
+			if err := client.Call(ctx, http.MethodGet, operator.NamesPath+"?"+query.Encode(), nil, &page); err != nil {
+				return err
+			}
+			for _, name := range page.Shards {
+				fmt.Fprintln(out, plain(name))
+				query.Set("after", name)
+			}
+			if err := out.Flush(); err != nil || !page.More {
+				return err
+			}
+		}
+	})
+}
+
+func historyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history SHARD",
+		Short: "List the versions of a shard that are kept, and who wrote them",
+		Args:  cobra.ExactArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		var history operator.History
+		if err := client.Call(ctx, http.MethodGet, named(operator.HistoryPath, args[0]), nil, &history); err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(history)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "VERSION\tTIME\tSIZE\tBY")
+		for _, c := range history.Versions {
+			amount := size(int64(c.Bytes))
+			if c.Deleted {
+				amount = "deleted"
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", c.Version, moment(c.Time), amount, plain(c.By))
+		}
+		return table.Flush()
+	})
+}
+
+func diffCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "diff SHARD [FROM [TO]]",
+		Short: "Show what changed between two versions of a shard",
+		Long: "Show what changed between two versions of a shard. TO defaults to the current\n" +
+			"version, and FROM to the one before it. Version 0 is the shard before it existed.",
+		Example: "  readgate diff budget\n  readgate diff budget 1041 1187",
+		Args:    cobra.RangeArgs(1, 3),
+	}
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		shard := args[0]
+		var history operator.History
+		if err := client.Call(ctx, http.MethodGet, named(operator.HistoryPath, shard), nil, &history); err != nil {
+			return err
+		}
+		kept := append(history.Versions, operator.Change{Deleted: true}) // version 0
+		versions := [2]readgate.Position{kept[1].Version, kept[0].Version}
+		for i, arg := range args[1:] {
+			version, err := strconv.ParseUint(arg, 10, 64)
+			if err != nil {
+				return fmt.Errorf("%q is not a version: take one from readgate history", arg)
+			}
+			versions[i] = readgate.Position(version)
+		}
+		var contents [2][]byte
+		for i, version := range versions {
+			at := slices.IndexFunc(kept, func(c operator.Change) bool { return c.Version == version })
+			if at < 0 || !kept[at].Deleted {
+				var err error
+				if contents[i], err = fetch(ctx, client, shard, version); err != nil {
+					return fmt.Errorf("version %d: %w", version, err)
+				}
+			}
+		}
+		_, err := io.WriteString(cmd.OutOrStdout(), unified(shard, versions, contents))
+		return err
+	})
+}
+
+func unified(shard string, versions [2]readgate.Position, contents [2][]byte) string {
+	binary := func(content []byte) bool { return !utf8.Valid(content) || bytes.IndexByte(content, 0) >= 0 }
+	if slices.ContainsFunc(contents[:], binary) && !bytes.Equal(contents[0], contents[1]) {
+		return fmt.Sprintf("Binary versions %d and %d of %s differ.\n", versions[0], versions[1], plain(shard))
+	}
+	label := func(i int) string { return fmt.Sprintf("%s\tversion %d", plain(shard), versions[i]) }
+	return udiff.Unified(label(0), label(1), string(contents[0]), string(contents[1]))
+}

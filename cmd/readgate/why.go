@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/admin"
+	"readgate/internal/operator"
+)
+
+func whyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "why SESSION",
+		Short: "Show what a session has read, what has gone stale, and who changed it",
+		Long: "Show what a session has read, what has gone stale, and who changed it.\n\n" +
+			"If its agent uses a token, the session's name is holder/name.",
+		Example: "  readgate why task-17\n  readgate why planners/task-17",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		var session operator.Session
+		if err := client.Call(ctx, http.MethodGet, named(operator.SessionPath, args[0]), nil, &session); err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(session)
+		}
+		return explainSession(cmd.OutOrStdout(), plain(args[0]), &session)
+	})
+}
+
+// explainSession puts the verdict last, where a long table cannot push it off the screen.
+func explainSession(out io.Writer, name string, s *operator.Session) error {
+	const reset = "It cannot commit until its launcher clears the agent's memory and sends DELETE /v1/session."
+	switch {
+	case s.Pruned && s.Quarantine:
+		_, err := fmt.Fprintf(out, "The cluster was restored from a backup, and does not know what %s has read.\n%s\n", name, reset)
+		return err
+	case s.Pruned:
+		_, err := fmt.Fprintf(out, "%s is pruned: it was idle too long, read too much, or is older than a restore.\n%s\n", name, reset)
+		return err
+	case len(s.Reads) == 0:
+		_, err := fmt.Fprintf(out, "No read counts for %s. If its agent uses a token, give the name as holder/name.\n", name)
+		return err
+	}
+	isFresh := func(r operator.Read) bool { return r.Current == r.Read }
+	stale := slices.DeleteFunc(slices.Clone(s.Reads), isFresh)
+	fresh := slices.DeleteFunc(slices.Clone(s.Reads), func(r operator.Read) bool { return !isFresh(r) })
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SHARD\tREAD\tSTATE")
+	for _, r := range slices.Concat(fresh, stale) {
+		subject, state := plain(r.Name), "current"
+		if r.Listing {
+			subject += "* (listing)"
+		}
+		if !isFresh(r) {
+			state = "STALE"
+		}
+		if r.Carried {
+			state += ", carried over"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\n", subject, r.Read, state)
+		for _, c := range slices.Backward(r.Changes) {
+			fmt.Fprintf(table, "\t\t  %s\n", describeChange(r.Listing, c))
+		}
+	}
+	if len(stale) == 0 {
+		fmt.Fprintf(table, "\nNothing that %s has read has changed, so its reads would not stop a commit.\n", name)
+		return table.Flush()
+	}
+	fmt.Fprintf(table, "\n%s has %s, so every commit is rejected until it has fetched again what is stale.\n", name, count(len(stale), "stale read"))
+	if i := slices.IndexFunc(stale, func(r operator.Read) bool { return !r.Listing && plain(r.Name) == r.Name }); i >= 0 {
+		fmt.Fprintf(table, "To see a change: readgate diff -- '%s' %d\n", strings.ReplaceAll(stale[i].Name, "'", `'\''`), stale[i].Read)
+	}
+	if slices.ContainsFunc(stale, func(r operator.Read) bool { return r.Carried }) {
+		fmt.Fprintln(table, "A read that is carried over is from before its last accepted commit. If the agent\nforgets between tasks, give each task a session name, or use --read-scope commit.")
+	}
+	return table.Flush()
+}
+
+func describeChange(listing bool, c operator.Change) string {
+	switch {
+	case listing:
+		return fmt.Sprintf("%d: %s created or deleted a shard beneath it", c.Version, plain(c.By))
+	case c.Deleted:
+		return fmt.Sprintf("%d: deleted by %s at %s", c.Version, plain(c.By), moment(c.Time))
+	}
+	return fmt.Sprintf("%d: written by %s at %s", c.Version, plain(c.By), moment(c.Time))
+}
