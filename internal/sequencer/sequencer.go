@@ -25,6 +25,8 @@ type Sequencer struct {
 	writes   *Window // shards and folders
 	activity *Window // sessions and keys
 	position readgate.Position
+	// failedRead is where a gateway last said that an answer had not arrived.
+	failedRead readgate.Position
 
 	// The open batch.
 	header  event.Header
@@ -95,7 +97,8 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.
-	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.activity.proves(c.Session)
+	// Nobody waits for word of a failed fetch to commit, so the barrier does not cover it.
+	complete := c.Fenced || c.Session.AsOf >= max(s.header.Barrier, s.failedRead) || s.activity.proves(c.Session)
 	if !complete || !s.activity.proves(c.Key) {
 		return Result{Status: Behind}
 	}
@@ -131,6 +134,9 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 		case event.KindDelivered:
 			// A view that misses this shows the read as unsettled, and the gateway
 			// waits for it where it matters.
+		case event.KindBroken, event.KindWithdrawn:
+			s.failedRead = s.position
+			fallthrough
 		default:
 			s.activity.Write(e.Owner, s.position)
 		}

@@ -1,0 +1,316 @@
+package nodetest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+)
+
+// A Script plays agents against a cluster. Each line is a request and, after
+// "=>", the answer that it must get:
+//
+//	alice put plan draft              => accepted v1
+//	bob get plan                      => v1 draft
+//	alice append plan .2 + delete old => accepted v2
+//	bob put notes seen key=k          => stale_read plan:v1>v2
+//
+// Positions differ from run to run, so a script calls the versions v1, v2 and so
+// on, in the order in which it first sees them. In content, LONG stands for a
+// text that is too long for the log.
+//
+// The requests are get, head, list, reads, reset, and a commit of writes joined
+// by "+": put, append, edit SHARD OLD NEW and delete. Between them may stand
+// "sleep DURATION" and comments. The options are:
+//
+//	node=I           the gateway; without it the nodes that are up take turns
+//	within=DURATION  the deadline, if not 4s
+//	answer=broken    of a read whose answer is cut short; "lost" if its gateway never says
+//	after=N limit=N  of a listing
+//	key=K scope=commit if-match=V if-none-match=V
+type Script struct {
+	cluster *Cluster
+
+	mu        sync.Mutex
+	turn      int
+	versions  []readgate.Position             // v1, v2, ...
+	positions map[[2]string]readgate.Position // of each session's keys
+	hungUp    map[string]bool                 // by session
+}
+
+// Script returns a script that has seen no version.
+func (c *Cluster) Script() *Script {
+	return &Script{cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{}}
+}
+
+// Run plays lines in order, and ends the test at the first wrong answer.
+func (s *Script) Run(lines string) {
+	s.cluster.t.Helper()
+	for i, line := range strings.Split(lines, "\n") {
+		request, want, _ := strings.Cut(line, "=>")
+		if request = strings.TrimSpace(request); request == "" || request[0] == '#' {
+			continue
+		}
+		if got, want := s.Do(request), strings.TrimSpace(want); got != want {
+			s.cluster.t.Fatalf("line %d: %s\n got: %s\nwant: %s", i+1, request, got, want)
+		}
+	}
+}
+
+// Go starts a request, and returns a function that waits for its answer.
+func (s *Script) Go(request string) (answer func() string) {
+	done := make(chan string, 1)
+	go func() { done <- s.Do(request) }()
+	return sync.OnceValue(func() string { return <-done })
+}
+
+// HangUp makes the client of a session's commits in flight be seen to have gone.
+func (s *Script) HangUp(session string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hungUp[session] = true
+}
+
+// Do makes one request, and returns its answer.
+func (s *Script) Do(line string) string {
+	r := request{Script: s, options: map[string]string{"within": "4s", "limit": "100"}}
+	for word := range strings.FieldsSeq(line) {
+		if name, value, ok := strings.Cut(word, "="); ok {
+			r.options[name] = value
+		} else {
+			r.words = append(r.words, word)
+		}
+	}
+	if r.words[0] == "sleep" {
+		time.Sleep(must(time.ParseDuration(r.words[1])))
+		return ""
+	}
+	r.session, r.words, r.gateway = r.words[0], r.words[1:], s.gateway(r.options["node"])
+	ctx, cancel := context.WithTimeout(context.Background(), must(time.ParseDuration(r.options["within"])))
+	defer cancel()
+	do := r.commit
+	switch r.words[0] {
+	case "get", "head":
+		do = r.read
+	case "list":
+		do = r.list
+	case "reads":
+		do = r.reads
+	case "reset":
+		do = r.reset
+	}
+	answer, err := do(ctx)
+	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
+		return string(refusal.Code)
+	} else if err != nil {
+		return err.Error()
+	}
+	return strings.Join(answer, " ")
+}
+
+func (s *Script) gateway(node string) *gateway.Gateway {
+	nodes := s.cluster.Nodes
+	if node != "" {
+		return nodes[must(strconv.Atoi(node))].Gateway()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.turn++; nodes[s.turn%len(nodes)] == nil; s.turn++ {
+	}
+	return nodes[s.turn%len(nodes)].Gateway()
+}
+
+func (s *Script) label(version readgate.Position) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if version != 0 && !slices.Contains(s.versions, version) {
+		s.versions = append(s.versions, version)
+	}
+	return fmt.Sprint("v", slices.Index(s.versions, version)+1)
+}
+
+// A request is one line of a script.
+type request struct {
+	*Script
+	gateway *gateway.Gateway
+	session string
+	words   []string
+	options map[string]string
+}
+
+var longText = strings.Repeat("some words and more\n", 300)
+
+func (r *request) read(ctx context.Context) ([]string, error) {
+	glance := r.words[0] == "head"
+	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{Session: r.session, Shard: r.words[1], Glance: glance})
+	if err != nil {
+		return nil, err
+	}
+	r.settle(receipt)
+	switch version := r.label(doc.Version); {
+	case !doc.Exists:
+		return []string{version, "absent"}, nil
+	case glance:
+		return []string{version}, nil
+	default:
+		return []string{version, strings.ReplaceAll(string(doc.Content), longText, "LONG")}, nil
+	}
+}
+
+func (r *request) list(ctx context.Context) ([]string, error) {
+	page, receipt, err := r.gateway.List(ctx, gateway.ListRequest{
+		Session: r.session, Prefix: strings.Join(r.words[1:], ""), After: r.options["after"], Limit: must(strconv.Atoi(r.options["limit"])),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if r.settle(receipt); page.More {
+		return append(page.Shards, "..."), nil
+	}
+	return orNone(page.Shards), nil
+}
+
+func (r *request) settle(receipt gateway.Receipt) {
+	if answer := r.options["answer"]; answer != "lost" {
+		r.gateway.Settle(receipt, answer != "broken")
+	}
+}
+
+func (r *request) reads(ctx context.Context) (answer []string, err error) {
+	state, err := r.gateway.Session(ctx, r.session)
+	if state.Pruned {
+		return []string{"pruned"}, nil
+	}
+	for _, read := range state.Reads {
+		answer = append(answer, r.describe(read.Read))
+	}
+	return orNone(slices.Compact(answer)), err
+}
+
+func (r *request) describe(read readgate.Read) string {
+	if read.Listing {
+		return read.Name + "*"
+	}
+	return read.Name + ":" + r.label(read.Version)
+}
+
+func (r *request) reset(ctx context.Context) ([]string, error) {
+	replayed, err := r.gateway.Reset(ctx, gateway.ResetRequest{Session: r.session, Key: r.options["key"], HungUp: r.connect()})
+	if replayed {
+		return []string{"done", "replayed"}, err
+	}
+	return []string{"done"}, err
+}
+
+// connect returns the request's HungUp. A request that starts after HangUp has a
+// connection of its own.
+func (r *request) connect() func() bool {
+	gone := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.hungUp[r.session]
+	}
+	if gone() {
+		return nil
+	}
+	return gone
+}
+
+func (r *request) commit(ctx context.Context) (answer []string, err error) {
+	commit := gateway.CommitRequest{Session: r.session, Key: r.options["key"], HungUp: r.connect()}
+	if r.options["scope"] == "commit" {
+		commit.Scope = readgate.ScopeCommit
+	}
+	for write := range strings.SplitSeq(strings.Join(r.words, " "), " + ") {
+		commit.Writes = append(commit.Writes, r.write(strings.Fields(write)))
+	}
+	outcome, err := r.gateway.Commit(ctx, commit)
+	if err != nil {
+		return nil, err
+	}
+	switch outcome.Verdict {
+	case readgate.Accepted:
+		answer = []string{"accepted", r.label(outcome.Position)}
+	case readgate.StaleRead:
+		answer = []string{"stale_read"}
+	case readgate.UnreadTarget:
+		answer = []string{"unread_target"}
+	case readgate.NotYourTurn:
+		answer = []string{"not_your_turn"}
+	}
+	for _, stale := range outcome.Stale {
+		answer = append(answer, r.describe(stale.Read)+">"+r.label(stale.Current))
+	}
+	if answer = append(answer, outcome.Shards...); outcome.Replayed {
+		answer = append(answer, "replayed")
+	}
+	return answer, r.decided(outcome.Position)
+}
+
+// decided checks that a key's outcome keeps its position.
+func (r *request) decided(at readgate.Position) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := [2]string{r.session, r.options["key"]}
+	if first, ok := r.positions[key]; ok && key[1] != "" && first != at {
+		return fmt.Errorf("the key was decided at %d, and again at %d", first, at)
+	}
+	r.positions[key] = at
+	return nil
+}
+
+func (r *request) write(words []string) readgate.Write {
+	w := readgate.Write{Shard: words[1]}
+	switch words[0] {
+	case "append":
+		w.Kind = readgate.Append
+		fallthrough
+	case "put":
+		w.Content = []byte(strings.ReplaceAll(words[2], "LONG", longText))
+	case "edit":
+		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: words[2], New: words[3]}}
+	case "delete":
+		w.Kind = readgate.Delete
+	default:
+		panic("nodetest: a script has no request " + words[0])
+	}
+	if condition := (readgate.Condition{Match: r.tags("if-match"), NoneMatch: r.tags("if-none-match")}); condition != (readgate.Condition{}) {
+		w.Condition = &condition
+	}
+	return w
+}
+
+func (r *request) tags(option string) *readgate.Versions {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch tag := r.options[option]; tag {
+	case "":
+		return nil
+	case "*":
+		return &readgate.Versions{Any: true}
+	default:
+		return &readgate.Versions{List: []readgate.Position{r.versions[must(strconv.Atoi(tag[1:]))-1]}}
+	}
+}
+
+func orNone(words []string) []string {
+	if len(words) == 0 {
+		return []string{"none"}
+	}
+	return words
+}
+
+// must panics on a mistake in a script.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
