@@ -17,6 +17,7 @@ import (
 
 	"readgate/internal/api"
 	"readgate/internal/cluster"
+	"readgate/internal/cores"
 	"readgate/internal/consensus"
 	"readgate/internal/credentials"
 	"readgate/internal/enroll"
@@ -123,6 +124,8 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	memory.Enforce(int64(o.memoryBytes))
 	if o.procs > 0 {
 		runtime.GOMAXPROCS(o.procs)
+	} else {
+		go cores.Govern(ctx)
 	}
 	config, err := o.httpConfig()
 	if err != nil {

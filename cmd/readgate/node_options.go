@@ -66,7 +66,7 @@ func newTuning() *tuning {
 	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
 	f.DurationVar(&t.keyRetention, "key-retention", node.DefaultKeyRetention, "how long the outcomes of idempotency keys are held")
-	f.IntVar(&t.procs, "procs", 0, "the most cores that a node uses at once (default: all)")
+	f.IntVar(&t.procs, "procs", 0, "a fixed number of cores for a node to use (default: as many as its load needs)")
 	f.Var(&t.logLevel, "log-level", "the least that is logged")
 	f.Var(&t.logFormat, "log-format", "the form of log lines")
 	return t

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate"
@@ -45,6 +46,7 @@ type Client struct {
 	id        uint64
 	wake      chan struct{}
 	waiters   sync.Pool
+	horizon   atomic.Uint64
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
@@ -127,6 +129,10 @@ func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 	answer, err := c.Submit(ctx, &sequencer.Op{}, nil)
 	return answer.Position, err
 }
+
+// Horizon returns the sequencer's horizon as last heard. A check from before it
+// is likely to be sent back.
+func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizon.Load()) }
 
 func (c *Client) enqueue(w *waiter) bool {
 	c.mu.Lock()
@@ -263,6 +269,7 @@ func (c *Client) requeue(n int) {
 
 func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.directory.Learn(v.stamp, nil)
+	c.horizon.Store(uint64(v.horizon))
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
 	if i < 0 || len(v.results) != len(c.sent[i].waiters) {

@@ -88,6 +88,7 @@ type verdicts struct {
 	stream
 	stamp   cluster.Stamp
 	barrier readgate.Position
+	horizon readgate.Position
 	pace    time.Duration // the time that the leader is leaving between batches
 	results []sequencer.Result
 }
@@ -96,6 +97,7 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stream.Fields(c)
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
+	wire.Int(c, &v.horizon)
 	wire.Int(c, &v.pace)
 	wire.Slice(c, &v.results)
 }

@@ -103,6 +103,7 @@ func (o *office) propose() time.Duration {
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
+		v.horizon = o.sequencer.Horizon()
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
 	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})

@@ -67,7 +67,7 @@ func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgat
 	if version == 0 {
 		return new(document), nil
 	}
-	have, _ := b.cache.GetIfPresent(shard)
+	have := b.cached(shard)
 	if have != nil && have.Version == version {
 		return have, nil
 	}
@@ -86,15 +86,13 @@ func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgat
 	}
 }
 
-// latest returns a version of a shard that was current at atLeast or later.
-func (b *bodies) latest(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (*document, error) {
-	have, _ := b.cache.GetIfPresent(shard)
-	if have != nil && have.head().AsOf >= atLeast {
-		return have, nil
-	}
-	return b.load(ctx, have, partition.ContentRequest{Shard: shard, AtLeast: atLeast})
+// cached returns some version of a shard, or nil.
+func (b *bodies) cached(shard readgate.ID) *document {
+	doc, _ := b.cache.GetIfPresent(shard)
+	return doc
 }
 
+// load asks a replica for what it takes to build a version from the one at hand, if any.
 func (b *bodies) load(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
 	if have != nil {
 		request.Have = have.Version

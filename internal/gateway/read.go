@@ -48,8 +48,8 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 // read takes one round of Raft, which both finds the version that is current at
 // the read's place in the order and puts the read on a majority of disks.
 func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op) (*document, readgate.Position, error) {
-	for atLeast := readgate.Position(0); ; {
-		guess, err := g.head(ctx, shard, atLeast)
+	for atLeast := g.Sequencer.Horizon(); ; {
+		guess, doc, err := g.guess(ctx, shard, atLeast)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -63,7 +63,9 @@ func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op)
 		case answer.Status == sequencer.Moved:
 			continue // the guess is older than the window
 		}
-		doc, err := g.bodies.version(ctx, shard, answer.Version)
+		if doc == nil || doc.Version != answer.Version {
+			doc, err = g.bodies.version(ctx, shard, answer.Version)
+		}
 		if errors.Is(err, partition.ErrGone) {
 			continue // it has been overwritten and dropped already: read the next
 		}
@@ -74,16 +76,21 @@ func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op)
 	}
 }
 
-// head returns a shard's version as of atLeast or later, as cheaply as it can.
-func (g *Gateway) head(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, error) {
+// guess returns a shard's version as of atLeast or later, as cheaply as it can,
+// and its content if that came with it.
+func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, *document, error) {
+	doc := g.bodies.cached(shard)
+	if doc != nil && doc.head().AsOf >= atLeast {
+		return doc.head(), doc, nil
+	}
 	if h, ok := g.Partitions.LocalHead(shard); ok && h.AsOf >= atLeast {
-		return h, nil
+		return h, doc, nil
 	}
-	doc, err := g.bodies.latest(ctx, shard, atLeast)
+	doc, err := g.bodies.load(ctx, doc, partition.ContentRequest{Shard: shard, AtLeast: atLeast})
 	if err != nil {
-		return partition.Head{}, err
+		return partition.Head{}, nil, err
 	}
-	return doc.head(), nil
+	return doc.head(), doc, nil
 }
 
 // List records that the session reads a prefix, and returns a page of its names.

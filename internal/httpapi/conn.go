@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/socket"
 )
 
 // Limits on a client's pace.
@@ -48,18 +50,16 @@ type conn struct {
 	began   time.Time // when the request's first bytes came
 	first   [1024]byte
 	pending []byte // what is left of them
-
-	vector [2][]byte
-	unsent net.Buffers
 }
 
-func newConn(s *Server, socket net.Conn, loopback bool) *conn {
-	c := &conn{server: s, socket: socket, stream: socket, loopback: loopback}
+func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
+	quick := socket.Quick(accepted)
+	c := &conn{server: s, socket: accepted, stream: quick, loopback: loopback}
 	if s.cfg.TLS != nil {
-		c.corked = &corked{Conn: socket}
+		c.corked = &corked{Conn: quick}
 		c.stream = tls.Server(c.corked, s.cfg.TLS)
 	}
-	c.probe.watch(socket)
+	c.probe.watch(accepted)
 	c.hungUp = c.probe.hungUp
 	return c
 }
@@ -124,16 +124,10 @@ func (c *conn) send(head, body []byte) error {
 		c.writeDeadline = time.Now().Add(sendTimeout)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
 	}
-	c.vector = [2][]byte{head, body}
-	if c.unsent = c.vector[:]; len(body) == 0 {
-		c.unsent = c.vector[:1]
-	}
-	defer clear(c.vector[:])
 	if c.corked != nil {
-		return c.corked.send(c.stream, &c.unsent)
+		return c.corked.send(c.stream, &net.Buffers{head, body})
 	}
-	_, err := c.unsent.WriteTo(c.stream)
-	return err
+	return socket.WriteBoth(c.stream, head, body)
 }
 
 // linger lets a refused client finish sending. Closing with its bytes unread

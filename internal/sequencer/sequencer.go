@@ -51,6 +51,9 @@ func Observe(writes *Window, e *event.Event) {
 // Position returns the last position given out.
 func (s *Sequencer) Position() readgate.Position { return s.position }
 
+// Horizon returns the oldest position from which a check can be proved.
+func (s *Sequencer) Horizon() readgate.Position { return s.writes.horizon }
+
 // Open starts a batch under a map. The header's position is filled in by Close.
 func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored

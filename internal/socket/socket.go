@@ -1,0 +1,20 @@
+// Package socket reads and writes TCP connections without alarming Go's scheduler.
+//
+// Go treats a system call that lasts 20 µs as blocked, and wakes another thread to
+// take over its core. Sending 15 KB takes about that long, though a non-blocking
+// socket never blocks, so a busy node would wake threads all day for nothing.
+package socket
+
+import (
+	"io"
+	"net"
+)
+
+// WriteBoth writes head and then body, with one system call if the socket has room.
+func WriteBoth(w io.Writer, head, body []byte) error {
+	if quick, ok := w.(interface{ writeBoth(head, body []byte) error }); ok {
+		return quick.writeBoth(head, body)
+	}
+	_, err := (&net.Buffers{head, body}).WriteTo(w)
+	return err
+}
