@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,8 @@ import (
 // ErrDamaged marks an error that is the fault of the files, not of the device.
 // Starting again from the same files would not help.
 var ErrDamaged = errors.New("damaged files")
+
+const retryAfter = time.Second
 
 // An Env is where a store lives and whom it tells of trouble.
 type Env struct {
@@ -40,8 +43,16 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.Logger = env.FS, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) { env.Fatal(Classify(err)) },
-		DataCorruption:  func(info pebble.DataCorruptionInfo) { env.Fatal(Damaged(info.Details)) },
+		BackgroundError: func(err error) {
+			env.Fatal(Classify(err))
+			env.Logger.Error("the disk has failed", "dir", env.Dir, "error", err)
+			// Pebble tries again at once, and Open may be waiting for it to succeed.
+			select {
+			case <-time.After(retryAfter):
+			case <-env.Stopped:
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) { env.Fatal(Damaged(info.Details)) },
 	}
 	db, err := pebble.Open(env.Dir, options)
 	if err != nil {
