@@ -140,7 +140,7 @@ func (r *replica) stillMissing() (due []blob.ID) {
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
 func (s *Store) repair(ctx context.Context) {
 	for sleep(ctx, reviewEvery) {
-		if s.lagging() {
+		if s.Directory.Map() == nil || s.lagging() {
 			continue // most of what it lacks may be superseded by the time it has caught up
 		}
 		var fetches errgroup.Group

@@ -166,7 +166,11 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 
 // prunes reports whether this node is the one to choose a partition's sessions to prune.
 func (s *Store) prunes(r *replica) bool {
-	for _, id := range s.Directory.Map().Partitions[r.number].Replicas {
+	m := s.Directory.Map()
+	if m == nil {
+		return false
+	}
+	for _, id := range m.Partitions[r.number].Replicas {
 		if !slices.Contains(s.Peer.Silent(), id) {
 			return id == s.Self.ID
 		}
