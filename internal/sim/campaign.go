@@ -1,0 +1,113 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// hangAfter is the real time after which a run counts as stuck. Most take a second.
+const hangAfter = time.Minute
+
+// A campaign is a range of seeds.
+type campaign struct {
+	from            uint64
+	seeds, parallel int
+	keepDir         string
+	trace           bool
+	out             io.Writer
+}
+
+// A result is what came of one seed.
+type result struct {
+	seed    uint64
+	failure string // in one line; empty if it passed
+	log     []byte
+	reached map[string]int
+}
+
+// run builds the simulation with some edits, and yields results as they come.
+func (c *campaign) run(ctx context.Context, edits []edit) iter.Seq2[result, error] {
+	return func(yield func(result, error) bool) {
+		dir, err := os.MkdirTemp("", "readgate-sim")
+		if err != nil {
+			yield(result{}, err)
+			return
+		}
+		defer os.RemoveAll(dir)
+		binary, err := build(ctx, dir, edits)
+		if err != nil {
+			yield(result{}, err)
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var taken atomic.Uint64
+		var workers sync.WaitGroup
+		results := make(chan result)
+		for range c.parallel {
+			workers.Go(func() {
+				for i := taken.Add(1); i <= uint64(c.seeds) && ctx.Err() == nil; i = taken.Add(1) {
+					results <- c.runSeed(ctx, binary, c.from+i-1)
+				}
+			})
+		}
+		go func() {
+			workers.Wait()
+			close(results)
+		}()
+		for r := range results {
+			if ctx.Err() == nil && !yield(r, nil) {
+				cancel()
+			}
+		}
+	}
+}
+
+func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64) result {
+	ctx, cancel := context.WithTimeout(ctx, hangAfter)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, binary, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", c.trace))
+	// One goroutine runs at a time, and the run itself says when to collect garbage,
+	// unless it has run away.
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=1GiB", "GOTRACEBACK=single"}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // for its stacks
+	log, err := cmd.CombinedOutput()
+
+	r := result{seed: seed, log: log, reached: map[string]int{}}
+	for line := range bytes.Lines(log) {
+		text := strings.TrimSpace(string(line))
+		if name, ok := strings.CutPrefix(text, reachedPrefix); ok {
+			name, count, _ := strings.Cut(name, " ×")
+			n, _ := strconv.Atoi(count) // a line without a count stands for one
+			r.reached[name] += max(1, n)
+		} else if r.failure == "" && (strings.HasPrefix(text, "FAILED: ") || strings.HasPrefix(text, "panic: ")) {
+			r.failure = text
+		}
+	}
+	if err != nil && r.failure == "" {
+		r.failure = err.Error()
+	}
+	return r
+}
+
+// keep stores a seed's log, and says where.
+func (c *campaign) keep(r result) error {
+	path := filepath.Join(c.keepDir, fmt.Sprint(r.seed, ".log"))
+	fmt.Fprintf(c.out, "seed %d (%s) %s\n", r.seed, path, r.failure)
+	if err := os.MkdirAll(c.keepDir, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(path, r.log, 0o600)
+}

@@ -1,0 +1,52 @@
+package main
+
+// plants are bugs that the simulation has to find.
+var plants = map[string][]edit{
+	"skipped-read-record": {
+		after(sessionPackage, "version readgate.Position, read *event.Read) {\n", "if at%16 == 0 { return }\n"),
+	},
+	"skipped-log-sync": {
+		{raftlogPackage, "pebble.WriteOptions{Sync: sync}", "pebble.WriteOptions{}"},
+	},
+	"skipped-blob-sync": {
+		{"readgate/internal/blob", "if err := seg.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\n\tw.mu.Lock()", "w.mu.Lock()"},
+	},
+	"early-retirement": { // a fetch replaces reads that no commit has been judged by
+		{sessionPackage, "old.decided != 0 && old.decided <= r.began && ", ""},
+	},
+	"retirement-by-position": { // of reads that were recorded while the commit was in flight
+		{sessionPackage, "return r.last <= d.View", "return true"},
+	},
+	"broken-fetch-replaces": {
+		{sessionPackage, "read.fetched = read.fetched && kind == event.KindDelivered\n", ""},
+	},
+	"silent-prune": {
+		{sessionPackage, "= nil, 0, nil, true }", "= nil, 0, nil, false }"},
+	},
+	"trusting-window": { // what the window has forgotten passes
+		{sequencerPackage, "return w.horizon <= c.AsOf", "return true"},
+	},
+	"unchecked-key": {
+		{sequencerPackage, " || !s.activity.proves(c.Key)", ""},
+	},
+	"unchecked-view": {
+		{sequencerPackage, "complete := c.Fenced ||", "complete := true ||"},
+	},
+	"early-verdict": { // before its batch has committed
+		{consensusPackage, "o.flying[0].index <= o.applied.index", "true"},
+	},
+	"early-cut": { // behind what has been applied, saved or not
+		{consensusPackage, "o.cut = max(o.cut, o.cutIndex())", "o.cut = o.applied.index"},
+	},
+	"trusted-old-disk": {
+		{consensusPackage, "p.search.outdated():", "false && p.search.outdated():"},
+		{consensusPackage, "holdOff = stragglerWait + time.Second", "holdOff = 0"},
+	},
+	"one-copy-of-a-blob": {
+		{"readgate/internal/cluster", "return acks > len(replicas)/2", "return acks > 0"},
+	},
+	"early-sweep": { // of blobs that a commit may still name
+		{partitionPackage, "now-2*event.Lifetime)", "now)"},
+		{partitionPackage, "<= id.Born+event.Lifetime", "< 0"},
+	},
+}

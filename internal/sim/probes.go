@@ -1,0 +1,48 @@
+package main
+
+import "fmt"
+
+const (
+	consensusPackage = "readgate/internal/consensus"
+	gatewayPackage   = "readgate/internal/gateway"
+	partitionPackage = "readgate/internal/partition"
+	raftlogPackage   = "readgate/internal/raftlog"
+	sequencerPackage = "readgate/internal/sequencer"
+	sessionPackage   = "readgate/internal/session"
+)
+
+// reachedPrefix starts a line of a run's output that is to be counted.
+const reachedPrefix = "reached: "
+
+// A probe counts how often a rare path runs, to show that the simulation gets there.
+type probe struct{ name, pkg, anchor string }
+
+var probes = []probe{
+	{"stale view refreshed", gatewayPackage, "case sequencer.Behind:\n"},
+	{"checks refreshed", gatewayPackage, "case sequencer.Moved:\n"},
+	{"blob staged again", gatewayPackage, "case sequencer.Restage:\n"},
+	{"read older than the window", gatewayPackage, "case answer.Status == sequencer.Moved:\n"},
+	{"read shed", gatewayPackage, "case answer.Status == sequencer.Shed:\n"},
+	{"partition copied", partitionPackage, "copied, feed := r.at.index, s.Peer.Feed()\n"},
+	{"replica behind the cut", partitionPackage, "case errors.Is(err, consensus.ErrCut):\n"},
+	{"blob repaired", partitionPackage, "stored := make(chan error, 1)\n"},
+	{"blob swept", partitionPackage, "&& !m.Partitions[partition].Holds(s.Self.ID):\n"},
+	{"history trimmed", partitionPackage, "keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes\n"},
+	{"session forgotten", partitionPackage, "r.unstore(e.Owner, s, 0)\n"},
+	{"session pruned", sessionPackage, "func (s *State) prune() {"},
+	{"records merged", sessionPackage, "func mergeOldest(records []record) []record {\n"},
+	{"log cut", raftlogPackage, "l.drop(0, int(index+1-l.first()))\n"},
+	{"snapshot sent", consensusPackage, "if msg.GetType() == pb.MsgSnap {\n"},
+	{"leader elected", consensusPackage, "func openOffice(m *member) *office {\n"},
+	{"new seat taken", consensusPackage, "p.Log.TakeSeat(granted, known.Epoch)\n"},
+	{"old seat resumed", consensusPackage, "func (p *Peer) resume() {\n"},
+	{"old disk noticed", consensusPackage, "p.search.outdated():\n"},
+	{"damaged files set aside", "readgate/internal/node", "aside := files.PathJoin(dir, setAsideDir)\n"},
+}
+
+func probeEdits() (edits []edit) {
+	for _, p := range probes {
+		edits = append(edits, after(p.pkg, p.anchor, fmt.Sprintf("println(%q);", reachedPrefix+p.name)))
+	}
+	return edits
+}

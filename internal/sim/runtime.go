@@ -1,0 +1,35 @@
+package main
+
+// runtimeEdits give testing/synctest what a simulation needs. They apply to the
+// simulator's own build only; see package world for how they are used.
+var runtimeEdits = []edit{
+	// Goroutines belong to a process, which can be paused or killed, has a wall
+	// clock of its own, and takes only itself down when it panics.
+	after("runtime", "\tbubble  *synctestBubble\n", "process *SimProcess\n"),
+	after("runtime", "newg.bubble = callergp.bubble\n", "newg.process = callergp.process\n"),
+	after("runtime", "\tgp.bubble = nil\n\tgp.fipsOnlyBypass = false\n", "gp.process = nil\n"),
+	after("runtime", "between Ms here.\n\tmcall(park_m)\n", "if reason.isIdleInSynctest() { simHold(gp) }\n"),
+	{"runtime", "\t\treturn sec, nsec, 0\n", `
+		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
+		return sec, nsec, bubble.now` + "\n"},
+	after("runtime", "func gopanic(e any) {\n", "if p := getg().process; p != nil { p.OnPanic() }\n"),
+
+	// Time passes while a goroutine waits for a mutex, whose holder may be waiting
+	// for a slow disk. And a goroutine can be stalled just before it takes one.
+	after("runtime", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n",
+		"waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,\n"),
+	after("sync", "func (m *Mutex) Lock() {\n", "if BeforeLock != nil { BeforeLock() }\n"),
+	{"sync", "// A Mutex is a mutual exclusion lock.\n", "var BeforeLock func()\n"},
+
+	// The seed decides all that is random: math/rand, hashing and the order of
+	// maps, the choice in a select, and the order of timers that are due together.
+	{"runtime", "\tglobalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\n"},
+	after("runtime", "func rand() uint64 {\n", "if gp := getg(); gp.bubble != nil && gp != gp.m.g0 { return simRand() }\n"),
+	{"runtime", "j := cheaprandn(uint32(norder + 1))\n", "j := randn(uint32(norder + 1))\n"},
+	{"runtime", "t.rand = cheaprand()\n", "t.rand = uint32(simRand())\n"},
+
+	// Real time decides nothing: no goroutine is preempted, and mutexes measure
+	// starvation by the bubble's clock.
+	{"runtime", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
+	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
+}

@@ -1,0 +1,22 @@
+package world
+
+import (
+	"flag"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+)
+
+var (
+	seed  = flag.Uint64("seed", 1, "the seed to run")
+	trace = flag.Bool("trace", false, "log everything")
+)
+
+// TestSeed is the program that command sim runs. Only a test can open a bubble.
+func TestSeed(t *testing.T) {
+	if enter == nil {
+		t.Skip("command sim builds and runs this")
+	}
+	cryptotest.SetGlobalRandom(t, *seed)
+	synctest.Test(t, func(*testing.T) { run(*seed, *trace) })
+}
