@@ -262,12 +262,14 @@ func absorb(records []record, read record) []record {
 	return slices.Insert(records, i, read)
 }
 
-// mergeOldest makes one record of the oldest two that are both decided or both
-// not. It has the older version and lasts as long as either would have.
+// mergeOldest makes one record of the oldest two that lose least by it. It has
+// the older version and lasts as long as either would have.
 func mergeOldest(records []record) []record {
 	i := 0
-	for i < len(records)-2 && (records[i].decided == 0) != (records[i+1].decided == 0) {
-		i++
+	for j := range len(records) - 1 {
+		if mergeLoss(&records[j], &records[j+1]) < mergeLoss(&records[i], &records[i+1]) {
+			i = j
+		}
 	}
 	a, b := &records[i], &records[i+1]
 	if a.decided == 0 || b.decided == 0 {
@@ -278,6 +280,18 @@ func mergeOldest(records []record) []record {
 	a.fetched = a.fetched && a.ticket == 0 || b.fetched && b.ticket == 0
 	a.last, a.ticket, a.began = max(a.last, b.last), 0, 0
 	return slices.Delete(records, i+1, i+2)
+}
+
+// mergeLoss ranks what merging two records could cost the session. An unsettled
+// fetch may yet turn out to have failed, so merged it no longer lets it write.
+func mergeLoss(a, b *record) (loss int) {
+	if (a.decided == 0) != (b.decided == 0) {
+		loss += 2
+	}
+	if a.fetched && a.ticket != 0 || b.fetched && b.ticket != 0 {
+		loss++
+	}
+	return loss
 }
 
 func countSubjects(records []record) (n int) {
