@@ -39,6 +39,7 @@ type commit struct {
 	digest       [16]byte
 	ticket       event.Ticket
 	began        time.Duration
+	arrival      *arrival
 
 	view *partition.View
 	// fence is the position whose reads the commit is judged by, once the
@@ -74,9 +75,11 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return readgate.Outcome{}, err
 	}
+	c.arrival = watchArrival(c.Sequencer)
+	defer c.arrival.close()
 	now := c.Directory.Stamp()
 	c.began = now.Time
-	if err := c.look(ctx, now.Position); err != nil {
+	if err := c.firstLook(ctx, now.Position); err != nil {
 		return readgate.Outcome{}, err
 	}
 	for c.view.Outcome == nil && !c.view.Expired {
@@ -84,6 +87,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
+		c.arrival.submitting()
 		answer, err := c.Sequencer.Submit(ctx, c.op(judgement), c.HungUp)
 		if err != nil {
 			return readgate.Outcome{}, err
@@ -102,7 +106,8 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	if !c.fenced {
 		if c.fenced, c.fence = true, c.view.At; answer.Status == sequencer.Behind {
-			c.fence = max(c.fence, answer.Barrier)
+			c.arrival.await(ctx)
+			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
 		}
 	}
 	switch answer.Status {
@@ -125,6 +130,19 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	default:
 		return errShed
 	}
+}
+
+// firstLook takes the session's latest reads, unless that was so slow that they
+// are known to be from after the commit's arrival.
+func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
+	if err := c.look(ctx, atLeast); err != nil {
+		return err
+	}
+	if at := c.arrival.earliest(c.view.At); at < c.view.At {
+		c.fenced, c.fence = true, at
+		return c.look(ctx, c.view.KeyAt)
+	}
+	return nil
 }
 
 // look takes the session's reads and the key's outcome from a replica that has
