@@ -132,6 +132,10 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 			p.stand("the leader has had acknowledgements that this disk does not bear out")
 			return
 		}
+	case pb.MsgPreVote:
+		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
+			m.onLost(from) // a leader that stands for election has stepped down
+		}
 	case pb.MsgTimeoutNow:
 		if p.retiring {
 			return
@@ -283,7 +287,13 @@ func (m *member) reviewOffice() {
 	if m.office != nil && (!leads || status.GetTerm() != m.office.term) {
 		m.Logger.Info("no longer leading", "term", m.office.term)
 		m.applied.reclaimWindow()
-		m.office, m.standIn = nil, patienceTicks+rand.IntN(patienceSpreadTicks)
+		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
+		if status.GetTerm() == m.office.term {
+			// It has lost its majority. Followers that still hear it would wait out
+			// their patience too; its standing for election tells them not to.
+			m.standIn = 1
+		}
+		m.office = nil
 	}
 	if m.office == nil && leads && m.applied.term == status.GetTerm() {
 		m.Logger.Info("leading", "term", status.GetTerm())
