@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"readgate/internal/node/nodetest"
+)
+
+// losses are the ways to lose a node. Only the first tells its peers.
+var losses = map[string]func(s *stage, node int){
+	"killed":      func(s *stage, node int) { s.Net.Crash(nodetest.Address(node)) },
+	"powered off": func(s *stage, node int) { s.Net.PowerOff(nodetest.Address(node)) },
+	"paused":      func(s *stage, node int) { s.Net.Pause(nodetest.Address(node)) },
+	"deaf": func(s *stage, node int) {
+		for i := range s.Nodes {
+			s.Net.Cut(nodetest.Address(i), nodetest.Address(node))
+		}
+	},
+	"mute": func(s *stage, node int) {
+		for i := range s.Nodes {
+			s.Net.Cut(nodetest.Address(node), nodetest.Address(i))
+		}
+	},
+}
+
+// longestWait keeps an agent busy on every node but one, for a while before and
+// after a fault, and returns the simulated time of the slowest request.
+func (s *stage) longestWait(except int, fault func()) (longest time.Duration) {
+	var agents sync.WaitGroup
+	var mu sync.Mutex
+	end := time.Now().Add(2 * time.Second)
+	for node := range s.Nodes {
+		if node == except {
+			continue
+		}
+		agents.Go(func() {
+			for i := 0; time.Now().Before(end); i++ {
+				for _, request := range []string{"get %s", "put %s LONG", "append %s x"} {
+					start, name := time.Now(), fmt.Sprint("task", node, "-", i)
+					answer := s.Do(fmt.Sprintf("%s "+request+" node=%d", name, name, node))
+					if answer != "v0 absent" && !strings.HasPrefix(answer, "accepted") {
+						s.t.Errorf("%s on node %d: %s", request, node, answer)
+					}
+					mu.Lock()
+					longest = max(longest, time.Since(start))
+					mu.Unlock()
+				}
+				time.Sleep(20 * hop)
+			}
+		})
+	}
+	time.Sleep(300 * time.Millisecond)
+	fault()
+	agents.Wait()
+	return longest
+}
+
+func TestLosingTheLeaderDelaysByAtMost700ms(t *testing.T) {
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				leader := s.Leader()
+				if wait := s.longestWait(leader, func() { lose(s, leader) }); wait > 700*time.Millisecond {
+					s.t.Errorf("a request took %v", wait)
+				}
+			})
+		})
+	}
+}
+
+// A request may still wait out one hedge for each replica that it asks.
+func TestLosingAFollowerPausesNobody(t *testing.T) {
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				leader, follower, _ := s.roles()
+				term := s.Nodes[leader].Status().Term
+				if wait := s.longestWait(follower, func() { lose(s, follower) }); wait > 150*time.Millisecond {
+					s.t.Errorf("a request took %v", wait)
+				}
+				if now := s.Nodes[leader].Status(); now.Term != term || int(now.Leader) != leader {
+					s.t.Errorf("there was an election: %+v", now)
+				}
+			})
+		})
+	}
+}
+
+func TestHandingOverIsInvisible(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader := s.Leader()
+		wait := s.longestWait(leader, func() {
+			if err := s.Nodes[leader].HandOver(s.t.Context()); err != nil {
+				s.t.Error(err)
+			}
+			s.Net.Crash(nodetest.Address(leader))
+		})
+		if wait > 150*time.Millisecond {
+			s.t.Errorf("a request took %v", wait)
+		}
+	})
+}
