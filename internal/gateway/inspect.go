@@ -6,7 +6,6 @@ import (
 
 	"readgate"
 	"readgate/internal/partition"
-	"readgate/internal/sequencer"
 )
 
 // Nothing here is recorded as a read, so none of it may be shown to an agent as
@@ -56,8 +55,7 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 		return nil, err
 	}
 	if version == 0 {
-		doc, _, err := g.read(ctx, shard, &sequencer.Op{})
-		return doc, err
+		return g.read(ctx, shard, new(reading)) // with no event
 	}
 	if version > g.Directory.Stamp().Position {
 		at, err := g.barrier(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/consensus"
 	"readgate/internal/event"
 	"readgate/internal/partition"
 	"readgate/internal/sequencer"
@@ -14,16 +15,35 @@ import (
 type Receipt struct {
 	session readgate.ID
 	read    event.Receipt
-	at      readgate.Position // of its last record, or later
+	barrier readgate.Position
+	twice   bool // it may have been recorded more than once
 }
 
-func newReceipt(session string, subject readgate.Subject) Receipt {
-	return Receipt{session: readgate.SessionID(session), read: event.Receipt{Subject: subject, Ticket: newTicket()}}
+// A reading is one read on its way to the log. Its parts are together so that
+// it takes one allocation.
+type reading struct {
+	Receipt
+	op     sequencer.Op
+	check  sequencer.Read
+	body   event.Read
+	events [1]event.Event
 }
 
-// record returns the operation that puts the read in its session's log.
-func (r Receipt) record(fetch bool) *sequencer.Op {
-	return &sequencer.Op{Events: []event.Event{event.New(event.KindRead, r.session, &event.Read{Receipt: r.read, Fetch: fetch})}}
+func newReading(session string, subject readgate.Subject, fetch bool) *reading {
+	r := &reading{Receipt: Receipt{session: readgate.SessionID(session), read: event.Receipt{Subject: subject, Ticket: newTicket()}}}
+	r.body = event.Read{Receipt: r.read, Fetch: fetch}
+	r.events[0] = event.New(event.KindRead, r.session, &r.body)
+	r.op.Events = r.events[:]
+	return r
+}
+
+func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, error) {
+	answer, err := g.Sequencer.Submit(ctx, &r.op, nil)
+	r.barrier, r.twice = answer.Barrier, r.twice || answer.Resent
+	if answer.Status == sequencer.Shed {
+		err = errShed
+	}
+	return answer, err
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
@@ -33,46 +53,42 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
-	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Shard})
-	doc, at, err := g.read(ctx, readgate.ShardID(request.Shard), receipt.record(!request.Glance))
+	r := newReading(request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	doc, err := g.read(ctx, readgate.ShardID(request.Shard), r)
 	if err != nil {
-		g.settle(receipt, event.KindWithdrawn)
+		g.settle(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
-	receipt.at = at
-	shown := doc.Document
-	shown.Version = g.shown(doc.Version)
-	return shown, receipt, nil
+	return doc.Document, r.Receipt, nil
 }
 
 // read takes one round of Raft, which both finds the version that is current at
 // the read's place in the order and puts the read on a majority of disks.
-func (g *Gateway) read(ctx context.Context, shard readgate.ID, op *sequencer.Op) (*document, readgate.Position, error) {
+func (g *Gateway) read(ctx context.Context, shard readgate.ID, r *reading) (*document, error) {
 	for atLeast := g.Sequencer.Horizon(); ; {
 		guess, doc, err := g.guess(ctx, shard, atLeast)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		op.Read = &sequencer.Read{Check: sequencer.Check{Subject: shard, AsOf: guess.AsOf}, Version: guess.Version}
-		answer, err := g.Sequencer.Submit(ctx, op, nil)
-		switch atLeast = answer.Position; {
-		case err != nil:
-			return nil, 0, err
-		case answer.Status == sequencer.Shed:
-			return nil, 0, errShed
-		case answer.Status == sequencer.Moved:
+		r.check = sequencer.Read{Check: sequencer.Check{Subject: shard, AsOf: guess.AsOf}, Version: guess.Version}
+		r.op.Read = &r.check
+		answer, err := g.record(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		if atLeast = answer.Position; answer.Status == sequencer.Moved {
 			continue // the guess is older than the window
 		}
 		if doc == nil || doc.Version != answer.Version {
 			doc, err = g.bodies.version(ctx, shard, answer.Version)
 		}
-		if errors.Is(err, partition.ErrGone) {
+		if r.twice = r.twice || err != nil; errors.Is(err, partition.ErrGone) {
 			continue // it has been overwritten and dropped already: read the next
 		}
 		if err == nil {
 			doc.confirm(answer.Position)
 		}
-		return doc, answer.Position, err
+		return doc, err
 	}
 }
 
@@ -100,18 +116,17 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first: any change that the names miss is after it.
-	receipt := newReceipt(request.Session, readgate.Subject{Name: request.Prefix, Listing: true})
-	answer, err := g.Sequencer.Submit(ctx, receipt.record(request.After == ""), nil)
+	r := newReading(request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
+	answer, err := g.record(ctx, r)
 	var page Page
 	if err == nil {
 		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, answer.Position)
 	}
 	if err != nil {
-		g.settle(receipt, event.KindWithdrawn)
+		g.settle(r.Receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
-	receipt.at = answer.Position
-	return page, receipt, nil
+	return page, r.Receipt, nil
 }
 
 // Settle says whether the answer to a read reached its client. Only then does
@@ -120,7 +135,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.settle(receipt, event.KindBroken)
-	case !g.Partitions.Alone(receipt.session, &receipt.read, receipt.at):
+	case receipt.twice || !g.Partitions.Alone(receipt.session, &receipt.read, receipt.barrier):
 		g.settle(receipt, event.KindDelivered)
 	}
 }

@@ -51,15 +51,14 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
 }
 
-// Alone reports whether this node can tell at once that a read, recorded by a
-// position, is all that its session has of its subject.
-func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, at readgate.Position) bool {
+// Alone reports whether this node can tell at once that a session had nothing of
+// a read's subject at the read's barrier.
+func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, barrier readgate.Position) bool {
 	r := s.live.Load()[s.Directory.Map().PartitionOf(session)]
-	if r == nil || r.position.Load() < uint64(at) || r.lock() != nil {
+	if r == nil || r.position.Load() < uint64(barrier) || r.lock() != nil {
 		return false
 	}
-	state, ok := r.sessions[session]
-	alone := ok && state.Alone(receipt)
+	alone := r.session(session, false).Alone(receipt)
 	return r.unlock() == nil && alone
 }
 

@@ -113,11 +113,12 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 	})
 }
 
-// Alone reports whether a read is its subject's only record. If so its delivery
-// changes nothing that can be seen, and need not be settled.
+// Alone reports whether the session has no record of a read's subject, unless it
+// is that read. If so, and the read's barrier has been applied, its delivery
+// replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
 	from, to := s.span(receipt.Subject)
-	return to == from+1 && s.records[from].ticket == receipt.Ticket
+	return to == from || to == from+1 && s.records[from].ticket == receipt.Ticket
 }
 
 // Decide applies the end of a commit or a reset.
