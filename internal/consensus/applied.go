@@ -26,6 +26,7 @@ type applied struct {
 	state
 	index, term uint64
 	conf        *pb.ConfState
+	confIndex   uint64 // from which conf is known to hold
 	cut         uint64
 
 	// writes has seen every committed write. It is nil while the office has it.
@@ -41,7 +42,7 @@ type applied struct {
 
 func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 	at := snapshot.GetMetadata()
-	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), windowSize: windowSize}
+	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: windowSize}
 	if a.index > 0 {
 		if err := wire.Unmarshal(snapshot.GetData(), &a.state); err != nil {
 			return nil, err
@@ -58,7 +59,12 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		if err := proto.Unmarshal(e.GetData(), change); err != nil {
 			return err
 		}
-		a.conf = node.ApplyConfChange(change)
+		a.conf, a.confIndex = node.ApplyConfChange(change), a.index
+		for _, id := range a.conf.GetVoters() {
+			if unseats(change, id) {
+				a.conf = node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+			}
+		}
 		return nil
 	}
 	if len(e.GetData()) == 0 {
@@ -83,6 +89,12 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		sequencer.Observe(a.writes, &batch.Event)
 	}
 	return batch.Err()
+}
+
+// unseats reports whether a change promotes a seat in place of a voter; see seat.go.
+func unseats(change *pb.ConfChange, voter uint64) bool {
+	promoted := change.GetNodeId()
+	return change.GetType() == pb.ConfChangeAddNode && voter != promoted && cluster.Seat(voter).Node() == cluster.Seat(promoted).Node()
 }
 
 // lendWindow gives the window of writes to a sequencer, which runs ahead of the log.
@@ -128,15 +140,15 @@ func seats(ids []uint64) []cluster.Seat {
 	return out
 }
 
-// committedVoters returns the voters as of a log's commit index, without running Raft.
-func committedVoters(log *raftlog.Log) ([]cluster.Seat, error) {
+// committedRoll returns the voters as of a log's commit index, without running Raft.
+func committedRoll(log *raftlog.Log) (roll, error) {
 	hard, conf, _ := log.InitialState() // these are in memory
 	next, _ := log.FirstIndex()
 	voters := conf.GetVoters()
 	for next <= hard.GetCommit() {
 		entries, err := log.Entries(next, hard.GetCommit()+1, cutPointEveryBytes)
 		if err != nil {
-			return nil, err
+			return roll{}, err
 		}
 		for _, e := range entries {
 			next = e.GetIndex() + 1
@@ -145,13 +157,13 @@ func committedVoters(log *raftlog.Log) ([]cluster.Seat, error) {
 			}
 			change := new(pb.ConfChange)
 			if err := proto.Unmarshal(e.GetData(), change); err != nil {
-				return nil, err
+				return roll{}, err
 			}
-			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == change.GetNodeId() })
+			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == change.GetNodeId() || unseats(change, id) })
 			if change.GetType() == pb.ConfChangeAddNode {
 				voters = append(voters, change.GetNodeId())
 			}
 		}
 	}
-	return seats(voters), nil
+	return roll{hard.GetCommit(), seats(voters)}, nil
 }

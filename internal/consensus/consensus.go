@@ -73,7 +73,7 @@ type Peer struct {
 	stopped   chan struct{}
 
 	offer     cluster.Seat
-	search    *search // set while the node may yet resume the seat on its disk
+	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]string
 	retiring  bool // it is shutting down and will not stand for election
@@ -91,7 +91,7 @@ func Found(log *raftlog.Log, self cluster.NodeID, genesis *cluster.Map) {
 	}
 	log.SetContacts(contacts)
 	if seat := genesis.Node(self).Seat; seat != 0 {
-		log.TakeSeat(seat, genesis.Epoch)
+		log.TakeSeat(seat, genesis.Epoch, nil)
 		snapshot := snapshotOf(GenesisIndex, 1, conf, state{stamp: cluster.Stamp{Position: genesis.Settings.Floor}, cluster: genesis})
 		log.Append(snapshot, nil, &pb.HardState{Term: new(uint64(1)), Commit: new(GenesisIndex)}, func() {})
 	}
@@ -150,7 +150,8 @@ func NewPeer(cfg Config) *Peer {
 // Start runs the peer until Stop.
 func (p *Peer) Start() {
 	ctx, stop := context.WithCancel(context.Background())
-	p.stop, p.offer, p.search = stop, cluster.NewSeat(p.Self.ID, rand.Uint64()), p.newSearch()
+	p.stop, p.offer = stop, cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.beginSearch()
 	go p.run(ctx)
 }
 

@@ -129,6 +129,7 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 		}
 	case pb.MsgHeartbeat:
 		if own := p.Log.Standing(); msg.GetTerm() >= own.Term && msg.GetCommit() > own.LastIndex {
+			p.search.outdated = true
 			p.stand("the leader has had acknowledgements that this disk does not bear out")
 			return
 		}
@@ -245,6 +246,9 @@ func (m *member) apply(msg *pb.Message) error {
 		m.Log.Compact(snapshot)
 	}
 	m.voting.Store(m.applied.settled(m.seat))
+	if m.applied.confIndex > m.search.roll.index {
+		m.search.roll = roll{m.applied.confIndex, m.applied.voters()}
+	}
 	return m.step(msg.GetResponses())
 }
 
@@ -299,7 +303,7 @@ func (m *member) reviewOffice() {
 		m.Logger.Info("leading", "term", status.GetTerm())
 		m.office = openOffice(m)
 		for _, n := range m.applied.cluster.Nodes {
-			m.sendEcho(n.ID, n.Address, m.applied.cluster.Epoch-1)
+			m.sendEcho(&n, m.applied.cluster.Epoch-1)
 		}
 	}
 }

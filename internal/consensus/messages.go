@@ -35,7 +35,9 @@ func (p *pulse) Fields(c *wire.Codec) {
 // An echo answers a pulse.
 type echo struct {
 	from     cluster.NodeID
+	life     uint64 // of the asker
 	standing raftlog.Standing
+	roll     roll
 	seated   bool         // it is running Raft
 	leads    uint64       // the term in which it is ordering operations, or 0
 	follows  bool         // it has lately heard from a leader other than the asker
@@ -47,7 +49,9 @@ type echo struct {
 
 func (e *echo) Fields(c *wire.Codec) {
 	wire.Int(c, &e.from)
+	wire.Int(c, &e.life)
 	e.standing.Fields(c)
+	e.roll.Fields(c)
 	c.Bool(&e.seated)
 	wire.Int(c, &e.leads)
 	c.Bool(&e.follows)
@@ -55,6 +59,17 @@ func (e *echo) Fields(c *wire.Codec) {
 	e.stamp.Fields(c)
 	wire.Optional(c, &e.cluster)
 	wire.Ints(c, &e.silent)
+}
+
+// A roll lists the voters as of a committed index.
+type roll struct {
+	index  uint64
+	voters []cluster.Seat
+}
+
+func (r *roll) Fields(c *wire.Codec) {
+	wire.Int(c, &r.index)
+	wire.Ints(c, &r.voters)
 }
 
 // A stream numbers one client's submissions. A leader takes only those meant

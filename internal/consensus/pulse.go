@@ -54,24 +54,27 @@ func (p *Peer) onPulse(m *pulse) {
 	if o := p.office(); o != nil {
 		o.hear(&m.report)
 	}
-	p.sendEcho(from.ID, from.Address, m.report.Epoch)
+	p.sendEcho(&from, m.report.Epoch)
 }
 
 // sendEcho tells a node, whose map is of the given epoch, what this one knows.
-func (p *Peer) sendEcho(to cluster.NodeID, address string, epoch uint64) {
-	e := &echo{from: p.Self.ID, standing: p.Log.Standing(), yours: p.Log.Remembered()[to], seated: p.member != nil}
+func (p *Peer) sendEcho(to *cluster.Node, epoch uint64) {
+	e := &echo{
+		from: p.Self.ID, life: to.Life, standing: p.Log.Standing(), roll: p.search.roll,
+		yours: p.Log.Remembered()[to.ID], seated: p.member != nil,
+	}
 	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
 	e.stamp = p.Directory.Stamp()
 	if p.member != nil {
 		lead := p.member.leader()
-		e.follows = lead != 0 && lead.Node() != to
+		e.follows = lead != 0 && lead.Node() != to.ID
 	}
 	if o := p.office(); o != nil {
 		e.leads, e.silent = o.term, o.silent()
 	}
-	p.RPC.Notify(address, rpc.Echo, e)
+	p.RPC.Notify(to.Address, rpc.Echo, e)
 }
 
 func (p *Peer) onEcho(from string, e *echo) {
@@ -81,8 +84,8 @@ func (p *Peer) onEcho(from string, e *echo) {
 		p.Directory.Follow(cluster.Leader{Node: e.from, Address: from, Term: e.leads})
 		p.silent.Store(&e.silent)
 	}
-	if p.search != nil && e.from != p.Self.ID {
-		p.search.hear(e)
+	if e.life == p.Self.Life && e.from != p.Self.ID {
+		p.hear(e)
 	}
 }
 

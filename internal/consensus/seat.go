@@ -6,34 +6,40 @@ import (
 	"time"
 
 	"readgate/internal/cluster"
-	"readgate/internal/raftlog"
 )
 
 // How a node gets back into Raft.
 //
 // If the other members can keep a leader without it, a node does not trust its
-// disk at all. It offers a new seat; the leader removes the old one, adds the new
-// one as a learner, and promotes it once it has caught up. A new seat has promised
-// nothing, so it can break no promise.
+// disk at all. It offers a new seat; the leader adds that as a learner, and once it
+// has caught up promotes it in place of the old one. A new seat has promised nothing,
+// so it can break no promise. The swap is one entry, so the voters are never fewer
+// than the replicas. It needs no joint consensus, because the two seats never run
+// together: a majority of the other voters commits it, and meets every later majority.
 //
 // If they cannot (all lost power, or one is dead), someone's disk has to count. The
-// node resumes its old seat, unless the disk is empty or a peer remembers it further
-// along. It then votes in no term that a peer has seen, and lets the member with the
-// longest log stand first, in case its own is older than anyone noticed.
+// node resumes the seat that has its vote, even from the middle of a swap, unless the
+// disk never held that seat or a peer remembers it further along. It then votes in no
+// term that a peer has seen, and lets the member with the longest log stand first, in
+// case its own is older than anyone noticed.
 
 const (
 	// stragglerWait is how long a majority waits for the other members' word.
 	stragglerWait = 1500 * time.Millisecond
 	// electionWait is how long a node leaves a majority of seated peers to elect.
 	electionWait = 3 * time.Second
+	// recentSeats is how many seats, besides a voter, a disk is ready to go back to.
+	// One of them may be about to be promoted.
+	recentSeats = 2
 )
 
-// A search is what a node has heard since it started, while it has no seat.
+// A search is what a node knows of whether the sequencer needs the word of its disk.
 type search struct {
-	standing   raftlog.Standing
-	voters     []cluster.Seat // as its own disk has them
+	roll       roll // the latest known
 	echoes     map[cluster.NodeID]heard
-	leaderless time.Time // when it began, or last heard of a leader
+	leaderless time.Time // when the node started, or last heard of a leader
+	// outdated is set if the disk has lost promises, until the node takes a new seat.
+	outdated bool
 }
 
 type heard struct {
@@ -41,59 +47,52 @@ type heard struct {
 	at time.Time
 }
 
-// newSearch returns nil if the disk has no seat to resume.
-func (p *Peer) newSearch() *search {
-	standing := p.Log.Standing()
-	if standing.Seat == 0 || standing.LastIndex == 0 {
-		return nil
-	}
-	voters, err := committedVoters(p.Log)
+func (p *Peer) beginSearch() {
+	own, err := committedRoll(p.Log)
 	if err != nil {
 		p.Fatal(err)
-		return nil
 	}
-	return &search{standing: standing, voters: voters, echoes: map[cluster.NodeID]heard{}, leaderless: time.Now()}
+	p.search = search{roll: own, echoes: map[cluster.NodeID]heard{}, leaderless: time.Now()}
 }
 
-func (s *search) hear(e *echo) {
+// hear takes in a peer's answer to this life of the node.
+func (p *Peer) hear(e *echo) {
+	s := &p.search
 	s.echoes[e.from] = heard{e, time.Now()}
 	if e.follows {
 		s.leaderless = time.Now()
 	}
-}
-
-// outdated reports whether a peer has known this node's disk further along.
-func (s *search) outdated() bool {
-	for _, e := range s.echoes {
-		if s.standing.Mark.Before(e.yours) {
-			return true
-		}
+	if e.roll.index > s.roll.index {
+		s.roll = e.roll
 	}
-	return false
+	if p.member == nil && !s.outdated && p.Log.Standing().Mark.Before(e.yours) {
+		p.Logger.Warn("this disk is older than peers remember; waiting for a new seat")
+		s.outdated = true
+	}
 }
 
-// needed reports whether the cluster can get a leader with the old seat, and
-// cannot without it.
-func (s *search) needed() bool {
+// needed reports whether the cluster can get a leader with a voter, and cannot
+// without it.
+func (s *search) needed(seat cluster.Seat) bool {
 	present, seated := 0, 0
-	for _, voter := range s.voters {
+	for _, voter := range s.roll.voters {
 		e, ok := s.echoes[voter.Node()]
 		ok = ok && time.Since(e.at) < silentAfter
 		if ok && e.follows {
 			return false
 		}
-		if ok || voter.Node() == s.standing.Seat.Node() {
+		if ok || voter == seat {
 			present++
 		}
 		if ok && e.seated && e.standing.Seat == voter {
 			seated++
 		}
 	}
-	majority, waited := len(s.voters)/2+1, time.Since(s.leaderless)
+	majority, waited := len(s.roll.voters)/2+1, time.Since(s.leaderless)
 	switch {
 	case seated >= majority:
 		return waited > electionWait
-	case present == len(s.voters):
+	case present == len(s.roll.voters):
 		return true
 	default:
 		return present >= majority && waited > stragglerWait
@@ -107,45 +106,73 @@ func (p *Peer) reviewSeat() {
 	if known != nil && known.Node(p.Self.ID) != nil {
 		granted = known.Node(p.Self.ID).Seat
 	}
-	switch {
+	switch voter := p.idleVoter(); {
 	case p.member == nil && granted == p.offer:
-		p.Logger.Info("taking a new seat in the sequencer", "seat", granted)
-		p.Log.TakeSeat(granted, known.Epoch)
-		p.sit(0)
+		p.takeSeat(granted, known.Epoch)
 	case p.member != nil && p.member.retired(known, granted):
 		p.stand("the seat has gone to another")
-	case p.search != nil && p.search.outdated():
-		p.Logger.Warn("this disk is older than peers remember; waiting for a new seat")
-		p.search = nil
-	case p.search != nil && p.search.needed():
-		p.resume()
+	case voter != 0 && p.search.needed(voter):
+		p.resume(voter)
 	}
 }
 
-func (p *Peer) resume() {
-	own := p.search.standing
+// keptSeats returns the seats whose promises the disk keeps, as far as anyone knows.
+func (p *Peer) keptSeats() []cluster.Seat {
+	if p.search.outdated {
+		return nil
+	}
+	return p.Log.Seats()
+}
+
+// idleVoter returns the voter that the node could resume, if it has no leader, or 0.
+func (p *Peer) idleVoter() cluster.Seat {
+	voters := p.search.roll.voters
+	i := slices.IndexFunc(voters, func(s cluster.Seat) bool { return s.Node() == p.Self.ID })
+	if i < 0 || p.member != nil && (p.member.seat == voters[i] || p.member.leader() != 0) || !slices.Contains(p.keptSeats(), voters[i]) {
+		return 0
+	}
+	return voters[i]
+}
+
+func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
+	p.Logger.Info("taking a new seat in the sequencer", "seat", seat)
+	var former []cluster.Seat
+	kept := p.keptSeats()
+	for i, s := range kept {
+		if i >= len(kept)-recentSeats || slices.Contains(p.search.roll.voters, s) {
+			former = append(former, s)
+		}
+	}
+	p.Log.TakeSeat(seat, epoch, former)
+	p.search.outdated = false
+	p.sit(0)
+}
+
+func (p *Peer) resume(seat cluster.Seat) {
+	own := p.Log.Standing()
 	term, holdOff := own.Term, time.Duration(0)
 	for _, e := range p.search.echoes {
 		term = max(term, e.standing.Term)
-		if own.Behind(e.standing) && slices.Contains(p.search.voters, e.standing.Seat) {
+		if own.Behind(e.standing) && slices.Contains(p.search.roll.voters, e.standing.Seat) {
 			holdOff = stragglerWait + time.Second
 		}
 	}
-	p.Logger.Info("resuming the seat on this disk, as the sequencer has no majority without it", "seat", own.Seat)
-	p.Log.SkipTo(term)
+	p.Logger.Info("resuming a seat on this disk, as the sequencer has no majority without it", "seat", seat)
+	p.Log.Resume(seat, term)
 	p.sit(holdOff)
 }
 
 // sit starts Raft in the log's seat.
 func (p *Peer) sit(holdOff time.Duration) {
-	p.search, p.offer = nil, cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.offer = cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.voting.Store(false)
 	var err error
 	if p.member, err = newMember(p, holdOff); err != nil {
 		p.Fatal(err)
 	}
 }
 
-// stand stops Raft. The node will only ever run it again in a new seat.
+// stand stops Raft.
 func (p *Peer) stand(reason string) {
 	p.Logger.Info("leaving the sequencer", "seat", p.member.seat, "reason", reason)
 	p.member = nil

@@ -86,9 +86,14 @@ func (o *office) reconfigure() bool {
 	if !o.applied.grants(o.seat) && o.handOver() {
 		return true
 	}
-	for _, id := range slices.Concat(o.applied.conf.GetVoters(), o.applied.conf.GetLearners()) {
-		if !o.applied.grants(cluster.Seat(id)) && id != status.ID && o.canSpare(id) {
+	for _, id := range o.applied.conf.GetLearners() {
+		if !o.applied.grants(cluster.Seat(id)) {
 			return change(pb.ConfChangeRemoveNode, id)
+		}
+	}
+	for _, seat := range o.applied.voters() {
+		if seat != o.seat && o.canSpare(seat) {
+			return change(pb.ConfChangeRemoveNode, uint64(seat))
 		}
 	}
 	for _, n := range o.current.Nodes {
@@ -104,9 +109,14 @@ func (o *office) reconfigure() bool {
 	return false
 }
 
-// canSpare reports whether a majority of the voters would be running without a seat.
-func (o *office) canSpare(seat uint64) bool {
-	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return uint64(s) == seat })
+// canSpare reports whether a voter's node is to have no seat, and the others would
+// be enough, with a majority running. With fewer, the loss of one disk could leave
+// them without a majority for good.
+func (o *office) canSpare(seat cluster.Seat) bool {
+	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return s == seat })
+	if n := o.current.Node(seat.Node()); n != nil && n.Seat != 0 || len(left) < o.current.Settings.Replicas {
+		return false
+	}
 	running := 0
 	for _, s := range left {
 		if s == o.seat || o.running(s) {

@@ -316,21 +316,32 @@ func (l *Log) Standing() Standing {
 }
 
 // TakeSeat makes this the log of a new seat, which the map of an epoch granted.
-// The entries stay: a member that has promised nothing may hold any.
-func (l *Log) TakeSeat(seat cluster.Seat, epoch uint64) {
+// The entries, term and vote stay: a member that has promised nothing may hold
+// any. So the log also goes on keeping the promises of former seats.
+func (l *Log) TakeSeat(seat cluster.Seat, epoch uint64, former []cluster.Seat) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.meta.seat, l.meta.mark = seat, Mark{Epoch: epoch}
+	l.meta.seat, l.meta.former, l.meta.mark = seat, former, Mark{Epoch: epoch}
 	l.enqueue(write{sync: true})
 }
 
-// SkipTo gives up the right to vote in any term up to the one given. A disk may
-// have lost the record of such a vote.
-func (l *Log) SkipTo(term uint64) {
+// Seats returns the seats whose promises the log keeps, the present one last.
+func (l *Log) Seats() []cluster.Seat {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return append(slices.Clone(l.meta.former), l.meta.seat)
+}
+
+// Resume goes back to one of Seats. It gives up the right to vote in any term up
+// to the one given, since a disk may have lost the record of such a vote.
+func (l *Log) Resume(seat cluster.Seat, term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.meta.former, seat); i >= 0 {
+		l.meta.seat, l.meta.former[i] = seat, l.meta.seat
+	}
 	if term > l.meta.term || l.meta.vote == raft.None {
-		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(l.meta.seat)
+		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(seat)
 	}
 }
 

@@ -50,6 +50,7 @@ func (s *Standing) Fields(c *wire.Codec) {
 // meta is rewritten with every batch, so it always agrees with the entries.
 type meta struct {
 	seat               cluster.Seat
+	former             []cluster.Seat // whose promises the disk also keeps
 	mark               Mark
 	term, vote, commit uint64
 	last               uint64 // entries beyond it are leftovers
@@ -59,6 +60,7 @@ type meta struct {
 
 func (m *meta) Fields(c *wire.Codec) {
 	wire.Int(c, &m.seat)
+	wire.Ints(c, &m.former)
 	m.mark.Fields(c)
 	wire.Int(c, &m.term)
 	wire.Int(c, &m.vote)

@@ -39,7 +39,7 @@ var plants = map[string][]edit{
 		{consensusPackage, "o.cut = max(o.cut, o.cutIndex())", "o.cut = o.applied.index"},
 	},
 	"trusted-old-disk": {
-		{consensusPackage, "p.search.outdated():", "false && p.search.outdated():"},
+		{consensusPackage, ".Mark.Before(e.yours) {", ".Mark.Before(e.yours) && false {"},
 		{consensusPackage, "holdOff = stragglerWait + time.Second", "holdOff = 0"},
 	},
 	"one-copy-of-a-blob": {

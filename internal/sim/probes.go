@@ -34,9 +34,9 @@ var probes = []probe{
 	{"log cut", raftlogPackage, "l.drop(0, int(index+1-l.first()))\n"},
 	{"snapshot sent", consensusPackage, "if msg.GetType() == pb.MsgSnap {\n"},
 	{"leader elected", consensusPackage, "func openOffice(m *member) *office {\n"},
-	{"new seat taken", consensusPackage, "p.Log.TakeSeat(granted, known.Epoch)\n"},
-	{"old seat resumed", consensusPackage, "func (p *Peer) resume() {\n"},
-	{"old disk noticed", consensusPackage, "p.search.outdated():\n"},
+	{"new seat taken", consensusPackage, "func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {\n"},
+	{"old seat resumed", consensusPackage, "func (p *Peer) resume(seat cluster.Seat) {\n"},
+	{"old disk noticed", consensusPackage, ".Mark.Before(e.yours) {\n"},
 	{"damaged files set aside", "readgate/internal/node", "aside := files.PathJoin(dir, setAsideDir)\n"},
 }
 
