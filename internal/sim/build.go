@@ -30,7 +30,7 @@ func after(pkg, anchor, addition string) edit { return edit{pkg, anchor, anchor 
 
 // build compiles package world's test with some edits, and returns the binary's path.
 func build(ctx context.Context, dir string, edits []edit) (string, error) {
-	sources := sources{ctx: ctx, text: map[string]string{}, edited: map[string]bool{}, files: map[string][]string{}}
+	sources := newSources(ctx)
 	for _, e := range slices.Concat(runtimeEdits, edits) {
 		if err := sources.apply(e); err != nil {
 			return "", err
@@ -67,6 +67,10 @@ type sources struct {
 	files  map[string][]string // by package
 	text   map[string]string   // by path
 	edited map[string]bool
+}
+
+func newSources(ctx context.Context) *sources {
+	return &sources{ctx: ctx, files: map[string][]string{}, text: map[string]string{}, edited: map[string]bool{}}
 }
 
 func (s *sources) load(pkg string) ([]string, error) {

@@ -13,12 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 )
-
-// hangAfter is the real time after which a run counts as stuck. Most take a second.
-const hangAfter = time.Minute
 
 // A campaign is a range of seeds.
 type campaign struct {
@@ -76,13 +71,10 @@ func (c *campaign) run(ctx context.Context, edits []edit) iter.Seq2[result, erro
 }
 
 func (c *campaign) runSeed(ctx context.Context, binary string, seed uint64) result {
-	ctx, cancel := context.WithTimeout(ctx, hangAfter)
-	defer cancel()
 	cmd := exec.CommandContext(ctx, binary, fmt.Sprint("-seed=", seed), fmt.Sprint("-trace=", c.trace))
 	// One goroutine runs at a time, and the run itself says when to collect garbage,
 	// unless it has run away.
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=1GiB", "GOTRACEBACK=single"}
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // for its stacks
 	log, err := cmd.CombinedOutput()
 
 	r := result{seed: seed, log: log, reached: map[string]int{}}

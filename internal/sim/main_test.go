@@ -1,0 +1,43 @@
+package main
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+)
+
+func newCampaign(t *testing.T, seeds int) *campaign {
+	if testing.Short() {
+		t.Skip("it builds the simulation")
+	}
+	return &campaign{from: 1, seeds: seeds, parallel: runtime.GOMAXPROCS(0), keepDir: "sim-failures", out: t.Output()}
+}
+
+func TestAFewSeedsPass(t *testing.T) {
+	if err := newCampaign(t, 2*runtime.GOMAXPROCS(0)).verify(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASeedRepeatsExactly(t *testing.T) {
+	c := newCampaign(t, 1)
+	c.trace = true
+	binary, err := build(t.Context(), t.TempDir(), probeEdits())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, second := c.runSeed(t.Context(), binary, 1), c.runSeed(t.Context(), binary, 1); !bytes.Equal(first.log, second.log) {
+		t.Error("two runs of one seed have different logs")
+	}
+}
+
+func TestEveryPlantStillFitsTheCode(t *testing.T) {
+	for name, edits := range plants {
+		s := newSources(t.Context())
+		for _, e := range edits {
+			if err := s.apply(e); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
+}
