@@ -39,20 +39,27 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 	if doc, p = c.Read(ctx, shard, false); p != nil {
 		return doc, "", p
 	}
-	if !diffable(old) || !diffable(doc) {
+	if !old.Exists || !doc.Exists {
 		return doc, "", nil
 	}
-	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
-	diff = udiff.Unified(label(old), label(doc), string(old.Content), string(doc.Content))
-	if len(diff) > len(doc.Content)+diffOverheadBytes {
+	if diff, _ = Unified(shard, old, doc); len(diff) > len(doc.Content)+diffOverheadBytes {
 		return doc, "", nil
 	}
 	return doc, diff, nil
 }
 
+// Unified returns the diff between two versions of a shard. It reports false if
+// either is not text, or is too long to compare.
+func Unified(shard string, from, to readgate.Document) (diff string, ok bool) {
+	if !diffable(from) || !diffable(to) {
+		return "", false
+	}
+	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
+	return udiff.Unified(label(from), label(to), string(from.Content), string(to.Content)), true
+}
+
 func diffable(d readgate.Document) bool {
-	return d.Exists && len(d.Content) <= maxDiffedBytes &&
-		bytes.Count(d.Content, []byte("\n")) <= maxDiffedLines && utf8.Valid(d.Content)
+	return len(d.Content) <= maxDiffedBytes && bytes.Count(d.Content, []byte("\n")) <= maxDiffedLines && utf8.Valid(d.Content)
 }
 
 // heldVersion returns a version of a shard if the session was sent it, that read

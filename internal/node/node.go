@@ -34,6 +34,7 @@ type Node struct {
 	store     *partition.Store
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
+	surveys   surveys
 
 	failOnce sync.Once
 	failed   chan error
@@ -58,6 +59,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()

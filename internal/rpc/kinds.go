@@ -38,6 +38,8 @@ const (
 	Spent    // the idempotency keys that have been used
 	Advance  // an operator's step in a restore
 
+	Survey // what a node has seen, for the dashboard
+
 	kinds
 )
 

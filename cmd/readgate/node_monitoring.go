@@ -1,0 +1,24 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/dashboard"
+	"readgate/internal/httpapi"
+	"readgate/internal/metrics"
+	"readgate/internal/monitor"
+	"readgate/internal/node"
+)
+
+// mountMonitoring has the server's requests watched until ctx ends, and serves
+// the metrics and the dashboard.
+func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, server *httpapi.Server, logger *slog.Logger) {
+	m := monitor.New(n, logger)
+	go m.Run(ctx)
+	server.Observe(m.Observe)
+	server.Mount("GET /metrics", metrics.Handler(metrics.Config{Node: n, Monitor: m, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir)}))
+	dashboard.Mount(server, m, n.Gateway())
+}
