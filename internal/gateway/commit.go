@@ -39,7 +39,7 @@ type commit struct {
 	digest       [16]byte
 	ticket       event.Ticket
 	began        time.Duration
-	arrival      *arrival
+	arrival      arrival
 
 	view *partition.View
 	// fence is the position whose reads the commit is judged by, once the
@@ -75,8 +75,10 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return readgate.Outcome{}, err
 	}
-	c.arrival = watchArrival(c.Sequencer)
 	defer c.arrival.close()
+	if !c.Partitions.HoldsAll() {
+		c.beforeWaiting()
+	}
 	now := c.Directory.Stamp()
 	c.began = now.Time
 	if err := c.firstLook(ctx, now.Position); err != nil {
@@ -87,7 +89,6 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
-		c.arrival.submitting()
 		answer, err := c.Sequencer.Submit(ctx, c.op(judgement), c.HungUp)
 		if err != nil {
 			return readgate.Outcome{}, err
@@ -149,7 +150,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
 	request := partition.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
-	c.view, err = c.Gateway.view(ctx, request)
+	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
 	if errors.Is(err, partition.ErrGone) && c.fenced {
 		// The reads at its arrival are no longer known. Judging it by later ones could
 		// accept a stale plan, so its client has to send it again.
@@ -166,9 +167,10 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 const settleWait = 250 * time.Millisecond
 
 // view returns a session's reads, once it is known which of them were replaced.
-func (g *Gateway) view(ctx context.Context, request partition.ViewRequest) (*partition.View, error) {
+func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, beforeWaiting func()) (*partition.View, error) {
 	view, err := g.Partitions.View(ctx, request)
 	for start := time.Now(); err == nil && view.Unsettled && view.Outcome == nil && time.Since(start) < settleWait; {
+		beforeWaiting()
 		if err = pause(ctx); err == nil {
 			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt
 			view, err = g.Partitions.View(ctx, request)

@@ -17,7 +17,7 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	if err != nil {
 		return SessionState{}, refusal(err)
 	}
-	view, err := g.view(ctx, partition.ViewRequest{Session: readgate.SessionID(name), AtLeast: at})
+	view, err := g.view(ctx, partition.ViewRequest{Session: readgate.SessionID(name), AtLeast: at}, func() {})
 	if err != nil {
 		return SessionState{}, refusal(err)
 	}

@@ -219,6 +219,12 @@ func (s *Store) lagging() bool {
 	return s.Directory.Stamp().Time-time.Duration(s.logTime.Load()) > lagAllowed
 }
 
+// HoldsAll reports whether this node has an up-to-date replica of every partition,
+// so that no query need wait for another.
+func (s *Store) HoldsAll() bool {
+	return int(s.held.Load()) == len(s.Directory.Map().Partitions) && !s.lagging()
+}
+
 // Holdings fills in what a report says about partitions.
 func (s *Store) Holdings(report *cluster.Report) {
 	for _, r := range s.replicas() {
