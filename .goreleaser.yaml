@@ -1,0 +1,33 @@
+# goreleaser release --snapshot --clean builds all of this into dist/, and publishes nothing.
+version: 2
+project_name: readgate
+
+builds:
+  - main: ./cmd/readgate
+    env: [CGO_ENABLED=0]
+    targets: [linux_amd64, linux_arm64, darwin_arm64]
+    flags: [-trimpath]
+    ldflags: ["-s -w -X main.version={{ .Version }}"]
+    mod_timestamp: "{{ .CommitTimestamp }}"
+
+archives:
+  - wrap_in_directory: true
+    files: [README*, LICENSE*, CHANGELOG.md, docs/*, packaging/readgate.service, packaging/node.toml]
+
+nfpms:
+  - formats: [deb]
+    section: net
+    maintainer: Readgate maintainers <maintainers@readgate.example>
+    description: Gateway that rejects agents' commits made on stale reads
+    dependencies: [passwd]
+    contents:
+      - { src: packaging/readgate.service, dst: /usr/lib/systemd/system/readgate.service }
+      - { src: packaging/node.toml, dst: /usr/share/doc/readgate/examples/node.toml }
+      - { src: CHANGELOG.md, dst: /usr/share/doc/readgate/CHANGELOG.md }
+      - { src: docs/*.md, dst: /usr/share/doc/readgate/ }
+    scripts:
+      postinstall: packaging/postinst
+      preremove: packaging/prerm
+
+changelog:
+  disable: true # CHANGELOG.md is the record
