@@ -46,7 +46,7 @@ func Backup(ctx context.Context, client *admin.Client, file string, progress Pro
 		return Contents{}, err
 	}
 	defer answer.Body.Close()
-	packed, err := zstd.NewWriter(pending, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	packed, err := zstd.NewWriter(pending, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(4))
 	if err != nil {
 		return Contents{}, err
 	}
