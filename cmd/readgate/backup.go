@@ -49,7 +49,7 @@ func restoreCommand() *cobra.Command {
 Found that cluster with --for-restore FILE, on readgate up or readgate cluster
 init. It refuses agents until the restore has finished. One that was cut short
 can be run again.`,
-		Example: "  readgate up --dir new --for-restore monday.backup &\n  readgate restore monday.backup",
+		Example: "  readgate up --dir new --for-restore monday.backup\n  readgate restore monday.backup    # once that is ready",
 		Args:    cobra.ExactArgs(1),
 	}
 	verifyOnly := cmd.Flags().Bool("verify", false, "only check that the file is whole; needs no cluster")

@@ -39,6 +39,9 @@ func Export(ctx context.Context, client *admin.Client, dir, prefix string, progr
 		return archive.Header{}, nil, err
 	}
 	skips, err := unpack(ctx, in, dir, prefix, progress)
+	if err != nil {
+		err = fmt.Errorf("the export to %s is incomplete: %w", dir, err)
+	}
 	return in.Header, skips, err
 }
 
