@@ -38,6 +38,7 @@ type Node struct {
 
 	failOnce sync.Once
 	failed   chan error
+	broken   chan<- error // is also told, unless the fault is the files'
 	closing  chan struct{}
 }
 
@@ -66,7 +67,27 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func open(cfg Config) (n *Node, err error) {
+// open gives up on a disk that fails, where Pebble would wait for it or for
+// Close. The process should then exit, as after Failed.
+func open(cfg Config) (*Node, error) {
+	var opened struct {
+		node *Node
+		err  error
+	}
+	done, broken := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer close(done)
+		opened.node, opened.err = assemble(cfg, broken)
+	}()
+	select {
+	case <-done:
+		return opened.node, opened.err
+	case err := <-broken:
+		return nil, err
+	}
+}
+
+func assemble(cfg Config, broken chan<- error) (n *Node, err error) {
 	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg, path) {
 		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
 	}
@@ -74,7 +95,7 @@ func open(cfg Config) (n *Node, err error) {
 		cfg:       cfg,
 		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(), endpoint: rpc.New(cfg.Address, cfg.Network),
-		failed: make(chan error, 1), closing: make(chan struct{}),
+		failed: make(chan error, 1), broken: broken, closing: make(chan struct{}),
 	}
 	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopped: n.closing}
 	if n.log, err = raftlog.Open(env.In(logDir), int(cfg.percent(logPercent))); err != nil {
@@ -117,6 +138,8 @@ func (n *Node) fail(err error) {
 		n.endpoint.Mute()
 		if errors.Is(err, pebbledb.ErrDamaged) {
 			err = errors.Join(err, writeFile(n.cfg.FS, n.cfg.Dir, damageFile, []byte(err.Error())))
+		} else {
+			n.broken <- err
 		}
 		n.failed <- err
 	})

@@ -45,8 +45,7 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
 			env.Fatal(Classify(err))
-			env.Logger.Error("the disk has failed", "dir", env.Dir, "error", err)
-			// Pebble tries again at once, and Open may be waiting for it to succeed.
+			// Pebble would try again at once, and spin until the node has stopped.
 			select {
 			case <-time.After(retryAfter):
 			case <-env.Stopped:
