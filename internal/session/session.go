@@ -95,7 +95,6 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
 	s.edit(receipt.Subject, func(records []record) []record {
-		// Of the records with this ticket only the last was answered from.
 		var read record
 		records = slices.DeleteFunc(records, func(r record) bool {
 			if r.ticket == receipt.Ticket {
@@ -216,6 +215,10 @@ func (s *State) insert(r record) {
 	from, to := s.span(r.Subject)
 	if from == to {
 		s.subjects++
+	}
+	// A read that is recorded again was not answered from its earlier record.
+	if i := slices.IndexFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }); i >= 0 && r.ticket != 0 {
+		s.records, to = slices.Delete(s.records, from+i, from+i+1), to-1
 	}
 	s.records = slices.Insert(s.records, to, r)
 	if to-from >= maxPerSubject {
