@@ -47,6 +47,9 @@ func (s *Store) confirmedMap() *cluster.Map {
 
 // place makes the node's replicas those that the map gives it, until ctx ends.
 func (s *Store) place(ctx context.Context) {
+	// A partition with no live replica may still have keys: an unfinished copy, or
+	// a checkpoint that the log has left behind.
+	var erased [cluster.MaxPartitions]bool
 	for sleep(ctx, reviewEvery) {
 		m := s.confirmedMap()
 		if m == nil {
@@ -55,7 +58,8 @@ func (s *Store) place(ctx context.Context) {
 		since := uint64(s.Directory.Stamp().Position) + 1
 		var lacking []int
 		for number, r := range s.live.Load()[:len(m.Partitions)] {
-			switch holds := m.Partitions[number].Holds(s.Self.ID); {
+			holds := m.Partitions[number].Holds(s.Self.ID)
+			switch {
 			case holds && r != nil:
 				r.heldSince.CompareAndSwap(0, since)
 			case holds:
@@ -63,7 +67,10 @@ func (s *Store) place(ctx context.Context) {
 			case r != nil:
 				s.withdraw(r)
 				s.erase(number)
+			case !erased[number]:
+				s.erase(number)
 			}
+			erased[number] = !holds
 		}
 		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 		s.acquireAll(ctx, lacking[:min(len(lacking), copiesPerFlush)])
@@ -72,7 +79,15 @@ func (s *Store) place(ctx context.Context) {
 
 func (s *Store) erase(partition int) {
 	lower, upper := bounds(partition)
-	if err := s.db.DeleteRange(lower, upper, pebble.NoSync); err != nil {
+	found := false
+	err := pebbledb.Scan(s.db, lower, upper, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	if found {
+		err = s.db.DeleteRange(lower, upper, pebble.NoSync)
+	}
+	if err != nil {
 		s.Env.Fatal(err)
 	}
 	s.orphans.suspectAll()
