@@ -6,6 +6,7 @@
 package world
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -149,9 +150,7 @@ func (w *world) record(op history.Op, via *host) {
 	if op.Code != "" {
 		w.reach("answer: " + op.Code)
 	}
-	if w.trace {
-		w.logf("%v: %v", via, op)
-	}
+	w.tracef("%v: %v", via, op)
 }
 
 func (w *world) reach(name string) { w.reached[name]++ }
@@ -184,22 +183,30 @@ func (w *world) logf(format string, args ...any) {
 	print(fmt.Sprintf("%10.6f ", time.Since(w.began).Seconds()), strings.TrimSpace(fmt.Sprintf(format, args...)), "\n")
 }
 
+// tracef formats its line whether or not it is wanted, so that tracing changes nothing.
+func (w *world) tracef(format string, args ...any) {
+	if line := fmt.Sprintf(format, args...); w.trace {
+		w.logf("%s", line)
+	}
+}
+
 // Write takes a line of a node's log.
 func (w *world) Write(line []byte) (int, error) {
-	w.logf("    %s", line)
+	if bytes.HasPrefix(line, []byte("level=DEBUG")) {
+		w.tracef("%s", line)
+	} else {
+		w.logf("%s", line)
+	}
 	return len(line), nil
 }
 
 func (w *world) newLogger() *slog.Logger {
-	options := &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.TimeKey {
 			return slog.Attr{}
 		}
 		return a
 	}}
-	if w.trace {
-		options.Level = slog.LevelDebug
-	}
 	return slog.New(slog.NewTextHandler(w, options))
 }
 
