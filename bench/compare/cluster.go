@@ -45,6 +45,7 @@ type cluster struct {
 const (
 	startTimeout = 10 * time.Minute // a baseline may have to be installed first
 	stopTimeout  = time.Minute
+	swarmSetUp   = 3 * time.Second // from a seeded swarm's launch until it can start
 )
 
 // pinned returns a command that runs on some CPUs only, and gets SIGTERM when ctx ends.
@@ -129,6 +130,19 @@ func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64
 	} else {
 		argv = append(argv, "--check")
 	}
+	failure := make(chan error, 1)
+	if c.fail && !cl.seeded {
+		// Seeding takes an unknown time, and the kill must fall at a known one.
+		seed := []string{c.program, "swarm", "--cluster", cl.file(), "--workload", r.workload, "--seed", fmt.Sprint(r.round), "--seed-only"}
+		if output, err := pinned(ctx, c.agentCPUs, slices.Concat(seed, c.swarmArgs)...).CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("seeding: %w\n%s", err, output)
+		}
+		start := time.Now().Add(swarmSetUp)
+		argv, cl.seeded = append(argv, "--start-at", start.Format(time.RFC3339Nano)), true
+		go func() { failure <- c.killLeader(ctx, cl, start) }()
+	} else {
+		failure <- nil
+	}
 	if cl.seeded {
 		argv = append(argv, "--no-seed")
 	}
@@ -138,6 +152,7 @@ func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64
 	if err = errors.Join(err, os.WriteFile(base+".txt", output, 0o644)); err != nil {
 		err = fmt.Errorf("%w; see %s.txt", err, base)
 	}
+	err = errors.Join(err, <-failure)
 	report, readErr := swarm.ReadReport(base + ".json")
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

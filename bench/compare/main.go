@@ -12,6 +12,8 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -28,6 +30,7 @@ type comparison struct {
 	loads                 []float64
 	outDir, dataDir       string
 	swarmArgs             []string
+	reuse, fail           bool
 
 	program string // the readgate of this checkout
 	runs    []run
@@ -42,6 +45,8 @@ func main() {
 		"what to run; NAME=PATH is another build of readgate")
 	pflag.StringSliceVar(&c.workloads, "workloads", []string{"peak"}, "what to run on each")
 	pflag.Float64SliceVar(&c.loads, "loads", nil, "run these load factors, in place of the search for the highest")
+	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first")
+	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
 	pflag.IntVar(&c.rounds, "rounds", 3, "how often to run everything")
 	pflag.DurationVar(&c.duration, "duration", 30*time.Second, "measured time of each run")
 	pflag.DurationVar(&c.warmup, "warmup", 10*time.Second, "time before it")
@@ -77,18 +82,22 @@ func (c *comparison) run(ctx context.Context) error {
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", c.program, "./cmd/readgate").CombinedOutput(); err != nil {
 		return fmt.Errorf("building readgate: %w\n%s", err, output)
 	}
+	perCluster := 1
+	if c.reuse {
+		perCluster = max(len(c.workloads), 1)
+	}
 	var failures []error
 	for round := 1; round <= c.rounds; round++ {
-		for _, workload := range c.workloads {
+		for workloads := range slices.Chunk(c.workloads, perCluster) {
 			for _, spec := range c.systems {
 				s := parseSystem(spec, c.program)
-				err := c.series(ctx, s, workload, round)
+				err := c.onFreshCluster(ctx, s, workloads, round)
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
 				if err != nil {
 					log.Printf("%s failed: %v", s.name, err)
-					failures = append(failures, fmt.Errorf("%s on %s, round %d: %w", s.name, workload, round, err))
+					failures = append(failures, fmt.Errorf("%s on %s, round %d: %w", s.name, strings.Join(workloads, ","), round, err))
 				}
 			}
 		}
@@ -96,13 +105,21 @@ func (c *comparison) run(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// series starts a system on an empty disk and runs one workload at several loads.
-func (c *comparison) series(ctx context.Context, s system, workload string, round int) error {
+// onFreshCluster starts a system on an empty disk and runs the workloads in turn.
+func (c *comparison) onFreshCluster(ctx context.Context, s system, workloads []string, round int) error {
 	cluster, err := c.start(ctx, s)
 	if err != nil {
 		return err
 	}
-	defer cluster.stop()
+	defer func() { cluster.stop() }()
+	for _, workload := range workloads {
+		err = errors.Join(err, c.series(ctx, cluster, s, workload, round))
+	}
+	return err
+}
+
+// series runs one workload at several loads.
+func (c *comparison) series(ctx context.Context, cluster *cluster, s system, workload string, round int) error {
 	measure := func(load float64) (bool, error) {
 		r := run{system: s.name, workload: workload, round: round}
 		var err error

@@ -75,8 +75,15 @@ func (r run) cells() []cell {
 		{"swarm_cores", r.Swarm.CPUSeconds / float64(r.Seconds)},
 		{"server_rss_mb", r.Servers.RSSBytes / 1e6}, {"largest_rss_mb", r.Servers.LargestRSSBytes / 1e6}, {"disk_mb", r.diskBytes / 1e6},
 		{"failed", t.Failed}, {"checked_requests", c.Requests}, {"violations", c.Violations},
-		{"rejections", c.Rejections}, {"needless", c.Needless},
+		{"rejections", c.Rejections}, {"needless", c.Needless}, {"longest_gap_ms", t.LongestGapMillis}, {"errors", sum(t.Errors)},
 	}
+}
+
+func sum(counts map[string]int64) (total int64) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
 }
 
 func writeCSV(path string, runs []run) error {
