@@ -1,4 +1,4 @@
-// Command sim runs the seeded simulation; see docs/simulation.md.
+// Command sim runs the seeded simulation; see README.md.
 //
 // It builds package world with an edited Go runtime, and runs each seed in a
 // process of its own.
@@ -54,7 +54,7 @@ func (c *campaign) verify(ctx context.Context) error {
 	for _, p := range probes {
 		times[p.name] = 0
 	}
-	for r, err := range c.run(ctx, probeEdits()) {
+	for r, err := range c.run(ctx, c.probeEdits(ctx)) {
 		if err == nil && (r.failure != "" || c.trace) {
 			err = c.keep(r)
 		}

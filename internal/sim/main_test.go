@@ -22,7 +22,7 @@ func TestAFewSeedsPass(t *testing.T) {
 func TestASeedRepeatsExactly(t *testing.T) {
 	c := newCampaign(t, 1)
 	c.trace = true
-	binary, err := build(t.Context(), t.TempDir(), probeEdits())
+	binary, err := build(t.Context(), t.TempDir(), c.probeEdits(t.Context()))
 	if err != nil {
 		t.Fatal(err)
 	}

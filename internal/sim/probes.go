@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+)
 
 const (
 	consensusPackage = "readgate/internal/consensus"
@@ -21,8 +24,8 @@ var probes = []probe{
 	{"stale view refreshed", gatewayPackage, "case sequencer.Behind:\n"},
 	{"checks refreshed", gatewayPackage, "case sequencer.Moved:\n"},
 	{"blob staged again", gatewayPackage, "case sequencer.Restage:\n"},
-	{"read older than the window", gatewayPackage, "case answer.Status == sequencer.Moved:\n"},
-	{"read shed", gatewayPackage, "case answer.Status == sequencer.Shed:\n"},
+	{"read older than the window", gatewayPackage, "answer.Status == sequencer.Moved {\n"},
+	{"read shed", gatewayPackage, "answer.Status == sequencer.Shed {\n"},
 	{"partition copied", partitionPackage, "copied, feed := r.at.index, s.Peer.Feed()\n"},
 	{"replica behind the cut", partitionPackage, "case errors.Is(err, consensus.ErrCut):\n"},
 	{"blob repaired", partitionPackage, "stored := make(chan error, 1)\n"},
@@ -40,9 +43,16 @@ var probes = []probe{
 	{"damaged files set aside", "readgate/internal/node", "aside := files.PathJoin(dir, setAsideDir)\n"},
 }
 
-func probeEdits() (edits []edit) {
+// probeEdits leaves out, with a warning, any probe that no longer fits the code.
+func (c *campaign) probeEdits(ctx context.Context) (edits []edit) {
+	trial := newSources(ctx)
 	for _, p := range probes {
-		edits = append(edits, after(p.pkg, p.anchor, fmt.Sprintf("println(%q);", reachedPrefix+p.name)))
+		e := after(p.pkg, p.anchor, fmt.Sprintf("println(%q);", reachedPrefix+p.name))
+		if err := trial.apply(e); err != nil {
+			fmt.Fprintf(c.out, "not counting %q: %v\n", p.name, err)
+			continue
+		}
+		edits = append(edits, e)
 	}
 	return edits
 }
