@@ -164,17 +164,17 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 		delete(r.missing, e.Owner)
 		if old.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
-			r.set(key, wire.Marshal(&oldChain{old.version, old.chainBytes, h.Time}))
-			r.at.historyBytes += old.chainBytes
+			r.set(key, wire.Marshal(&oldChain{old.chain, h.Time}))
+			r.at.historyBytes += old.bytes
 		}
 	}
 	if rev.Form == event.Staged {
-		now.staged, now.blob, now.chainBytes = true, rev.Blob, int64(rev.Bytes)
+		now.staged, now.blob, now.bytes = true, rev.Blob, int64(rev.Bytes)
 		if !r.store.blobs.Has(rev.Blob) {
 			r.miss(missingBlob{rev.Blob, e.Position, time.Now()})
 		}
 	}
-	now.version, now.chainBytes = e.Position, now.chainBytes+int64(len(e.Body))
+	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
 	stored := link{e.Position, wire.Marshal(rev)}
 	now.links, r.linkBytes = append(now.links, stored), r.linkBytes+stored.bytes()
 	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}

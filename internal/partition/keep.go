@@ -128,7 +128,6 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	var keys [][]byte
 	var blobs []blob.ID
 	var freed int64
-	var inner error
 	var reached trimmed
 	held := s.holds.oldest()
 	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain, _ int) bool {
@@ -139,15 +138,15 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 		reached.to = ended
 		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
 		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
-		inner = each(s, r.revisionKey(shard, 0), r.revisionKey(shard, chain.last+1), func(key []byte, rev *Revision, _ int) bool {
-			if keys = append(keys, bytes.Clone(key)); rev.Form == event.Staged {
-				blobs = append(blobs, rev.Blob)
-			}
-			return true
-		})
-		return inner == nil
+		for _, l := range chain.links {
+			keys = append(keys, r.revisionKey(shard, l.version))
+		}
+		if chain.staged {
+			blobs = append(blobs, chain.blob)
+		}
+		return true
 	})
-	if err = cmp.Or(err, inner); err != nil {
+	if err != nil {
 		return err
 	}
 	_ = r.with(func() { // if it has gone, the sweep finds its blobs

@@ -59,19 +59,40 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 
 // A head is a shard's current version. A deleted shard keeps one.
 type head struct {
-	version    readgate.Position
-	exists     bool
-	staged     bool // its chain starts with blob
-	blob       blob.ID
-	chainBytes int64
-	// links are the revisions of its chain that were applied while it was in
-	// memory. They are not stored with it: they spare a read the database.
-	links []link
+	version readgate.Position
+	exists  bool
+	chain
+}
+
+func (h *head) Fields(c *wire.Codec) {
+	wire.Int(c, &h.version)
+	c.Bool(&h.exists)
+	h.chain.Fields(c)
+}
+
+// A chain is a whole revision and the deltas after it.
+type chain struct {
+	staged bool // it starts with blob
+	blob   blob.ID
+	bytes  int64
+	links  []link
 }
 
 type link struct {
-	version  readgate.Position
+	version readgate.Position
+	// revision is set if it was applied while the chain was in memory. It is not
+	// stored here: it spares a read the database.
 	revision []byte
+}
+
+func (ch *chain) Fields(c *wire.Codec) {
+	if c.Bool(&ch.staged); ch.staged {
+		ch.blob.Fields(c)
+	}
+	wire.Int(c, &ch.bytes)
+	for i := range wire.Len(c, &ch.links) {
+		wire.Int(c, &ch.links[i].version)
+	}
 }
 
 // headBytes is roughly the memory that a head takes without its links.
@@ -85,15 +106,6 @@ func (h *head) linkBytes() (n int) {
 }
 
 func (l link) bytes() int { return cap(l.revision) + 48 }
-
-func (h *head) Fields(c *wire.Codec) {
-	wire.Int(c, &h.version)
-	c.Bool(&h.exists)
-	if c.Bool(&h.staged); h.staged {
-		h.blob.Fields(c)
-	}
-	wire.Int(c, &h.chainBytes)
-}
 
 // A Revision is a stored version of a shard.
 type Revision struct {
@@ -109,14 +121,12 @@ func (r *Revision) Fields(c *wire.Codec) {
 
 // An oldChain is history: revisions that the current version does not need.
 type oldChain struct {
-	last  readgate.Position
-	bytes int64
+	chain
 	ended time.Duration // in log time
 }
 
 func (o *oldChain) Fields(c *wire.Codec) {
-	wire.Int(c, &o.last)
-	wire.Int(c, &o.bytes)
+	o.chain.Fields(c)
 	wire.Int(c, &o.ended)
 }
 

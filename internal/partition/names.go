@@ -66,7 +66,7 @@ func (q *namesQuery) answer(r *replica) (*namesPage, error) {
 		return page, nil
 	}
 	return page, r.with(func() {
-		r.scan(r.batch, r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
+		r.scan(r.reader(), r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
 			if page.more = len(page.shards) >= max(1, q.limit); !page.more {
 				page.shards = append(page.shards, string(key[2:]))
 			}

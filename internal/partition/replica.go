@@ -20,7 +20,7 @@ import (
 // A replica is this node's copy of one partition.
 //
 // What it has applied since its last checkpoint is in memory only: sessions and
-// heads in maps, the rest in an indexed batch, through which all reads go. So a
+// heads in maps, the rest in a batch, through which all reads go. So a
 // session that lives for a second costs one write, however much it reads.
 type replica struct {
 	store  *Store
@@ -44,6 +44,7 @@ type replica struct {
 	// Store.applying, and not mu, guards at.index and at.stamp.
 	at         checkpoint
 	batch      *pebble.Batch // nil once the replica has been dropped
+	fresh      *pebble.Batch // later writes, which are indexed only if something reads
 	sessions   map[readgate.ID]*cachedSession
 	heads      map[readgate.ID]head
 	linkBytes  int // in heads
@@ -70,7 +71,7 @@ type missingBlob struct {
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
 	r := &replica{
-		store: s, number: number, batch: s.db.NewIndexedBatch(),
+		store: s, number: number, batch: s.db.NewIndexedBatch(), fresh: s.db.NewBatch(),
 		sessions: map[readgate.ID]*cachedSession{}, heads: map[readgate.ID]head{},
 		dirtyHeads: map[readgate.ID]struct{}{}, missing: map[readgate.ID]missingBlob{},
 	}
@@ -139,12 +140,21 @@ func (r *replica) decode(value []byte, into wire.Message) bool {
 
 // get reads a record, and reports whether there is one.
 func (r *replica) get(key []byte, into wire.Message) bool {
-	value, found, err := pebbledb.Get(r.batch, key)
+	value, found, err := pebbledb.Get(r.reader(), key)
 	return r.check(err) && found && r.decode(value, into)
 }
 
-func (r *replica) set(key, value []byte) { r.check(r.batch.Set(key, value, nil)) }
-func (r *replica) delete(key []byte)     { r.check(r.batch.Delete(key, nil)) }
+// reader returns the database as it will be after the next checkpoint.
+func (r *replica) reader() pebble.Reader {
+	if !r.fresh.Empty() {
+		r.check(r.batch.Apply(r.fresh, nil))
+		r.fresh.Reset()
+	}
+	return r.batch
+}
+
+func (r *replica) set(key, value []byte) { r.check(r.fresh.Set(key, value, nil)) }
+func (r *replica) delete(key []byte)     { r.check(r.fresh.Delete(key, nil)) }
 
 func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
 	r.check(pebbledb.Scan(from, lower, upper, visit))
@@ -160,7 +170,7 @@ func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
 		if !r.known.mayHave(id) {
 			break
 		}
-		value, found, err := pebbledb.Get(r.batch, r.key(t, id[:]...))
+		value, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
 		if r.check(err) && found && r.decode(value, s) {
 			s.storedIn, s.storedBytes = t, len(value)
 			break
@@ -177,7 +187,7 @@ func (r *replica) head(shard readgate.ID) head {
 	if !ok {
 		var stored head
 		r.get(r.key(heads, shard[:]...), &stored)
-		h, r.heads[shard] = stored, stored
+		h, r.heads[shard], r.linkBytes = stored, stored, r.linkBytes+stored.linkBytes()
 	}
 	return h
 }
@@ -228,8 +238,11 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		clear(r.dirtyHeads)
 		r.set(r.key(checkpoints), wire.Marshal(&r.at))
 		if r.err == nil {
-			r.check(errors.Join(r.batch.Commit(pebble.NoSync), r.batch.Close()))
-			r.batch, index = r.store.db.NewIndexedBatch(), r.at.index
+			all := r.store.db.NewBatch()
+			r.check(errors.Join(all.Apply(r.batch, nil), all.Apply(r.fresh, nil), all.Commit(pebble.NoSync), all.Close()))
+			r.batch.Reset()
+			r.fresh.Reset()
+			index = r.at.index
 			r.evict()
 		}
 	})
@@ -267,7 +280,7 @@ func (r *replica) evict() {
 // revision reads one version of a shard whose head is h, and reports whether it is kept.
 func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
 	for _, l := range slices.Backward(h.links) {
-		if l.version == version {
+		if l.version == version && l.revision != nil {
 			return r.decode(l.revision, into)
 		}
 	}
@@ -279,7 +292,7 @@ func (r *replica) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.batch != nil {
-		r.check(r.batch.Close())
+		r.check(errors.Join(r.batch.Close(), r.fresh.Close()))
 	}
 	r.batch, r.sessions, r.heads = nil, nil, nil
 }

@@ -192,7 +192,7 @@ func (r *replica) blob(id blob.ID) ([]byte, error) {
 }
 
 func (r *replica) eachRevision(shard readgate.ID, visit func(readgate.Position, *Revision)) {
-	r.scan(r.batch, r.revisionKey(shard, 0), r.revisionKey(shard, 1<<63), func(key, value []byte) bool {
+	r.scan(r.reader(), r.revisionKey(shard, 0), r.revisionKey(shard, 1<<63), func(key, value []byte) bool {
 		var rev Revision
 		if r.decode(bytes.Clone(value), &rev) {
 			visit(readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:])), &rev)

@@ -154,7 +154,7 @@ func (q *snapshotQuery) fill(r *replica, page *SnapshotPage) {
 		version = 0
 	}
 	shards := 0
-	r.scan(r.batch, r.key(revisions, q.from[:]...), r.key(revisions+1), func(key, value []byte) bool {
+	r.scan(r.reader(), r.key(revisions, q.from[:]...), r.key(revisions+1), func(key, value []byte) bool {
 		if id := key[2 : 2+len(shard)]; !bytes.Equal(id, shard[:]) {
 			finishShard()
 			if shard, shards = readgate.ID(id), shards+1; shards > snapshotPageShards {

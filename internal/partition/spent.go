@@ -55,7 +55,7 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	return page, r.with(func() {
 		for _, t := range []table{outcomes, expiredKeys} {
 			read := 0
-			r.scan(r.batch, r.key(t, q.from[:]...), r.key(t+1), func(key, value []byte) bool {
+			r.scan(r.reader(), r.key(t, q.from[:]...), r.key(t+1), func(key, value []byte) bool {
 				id := readgate.ID(key[2:])
 				if page.More && bytes.Compare(id[:], page.Next[:]) >= 0 {
 					return false

@@ -91,7 +91,8 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 		DisableWAL:   true, // the sequencer's log is the write-ahead log
 		CacheSize:    memoryBytes,
 		MemTableSize: uint64(memoryBytes / 4), MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 1000, LBaseMaxBytes: 256 << 20,
+		// Requests seldom read the database, so it is tuned to rewrite little.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000, LBaseMaxBytes: 2 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
