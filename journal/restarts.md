@@ -1,0 +1,35 @@
+# Coming back on a disk that may be old
+
+## The problem
+
+A node may be restarted by the same command on its own disk, an older copy or an empty one, and cannot tell which.
+Raft assumes that it can: a member that forgets a vote can elect two leaders, and one that forgets entries can help
+elect a leader that lacks a committed one. etcd's library also panics when a heartbeat commits past the end of the log.
+
+## Options
+
+These were weighed by argument, and only the last was built.
+
+1. **Trust the disk unless it is empty.** Wrong on an older copy.
+2. **Keep the Raft ID, and stay mute until caught up**, as in Viewstamped Replication's recovery. The leader still holds
+   the old match index for that ID and never lowers it within a term, so every restart would need a forced change of
+   leader, or a patched library.
+3. **Compare with what peers remember, and keep the ID if the disk is no older.** Peers may have restarted and forgotten
+   too, and a copy taken just before a vote looks current.
+4. **Always take a new ID if the others have a majority.** A new member has promised nothing. It may even keep the old
+   log, since Raft copes with a follower that holds any entries. The price is three configuration changes for each restart.
+
+Option 4 cannot be the whole answer: when every node lost power, someone's disk has to count. Then option 3 applies,
+with two more guards: the node votes in no term that a peer has seen, and a member with a shorter log lets the others stand first.
+
+## Surprises
+
+- Raft ignores a snapshot whose configuration does not name the receiver. Ours is of the log's *start*, which is from
+  before the new member was added, so the sender adds the receiver to it as a learner.
+- A node can resume its old seat while a map that grants it a new one is still uncommitted. Switching then would drop
+  the majority that it has just restored, so a node that is running keeps its seat and the map follows it.
+- Raft draws its election timeout from one to two leases. With a lease long enough for a loaded machine, a split vote
+  would miss the 0.7 s target. Followers are therefore not ticked: the member keeps its own timer of 300 to 400 ms, and
+  stands at once when the leader's connections break. Pre-vote makes a false alarm harmless.
+- A leader that could send but not hear took 790 ms to replace in simulated time, because followers only began to wait
+  after it had stepped down. It now stands for election at once, which tells them.
