@@ -1,0 +1,14 @@
+package consensus
+
+import (
+	"testing"
+
+	"readgate/internal/wire/wiretest"
+)
+
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f,
+		new(envelope), new(pulse), new(echo), new(roll), new(stream), new(submission), new(verdicts),
+		new(feedRequest), new(Entry), new(Stretch), new(removal), new(state), new(RestoreStep),
+	)
+}

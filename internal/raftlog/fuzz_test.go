@@ -1,0 +1,25 @@
+package raftlog
+
+import (
+	"testing"
+
+	"readgate/internal/cluster"
+	"readgate/internal/wire"
+	"readgate/internal/wire/wiretest"
+)
+
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f,
+		new(Mark), new(Standing), new(loadedMeta),
+	)
+}
+
+// loadedMeta is a meta as load prepares it.
+type loadedMeta struct{ meta }
+
+func (m *loadedMeta) Fields(c *wire.Codec) {
+	if c.Reading() {
+		m.peers = map[cluster.NodeID]Mark{}
+	}
+	m.meta.Fields(c)
+}
