@@ -19,6 +19,8 @@ import (
 const (
 	cutPointEvery      = time.Second
 	cutPointEveryBytes = 16 << 20
+	// maxCutPoints bounds them while the log is kept for an absent node. Each holds a map.
+	maxCutPoints = 256
 )
 
 // applied is what a member derives from the committed log.
@@ -79,7 +81,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		}
 	}
 	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= cutPointEveryBytes {
-		a.cutPoints = append(a.cutPoints, snapshotOf(a.index, a.term, a.conf, a.state))
+		a.addCutPoint()
 		a.pointTime, a.pointBytes = a.stamp.Time, 0
 	}
 	if a.writes == nil {
@@ -89,6 +91,25 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		sequencer.Observe(a.writes, &batch.Event)
 	}
 	return batch.Err()
+}
+
+// addCutPoint makes room, if need be, by dropping the point whose neighbours are
+// closest, so that those left are spread over the whole log.
+func (a *applied) addCutPoint() {
+	a.cutPoints = append(a.cutPoints, snapshotOf(a.index, a.term, a.conf, a.state))
+	if len(a.cutPoints) <= maxCutPoints {
+		return
+	}
+	gap := func(i int) uint64 {
+		return a.cutPoints[i+1].GetMetadata().GetIndex() - a.cutPoints[i-1].GetMetadata().GetIndex()
+	}
+	spare := 1
+	for i := 2; i < maxCutPoints; i++ {
+		if gap(i) < gap(spare) {
+			spare = i
+		}
+	}
+	a.cutPoints = slices.Delete(a.cutPoints, spare, spare+1)
 }
 
 // unseats reports whether a change promotes a seat in place of a voter; see seat.go.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,6 +24,8 @@ const (
 	maxBatchBytes    = 1 << 20
 	maxBatchesFlying = 4
 	maxWaitingBytes  = 64 << 20
+	// forgetClientAfter is far longer than a repeated submission can be on its way.
+	forgetClientAfter = time.Hour
 	// activityShare is the window of writes' size over that of sessions and keys.
 	activityShare = 32
 )
@@ -36,13 +39,19 @@ type office struct {
 	opened    time.Time
 	openedAt  time.Duration // in log time
 
-	latest       map[uint64]uint64 // by client, the number of its last submission
+	latest       map[uint64]admitted // by client
 	waiting      []*submission
 	waitingBytes int
 	flying       []flight
 	proposed     time.Time
 	pace         time.Duration
 	op           sequencer.Op // reused
+}
+
+// admitted is a client's last submission.
+type admitted struct {
+	number uint64
+	at     time.Time
 }
 
 // A flight is a proposed batch, and what to tell its clients when it commits.
@@ -61,15 +70,18 @@ func openOffice(m *member) *office {
 	return &office{
 		member: m, steward: newSteward(a.cluster), term: a.term,
 		sequencer: sequencer.New(a.stamp.Position, a.lendWindow(), max(2, m.WindowSize/activityShare)),
-		opened:    time.Now(), openedAt: a.stamp.Time, latest: map[uint64]uint64{},
+		opened:    time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
 	}
 }
 
 func (o *office) admit(s *submission) {
-	if s.term != o.term || s.number <= o.latest[s.client] || o.waitingBytes > maxWaitingBytes {
+	if s.term != o.term || s.number <= o.latest[s.client].number || o.waitingBytes > maxWaitingBytes {
 		return
 	}
-	o.latest[s.client] = s.number
+	if s.number == 1 { // a node has started: forget those that stopped long ago
+		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > forgetClientAfter })
+	}
+	o.latest[s.client] = admitted{s.number, time.Now()}
 	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
 }
 
