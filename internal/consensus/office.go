@@ -122,7 +122,7 @@ func (o *office) propose() time.Duration {
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
 		o.stand("a batch was dropped: " + err.Error())
-		o.member.office = nil
+		o.office = nil
 	}
 	return 0
 }

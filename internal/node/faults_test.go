@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -26,7 +27,10 @@ type stage struct {
 
 	mu    sync.Mutex
 	drops []drop
+	sent  map[rpc.Kind]traffic
 }
+
+type traffic struct{ frames, bytes int }
 
 type drop struct {
 	from, to int // or anyNode
@@ -42,7 +46,7 @@ const hop = time.Millisecond
 func play(t *testing.T, options nodetest.Options, test func(*stage)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s, configure := &stage{t: t}, options.Configure
+		s, configure := &stage{t: t, sent: map[rpc.Kind]traffic{}}, options.Configure
 		options.Configure = func(cfg *node.Config) {
 			if cfg.Network = (lossy{cfg.Network, s, int(cfg.ID)}); configure != nil {
 				configure(cfg)
@@ -73,8 +77,10 @@ type lossy struct {
 
 func (l lossy) Send(to string, lane transport.Lane, frame []byte) bool {
 	l.stage.mu.Lock()
+	kind := rpc.Kind(frame[0])
+	l.stage.sent[kind] = traffic{l.stage.sent[kind].frames + 1, l.stage.sent[kind].bytes + len(frame)}
 	lost := slices.ContainsFunc(l.stage.drops, func(d drop) bool {
-		return d.kind == rpc.Kind(frame[0]) && (d.from == anyNode || d.from == l.node) && (d.to == anyNode || nodetest.Address(d.to) == to)
+		return d.kind == kind && (d.from == anyNode || d.from == l.node) && (d.to == anyNode || nodetest.Address(d.to) == to)
 	})
 	l.stage.mu.Unlock()
 	return lost || l.Network.Send(to, lane, frame)
@@ -92,6 +98,17 @@ func (s *stage) lose(kind rpc.Kind, from, to int) (mend func()) {
 		defer s.mu.Unlock()
 		s.drops = slices.DeleteFunc(s.drops, func(other drop) bool { return other == d })
 	}
+}
+
+// measure returns what nodes send each other while f runs, by kind.
+func (s *stage) measure(f func()) map[rpc.Kind]traffic {
+	s.mu.Lock()
+	clear(s.sent)
+	s.mu.Unlock()
+	f()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.sent)
 }
 
 // roles returns the leader and two other members of the sequencer.

@@ -80,7 +80,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	}
 	r.reach(r.at.stamp)
 	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
-	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
+	r.scan(s.db, r.key(heads), r.key(heads+1), func(_, value []byte) bool {
 		var h head
 		if r.decode(value, &h) && h.staged && !s.blobs.Has(h.blob) {
 			r.miss(missingBlob{id: h.blob, version: h.version})

@@ -258,7 +258,8 @@ func (l *Log) fromMemory(lo, hi uint64, add func(*pb.Entry) bool) (onDisk uint64
 	case lo <= l.evicted:
 		return l.evicted, nil
 	}
-	for i := lo; i < hi && add(l.slots[i-l.first()].entry); i++ {
+	for lo < hi && add(l.slots[lo-l.first()].entry) {
+		lo++
 	}
 	return 0, nil
 }

@@ -82,7 +82,7 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 					}
 				}
 			},
-			"change of leader": func(t *rapid.T) {
+			"change of leader": func(*rapid.T) {
 				for batch := event.Open(s.Close()); batch.Next(); {
 					Observe(follower, &batch.Event)
 				}

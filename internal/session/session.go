@@ -245,7 +245,8 @@ func (s *State) span(subject readgate.Subject) (from, to int) {
 			hi = mid
 		}
 	}
-	for to = from; to < len(s.records) && s.records[to].Subject == subject; to++ {
+	for to = from; to < len(s.records) && s.records[to].Subject == subject; {
+		to++
 	}
 	return from, to
 }

@@ -122,9 +122,11 @@ func (s *Script) gateway(node string) *gateway.Gateway {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.turn++; nodes[s.turn%len(nodes)] == nil; s.turn++ {
+	for {
+		if s.turn++; nodes[s.turn%len(nodes)] != nil {
+			return nodes[s.turn%len(nodes)].Gateway()
+		}
 	}
-	return nodes[s.turn%len(nodes)].Gateway()
 }
 
 func (s *Script) label(version readgate.Position) string {
