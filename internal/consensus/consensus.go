@@ -67,6 +67,7 @@ type Peer struct {
 	inbox     chan func()
 	durable   durableQueue
 	committed watermark.Mark // the log index applied here
+	sorted    sortedCache
 	silent    atomic.Pointer[[]cluster.NodeID]
 	voting    atomic.Bool
 	stop      context.CancelFunc

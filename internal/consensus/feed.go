@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -17,48 +19,57 @@ import (
 // ErrCut means that the log no longer reaches back to the entries asked for.
 const ErrCut rpc.Error = "the log has been cut beyond that index"
 
-const errNothingNew rpc.Error = "nothing new has committed"
+const (
+	errNothingNew rpc.Error = "nothing new has committed"
+	errNoSource   rpc.Error = "no other member is up"
+)
 
 const (
 	// feedPatience is how long a source may have nothing new before another is
 	// tried. Even an idle leader commits a batch more often.
-	feedPatience     = idleBatchEvery + 100*time.Millisecond
+	feedPatience = idleBatchEvery + 100*time.Millisecond
+	// feedHedgeAfter is how long it may withhold what is known to have committed.
+	feedHedgeAfter = 25 * time.Millisecond
+	// feedGrudge is how long a source that has failed is passed over.
+	feedGrudge       = 2 * time.Second
 	feedStretchBytes = 2 << 20
+	// sortedBatches is how many batches a member keeps sorted for its subscribers.
+	sortedBatches = 16
 )
 
 // A Feed follows the committed log: from this node's own copy if that keeps up,
 // and else from a member, which sends only the partitions asked for.
 type Feed struct {
-	peer   *Peer
-	source int // counts failures, to take the members in turn
+	peer *Peer
+	// reached is the log time that its last stretch brought it to, or 0 if more had committed.
+	reached  time.Duration
+	failed   string // the last source to fail
+	failedAt time.Time
 }
 
 // Feed returns a new feed, for use by one goroutine.
-func (p *Peer) Feed() *Feed { return &Feed{peer: p, source: int(p.Self.ID)} }
+func (p *Peer) Feed() *Feed { return &Feed{peer: p} }
 
 // Next waits for entries after an index. They hold at least the events of the
-// given partitions. It fails only with ErrCut, or when ctx ends.
+// given partitions, each partition's in order. It fails only with ErrCut, or
+// when ctx ends.
 func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.PartitionSet) (*Stretch, error) {
 	p := f.peer
 	for {
-		var err error
-		stretch := new(Stretch)
+		var ownErr error
 		if p.Voting() || p.committed.Get() > after {
-			if stretch, err = p.read(ctx, after, nil); err == nil {
+			var stretch *Stretch
+			if stretch, ownErr = p.read(ctx, after, nil); ownErr == nil {
 				return stretch, nil
 			}
-			stretch = new(Stretch)
 		}
-		if members := f.members(); len(members) > 0 {
-			source := members[f.source%len(members)]
-			err = p.RPC.Call(ctx, feedPatience+50*time.Millisecond, source, rpc.Feed, &feedRequest{after, *partitions}, stretch)
-			if err == nil {
-				return stretch, nil
-			}
-			f.source++
-		}
-		if errors.Is(err, ErrCut) {
-			return nil, err
+		stretch, err := f.pull(ctx, &feedRequest{after, *partitions})
+		switch {
+		case err == nil:
+			f.reached = stretch.reaches()
+			return stretch, nil
+		case errors.Is(err, ErrCut), errors.Is(err, errNoSource) && errors.Is(ownErr, ErrCut):
+			return nil, ErrCut
 		}
 		select {
 		case <-time.After(2 * time.Millisecond):
@@ -68,14 +79,74 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 	}
 }
 
-// members returns the addresses of the other members that are not known to be down.
-func (f *Feed) members() (addresses []string) {
-	for _, n := range f.peer.Directory.Map().AllNodes() {
-		if n.Seat != 0 && n.ID != f.peer.Self.ID && !slices.Contains(f.peer.Silent(), n.ID) {
-			addresses = append(addresses, n.Address)
+// pull asks one member, and the next as well if the first has failed or is overdue.
+func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error) {
+	p, sources := f.peer, f.sources()
+	if len(sources) == 0 {
+		return nil, errNoSource
+	}
+	replies := make(chan rpc.Reply, len(sources))
+	calls := []uint64{p.RPC.Go(sources[0], rpc.Feed, request, replies)}
+	defer func() { p.RPC.Forget(calls...) }()
+	review := time.NewTicker(feedHedgeAfter)
+	defer review.Stop()
+	asked, owed := time.Now(), false
+	for failures, err := 0, error(nil); ; {
+		select {
+		case reply := <-replies:
+			stretch := new(Stretch)
+			if err = reply.Into(stretch); err != nil || reply.From != sources[0] {
+				f.failed, f.failedAt = sources[0], time.Now()
+			}
+			if failures++; err == nil || failures == len(sources) {
+				return stretch, err
+			}
+		case <-review.C:
+			overdue := owed || time.Since(asked) > feedPatience+feedHedgeAfter
+			if time.Since(asked) > feedPatience+feedHedgeAfter && len(calls) == len(sources) {
+				return nil, cmp.Or[error](err, rpc.ErrUnreachable)
+			}
+			if owed = f.reached != 0 && p.Directory.Stamp().Time > f.reached; !overdue {
+				continue
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if len(calls) < len(sources) {
+			calls, asked = append(calls, p.RPC.Go(sources[len(calls)], rpc.Feed, request, replies)), time.Now()
 		}
 	}
-	return addresses
+}
+
+// sources returns the other members that are not known to be down, best first.
+// Nodes share out the followers and spare the leader, which has the most to do.
+func (f *Feed) sources() []string {
+	p := f.peer
+	leader, _ := p.Directory.Leader()
+	var followers, last []string
+	for _, n := range p.Directory.Map().AllNodes() {
+		switch {
+		case n.Seat == 0 || n.ID == p.Self.ID || slices.Contains(p.Silent(), n.ID):
+		case n.Address == f.failed && time.Since(f.failedAt) < feedGrudge:
+			last = append(last, n.Address)
+		case n.ID == leader.Node:
+			last = slices.Insert(last, 0, n.Address)
+		default:
+			followers = append(followers, n.Address)
+		}
+	}
+	first := int(p.Self.ID) % max(1, len(followers))
+	return slices.Concat(followers[first:], followers[:first], last)
+}
+
+// reaches returns the log time of the stretch's end, or 0 if its source had more.
+func (s *Stretch) reaches() time.Duration {
+	for _, e := range slices.Backward(s.Entries) {
+		if len(e.Batch) > 0 && !s.More {
+			return event.Open(e.Batch).Header.Time
+		}
+	}
+	return 0
 }
 
 func (p *Peer) serveFeed(ctx context.Context, r *feedRequest) (*Stretch, error) {
@@ -105,10 +176,38 @@ func (p *Peer) read(ctx context.Context, after uint64, keep *cluster.PartitionSe
 			continue
 		}
 		if out.Batch = e.GetData(); keep != nil {
-			if out.Batch, err = event.Filter(out.Batch, keep); err != nil {
+			sorted, err := p.sorted.get(out.Index, out.Batch)
+			if err != nil {
 				return nil, err
 			}
+			out.Batch = sorted.Select(keep)
 		}
 	}
 	return stretch, nil
+}
+
+// A sortedCache has the latest committed batches sorted by partition. All
+// subscribers want a batch at the same moment, and only the first sorts it.
+type sortedCache [sortedBatches]struct {
+	mu    sync.Mutex
+	index uint64
+	batch *event.Sorted
+}
+
+func (c *sortedCache) get(index uint64, batch []byte) (*event.Sorted, error) {
+	slot := &c[index%sortedBatches]
+	slot.mu.Lock()
+	if index < slot.index { // for a node that is catching up, which must not hold up the rest
+		slot.mu.Unlock()
+		return event.Sort(batch)
+	}
+	defer slot.mu.Unlock()
+	if index > slot.index {
+		sorted, err := event.Sort(batch)
+		if err != nil {
+			return nil, err
+		}
+		slot.index, slot.batch = index, sorted
+	}
+	return slot.batch, nil
 }

@@ -116,17 +116,3 @@ func (r *Reader) Next() bool {
 
 // Err returns the reason, other than the batch's end, why Next returned false.
 func (r *Reader) Err() error { return r.codec.Finish() }
-
-// Filter returns the part of a batch that concerns some partitions.
-func Filter(batch []byte, keep *cluster.PartitionSet) ([]byte, error) {
-	r := Open(batch)
-	r.Header.Map = nil
-	out := wire.Writer(nil)
-	r.Header.Fields(&out)
-	for r.Next() {
-		if keep.Has(r.Event.Partition) {
-			r.Event.Fields(&out)
-		}
-	}
-	return out.Buffer(), r.Err()
-}
