@@ -48,11 +48,12 @@ const (
 
 // An Outcome is a decided commit. Its idempotency key gives the same one again.
 type Outcome struct {
-	Verdict  Verdict
-	Position Position
-	Stale    []Stale  // for StaleRead
-	Shards   []string // for UnreadTarget and NotYourTurn
-	Replayed bool
+	Verdict           Verdict
+	Position          Position
+	Stale             []Stale  // for StaleRead
+	Shards            []string // for UnreadTarget and NotYourTurn
+	Replayed          bool
+	RetryAfterSeconds int
 }
 
 // A Stale is a counted read whose subject has moved on.
