@@ -48,12 +48,11 @@ const (
 
 // An Outcome is a decided commit. Its idempotency key gives the same one again.
 type Outcome struct {
-	Verdict           Verdict
-	Position          Position
-	Stale             []Stale  // for StaleRead
-	Shards            []string // for UnreadTarget and NotYourTurn
-	Replayed          bool
-	RetryAfterSeconds int
+	Verdict  Verdict
+	Position Position
+	Stale    []Stale  // for StaleRead
+	Shards   []string // for UnreadTarget and NotYourTurn
+	Replayed bool
 }
 
 // A Stale is a counted read whose subject has moved on.

@@ -112,8 +112,6 @@ func (x *exchange) beginProblem(p *api.Problem) {
 	case p.Status == http.StatusUnauthorized:
 		x.set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
 		x.set("WWW-Authenticate", `Bearer realm="Readgate"`)
-	case p.Status == http.StatusConflict && x.caller.Outcome.RetryAfterSeconds > 0:
-		x.head = appendNumber(x.head, "Retry-After: ", uint64(x.caller.Outcome.RetryAfterSeconds), "\r\n")
 	case retryable(p.Status):
 		x.set("Retry-After", "1")
 	}

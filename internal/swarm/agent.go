@@ -206,9 +206,6 @@ func (a *agent) commit() ending {
 		}
 		return finished
 	case http.StatusConflict:
-		if a.habits.ObeyRetryAfter {
-			a.pace.await(a.elapsed() + a.retryAfter)
-		}
 		a.named = a.named[:0]
 		for _, stale := range r.op.Stale {
 			if !slices.Contains(a.names, stale.Shard) && plainShard.MatchString(stale.Shard) {

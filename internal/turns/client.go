@@ -121,7 +121,7 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	case outcome.Verdict == readgate.UnreadTarget: // no turn would help
 	case hot != nil:
 		r.Patience = patience(ctx, answerMargin)
-		outcome.RetryAfterSeconds = int(c.ask(ctx, r).RetryAfter.Round(time.Second).Seconds())
+		c.ask(ctx, r)
 	case contested || r.Reads != nil:
 		c.tell(r)
 	}

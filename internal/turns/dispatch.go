@@ -27,14 +27,14 @@ func (q *Queues) dispatch(now time.Time) {
 		if w.phase != rejected {
 			return answer, true
 		}
-		if h.Step == Reading || trial == "rejection" {
+		if h.Step == Reading {
 			if free = w.admit(now) || late; free && w.phase == rejected {
 				w.phase = thinking
 			}
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that
 			// follows it can be held for the rest of the wait.
-			free = trial == "read" || late || w.expectedWait() < h.Patience/2
+			free = late || w.expectedWait() < h.Patience/2
 		}
 		for _, s := range w.writes {
 			s.ahead++

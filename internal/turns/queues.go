@@ -69,10 +69,6 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 	case Lost:
 		h.waiter = q.lost(now, h.waiter, r)
 		waits = h.waiter != nil
-		if waits && trial == "retry-after" {
-			answer(Answer{RetryAfter: q.retryAfter(now, h.waiter)})
-			return
-		}
 	case Won:
 		q.won(now, h.waiter, r.Writes)
 	}
@@ -92,7 +88,7 @@ func (q *Queues) reading(w *waiter, reads []string) bool {
 		return false
 	}
 	w.returned = true
-	return trial != "retry-after" && trial != "rejection"
+	return true
 }
 
 // committing reports whether a commit may have to wait.

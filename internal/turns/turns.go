@@ -56,8 +56,7 @@ type Answer struct {
 	// Reserved lists the shards on which another writer has its turn.
 	Reserved []string
 	// Guarded is set if a turn guards a read of one. That is no ground for a rejection.
-	Guarded    bool
-	RetryAfter time.Duration
+	Guarded bool
 }
 
 // Clear reports whether nothing was in the way.
@@ -67,7 +66,6 @@ func (a Answer) Clear() bool { return len(a.Reserved) == 0 && !a.Guarded }
 func (a *Answer) Fields(c *wire.Codec) {
 	c.Strings(&a.Reserved)
 	c.Bool(&a.Guarded)
-	wire.Int(c, &a.RetryAfter)
 }
 
 // names is a list of shards on the wire.
