@@ -12,7 +12,7 @@ func (q *Queues) dispatch(now time.Time) {
 		if w := h.waiter; w != nil {
 			for _, claims := range [][]*shard{w.writes, w.reads} {
 				for _, s := range claims {
-					s.ahead, s.wanted, s.spared = 0, false, false
+					s.ahead, s.lanes, s.wanted, s.spared = 0, 0, false, false
 				}
 			}
 		}
@@ -28,7 +28,7 @@ func (q *Queues) dispatch(now time.Time) {
 			return answer, true
 		}
 		if h.Step == Reading {
-			if free = w.admit(now) || late; free && w.phase == rejected {
+			if free = w.admit(now, h.Patience) || late; free && w.phase == rejected {
 				w.phase = thinking
 			}
 		} else {
@@ -64,7 +64,7 @@ func (q *Queues) release(decide func(*hold) (answer Answer, free bool)) {
 func (q *Queues) obstacles(writes []string) (a Answer) {
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
-			if a.Guarded = a.Guarded || s.guards > 0; s.writer != nil {
+			if a.Guarded = a.Guarded || s.guards > 0; len(s.writers) > 0 {
 				a.Reserved = append(a.Reserved, name)
 			}
 		}
@@ -74,16 +74,24 @@ func (q *Queues) obstacles(writes []string) (a Answer) {
 
 // admit reports whether a waiter's read may be served, and begins its turn if it
 // deserves one.
-func (w *waiter) admit(now time.Time) bool {
+func (w *waiter) admit(now time.Time, patience time.Duration) bool {
+	lanes := w.lanes(patience)
+	if lanes > 1 && w.writes[0].lanes > 0 {
+		w.writes[0].lanes--
+		w.begin(now, nil, true)
+		return true
+	}
 	var guards []*shard
 	if w.starving(now) {
 		guards = w.reads
 	}
-	blocked := slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.spared }) ||
-		slices.ContainsFunc(guards, func(s *shard) bool { return s.writer != nil || s.spared && s.guards == 0 })
+	blocked := slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.keptFrom(w) }) ||
+		slices.ContainsFunc(guards, func(s *shard) bool { return len(s.writers) > 0 || s.spared && s.guards == 0 })
 	if !blocked {
 		if w.deserves(now) {
-			w.begin(now, guards)
+			if w.begin(now, guards, lanes > 1); lanes > 1 {
+				w.writes[0].lanes = lanes - 1
+			}
 		}
 		return true
 	}
@@ -97,6 +105,11 @@ func (w *waiter) admit(now time.Time) bool {
 		}
 	}
 	return false
+}
+
+// keptFrom reports whether the shard is being kept for a waiter older than w.
+func (s *shard) keptFrom(w *waiter) bool {
+	return s.spared || s.awaited != nil && s.awaited.place < w.place
 }
 
 // expectedWait is how long the turns of the older waiters on hold will take.

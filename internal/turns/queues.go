@@ -107,7 +107,9 @@ func (q *Queues) committing(now time.Time, w *waiter) bool {
 func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	if w != nil {
 		w.committed(now)
-		if w.phase == holding {
+		if w.phase == holding && w.shared {
+			w.end(now)
+		} else if w.phase == holding {
 			w = q.waste(now, w)
 		}
 	}
@@ -127,7 +129,9 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	q.unclaim(w)
 	w.writes = q.claim(r.Writes, nil)
 	w.reads = q.claim(reads, w.writes)
-	w.losses++
+	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
+		w.joinedAt = w.writes[0].accepts
+	}
 	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
 	return w
 }
@@ -136,7 +140,14 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 	if w != nil {
 		q.remove(now, w)
 	}
-	// The commits that were waiting to write the same shards are stale now.
+	// Whoever else has a turn on those shards, or waits to write one, is stale now.
+	for _, name := range writes {
+		if s := q.shards[name]; s != nil {
+			for s.accepts++; len(s.writers) > 0; {
+				s.writers[0].end(now)
+			}
+		}
+	}
 	q.release(func(h *hold) (Answer, bool) {
 		return Answer{}, h.Step == Committing && slices.ContainsFunc(h.Writes, func(name string) bool { return slices.Contains(writes, name) })
 	})
@@ -154,6 +165,11 @@ func (q *Queues) waste(now time.Time, w *waiter) *waiter {
 
 func (q *Queues) remove(now time.Time, w *waiter) {
 	w.end(now)
+	for _, s := range w.writes {
+		if s.awaited == w {
+			s.awaited = nil
+		}
+	}
 	w.phase = thinking // so that whatever it has on hold goes free
 	q.unclaim(w)
 	delete(q.waiters, w.session)
@@ -194,6 +210,9 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 			h.waiter.seen = now
 		}
 	}
+	for _, s := range q.shards {
+		s.crowd, s.hot, s.awaited = 0, false, nil
+	}
 	for _, w := range q.waiters {
 		switch {
 		case w.phase == holding && !now.Before(w.until):
@@ -204,14 +223,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		case now.Sub(w.seen) > forgetAfter:
 			q.remove(now, w)
 		case w.active(now):
-			for _, s := range w.writes {
-				s.crowd++
-			}
-			if w.starving(now) || len(w.guards) > 0 {
-				for _, s := range w.claims() {
-					s.hot = true
-				}
-			}
+			w.count(now)
 		}
 	}
 	for name, s := range q.shards {
@@ -221,11 +233,27 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		} else if s.claims == 0 && !now.Before(s.restsTil) {
 			delete(q.shards, name)
 		}
-		s.crowd, s.hot = 0, false
 	}
 	q.dispatch(now)
 	slices.Sort(hot)
 	return hot[:min(len(hot), maxHot)]
+}
+
+// count adds an active waiter to what a review learns of its shards.
+func (w *waiter) count(now time.Time) {
+	for _, s := range w.writes {
+		s.crowd++
+	}
+	if w.awaitable(now) {
+		if s := w.writes[0]; s.awaited == nil || w.place < s.awaited.place {
+			s.awaited = w
+		}
+	}
+	if w.starving(now) {
+		for _, s := range w.claims() {
+			s.hot = true
+		}
+	}
 }
 
 // Idle reports whether the queues remember nothing.

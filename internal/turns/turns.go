@@ -1,5 +1,5 @@
 // Package turns makes the writers of a contended shard wait before they think,
-// and lets them through one at a time, oldest first.
+// and lets them through in turns, oldest first.
 //
 // Agents cannot be changed, so its only lever is when they are answered. A
 // session that loses joins a queue. Its rejection and its next read are held for

@@ -48,13 +48,16 @@ type waiter struct {
 
 	phase          phase
 	losses, wasted int
+	joinedAt       int           // the accepts of its first shard when it joined
+	heats          int           // turns that it has shared
 	returned       bool          // it has tried again, so it is no passer-by
 	think          time.Duration // the longest seen
 	joined, seen   time.Time
 	answered       time.Time // when it could start to think; zero once it has committed
 
-	// Of the turn, while it is holding.
+	// Of its latest turn.
 	until  time.Time
+	shared bool
 	guards []*shard
 }
 
@@ -65,17 +68,22 @@ type shard struct {
 	crowded bool
 	think   time.Duration // a moving average
 
-	// It has a writer, or guards, or neither.
-	writer            *waiter
+	// It has writers, or guards, or neither. Several writers are a heat.
+	writers           []*waiter
 	guards            int
 	guarded, restsTil time.Time
 
-	turns, lapses int
+	// awaited is a waiter that has been passed over for a round and a half. It is seldom on
+	// hold just when a turn ends, so no other turn begins while it is due back.
+	awaited *waiter
+
+	turns, lapses, accepts int
 
 	// Scratch for one pass over the waiters or the holds.
 	crowd, ahead   int
 	hot            bool
 	wanted, spared bool
+	lanes          int // that are left in a heat which is being filled
 }
 
 func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
@@ -119,6 +127,15 @@ func (w *waiter) starving(now time.Time) bool {
 	return w.losses >= starvingLosses && (len(w.reads) == 0 || w.guardable(now))
 }
 
+// awaitable reports whether its shard should stand idle for the waiter, for about a turn.
+func (w *waiter) awaitable(now time.Time) bool {
+	if len(w.writes) != 1 || w.shared || w.phase == holding {
+		return false
+	}
+	s := w.writes[0]
+	return s.crowded && s.accepts-w.joinedAt > s.claims*3/2 && w.think <= 2*s.pace() && now.Sub(w.seen) < w.lease()
+}
+
 // guardable reports whether a turn that began now could guard the waiter's reads.
 // Readers share a guard, but only those who come soon after the first.
 func (w *waiter) guardable(now time.Time) bool {
@@ -128,10 +145,13 @@ func (w *waiter) guardable(now time.Time) bool {
 }
 
 // begin gives the waiter its turn on all of its shards.
-func (w *waiter) begin(now time.Time, guards []*shard) {
-	w.phase, w.until, w.guards = holding, now.Add(w.lease()), guards
+func (w *waiter) begin(now time.Time, guards []*shard, shared bool) {
+	w.phase, w.until, w.guards, w.shared = holding, now.Add(w.lease()), guards, shared
+	if shared {
+		w.heats++
+	}
 	for _, s := range w.writes {
-		s.writer = w
+		s.writers = append(s.writers, w)
 		s.turns++
 	}
 	for _, s := range guards {
@@ -148,7 +168,7 @@ func (w *waiter) end(now time.Time) {
 		return
 	}
 	for _, s := range w.writes {
-		s.writer = nil
+		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
 	}
 	for _, s := range w.guards {
 		if s.guards--; s.guards == 0 {
@@ -166,4 +186,4 @@ func (s *shard) pace() time.Duration {
 	return s.think
 }
 
-func (s *shard) taken() bool { return s.writer != nil || s.guards > 0 }
+func (s *shard) taken() bool { return len(s.writers) > 0 || s.guards > 0 }
