@@ -38,8 +38,8 @@ type conn struct {
 	loopback bool     // the listener is
 	surplus  bool     // over the limit on connections
 	state    atomic.Int32
-	probe    probe
-	hungUp   func() bool // probe.hungUp, bound once
+	probe    socket.Probe
+	hungUp   func() bool // probe.HungUp, bound once
 
 	checkedHost string // the last to pass checkHost
 
@@ -59,8 +59,8 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
 		c.corked = &corked{Conn: quick}
 		c.stream = tls.Server(c.corked, s.cfg.TLS)
 	}
-	c.probe.watch(accepted)
-	c.hungUp = c.probe.hungUp
+	c.probe.Watch(accepted)
+	c.hungUp = c.probe.HungUp
 	return c
 }
 
@@ -81,9 +81,9 @@ func (c *conn) serve() {
 
 // await waits for the first bytes of a request: for most, that is all of them.
 func (c *conn) await() bool {
-	// Shutdown sets draining and then looks for idle conns. This does the
+	// Shutdown sets closing and then looks for idle conns. This does the
 	// reverse, so one of the two sees the other.
-	if c.state.Store(idle); c.server.draining.Load() {
+	if c.state.Store(idle); c.server.closing.Load() {
 		return false
 	}
 	if c.surplus {

@@ -89,12 +89,13 @@ type Server struct {
 	bodyBytes budget
 	exchanges sync.Pool
 
-	draining atomic.Bool
+	draining atomic.Bool        // each answer ends its connection
+	closing  atomic.Bool        // idle connections end too
 	drain    context.CancelFunc // ends streams, which never finish by themselves
 	streams  context.Context
-	serving  sync.WaitGroup // counts conns
+	serving  sync.WaitGroup // counts listeners and conns
 
-	mu        sync.Mutex // guards the fields below, and the start of draining
+	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
 	listeners []net.Listener
 	conns     map[*conn]struct{}
 }
@@ -129,11 +130,14 @@ func New(cfg Config) *Server {
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(ln net.Listener) error {
 	s.mu.Lock()
-	s.listeners = append(s.listeners, ln)
-	s.mu.Unlock()
 	if s.draining.Load() {
-		_ = ln.Close()
+		s.mu.Unlock()
+		return ln.Close()
 	}
+	s.listeners = append(s.listeners, ln)
+	s.serving.Add(1)
+	defer s.serving.Done()
+	s.mu.Unlock()
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
 	for {
@@ -156,7 +160,7 @@ func (s *Server) admit(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Some connections past the limit are kept, just long enough to be told so.
-	if s.draining.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
+	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
 		_ = c.socket.Close()
 		return
 	}
@@ -170,8 +174,13 @@ func (s *Server) admit(c *conn) {
 	})
 }
 
-// Shutdown stops accepting, closes the idle connections and lets the requests
-// in flight finish. If ctx ends first, it cuts their connections too.
+// ShutdownGrace is how long Shutdown leaves idle connections open. To close one
+// loses the request that its client may be sending just then, and a busy client
+// is the likeliest to be: it is better told with its next answer.
+const ShutdownGrace = time.Second
+
+// Shutdown stops accepting, ends each connection with its next answer, and closes
+// those that stay idle. If ctx ends first, it cuts the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	s.draining.Store(true)
@@ -179,11 +188,11 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	for _, ln := range s.listeners {
 		_ = ln.Close()
 	}
-	for c := range s.conns {
-		c.closeIfIdle()
-	}
+	s.listeners = nil
 	s.mu.Unlock()
 
+	grace := time.AfterFunc(ShutdownGrace, s.closeIdle)
+	defer grace.Stop()
 	stop := context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -196,6 +205,15 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return nil
+}
+
+func (s *Server) closeIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing.Store(true)
+	for c := range s.conns {
+		c.closeIfIdle()
+	}
 }
 
 // A budget counts a resource in use. It refuses instead of queueing.

@@ -164,6 +164,21 @@ func TestShutdownFinishesWhatIsInFlight(t *testing.T) {
 	equal(t, "Shutdown", <-stopped, nil)
 }
 
+func TestShutdownAnswersAClientThatWasAboutToAsk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := httpapi.New(httpapi.Config{Gateway: newStub()})
+		conn := listenOnPipes(t, server)(head("GET /healthz"))
+		answerOn(t, conn).ok()
+		stopped := make(chan error)
+		go func() { stopped <- server.Shutdown(t.Context()) }()
+		time.Sleep(httpapi.ShutdownGrace / 2)
+		_, err := io.WriteString(conn, head("GET /healthz"))
+		equal(t, "the write", err, nil)
+		equal(t, "closes", answerOn(t, conn).ok().closes, true)
+		equal(t, "Shutdown", <-stopped, nil)
+	})
+}
+
 func TestNodeThatIsNotReadyIsAlive(t *testing.T) {
 	s := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Ready: func() bool { return false }})
 	s.do("GET", "/healthz", "").ok()

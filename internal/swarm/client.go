@@ -131,14 +131,14 @@ func answered(op *history.Op) bool {
 }
 
 func (c *client) connect(n *node) (err error) {
-	if c.conn != nil && c.conn.node == n {
+	if c.conn != nil && c.conn.node == n && !c.conn.closedByServer() {
 		return nil
 	}
 	c.close()
 	if c.habits.RandomNode && !c.habits.NewConnections {
 		select {
 		case c.conn = <-n.spare:
-			return nil
+			return c.connect(n)
 		default:
 		}
 	}
@@ -170,7 +170,8 @@ func (c *client) close() {
 
 // exchange sends r on the open connection and fills in its answer.
 func (c *client) exchange(r *request) (reusable bool, err error) {
-	if err := c.conn.SetDeadline(time.Now().Add(c.habits.Timeout)); err != nil {
+	c.conn.used = time.Now()
+	if err := c.conn.SetDeadline(c.conn.used.Add(c.habits.Timeout)); err != nil {
 		return false, err
 	}
 	if err := c.write(r); err != nil {

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/socket"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	spareConnections = 4096 // per node, for agents that keep none of their own
 	dialTimeout      = 2 * time.Second
 	probeInterval    = 250 * time.Millisecond
+	// trustedIdle is how long a connection is taken to be open without a look.
+	trustedIdle = 500 * time.Millisecond
 )
 
 // A node is one server that agents may use.
@@ -35,8 +39,16 @@ type node struct {
 
 type connection struct {
 	net.Conn
-	in   *bufio.Reader
-	node *node
+	in    *bufio.Reader
+	node  *node
+	probe socket.Probe
+	used  time.Time // when its last request began
+}
+
+// closedByServer looks for the end of a connection that has lain idle, as HTTP
+// libraries do before they use one again.
+func (c *connection) closedByServer() bool {
+	return time.Since(c.used) >= trustedIdle && c.probe.HungUp()
 }
 
 func newNode(rawURL string, config *tls.Config) (*node, error) {
@@ -64,7 +76,12 @@ func (n *node) dial() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: conn, in: bufio.NewReaderSize(conn, headerBytes), node: n}, nil
+	c := &connection{Conn: conn, in: bufio.NewReaderSize(conn, headerBytes), node: n, used: time.Now()}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c.probe.Watch(conn)
+	return c, nil
 }
 
 func (n *node) closeSpares() {

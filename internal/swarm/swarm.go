@@ -55,6 +55,7 @@ type Swarm struct {
 
 	start       time.Time // of the warm-up
 	interrupted atomic.Bool
+	finished    atomic.Bool // the run is to end early, and later steps go on
 	stop        context.CancelFunc
 	watchers    sync.WaitGroup
 }
@@ -183,6 +184,9 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 	return report, nil
 }
 
+// Finish ends Run as if its time were up. It may be called from any goroutine.
+func (s *Swarm) Finish() { s.finished.Store(true) }
+
 func (s *Swarm) newGroup(name string, spec *Group) *group {
 	g := &group{
 		Group: spec, name: name,
@@ -204,8 +208,8 @@ func (s *Swarm) observe(groups map[*group][]*agent) *Report {
 	}
 	servers, self := newMeter(s.Cluster), newSelfMeter()
 	last := int(s.length() / time.Second)
-	for second := 0; second <= last && !s.interrupted.Load(); second++ {
-		for left := time.Duration(1); left > 0 && !s.interrupted.Load(); time.Sleep(min(left, time.Second)) {
+	for second := 0; second <= last && !s.cutShort(); second++ {
+		for left := time.Duration(1); left > 0 && !s.cutShort(); time.Sleep(min(left, time.Second)) {
 			left = time.Duration(second)*time.Second - s.elapsed()
 		}
 		r.Seconds = second - r.WarmupSeconds
@@ -251,7 +255,8 @@ func (g *group) report(agents []*agent, seconds int, load float64) *GroupReport 
 
 func (s *Swarm) elapsed() time.Duration { return time.Since(s.start) }
 func (s *Swarm) length() time.Duration  { return s.Workload.Warmup + s.Workload.Duration }
-func (s *Swarm) over() bool             { return s.interrupted.Load() || s.elapsed() >= s.length() }
+func (s *Swarm) cutShort() bool         { return s.interrupted.Load() || s.finished.Load() }
+func (s *Swarm) over() bool             { return s.cutShort() || s.elapsed() >= s.length() }
 
 func (s *Swarm) measuring(at time.Duration) bool { return s.Workload.Warmup <= at && at < s.length() }
 

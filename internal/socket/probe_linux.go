@@ -1,4 +1,4 @@
-package httpapi
+package socket
 
 import "golang.org/x/sys/unix"
 

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package httpapi
+package socket
 
 import "golang.org/x/sys/unix"
 

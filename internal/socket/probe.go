@@ -1,4 +1,4 @@
-package httpapi
+package socket
 
 import (
 	"net"
@@ -8,15 +8,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A probe asks the kernel whether a client has closed its end. Reading would
+// A Probe asks the kernel whether the other side has closed its end. Reading would
 // not tell: TLS's farewell, or another request, may lie before the end.
-type probe struct {
+type Probe struct {
 	raw  syscall.RawConn // nil if the connection is not a socket
 	poll func(fd uintptr)
 	gone atomic.Bool
 }
 
-func (p *probe) watch(c net.Conn) {
+// Watch aims the probe at c, which must not be wrapped.
+func (p *Probe) Watch(c net.Conn) {
 	if socket, ok := c.(syscall.Conn); ok {
 		p.raw, _ = socket.SyscallConn()
 	}
@@ -34,7 +35,7 @@ func (p *probe) watch(c net.Conn) {
 	}
 }
 
-// hungUp does not block, and may be called from any goroutine.
-func (p *probe) hungUp() bool {
+// HungUp does not block, and may be called from any goroutine.
+func (p *Probe) HungUp() bool {
 	return p.raw != nil && (p.raw.Control(p.poll) != nil || p.gone.Load())
 }
