@@ -17,8 +17,8 @@ import (
 
 	"readgate/internal/api"
 	"readgate/internal/cluster"
-	"readgate/internal/cores"
 	"readgate/internal/consensus"
+	"readgate/internal/cores"
 	"readgate/internal/credentials"
 	"readgate/internal/enroll"
 	"readgate/internal/httpapi"
@@ -198,7 +198,7 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	logger.Info("stopping")
 	n.Gateway().Turns.Release()
 	ctx = context.WithoutCancel(ctx)
-	draining, cancel := context.WithTimeout(ctx, o.timeout+time.Second)
+	draining, cancel := context.WithTimeout(ctx, httpapi.ShutdownGrace+o.timeout+time.Second)
 	defer cancel()
 	if err := server.Shutdown(draining); err != nil {
 		logger.Warn("some requests were cut short", "error", err)
@@ -238,7 +238,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		Dir:          string(o.dir),
 		Network:      network,
 		Logger:       logger,
-		MemoryBytes:  int64(o.memoryBytes),
+		MemoryBytes:  memory.Usable(int64(o.memoryBytes)),
 		SessionBytes: int64(o.sessionBytes),
 		HistoryBytes: int64(o.historyBytes),
 		LogBytes:     int64(o.logBytes),

@@ -33,12 +33,19 @@ func share(totalBytes uint64, nodes int) int64 {
 	return int64(min(max(totalBytes/2/uint64(nodes), MinBytes), MaxDefaultBytes)) &^ (1<<20 - 1)
 }
 
+// fixedBytes is what a process takes whatever its budget: its code, its threads
+// and the C allocator's slack.
+const fixedBytes = 64 << 20
+
+// Usable returns the part of a budget that a node has to share out.
+func Usable(budgetBytes int64) int64 { return budgetBytes - fixedBytes }
+
 // Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
-// A tenth is held back for what Pebble allocates outside Go's heap.
+// An eighth is held back for what Pebble allocates outside Go's heap.
 func Enforce(budgetBytes int64) {
 	preferHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budgetBytes / 10 * 9)
+		debug.SetMemoryLimit(Usable(budgetBytes) / 8 * 7)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
