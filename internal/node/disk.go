@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -36,6 +37,17 @@ type label struct {
 	Format  int            `json:"format"`
 	Cluster string         `json:"cluster"`
 	Node    cluster.NodeID `json:"node"`
+	// Sum tells a damaged label from another node's.
+	Sum uint32 `json:"sum"`
+}
+
+func (l label) summed() label {
+	l.Sum = crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Cluster, l.Node))
+	return l
+}
+
+func labelOf(clusterID string, id cluster.NodeID) label {
+	return label{Format: diskFormat, Cluster: clusterID, Node: id}.summed()
 }
 
 // Format makes dir the directory of a founding node of a new cluster. Only this
@@ -44,7 +56,7 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	if _, err := files.Stat(files.PathJoin(dir, labelFile)); err == nil {
 		return fmt.Errorf("%s already belongs to a node", dir)
 	}
-	if err := claim(files, dir, label{diskFormat, clusterID, id}); err != nil {
+	if err := claim(files, dir, labelOf(clusterID, id)); err != nil {
 		return err
 	}
 	env := pebbledb.Env{FS: files, Dir: dir, Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
@@ -68,15 +80,18 @@ func claim(files vfs.FS, dir string, want label) error {
 	}
 	encoded, err := io.ReadAll(f)
 	var got label
-	switch err = errors.Join(err, f.Close(), json.Unmarshal(encoded, &got)); {
+	switch err = errors.Join(err, f.Close()); {
 	case err != nil:
-		return fmt.Errorf("%s: %w; empty the directory and the node will copy its data from its peers", path, err)
+		return err
+	case json.Unmarshal(encoded, &got) == nil && got.summed() == want:
+		return nil
+	case got != got.summed():
+		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
 	case got.Format != want.Format:
 		return fmt.Errorf("%s is in format %d, and this version of Readgate reads format %d", dir, got.Format, want.Format)
-	case got != want:
+	default:
 		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
 	}
-	return nil
 }
 
 // writeFile makes a file durably, whole or not at all, and its directory if need be.
@@ -112,7 +127,7 @@ func setAside(files vfs.FS, dir string) error {
 	if err = errors.Join(err, files.RemoveAll(aside), files.MkdirAll(aside, 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logDir, partition.DatabaseDir, damageFile} {
+	for _, name := range []string{logDir, partition.DatabaseDir, damageFile, labelFile} {
 		if slices.Contains(names, name) {
 			err = errors.Join(err, files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, name)))
 		}

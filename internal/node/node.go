@@ -47,9 +47,6 @@ type Node struct {
 // peers to copy from, they are set aside.
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
-	if err := claim(cfg.FS, cfg.Dir, label{diskFormat, cfg.ClusterID, cfg.ID}); err != nil {
-		return nil, err
-	}
 	n, err := open(cfg)
 	if errors.Is(err, pebbledb.ErrDamaged) && slices.ContainsFunc(cfg.Seeds, func(seed string) bool { return seed != cfg.Address }) {
 		cfg.Logger.Error("setting damaged files aside, to copy the data from peers", "error", err)
@@ -70,6 +67,9 @@ func Start(cfg Config) (*Node, error) {
 // open gives up on a disk that fails, where Pebble would wait for it or for
 // Close. The process should then exit, as after Failed.
 func open(cfg Config) (*Node, error) {
+	if err := claim(cfg.FS, cfg.Dir, labelOf(cfg.ClusterID, cfg.ID)); err != nil {
+		return nil, err
+	}
 	var opened struct {
 		node *Node
 		err  error
