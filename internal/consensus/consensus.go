@@ -76,7 +76,7 @@ type Peer struct {
 	offer     cluster.Seat
 	search    search
 	member    *member // set while it runs Raft
-	addresses map[cluster.NodeID]string
+	addresses map[cluster.NodeID]sighting
 	retiring  bool // it is shutting down and will not stand for election
 	ticks     int
 }
@@ -112,7 +112,7 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages),
-		stopped: make(chan struct{}), addresses: map[cluster.NodeID]string{},
+		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{},
 	}
 	p.durable.ready = make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))

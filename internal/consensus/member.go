@@ -116,7 +116,9 @@ func (m *member) onLost(peer string) {
 
 func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	sender := cluster.Seat(msg.GetFrom()).Node()
-	p.addresses[sender] = from
+	if !p.sight(sender, from) {
+		return
+	}
 	p.Log.Remember(sender, mark)
 	m := p.member
 	if m == nil || cluster.Seat(msg.GetTo()) != m.seat {

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"readgate/internal/cluster"
+	"readgate/internal/placement"
 	"readgate/internal/rpc"
 )
 
@@ -47,7 +49,9 @@ func (p *Peer) sendPulses() {
 
 func (p *Peer) onPulse(m *pulse) {
 	from := m.report.Node
-	p.addresses[from.ID] = from.Address
+	if !p.sight(from.ID, from.Address) {
+		return
+	}
 	if m.mark.Epoch != 0 {
 		p.Log.Remember(from.ID, m.mark)
 	}
@@ -78,7 +82,9 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch uint64) {
 }
 
 func (p *Peer) onEcho(from string, e *echo) {
-	p.addresses[e.from] = from
+	if !p.sight(e.from, from) {
+		return
+	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.from, Address: from, Term: e.leads})
@@ -89,10 +95,26 @@ func (p *Peer) onEcho(from string, e *echo) {
 	}
 }
 
+// A sighting is where and when a node was last heard from.
+type sighting struct {
+	address string
+	at      time.Time
+}
+
+// sight notes a node's address, unless the node is alive at another. A second host
+// that was given its ID would otherwise draw off the messages meant for it.
+func (p *Peer) sight(id cluster.NodeID, address string) bool {
+	if last := p.addresses[id]; last.address != address && time.Since(last.at) < placement.LiveWithin {
+		return false
+	}
+	p.addresses[id] = sighting{address, time.Now()}
+	return true
+}
+
 // address returns where a node was last heard from, or else where the map puts it.
 func (p *Peer) address(id cluster.NodeID) string {
-	if address, ok := p.addresses[id]; ok {
-		return address
+	if last, ok := p.addresses[id]; ok {
+		return last.address
 	}
 	for _, n := range p.Directory.Map().AllNodes() {
 		if n.ID == id {

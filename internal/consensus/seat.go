@@ -22,6 +22,9 @@ import (
 // disk never held that seat or a peer remembers it further along. It then votes in no
 // term that a peer has seen, and lets the member with the longest log stand first, in
 // case its own is older than anyone noticed.
+//
+// In a cluster of two, nothing is elected or committed without both. One disk then
+// holds every promise, so the other node may resume its seat whatever it has forgotten.
 
 const (
 	// stragglerWait is how long a majority waits for the other members' word.
@@ -113,7 +116,28 @@ func (p *Peer) reviewSeat() {
 		p.stand("the seat has gone to another")
 	case voter != 0 && p.search.needed(voter):
 		p.resume(voter)
+	case voter == 0 && p.member == nil && p.search.leansOnPartner(known, p.Self.ID):
+		p.retakeSeat(known.Epoch)
 	}
+}
+
+// leansOnPartner reports whether the node is one of two, and the other has a seat
+// and no leader.
+func (s *search) leansOnPartner(known *cluster.Map, self cluster.NodeID) bool {
+	if known == nil || known.Settings.Replicas != 2 || len(known.Nodes) != 2 || len(s.roll.voters) != 2 || s.voterOf(self) == 0 {
+		return false
+	}
+	partner := s.roll.voters[1-slices.Index(s.roll.voters, s.voterOf(self))]
+	e, ok := s.echoes[partner.Node()]
+	return ok && e.seated && e.standing.Seat == partner && time.Since(s.leaderless) > stragglerWait
+}
+
+// voterOf returns a node's seat among the voters, or 0.
+func (s *search) voterOf(id cluster.NodeID) cluster.Seat {
+	if i := slices.IndexFunc(s.roll.voters, func(s cluster.Seat) bool { return s.Node() == id }); i >= 0 {
+		return s.roll.voters[i]
+	}
+	return 0
 }
 
 // keptSeats returns the seats whose promises the disk keeps, as far as anyone knows.
@@ -126,12 +150,11 @@ func (p *Peer) keptSeats() []cluster.Seat {
 
 // idleVoter returns the voter that the node could resume, if it has no leader, or 0.
 func (p *Peer) idleVoter() cluster.Seat {
-	voters := p.search.roll.voters
-	i := slices.IndexFunc(voters, func(s cluster.Seat) bool { return s.Node() == p.Self.ID })
-	if i < 0 || p.member != nil && (p.member.seat == voters[i] || p.member.leader() != 0) || !slices.Contains(p.keptSeats(), voters[i]) {
+	voter := p.search.voterOf(p.Self.ID)
+	if p.member != nil && (p.member.seat == voter || p.member.leader() != 0) || !slices.Contains(p.keptSeats(), voter) {
 		return 0
 	}
-	return voters[i]
+	return voter
 }
 
 func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
@@ -146,6 +169,14 @@ func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
 	p.Log.TakeSeat(seat, epoch, former)
 	p.search.outdated = false
 	p.sit(0)
+}
+
+// retakeSeat resumes the node's voter on a disk that has forgotten its promises.
+func (p *Peer) retakeSeat(epoch uint64) {
+	seat := p.search.voterOf(p.Self.ID)
+	p.Log.TakeSeat(seat, epoch, nil)
+	p.search.outdated = false
+	p.resume(seat)
 }
 
 func (p *Peer) resume(seat cluster.Seat) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ type steward struct {
 	next    *cluster.Map // to go out with the next batch
 	cut     uint64
 	reports map[cluster.NodeID]received
+	// born holds, for each node, an epoch by which the map had its present life.
+	born map[cluster.NodeID]uint64
 }
 
 type received struct {
@@ -28,13 +31,25 @@ type received struct {
 }
 
 func newSteward(current *cluster.Map) steward {
-	return steward{current: current, reports: map[cluster.NodeID]received{}}
+	s := steward{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}}
+	for _, n := range current.Nodes {
+		s.born[n.ID] = current.Epoch
+	}
+	return s
 }
 
 func (o *office) hear(r *cluster.Report) {
-	if placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
+	if !o.posthumous(r) && placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
+}
+
+// posthumous reports whether r may be a delayed report of an earlier life, whose
+// acknowledgements must not come to count again. Lives are not ordered, but only
+// a later one can have seen the map that has the present one.
+func (s *steward) posthumous(r *cluster.Report) bool {
+	n := cmp.Or(s.next, s.current).Node(r.Node.ID)
+	return n != nil && n.Life != 0 && n.Life != r.Node.Life && r.Epoch < s.born[n.ID]
 }
 
 func (o *office) healthOf(id cluster.NodeID) cluster.Health {
@@ -71,6 +86,11 @@ func (o *office) tick() {
 	o.cut = max(o.cut, o.cutIndex())
 	if !o.reconfigure() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
+	}
+	for _, n := range o.next.AllNodes() {
+		if was := o.current.Node(n.ID); was == nil || was.Life != n.Life {
+			o.born[n.ID] = o.next.Epoch
+		}
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 	DefaultMovesPerNode = 4
 )
 
-// liveWithin is how recently a node must have reported to be relied on.
-const liveWithin = 2 * time.Second
+// LiveWithin is how recently a node must have reported to be relied on.
+const LiveWithin = 2 * time.Second
 
 // A Policy sets the pace of change.
 type Policy struct {
@@ -97,7 +97,7 @@ func Admits(m *cluster.Map, held cluster.Health, r *cluster.Report) bool {
 	} else if n := m.Node(r.Node.ID); n != nil {
 		address = n.Address
 	}
-	return address == "" || address == r.Node.Address || held.Silent >= liveWithin
+	return address == "" || address == r.Node.Address || held.Silent >= LiveWithin
 }
 
 // A plan is the next map while it is being made.
@@ -144,7 +144,7 @@ func (p *plan) member(id cluster.NodeID) *member {
 func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 	for _, id := range slices.Sorted(maps.Keys(health)) {
 		h := health[id]
-		if h.Report == nil || h.Silent >= liveWithin || id < 0 || id > cluster.MaxNodeID || p.Node(id) != nil {
+		if h.Report == nil || h.Silent >= LiveWithin || id < 0 || id > cluster.MaxNodeID || p.Node(id) != nil {
 			continue
 		}
 		n := h.Report.Node
@@ -163,7 +163,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		n, h := &p.Nodes[i], health[p.Nodes[i].ID]
 		m := &member{Node: n, gone: h.Silent >= goneAfter}
 		p.members = append(p.members, m)
-		if m.live = h.Report != nil && h.Silent < liveWithin && !m.gone; !m.live {
+		if m.live = h.Report != nil && h.Silent < LiveWithin && !m.gone; !m.live {
 			continue
 		}
 		r := h.Report
