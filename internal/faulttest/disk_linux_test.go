@@ -1,0 +1,217 @@
+package faulttest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// replicated lists the shapes in which a disk may be lost.
+var replicated = everyShape[1:]
+
+func (c *trial) empty(nodes ...int) {
+	for _, i := range nodes {
+		must(c.t, os.RemoveAll(c.nodes[i].Dir))
+		must(c.t, os.Mkdir(c.nodes[i].Dir, 0o700))
+	}
+}
+
+// backUp copies the nodes' directories file by file, as cp would, whether or not
+// they are running. It returns a function that puts the copies back.
+func (c *trial) backUp(nodes ...int) (restore func()) {
+	copies := map[string]string{}
+	for _, i := range nodes {
+		from, to := c.nodes[i].Dir, filepath.Join(c.t.TempDir(), "copy")
+		copies[from] = to
+		must(c.t, filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+			target := to + strings.TrimPrefix(path, from)
+			if err == nil && entry.IsDir() {
+				return os.Mkdir(target, 0o700)
+			}
+			content, err := os.ReadFile(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return errors.Join(err, os.WriteFile(target, content, 0o600))
+		}))
+	}
+	return func() {
+		for dir, copied := range copies {
+			must(c.t, errors.Join(os.RemoveAll(dir), os.Rename(copied, dir)))
+		}
+	}
+}
+
+// Each node goes as soon as the last is ready, so in the end all data has been copied.
+func TestEveryDiskIsEmptiedInTurn(t *testing.T) {
+	onEach(t, replicated, rough, func(c *trial) {
+		for victims := range slices.Chunk(c.byRank(), max(1, c.spare())) {
+			c.kill(victims...)
+			c.empty(victims...)
+			c.start(victims...)
+			c.awaitReady()
+		}
+	})
+}
+
+func TestAnOlderCopy(t *testing.T) {
+	onEach(t, replicated, rough, func(c *trial) {
+		victims := c.victims(true)
+		c.kill(victims...)
+		restoreStopped := c.backUp(victims...)
+		c.start(victims...)
+		c.recovers()
+		restoreRunning := c.backUp(victims...)
+		c.serves()
+
+		for _, restore := range []func(){restoreRunning, restoreStopped} {
+			c.kill(victims...)
+			restore()
+			c.start(victims...)
+			c.recovers()
+		}
+	})
+}
+
+func TestALostDiskAndAKillOfAll(t *testing.T) {
+	onEach(t, replicated, rough, func(c *trial) {
+		victims := c.victims(true)
+		restore := c.backUp(victims...)
+		c.serves()
+		c.kill(c.all()...)
+		restore()
+		c.start(c.all()...)
+		c.recovers()
+
+		victims = c.victims(true)
+		c.kill(c.all()...)
+		c.empty(victims...)
+		c.start(c.all()...)
+	})
+}
+
+// One node has missed some commits and another has forgotten them. They make a
+// majority, and must not serve until the third is back.
+func TestAForgetfulMajorityWaits(t *testing.T) {
+	onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
+		for _, old := range []bool{false, true} {
+			nodes := c.byRank()
+			knows, forgets, misses := nodes[0], nodes[1], nodes[2]
+			forget := func() { c.empty(forgets) }
+			if old {
+				forget = c.backUp(forgets)
+				c.serves()
+			}
+			c.kill(misses)
+			c.serves()
+			c.kill(knows, forgets)
+			forget()
+			c.start(forgets, misses)
+			last := c.witnesses[len(c.witnesses)-1]
+			for _, i := range c.serving() {
+				var a answer
+				c.await("a node answers", func() bool { a = c.ask(i, "GET", last.path("waiting", "plan"), "", ""); return a.status != 0 })
+				if a.status != 503 {
+					c.t.Fatalf("node %d answered %d", i, a.status)
+				}
+			}
+			c.start(knows)
+			c.recovers()
+		}
+	})
+}
+
+// corrupt overwrites some bytes at several places in each of a node's files that match.
+func (c *trial) corrupt(node int, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(c.nodes[node].Dir, pattern))
+	if must(c.t, err); len(paths) == 0 {
+		c.t.Fatalf("node %d has no %s", node, pattern)
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(c.t, err)
+		for at := len(content) / 16; at < len(content); at += len(content)/8 + 1 {
+			content[at] ^= 0x55
+		}
+		must(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestACorruptedFile(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{
+		"log/*.log", "log/*.sst", "log/MANIFEST-*", "partitions/*.sst", "partitions/MANIFEST-*", "*/OPTIONS-*",
+		"blobs/*.segment", "blobs/*.index", "node.json",
+	} {
+		t.Run(strings.NewReplacer("/", " ", "*", "").Replace(pattern), func(t *testing.T) {
+			onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
+				victim := c.victims(true)[0]
+				c.await("there is such a file", func() bool {
+					paths, _ := filepath.Glob(filepath.Join(c.nodes[victim].Dir, pattern))
+					if len(paths) == 0 { // a start makes tables and indexes of what the last life left
+						c.kill(victim)
+						c.start(victim)
+						c.awaitReady()
+					}
+					return len(paths) > 0
+				})
+				c.kill(victim)
+				c.corrupt(victim, pattern)
+				c.supervised = true // the damage may show only when it is read
+				c.start(victim)
+				c.recovers()
+			})
+		})
+	}
+}
+
+func TestWritesFail(t *testing.T) {
+	onEach(t, redundant, rough, func(c *trial) {
+		victims := c.victims(true)
+		for _, i := range victims {
+			must(c.t, unix.Prlimit(c.nodes[i].process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 4096, Max: 4096}, nil))
+		}
+		c.awaitExit(victims...)
+		c.serves()
+		c.start(victims...)
+	})
+}
+
+func TestAFullDisk(t *testing.T) {
+	onEach(t, []shape{{1, 1}, {3, 3}}, rough, func(c *trial) {
+		victim := c.victims(true)[0]
+		dir := c.nodes[victim].Dir
+		c.kill(victim)
+		data := filepath.Join(c.t.TempDir(), "data")
+		must(c.t, errors.Join(os.Rename(dir, data), os.Mkdir(dir, 0o700)))
+		if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=256m"); err != nil {
+			c.t.Skip("cannot mount a small disk:", err)
+		}
+		c.t.Cleanup(func() { must(c.t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+		must(c.t, os.CopyFS(dir, os.DirFS(data)))
+		c.start(victim)
+		c.recovers()
+
+		ballast, err := os.Create(filepath.Join(dir, "ballast"))
+		must(c.t, err)
+		defer ballast.Close()
+		c.await("the node gives up", func() bool {
+			for block := make([]byte, 4096); err == nil; {
+				_, err = ballast.Write(block)
+			}
+			err = nil
+			return !c.nodes[victim].alive()
+		})
+		c.awaitExit(victim)
+		c.carriesOn()
+		must(c.t, ballast.Truncate(0))
+		c.start(victim)
+	})
+}
