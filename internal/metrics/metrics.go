@@ -5,6 +5,7 @@
 package metrics
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"readgate/internal/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/monitor"
 	"readgate/internal/node"
 )
@@ -39,6 +41,9 @@ func Handler(cfg Config) http.Handler {
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
 			s.cluster(&status, cfg.Node.Map())
+			if status.Leader == status.Node {
+				s.hotShards(cfg.Node.Gateway())
+			}
 			s.holdings(&status)
 			s.disk(cfg.FS, cfg.Dir)
 		}),
@@ -68,7 +73,7 @@ func (s scrape) requests(m *monitor.Monitor) {
 			buckets[bound.Seconds()] = uint64(r.Waits.Within(bound))
 		}
 		waits := describe("request_duration_seconds", "Time from a request's first byte to its answer's last.", "kind", kind)
-		s <- prometheus.MustNewConstHistogram(waits, uint64(r.Waits.Count()), r.WaitedSeconds, buckets)
+		s <- prometheus.MustNewConstHistogram(waits, uint64(r.Waits.Count()), float64(r.WaitedMicros)/1e6, buckets)
 	}
 	for verdict, n := range totals.Verdicts {
 		s.counter("verdicts_total", "Commits decided and answered, without replays.", n, "verdict", string(verdict))
@@ -103,6 +108,24 @@ func (s scrape) cluster(status *node.Status, m *cluster.Map) {
 	}
 }
 
+// hotShardsTimeout matters only if the node has just lost the lead.
+const hotShardsTimeout = 100 * time.Millisecond
+
+func (s scrape) hotShards(g *gateway.Gateway) {
+	ctx, cancel := context.WithTimeout(context.Background(), hotShardsTimeout)
+	defer cancel()
+	hot, err := g.HotShards(ctx)
+	if err != nil {
+		return
+	}
+	var waiting int64
+	for _, h := range hot {
+		waiting += int64(h.Waiting)
+	}
+	s.gauge("hot_shards", "Shards whose writers take turns. Only the leader reports it.", int64(len(hot)))
+	s.gauge("hot_shard_waiters", "Sessions in their queues. Only the leader reports it.", waiting)
+}
+
 func (s scrape) holdings(status *node.Status) {
 	u := status.Usage
 	s.gauge("held_partitions", "Partitions that this node holds.", int64(u.Partitions))
@@ -111,8 +134,8 @@ func (s scrape) holdings(status *node.Status) {
 	s.gauge("log_bytes", "Size of the log that this node keeps.", u.LogBytes)
 	s.gauge("database_bytes", "Size of the partitions' database.", u.DatabaseBytes)
 	s.gauge("blob_bytes", "Size of the files of bodies.", u.BlobBytes)
-	s.gauge("session_bytes", "What counts against --session-bytes.", u.SessionBytes)
-	s.gauge("history_bytes", "What counts against --history-bytes.", u.HistoryBytes)
+	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
+	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
 }
 
 func (s scrape) disk(fs vfs.FS, dir string) {

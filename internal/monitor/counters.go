@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
@@ -28,12 +30,19 @@ var verdictNames = [...]readgate.Code{
 	readgate.NotYourTurn:  api.NotYourTurn,
 }
 
-// counters are bare atomics, because what a count costs is the cache lines that
-// it takes from other cores: a read touches two, and an accept three.
+// counters come in stripes, because most of what a count costs is taking a cache
+// line from another core. The pool only steers each core to a stripe of its own:
+// the counts are atomic, so they are right even when two cores share one.
 type counters struct {
+	stripes []stripe
+	mine    sync.Pool // of *stripe
+}
+
+type stripe struct {
 	byKind   [len(kinds)]kindCounters
 	verdicts [len(verdictNames)]atomic.Int64
 	replays  atomic.Int64
+	_        cpu.CacheLinePad
 }
 
 type kindCounters struct {
@@ -41,22 +50,29 @@ type kindCounters struct {
 	waits                                    [waitBuckets]atomic.Int64
 	// problems is copied to add a code. Codes are constants, so that soon stops.
 	problems atomic.Pointer[map[readgate.Code]*atomic.Int64]
-	_        cpu.CacheLinePad
 }
 
 func (c *counters) init() {
-	for i := range c.byKind {
-		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
-		c.byKind[i].problems.Store(&map[readgate.Code]*atomic.Int64{
-			readgate.Unavailable: {}, readgate.Overloaded: {}, readgate.SessionPruned: {},
-		})
+	c.stripes = make([]stripe, runtime.GOMAXPROCS(0))
+	var next atomic.Uint64
+	c.mine.New = func() any { return &c.stripes[next.Add(1)%uint64(len(c.stripes))] }
+	for i := range c.stripes {
+		for kind := range kinds {
+			c.stripes[i].byKind[kind].problems.Store(&map[readgate.Code]*atomic.Int64{})
+		}
 	}
 }
 
 func (c *counters) count(e *httpapi.Event) {
-	k := &c.byKind[len(kinds)-1]
+	s := c.mine.Get().(*stripe)
+	s.count(e)
+	c.mine.Put(s)
+}
+
+func (s *stripe) count(e *httpapi.Event) {
+	k := &s.byKind[len(kinds)-1]
 	if i := slices.Index(kinds[:], e.Kind); i >= 0 {
-		k = &c.byKind[i]
+		k = &s.byKind[i]
 	}
 	if e.Code == "" {
 		k.ok.Add(1)
@@ -70,9 +86,9 @@ func (c *counters) count(e *httpapi.Event) {
 	}
 	k.waits[bucketOf(e.Duration)].Add(1)
 	if e.Outcome.Replayed {
-		c.replays.Add(1)
+		s.replays.Add(1)
 	} else if e.Outcome.Verdict != 0 {
-		c.verdicts[e.Outcome.Verdict].Add(1)
+		s.verdicts[e.Outcome.Verdict].Add(1)
 	}
 }
 
@@ -99,34 +115,43 @@ type Totals struct {
 type Requests struct {
 	Codes                    map[readgate.Code]int64
 	Waits                    Waits
-	WaitedSeconds            float64
+	WaitedMicros             int64
 	ReceivedBytes, SentBytes int64
 }
 
 // Totals reads the counters one by one, so they may disagree by the requests
 // that end meanwhile.
 func (m *Monitor) Totals() Totals {
-	c := &m.counters
-	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}, Replays: c.replays.Load()}
-	for i, kind := range kinds {
-		t.Kinds[kind] = c.byKind[i].load()
+	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}}
+	for _, kind := range kinds {
+		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
+		t.Kinds[kind] = &Requests{Codes: map[readgate.Code]int64{readgate.Unavailable: 0, readgate.Overloaded: 0, readgate.SessionPruned: 0}}
 	}
-	for verdict := readgate.Accepted; int(verdict) < len(verdictNames); verdict++ {
-		t.Verdicts[verdictNames[verdict]] = c.verdicts[verdict].Load()
+	for i := range m.counters.stripes {
+		m.counters.stripes[i].addTo(&t)
 	}
 	return t
 }
 
-func (k *kindCounters) load() *Requests {
-	r := &Requests{
-		Codes:         map[readgate.Code]int64{OK: k.ok.Load()},
-		WaitedSeconds: float64(k.waitMicros.Load()) / 1e6, ReceivedBytes: k.receivedBytes.Load(), SentBytes: k.sentBytes.Load(),
+func (s *stripe) addTo(t *Totals) {
+	for i, kind := range kinds {
+		s.byKind[i].addTo(t.Kinds[kind])
 	}
+	for verdict := readgate.Accepted; int(verdict) < len(verdictNames); verdict++ {
+		t.Verdicts[verdictNames[verdict]] += s.verdicts[verdict].Load()
+	}
+	t.Replays += s.replays.Load()
+}
+
+func (k *kindCounters) addTo(r *Requests) {
+	r.Codes[OK] += k.ok.Load()
 	for code, n := range *k.problems.Load() {
-		r.Codes[code] = n.Load()
+		r.Codes[code] += n.Load()
 	}
 	for i := range k.waits {
-		r.Waits[i] = k.waits[i].Load()
+		r.Waits[i] += k.waits[i].Load()
 	}
-	return r
+	r.WaitedMicros += k.waitMicros.Load()
+	r.ReceivedBytes += k.receivedBytes.Load()
+	r.SentBytes += k.sentBytes.Load()
 }

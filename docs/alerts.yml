@@ -1,0 +1,113 @@
+# Example alerts for Prometheus. They expect one job for each cluster; the first
+# also expects that job's name to start with "readgate". See monitoring.md.
+groups:
+  - name: readgate
+    rules:
+      - alert: ReadgateNodeDown
+        expr: up{job=~"readgate.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          action: Start it again, even with an empty directory, or remove it from the cluster.
+
+      - alert: ReadgateNoLeader
+        expr: max by (job) (readgate_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node orders commits, so every read and commit is refused.
+          action: Bring back a majority of the sequencer's members.
+
+      - alert: ReadgateNodeCutOff
+        expr: readgate_has_leader == 0 and on (job) readgate_is_leader == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not hear the leader."
+          action: Check the network between the nodes.
+
+      - alert: ReadgateLeaderUnsteady
+        expr: max by (job) (changes(readgate_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The leader keeps changing.
+          action: Look for a slow disk, a lossy network or a node that is short of CPU.
+
+      - alert: ReadgatePartitionsWithoutMajority
+        expr: max by (job) (readgate_partitions{state="no_majority"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions cannot store bodies."
+          action: Bring back the nodes that are down.
+
+      - alert: ReadgatePartitionsDegraded
+        expr: max by (job) (readgate_partitions{state="degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions lack a replica."
+          action: Bring back the node that is down, or add one.
+
+      - alert: ReadgateBodiesMissing
+        expr: readgate_missing_bodies > 0 and readgate_missing_bodies >= readgate_missing_bodies offset 10m
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} bodies and is not catching up."
+          action: Take no other node down. Check this one's log and disk.
+
+      - alert: ReadgateDiskFilling
+        expr: readgate_disk_free_bytes / readgate_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          action: Add disk or nodes, or lower the budgets for history, sessions and the log.
+
+      - alert: ReadgateRequestsFailing
+        expr: |
+          sum by (job) (rate(readgate_requests_total{kind!~"public|admin", code=~"unavailable|overloaded"}[5m]))
+            / sum by (job) (rate(readgate_requests_total{kind!~"public|admin"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of agents' requests get 429 or 503."
+          action: If every node is up, the cluster is overloaded.
+
+      # Reads of a hot shard are held on purpose, so queues silence this one.
+      - alert: ReadgateReadsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(readgate_request_duration_seconds_bucket{kind="read"}[5m]))) > 0.025
+            unless on (job) max_over_time(readgate_hot_shard_waiters[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of reads is {{ $value | humanizeDuration }}."
+          action: Check the nodes' CPU, and how long their disks take to sync.
+
+      - alert: ReadgateCommitsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(readgate_request_duration_seconds_bucket{kind="commit"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of commits is {{ $value | humanizeDuration }}."
+          action: Check the nodes' CPU, how long their disks take to sync, and the dashboard's hot shards.
+
+      - alert: ReadgateSessionsBlocked
+        expr: sum by (job) (readgate_blocked_sessions) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Reads from before their last accepted commit keep blocking some sessions. The dashboard names them.
+          action: >-
+            Give each task a session name of its own; or, if the agents start from scratch
+            after each accepted commit, declare --read-scope commit.
+
+      - alert: ReadgateSessionsPruned
+        expr: sum by (job) (increase(readgate_requests_total{code="session_pruned"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Sessions whose reads are no longer known in full are trying to commit.
+          action: Restart those agents with empty memory. If this recurs, raise --session-budget or use a name per task.
