@@ -159,6 +159,11 @@ function diffButton(c) {
     return "";
   }
   const button = titled(el("button", "link", "diff"), `Version ${c.read} to ${c.current}`);
-  button.onclick = () => openDiff(c);
+  button.onclick = (event) => {
+    if (event.detail > 0) {
+      button.blur(); // by a pointer: were the focus to come back here, it would hold the panel still
+    }
+    openDiff(c);
+  };
   return button;
 }
