@@ -20,9 +20,12 @@ const (
 	// leaseTicks is how long a follower ignores candidates after a leader's word,
 	// and how long a leader lasts without a majority.
 	leaseTicks = 28
-	// A follower stands after 300 to 400 ms of silence, drawn here and not by Raft,
-	// whose range of one to two leases would make failover slow.
+	// A follower stands after 300 ms of silence, counted here and not by Raft, whose
+	// range of one to two leases would make failover slow.
 	patienceTicks, patienceSpreadTicks = 30, 10
+	// staggerTicks lies between followers that stand. If they drew lots instead, one
+	// election in ten would split the vote.
+	staggerTicks = 3
 	// After a lost election, or a broken connection to the leader, it takes less.
 	retryTicks, retrySpreadTicks = 6, 10
 )
@@ -88,8 +91,8 @@ func (m *member) tick() {
 		}
 		return
 	}
-	if time.Since(m.lastLed) > leaseTicks*tickEvery {
-		_ = m.raft.ForgetLeader() // it cannot fail
+	if lead := cluster.Seat(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
+		m.standIn += m.forget(lead)
 	}
 	if m.standIn--; m.standIn <= 0 && !m.retiring && time.Now().After(m.holdUntil) {
 		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
@@ -108,10 +111,14 @@ func (m *member) onLost(peer string) {
 	if lead == 0 || lead == m.seat || m.address(lead.Node()) != peer {
 		return
 	}
+	m.standIn = 1 + m.forget(lead)
+}
+
+// forget gives up on the leader, and returns the ticks to leave to those who stand first.
+func (m *member) forget(lead cluster.Seat) int {
 	_ = m.raft.ForgetLeader() // it cannot fail
-	// Members stand one after the other, so that they do not split the vote.
 	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.Seat) bool { return s == lead })
-	m.standIn = 1 + 2*max(0, slices.Index(others, m.seat))
+	return staggerTicks * max(0, slices.Index(others, m.seat))
 }
 
 func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
@@ -148,8 +155,7 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
 	switch status := m.raft.BasicStatus(); {
 	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
-		m.lastLed, m.holdUntil = time.Now(), time.Time{}
-		fallthrough
+		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, patienceTicks
 	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
 		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
 	}
