@@ -37,15 +37,19 @@ func share(totalBytes uint64, nodes int) int64 {
 // and the C allocator's slack.
 const fixedBytes = 64 << 20
 
-// Usable returns the part of a budget that a node has to share out.
-func Usable(budgetBytes int64) int64 { return budgetBytes - fixedBytes }
+// agentsBytes is what some thousands of busy agents take besides, in stacks and
+// buffers. A small budget that left them no room would be spent on collecting garbage.
+const agentsBytes = 256 << 20
+
+// Usable returns the part of a budget by which a node sizes its caches.
+func Usable(budgetBytes int64) int64 { return budgetBytes - min(budgetBytes/2, agentsBytes) }
 
 // Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
 // An eighth is held back for what Pebble allocates outside Go's heap.
 func Enforce(budgetBytes int64) {
 	preferHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(Usable(budgetBytes) / 8 * 7)
+		debug.SetMemoryLimit((budgetBytes - fixedBytes) / 8 * 7)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
