@@ -95,7 +95,8 @@ func Scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte)
 	if err != nil {
 		return Classify(err)
 	}
-	for ok := it.First(); ok && visit(it.Key(), it.Value()); ok = it.Next() {
+	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
+		ok = it.Next()
 	}
 	if err := it.Close(); err != nil {
 		return Classify(err)
