@@ -68,8 +68,9 @@ func TestTwoAgentsCollideAndOneRecovers(t *testing.T) {
 func TestDiffShowsNoVersionThatTheSessionDoesNotHold(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	old := s.do("PUT", "/s/ann/v1/shards/a", "withdrawn\n").ok().version()
+	s.do("HEAD", "/s/glancer/v1/shards/a", "").ok()
 	s.do("PUT", "/s/ann/v1/shards/a", "current\n").ok()
-	for _, session := range []string{"ann", "bob"} {
+	for _, session := range []string{"ann", "bob", "glancer"} {
 		a := s.do("GET", "/s/"+session+"/v1/diffs/a?from="+old, "").ok()
 		equal(t, session+"'s diff", a.header.Get("Diff-From")+a.body, "current\n")
 	}
