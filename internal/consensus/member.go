@@ -28,6 +28,8 @@ const (
 	staggerTicks = 3
 	// After a lost election, or a broken connection to the leader, it takes less.
 	retryTicks, retrySpreadTicks = 6, 10
+	// rivalTicks is how long it leaves another to win, once that has asked for pre-votes.
+	rivalTicks = 3
 )
 
 // A member runs Raft in one seat. The peer's goroutine owns it.
@@ -40,6 +42,7 @@ type member struct {
 
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
+	yielded   bool      // it has left this round of pre-votes to a rival
 	seated    time.Time
 	lastLed   time.Time // when it last heard from a leader
 }
@@ -100,7 +103,19 @@ func (m *member) tick() {
 			m.standIn += patienceTicks // votes wait for disks, which may be slow
 			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(patienceTicks)) * tickEvery)
 		}
+		m.yielded = false
 		_ = m.raft.Campaign() // as above
+	}
+}
+
+// makeWay keeps this member from splitting the vote with one that is asking for
+// pre-votes, which would cost another timeout. If both have asked at once, the
+// longer log goes on, or else the higher seat.
+func (m *member) makeWay(rival *pb.Message) {
+	own, theirs := m.Log.Standing(), raftlog.Standing{LastTerm: rival.GetLogTerm(), LastIndex: rival.GetIndex()}
+	if !theirs.Behind(own) {
+		m.standIn = max(m.standIn, rivalTicks)
+		m.yielded = m.yielded || own.Behind(theirs) || uint64(m.seat) < rival.GetFrom()
 	}
 }
 
@@ -144,7 +159,12 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 		}
 	case pb.MsgPreVote:
 		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
+			m.makeWay(msg)
 			m.onLost(from) // a leader that stands for election has stepped down
+		}
+	case pb.MsgPreVoteResp:
+		if m.yielded && !msg.GetReject() {
+			return
 		}
 	case pb.MsgTimeoutNow:
 		if p.retiring {
