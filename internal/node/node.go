@@ -186,8 +186,15 @@ func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {
 	return n.peer.Advance(ctx, step)
 }
 
-// HandOver passes the sequencer's lead to another node, if this one has it.
+// receiptsTimeout is how long a node that is about to stop tries to settle its reads.
+const receiptsTimeout = 250 * time.Millisecond
+
+// HandOver prepares the node to stop. It sees its last receipts into the log, for
+// want of which commits would be rejected, and passes on the sequencer's lead.
 func (n *Node) HandOver(ctx context.Context) error {
+	settling, cancel := context.WithTimeout(ctx, receiptsTimeout)
+	defer cancel()
+	_, _ = n.sequencer.Barrier(settling) // it is ordered after them; losing them is safe
 	n.peer.HandOver(ctx)
 	return ctx.Err()
 }
