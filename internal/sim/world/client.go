@@ -29,9 +29,8 @@ type client struct {
 // An exchange is one request, as the server's side fills it in.
 type exchange struct {
 	history.Op
-	content []byte
-	hungUp  bool
-	broken  bool
+	content           []byte
+	hungUp, delivered bool
 	// answered ends the client's wait.
 	answered chan struct{}
 }
@@ -46,16 +45,16 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		patience = spread(100*time.Microsecond, time.Second)
 	}
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
-	x := &exchange{Op: op, broken: chance(c.flakiness), answered: make(chan struct{})}
+	x := &exchange{Op: op, answered: make(chan struct{})}
 	done, ended := h.serve(serverDeadline, func(ctx context.Context, n *node.Node) {
 		receipt, err := handle(ctx, n.Gateway(), x)
 		if err != nil {
 			c.refuse(x, err)
 		}
-		delivered := !x.hungUp && !x.broken
+		x.delivered = !x.hungUp && !chance(c.flakiness)
 		if close(x.answered); err == nil && receipt != nil {
 			time.Sleep(spread(time.Microsecond, time.Millisecond)) // the client may be quicker
-			n.Gateway().Settle(*receipt, delivered)
+			n.Gateway().Settle(*receipt, x.delivered)
 		}
 	})
 	if done == nil {
@@ -66,12 +65,15 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 	defer timer.Stop()
 	select {
 	case <-x.answered:
-		if !x.broken {
-			op = x.Op
-		}
 	case <-ended:
 	case <-timer.C:
-		x.hungUp = true
+	}
+	if x.hungUp = true; x.delivered {
+		op = x.Op
+	} else if op.Kind != history.Commit && op.Kind != history.Reset {
+		// Unlike a real client, this one knows that the server did not take the answer
+		// for delivered. A 5xx tells the checker that the read can have replaced nothing.
+		op.Status = http.StatusBadGateway
 	}
 	op.EndNanos = c.clock.Nanos()
 	c.record(op, h)

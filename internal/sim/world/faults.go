@@ -226,7 +226,7 @@ func (w *world) fillDisk() {
 
 // spare returns how many more hosts may lose their data.
 func (w *world) spare() int {
-	spare := (w.settings.Replicas-1)/2 - w.missing
+	spare := w.settings.Replicas/2 - w.missing // one of two may, as both have everything
 	for _, h := range w.hosts {
 		if h.lost || h.tainted {
 			spare--
@@ -283,7 +283,7 @@ func (h *host) rewind() {
 // loseHost ends a host for good. The cluster has to do without it by itself.
 func (w *world) loseHost() {
 	h := w.loser()
-	if h == nil {
+	if h == nil || w.settings.Replicas == 2 {
 		return
 	}
 	w.logf("%v is gone for good", h)
@@ -318,7 +318,7 @@ func (w *world) doesWithout(h *host) bool {
 const maxHosts = 8
 
 func (w *world) join() {
-	if len(w.hosts) < maxHosts {
+	if len(w.hosts) < maxHosts && w.settings.Replicas != 2 {
 		w.addHost().start()
 	}
 }
@@ -326,7 +326,7 @@ func (w *world) join() {
 // remove takes a node out as an operator would, and turns it off once it has left.
 func (w *world) remove() {
 	h := w.victim()
-	if w.leaving || len(w.hosts)-(w.settings.Replicas-1)/2 <= w.settings.Replicas {
+	if w.leaving || len(w.hosts)-w.settings.Replicas/2 <= w.settings.Replicas {
 		return // too few might be left to take its place
 	}
 	w.logf("%v is to be removed", h)

@@ -36,7 +36,7 @@ type scenario struct {
 }
 
 func newScenario() scenario {
-	shape := pick([][2]int{{1, 1}, {3, 3}, {3, 3}, {3, 3}, {3, 3}, {4, 3}, {4, 3}, {6, 3}, {5, 5}, {7, 5}}...)
+	shape := pick([][2]int{{1, 1}, {2, 2}, {3, 3}, {3, 3}, {3, 3}, {3, 3}, {4, 3}, {4, 3}, {6, 3}, {5, 5}, {7, 5}}...)
 	s := scenario{
 		nodes: shape[0], partitions: pick(1, 2, 4, 8),
 		settings: cluster.Settings{Replicas: shape[1], MaxReads: pick(6, 10_000, 10_000)},
@@ -65,7 +65,7 @@ func newScenario() scenario {
 	}
 	if chance(0.95) {
 		s.faults = some(1+rand.IntN(len(faults)), faults)
-		s.endsInDisaster = !s.lingers && s.nodes > 1 && chance(0.1)
+		s.endsInDisaster = !s.lingers && s.nodes > 2 && chance(0.1)
 	}
 	return s
 }
