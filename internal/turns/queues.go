@@ -213,6 +213,8 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 	for _, s := range q.shards {
 		s.crowd, s.hot, s.awaited = 0, false, nil
 	}
+	// Sessions that gave up, or won unnoticed, must not fill the queues.
+	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
 	for _, w := range q.waiters {
 		switch {
 		case w.phase == holding && !now.Before(w.until):
@@ -220,10 +222,10 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 				s.lapses++
 			}
 			q.waste(now, w)
-		case now.Sub(w.seen) > forgetAfter:
-			q.remove(now, w)
 		case w.active(now):
 			w.count(now)
+		case now.Sub(w.seen) > max(memory, minActive):
+			q.remove(now, w)
 		}
 	}
 	for name, s := range q.shards {

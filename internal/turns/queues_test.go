@@ -114,6 +114,19 @@ func TestFewWritersAndPassersByAreLeftToRace(t *testing.T) {
 	}
 }
 
+func TestPassersByLeaveRoomForACrowd(t *testing.T) {
+	s := newScript(t)
+	for i := range 2 * maxWaiters {
+		if s.lose(fmt.Sprint("passer-by", i), fmt.Sprint("note", i)); i%1000 == 0 {
+			s.now = s.now.Add(time.Second)
+			s.Review(s.now)
+		}
+	}
+	if s.crowd("w", crowdOn, "plan"); !slices.Equal(s.hot, []string{"plan"}) {
+		t.Errorf("hot shards: %v", s.hot)
+	}
+}
+
 func TestAStarvingWriterGetsATurnAmongFew(t *testing.T) {
 	s := newScript(t)
 	for range starvingLosses {
