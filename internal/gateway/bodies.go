@@ -92,8 +92,17 @@ func (b *bodies) cached(shard readgate.ID) *document {
 	return doc
 }
 
-// load asks a replica for what it takes to build a version from the one at hand, if any.
+// load builds a version and caches it.
 func (b *bodies) load(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
+	doc, err := b.build(ctx, have, request)
+	if err == nil && doc != have {
+		b.keep(request.Shard, doc)
+	}
+	return doc, err
+}
+
+// build asks a replica for what it takes to make a version from the one at hand, if any.
+func (b *bodies) build(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
 	if have != nil {
 		request.Have = have.Version
 	}
@@ -118,9 +127,7 @@ func (b *bodies) load(ctx context.Context, have *document, request partition.Con
 		b.cache.Invalidate(request.Shard)
 		return nil, fmt.Errorf("version %d of %q does not match its checksum", parts.Version, rev.Shard)
 	}
-	doc := newDocument(parts.Version, parts.AsOf, rev, content)
-	b.keep(request.Shard, doc)
-	return doc, nil
+	return newDocument(parts.Version, parts.AsOf, rev, content), nil
 }
 
 // keep caches a version, unless a later one is there.

@@ -52,7 +52,8 @@ func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (
 func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
 	return s.eachEntry(ctx, match, func(ctx context.Context, e partition.Entry) error {
 		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
-			return s.gateway.bodies.version(ctx, readgate.ShardID(e.Shard), e.Version)
+			// Not through the cache, which has what agents read.
+			return s.gateway.bodies.build(ctx, nil, partition.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
 		})
 		if err != nil {
 			return err
