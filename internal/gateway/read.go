@@ -59,7 +59,9 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		g.settle(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
-	return doc.Document, r.Receipt, nil
+	shown := doc.Document
+	shown.Version = g.shown(doc.Version)
+	return shown, r.Receipt, nil
 }
 
 // read takes one round of Raft, which both finds the version that is current at
