@@ -223,8 +223,8 @@ func (c *cluster) awaitReady() {
 }
 
 type status struct {
-	Leader, Position, Epoch, Moving int
-	Nodes                           []struct {
+	Leader, Term, Position, Epoch, Moving int
+	Nodes                                 []struct {
 		Sequencer  bool
 		Partitions int
 	}

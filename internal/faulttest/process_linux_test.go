@@ -107,10 +107,14 @@ func TestANodeIsGoneForGood(t *testing.T) {
 func TestARollingRestartLosesNoRequest(t *testing.T) {
 	onEach(t, redundant, calm, func(c *trial) {
 		c.gentle = true
-		for _, i := range c.byRank() {
-			c.stop(syscall.SIGTERM, i)
-			c.start(i)
-			c.awaitReady()
-		}
+		c.restartInTurn()
 	})
+}
+
+func (c *trial) restartInTurn() {
+	for _, i := range c.byRank() {
+		c.stop(syscall.SIGTERM, i)
+		c.start(i)
+		c.awaitReady()
+	}
 }

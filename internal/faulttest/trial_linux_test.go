@@ -54,20 +54,13 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	agents, err := swarm.Open(t.Context(), config)
 	must(t, err)
 	must(t, agents.Seed())
-	var running sync.WaitGroup
-	var report *swarm.Report
-	var runErr error
-	running.Go(func() { report, runErr = agents.Run(time.Time{}) })
-	defer agents.Finish()
+	finish := launch(t, agents)
 
 	c.serves()
 	faults(c)
 	c.recovers()
 
-	agents.Finish()
-	running.Wait()
-	must(t, runErr)
-	for name, group := range report.Groups {
+	for name, group := range finish().Groups {
 		// A thinker's connection is idle for longer than a node waits. HTTP/1.1 has no
 		// way to close one that cannot cross with a request.
 		if lost := group.Summary.Errors["lost"]; c.gentle && name != "thinkers" && lost > 0 {
@@ -80,6 +73,20 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	must(t, err)
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
+	}
+}
+
+// launch runs the agents until the test ends, or until finish is called.
+func launch(t *testing.T, agents *swarm.Swarm) (finish func() *swarm.Report) {
+	var running sync.WaitGroup
+	var report *swarm.Report
+	var err error
+	running.Go(func() { report, err = agents.Run(time.Time{}) })
+	return func() *swarm.Report {
+		agents.Finish()
+		running.Wait()
+		must(t, err)
+		return report
 	}
 }
 

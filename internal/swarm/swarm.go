@@ -55,9 +55,10 @@ type Swarm struct {
 
 	start       time.Time // of the warm-up
 	interrupted atomic.Bool
-	finished    atomic.Bool // the run is to end early, and later steps go on
-	stop        context.CancelFunc
-	watchers    sync.WaitGroup
+	// Finish sets finishing, and at the next whole second the run sets finished.
+	finishing, finished atomic.Bool
+	stop                context.CancelFunc
+	watchers            sync.WaitGroup
 }
 
 // A group is a Group with its folders found and its ledgers opened.
@@ -184,8 +185,8 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 	return report, nil
 }
 
-// Finish ends Run as if its time were up. It may be called from any goroutine.
-func (s *Swarm) Finish() { s.finished.Store(true) }
+// Finish ends Run at the next whole second. It may be called from any goroutine.
+func (s *Swarm) Finish() { s.finishing.Store(true) }
 
 func (s *Swarm) newGroup(name string, spec *Group) *group {
 	g := &group{
@@ -222,6 +223,7 @@ func (s *Swarm) observe(groups map[*group][]*agent) *Report {
 				g.addSecond(&t, second-1)
 			}
 			s.Progress(progressLine(r.Seconds, int(w.Duration/time.Second), &t))
+			s.finished.Store(s.finishing.Load())
 		}
 	}
 	return r
