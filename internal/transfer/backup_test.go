@@ -229,6 +229,44 @@ func TestASnapshotHoldsItsHistoryOrFails(t *testing.T) {
 	})
 }
 
+func TestASnapshotHasEverySpentKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
+		time.Sleep(15 * time.Second) // every replica's filter of known keys is now in use
+		session, want := readgate.SessionID("a"), map[readgate.ID]bool{}
+		commit := func(key string) error {
+			_, err := g.Commit(t.Context(), gateway.CommitRequest{Session: "a", Key: key, Writes: []readgate.Write{{Shard: "plan"}}})
+			return err
+		}
+		// Several pages of keys that have expired, mixed with two of keys that have outcomes.
+		var expired []readgate.ID
+		for i := range 7500 {
+			id := readgate.KeyID(session, fmt.Sprint(i))
+			if want[id] = true; i < 5000 {
+				expired = append(expired, id)
+			} else {
+				must(t, commit(fmt.Sprint(i)))
+			}
+		}
+		must(t, commit("")) // no client can send this one again
+		must(t, g.Partitions.Spend(t.Context(), g.Directory.Map().PartitionOf(session), expired))
+		equal(t, "a spent key", api.ProblemOf(commit("0")).Code, readgate.KeyExpired)
+
+		ctx, release := context.WithCancel(t.Context())
+		defer release()
+		snapshot, err := g.Snapshot(ctx)
+		must(t, err)
+		got := map[readgate.ID]bool{} // one partition has them all, so one goroutine writes it
+		must(t, snapshot.EachSpent(ctx, func(_ int, keys []readgate.ID) error {
+			for _, key := range keys {
+				got[key] = true
+			}
+			return nil
+		}))
+		equal(t, "the same keys", maps.Equal(got, want), true)
+	})
+}
+
 func TestEveryRouteNeedsAnAdmin(t *testing.T) {
 	s := newSite(t, nodetest.Options{})
 	writer := s.issue(access.Grant{Holder: "writers", Write: []string{""}, Reset: true})
