@@ -47,7 +47,7 @@ const maxFaultsAtOnce = 3
 // torment causes faults until the scenario's time is up, and waits for them to end.
 func (w *world) torment() {
 	running := 0
-	for end := time.Now().Add(w.duration); time.Now().Before(end); time.Sleep(spread(w.faultEvery/10, 3*w.faultEvery)) {
+	for end := time.Now().Add(w.duration); time.Now().Before(end); w.bide() {
 		switch {
 		case w.faults == nil || running >= maxFaultsAtOnce:
 		case running == 0 && chance(0.2):
@@ -64,6 +64,20 @@ func (w *world) torment() {
 		}
 	}
 	w.await("the faults to end", func() bool { return running == 0 })
+}
+
+// bide waits for the next fault's moment. That may be just after a node has logged
+// something, as it does at each election and change of seat.
+func (w *world) bide() {
+	var logged chan struct{}
+	if chance(w.pounceChance) {
+		logged = w.logged
+	}
+	select {
+	case <-time.After(spread(w.faultEvery/10, 3*w.faultEvery)):
+	case <-logged:
+		time.Sleep(spread(100*time.Microsecond, 200*time.Millisecond))
+	}
 }
 
 // lull lets the cluster recover, and takes copies of its disks.

@@ -24,10 +24,10 @@ type scenario struct {
 	agents, shards int
 	pace           time.Duration // an agent's usual think time
 
-	faults      []fault // none in a calm run, which is checked strictly
-	faultEvery  time.Duration
-	stallChance float64
-	duration    time.Duration
+	faults                    []fault // none in a calm run, which is checked strictly
+	faultEvery                time.Duration
+	stallChance, pounceChance float64
+	duration                  time.Duration
 	// lingers is set if the run goes on, idle, until all garbage should have gone.
 	lingers bool
 	// endsInDisaster is set if a majority loses its data at the end. The cluster may
@@ -58,7 +58,7 @@ func newScenario() scenario {
 		agents: 2 + rand.IntN(7), shards: pick(3, 10, 40), pace: spread(30*time.Millisecond, 300*time.Millisecond),
 
 		faultEvery: spread(300*time.Millisecond, 3*time.Second), stallChance: pick(0, 0.001, 0.01),
-		duration: 25 * time.Second,
+		pounceChance: pick(0, 0.5, 1), duration: 25 * time.Second,
 	}
 	if s.lingers = chance(0.15); s.lingers {
 		s.duration, s.pace, s.faultEvery = 80*time.Second, 3*s.pace, 2*s.faultEvery // long enough for keys to expire

@@ -48,6 +48,7 @@ type world struct {
 	began   time.Time
 	trace   bool
 	logger  *slog.Logger
+	logged  chan struct{}
 	reached map[string]int
 }
 
@@ -56,7 +57,7 @@ func run(seed uint64, trace bool) {
 	seedRuntime(seed)
 	w := &world{
 		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
-		trace: trace, reached: map[string]int{},
+		trace: trace, logged: make(chan struct{}), reached: map[string]int{},
 	}
 	w.logger = w.newLogger()
 	w.logf("seed %d: %v", seed, &w.scenario)
@@ -194,8 +195,12 @@ func (w *world) tracef(format string, args ...any) {
 func (w *world) Write(line []byte) (int, error) {
 	if bytes.HasPrefix(line, []byte("level=DEBUG")) {
 		w.tracef("%s", line)
-	} else {
-		w.logf("%s", line)
+		return len(line), nil
+	}
+	w.logf("%s", line)
+	select {
+	case w.logged <- struct{}{}:
+	default:
 	}
 	return len(line), nil
 }
