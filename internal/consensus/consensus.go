@@ -70,6 +70,7 @@ type Peer struct {
 	sorted    sortedCache
 	silent    atomic.Pointer[[]cluster.NodeID]
 	voting    atomic.Bool
+	counted   atomic.Bool
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
@@ -206,6 +207,7 @@ func (p *Peer) tick() {
 	}
 	p.ticks++
 	p.reviewSeat()
+	p.counted.Store(p.countable())
 	if p.member != nil {
 		p.member.tick()
 	}
@@ -222,6 +224,10 @@ func (p *Peer) office() *office {
 // Voting reports whether the node has a vote in the sequencer, and the
 // sequencer is not in the middle of replacing a member.
 func (p *Peer) Voting() bool { return p.voting.Load() }
+
+// Counted reports whether the sequencer has any vote that it needs from this
+// node, so that it could lose another member.
+func (p *Peer) Counted() bool { return p.counted.Load() }
 
 // Silent returns the nodes from which the leader has not heard lately.
 func (p *Peer) Silent() []cluster.NodeID { return *p.silent.Load() }

@@ -40,6 +40,9 @@ type member struct {
 	applied *applied
 	office  *office // set while it leads and has applied all earlier terms
 
+	// relieved is set once it has been a voter with none to spare.
+	relieved bool
+
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
 	yielded   bool      // it has left this round of pre-votes to a rival

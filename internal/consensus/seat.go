@@ -140,6 +140,17 @@ func (s *search) voterOf(id cluster.NodeID) cluster.Seat {
 	return 0
 }
 
+// countable is false while the node has a voter that it does not run, whatever the
+// map says, and while it has yet to relieve the voter whose place it takes.
+func (p *Peer) countable() bool {
+	voter, m, known := p.search.voterOf(p.Self.ID), p.member, p.Directory.Map()
+	if voter == 0 || m == nil || m.seat != voter || known == nil {
+		return voter == 0 && (m == nil || m.relieved)
+	}
+	m.relieved = m.relieved || len(p.search.roll.voters) <= known.Settings.Replicas
+	return m.relieved
+}
+
 // keptSeats returns the seats whose promises the disk keeps, as far as anyone knows.
 func (p *Peer) keptSeats() []cluster.Seat {
 	if p.search.outdated {

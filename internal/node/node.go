@@ -175,7 +175,7 @@ func (n *Node) inPlace() bool {
 		return false
 	}
 	known := m.Node(n.self.ID)
-	return known != nil && known.Life == n.self.Life && (known.Seat == 0 || n.peer.Voting())
+	return known != nil && known.Life == n.self.Life && (known.Seat == 0 || n.peer.Voting()) && n.peer.Counted()
 }
 
 // Remove asks the cluster to move everything off a node and forget it.
