@@ -70,10 +70,6 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 	}
 	if x.hungUp = true; x.delivered {
 		op = x.Op
-	} else if op.Kind != history.Commit && op.Kind != history.Reset {
-		// Unlike a real client, this one knows that the server did not take the answer
-		// for delivered. A 5xx tells the checker that the read can have replaced nothing.
-		op.Status = http.StatusBadGateway
 	}
 	op.EndNanos = c.clock.Nanos()
 	c.record(op, h)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"runtime"
 	"slices"
@@ -167,15 +168,38 @@ func (w *world) finish(failure string) {
 		os.Exit(1)
 	}
 	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
+	if w.logf("%v", report); !report.OK() {
+		w.failf("%s", report.Violations[0].Kind)
+	}
+	w.checkUndelivered()
 	w.reached["requests"], w.reached["commits accepted"] = report.Ops, report.Accepted
 	w.reached["simulated seconds"] = int(time.Since(w.began).Seconds())
 	for _, name := range slices.Sorted(maps.Keys(w.reached)) {
 		print("reached: ", name, " ×", w.reached[name], "\n")
 	}
-	if w.logf("%v", report); !report.OK() {
-		w.failf("%s", report.Violations[0].Kind)
-	}
 	os.Exit(0)
+}
+
+// checkUndelivered uses what a real client cannot know: here, a read with no answer
+// was never settled as delivered, so it replaces nothing, as if it had got a 5xx.
+//
+// Only promise 2 is held to that. Under rule 6 a fetch entitles its session to write
+// until the log says that it failed, which a gateway that is cut off cannot say.
+func (w *world) checkUndelivered() {
+	for i := range w.ops {
+		if op := &w.ops[i]; op.Status == history.NoAnswer && op.Kind != history.Commit && op.Kind != history.Reset {
+			op.Status = http.StatusBadGateway
+		}
+	}
+	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{})
+	for _, v := range report.Violations {
+		if v.Kind == check.StaleAccepted {
+			w.failf("%v", v)
+		}
+	}
+	if report.Found[check.UnreadAccepted] > 0 {
+		w.reach("write on a fetch that broke unreported")
+	}
 }
 
 // logf writes with the built-in print, which unlike a system call does not let
