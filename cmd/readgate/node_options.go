@@ -61,7 +61,7 @@ func newTuning() *tuning {
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.BoolVar(&t.turns, "turns", true, "give the writers of a contended shard turns")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
-	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5GiB)")
+	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
 	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")

@@ -36,8 +36,6 @@ type Answer struct {
 	sequencer.Result
 	// Barrier covers every answer given before the operation reached the leader.
 	Barrier readgate.Position
-	// Resent is set if the operation was sent more than once, and so may have been placed twice.
-	Resent bool
 }
 
 // A Client submits one node's operations to the leader, in batches and in order.
@@ -75,7 +73,6 @@ type waiter struct {
 	unwanted func() bool
 	done     chan struct{}
 
-	sends  int
 	answer Answer
 	err    error
 }
@@ -114,7 +111,7 @@ func (c *Client) Stop() {
 func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (Answer, error) {
 	w := c.waiters.Get().(*waiter)
 	defer c.waiters.Put(w)
-	w.op, w.ctx, w.unwanted, w.sends = op, ctx, unwanted, 0
+	w.op, w.ctx, w.unwanted = op, ctx, unwanted
 	if !c.enqueue(w) {
 		return Answer{}, ErrFull
 	}
@@ -242,7 +239,6 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 			w.finish(Answer{}, ErrUnwanted)
 		default:
 			w.op.Fields(&ops)
-			w.sends++
 			waiters = append(waiters, w)
 		}
 	}
@@ -291,7 +287,6 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 
 func (w *waiter) finish(answer Answer, err error) {
 	if w != nil && w.done != nil {
-		answer.Resent = w.sends > 1
 		w.answer, w.err = answer, err
 		w.done <- struct{}{}
 	}

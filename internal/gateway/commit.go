@@ -217,6 +217,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 			decision.Written = append(decision.Written, w.Shard)
 		}
 	}
+	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
 }
 

@@ -15,8 +15,9 @@ import (
 type Receipt struct {
 	session readgate.ID
 	read    event.Receipt
-	barrier readgate.Position
-	twice   bool // it may have been recorded more than once
+	// These are from the sequencer's result.
+	replaceable bool
+	decided     readgate.Position
 }
 
 // A reading is one read on its way to the log. Its parts are together so that
@@ -39,7 +40,7 @@ func newReading(session string, subject readgate.Subject, fetch bool) *reading {
 
 func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, error) {
 	answer, err := g.Sequencer.Submit(ctx, &r.op, nil)
-	r.barrier, r.twice = answer.Barrier, r.twice || answer.Resent
+	r.replaceable, r.decided = answer.Replaceable, answer.Decided
 	if answer.Status == sequencer.Shed {
 		err = errShed
 	}
@@ -84,7 +85,7 @@ func (g *Gateway) read(ctx context.Context, shard readgate.ID, r *reading) (*doc
 		if doc == nil || doc.Version != answer.Version {
 			doc, err = g.bodies.version(ctx, shard, answer.Version)
 		}
-		if r.twice = r.twice || err != nil; errors.Is(err, partition.ErrGone) {
+		if errors.Is(err, partition.ErrGone) {
 			continue // it has been overwritten and dropped already: read the next
 		}
 		if err == nil {
@@ -133,11 +134,12 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 
 // Settle says whether the answer to a read reached its client. Only then does
 // the read replace older ones, so losing this step can only cause a rejection.
+// Most reads have nothing to replace, and then the log need not hear of it.
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.settle(receipt, event.KindBroken)
-	case receipt.twice || !g.Partitions.Alone(receipt.session, &receipt.read, receipt.barrier):
+	case receipt.replaceable && !g.Partitions.Alone(receipt.session, &receipt.read, receipt.decided):
 		g.settle(receipt, event.KindDelivered)
 	}
 }

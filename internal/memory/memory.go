@@ -12,7 +12,7 @@ import (
 // The range of the default budget.
 const (
 	MinBytes        = 128 << 20
-	MaxDefaultBytes = 5 << 30
+	MaxDefaultBytes = 5632 << 20
 )
 
 // gcPercent lets the heap grow to five times its live size, or to the limit if

@@ -52,10 +52,10 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 }
 
 // Alone reports whether this node can tell at once that a session had nothing of
-// a read's subject at the read's barrier.
-func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, barrier readgate.Position) bool {
+// a read's subject at its last decision, which was no later than a position.
+func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) bool {
 	r := s.live.Load()[s.Directory.Map().PartitionOf(session)]
-	if r == nil || r.position.Load() < uint64(barrier) || r.lock() != nil {
+	if r == nil || r.position.Load() < uint64(decided) || r.lock() != nil {
 		return false
 	}
 	alone := r.session(session, false).Alone(receipt)

@@ -45,6 +45,8 @@ type Commit struct {
 	Key    Check
 	Checks []Check
 	Staged []Staged
+	// Retires is set if the decision retires every read in the view.
+	Retires bool
 }
 
 // Staged is the receipt for one blob.
@@ -73,6 +75,10 @@ type Result struct {
 	Position readgate.Position
 	Version  readgate.Position // that a Read found
 	Moved    []int             // indexes into Commit.Checks
+	// For a read: whether its session may have any read that it could replace, and
+	// a position after which the session has had no decision.
+	Replaceable bool
+	Decided     readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -102,6 +108,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	m.Key.Fields(c)
 	wire.Slice(c, &m.Checks)
 	wire.Slice(c, &m.Staged)
+	c.Bool(&m.Retires)
 }
 
 // Fields implements wire.Message.
@@ -116,4 +123,6 @@ func (r *Result) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Position)
 	wire.Int(c, &r.Version)
 	wire.Ints(c, &r.Moved)
+	c.Bool(&r.Replaceable)
+	wire.Int(c, &r.Decided)
 }

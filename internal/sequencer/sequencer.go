@@ -24,7 +24,10 @@ import (
 type Sequencer struct {
 	writes   *Window // shards and folders
 	activity *Window // sessions and keys
-	position readgate.Position
+	// decided has each session's last decision, and emptied its last that left no
+	// read to be replaced. They only save gateways work: see Result.Replaceable.
+	decided, emptied *Window
+	position         readgate.Position
 	// failedRead is where a gateway last said that an answer had not arrived.
 	failedRead readgate.Position
 
@@ -37,7 +40,8 @@ type Sequencer struct {
 // New returns a sequencer that goes on from a position. It takes over writes,
 // which must have seen every write up to there; see Observe.
 func New(position readgate.Position, writes *Window, activitySize int) *Sequencer {
-	return &Sequencer{writes: writes, activity: NewWindow(activitySize, position), position: position}
+	recent := func() *Window { return NewWindow(activitySize, position) }
+	return &Sequencer{writes: writes, activity: recent(), decided: recent(), emptied: recent(), position: position}
 }
 
 // Observe adds a committed event to a window of writes. Followers keep one, so
@@ -80,6 +84,9 @@ func (s *Sequencer) Order(op *Op) Result {
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, r.Version)
+		if e := &op.Events[0]; e.Kind == event.KindRead {
+			r.Replaceable, r.Decided = s.replaceable(e.Owner)
+		}
 	}
 	r.Position = s.position
 	return r
@@ -93,6 +100,15 @@ func (s *Sequencer) read(r *Read) Result {
 		return Result{Status: Moved}
 	}
 	return Result{Version: r.Version}
+}
+
+func (s *Sequencer) replaceable(session readgate.ID) (maybe bool, decided readgate.Position) {
+	decided, ok := s.decided.last(session)
+	if !ok {
+		return true, s.decided.horizon
+	}
+	emptied, _ := s.emptied.last(session)
+	return emptied != decided, decided
 }
 
 func (s *Sequencer) check(c *Commit) Result {
@@ -124,8 +140,13 @@ func (s *Sequencer) check(c *Commit) Result {
 
 func (s *Sequencer) place(op *Op, version readgate.Position) {
 	s.position++
-	if op.Commit != nil {
-		s.activity.Write(op.Commit.Key.Subject, s.position)
+	if c := op.Commit; c != nil {
+		s.activity.Write(c.Key.Subject, s.position)
+		// A decision since the commit's view may have marked reads that it does not retire.
+		if c.Retires && s.decided.proves(c.Session) {
+			s.emptied.Write(c.Session.Subject, s.position)
+		}
+		s.decided.Write(c.Session.Subject, s.position)
 	}
 	for i := range op.Events {
 		e := &op.Events[i]

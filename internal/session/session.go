@@ -113,8 +113,8 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 }
 
 // Alone reports whether the session has no record of a read's subject, unless it
-// is that read. If so, and the read's barrier has been applied, its delivery
-// replaces nothing and need not be settled.
+// is that read. If so, and every earlier decision has been applied, its
+// delivery replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
 	from, to := s.span(receipt.Subject)
 	return to == from || to == from+1 && s.records[from].ticket == receipt.Ticket
