@@ -19,6 +19,10 @@ const (
 	lingerTimeout  = 4 * time.Second  // for the rest of a refused body
 
 	maxSurplusConnections = 1000
+
+	// A client that abandons a large answer must break the write, or its read
+	// would count as delivered. Usual answers are smaller, and never wait.
+	maxUnsentBytes = 64 << 10
 )
 
 // The states of a conn. Shutdown may close only an idle one.
@@ -53,6 +57,7 @@ type conn struct {
 }
 
 func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
+	socket.LimitUnsent(accepted, maxUnsentBytes)
 	quick := socket.Quick(accepted)
 	c := &conn{server: s, socket: accepted, stream: quick, loopback: loopback}
 	if s.cfg.TLS != nil {

@@ -71,6 +71,18 @@ func TestHangingUpIsSeenBeforeTheWrite(t *testing.T) {
 	}
 }
 
+func TestAbandonedAnswerIsNotDeliveredToTheKernelsBuffer(t *testing.T) {
+	g := newStub()
+	g.content = make([]byte, 1<<20)
+	w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET /s/a/v1/shards/a"))
+	if _, err := w.in.ReadByte(); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(100 * time.Millisecond) // for the kernel to take all that it will
+	w.Close()
+	equal(t, "delivered", <-g.settled, false)
+}
+
 func TestFailedReadIsNotSettled(t *testing.T) {
 	g := newStub()
 	g.err = context.DeadlineExceeded
