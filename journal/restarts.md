@@ -33,3 +33,6 @@ with two more guards: the node votes in no term that a peer has seen, and a memb
   stands at once when the leader's connections break. Pre-vote makes a false alarm harmless.
 - A leader that could send but not hear took 790 ms to replace in simulated time, because followers only began to wait
   after it had stepped down. It now stands for election at once, which tells them.
+- Pebble takes a damaged last record of its manifest for a torn write. If that was the record after the snapshot, it keeps
+  every table but numbers new writes from the start again, so old values can hide new ones. A simulated run showed it as
+  a listing with one name twice. A node now compares the tables' numbers with the next one, and treats that as damage.

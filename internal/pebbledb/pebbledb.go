@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,7 +58,28 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", env.Dir, Classify(err))
 	}
+	if err := checkSequence(db); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", env.Dir, err), db.Close())
+	}
 	return db, nil
+}
+
+// checkSequence fails if new writes would be numbered below those on disk, and so
+// be hidden by them. Pebble takes damage at the end of its manifest for a torn
+// write, and may then keep the tables but forget how far their numbers go.
+func checkSequence(db *pebble.DB) error {
+	probe := db.NewBatch()
+	defer probe.Close()
+	levels, err := db.SSTables()
+	if err = errors.Join(err, probe.LogData(nil, nil), probe.Commit(pebble.NoSync)); err != nil {
+		return Classify(err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return Damaged(fmt.Errorf("table %s has writes that the manifest has forgotten", table.FileNum))
+		}
+	}
+	return nil
 }
 
 // Damaged marks err with ErrDamaged.
