@@ -94,5 +94,8 @@ func (c *campaign) hunt(ctx context.Context, name string) error {
 			return nil
 		}
 	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	return fmt.Errorf("%d seeds did not find %s", c.seeds, name)
 }

@@ -32,7 +32,8 @@ var faults = []fault{
 	{"partition", (*world).partition},
 	{"bad network", (*world).degradeNetwork},
 	{"slow disk", (*world).slowDisk},
-	{"full disk", (*world).fillDisk},
+	{"full disk", (*world).fillDisks},
+	{"full disks and an empty one", (*world).loseOnlyRoom},
 	{"failed sync", func(w *world) { w.victim().disk.failNextSync = true }},
 	{"corrupt file", (*world).corruptFile},
 	{"empty disk", func(w *world) { w.loseDisks((*host).wipe) }},
@@ -230,12 +231,34 @@ func (w *world) slowDisk() {
 	h.disk.slowBy = 0
 }
 
-func (w *world) fillDisk() {
-	h := w.victim()
-	h.disk.nearlyFull, h.disk.full = true, chance(0.6)
-	w.logf("%v has a nearly full disk; quite full: %v", h, h.disk.full)
+func (w *world) fillDisks() {
+	hosts, full := w.victims(), chance(0.6)
+	w.logf("%v have nearly full disks; quite full: %v", hosts, full)
+	for _, h := range hosts {
+		h.disk.nearlyFull, h.disk.full = true, full
+	}
 	time.Sleep(span())
-	h.disk.nearlyFull, h.disk.full = false, false
+	for _, h := range hosts {
+		h.disk.nearlyFull, h.disk.full = false, false
+	}
+}
+
+// loseOnlyRoom loses the one disk that has had room for bodies lately.
+func (w *world) loseOnlyRoom() {
+	loser, hosts := w.victim(), w.hosts
+	for _, h := range hosts {
+		h.disk.nearlyFull = h != loser
+	}
+	time.Sleep(span())
+	if w.spare() > 0 {
+		w.outage([]*host{loser}, func(h *host) {
+			h.powerOff()
+			h.wipe()
+		})
+	}
+	for _, h := range hosts {
+		h.disk.nearlyFull = false
+	}
 }
 
 // spare returns how many more hosts may lose their data.
