@@ -128,8 +128,8 @@ func TestAForgetfulMajorityWaits(t *testing.T) {
 	})
 }
 
-// corrupt overwrites some bytes at several places in each of a node's files that match.
-func (c *trial) corrupt(node int, pattern string) {
+// corrupt damages each of a node's files that match.
+func (c *trial) corrupt(node int, pattern string, damage func([]byte) []byte) {
 	paths, err := filepath.Glob(filepath.Join(c.nodes[node].Dir, pattern))
 	if must(c.t, err); len(paths) == 0 {
 		c.t.Fatalf("node %d has no %s", node, pattern)
@@ -137,12 +137,18 @@ func (c *trial) corrupt(node int, pattern string) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		must(c.t, err)
-		for at := len(content) / 16; at < len(content); at += len(content)/8 + 1 {
-			content[at] ^= 0x55
-		}
-		must(c.t, os.WriteFile(path, content, 0o600))
+		must(c.t, os.WriteFile(path, damage(content), 0o600))
 	}
 }
+
+func garble(content []byte) []byte {
+	for at := len(content) / 16; at < len(content); at += len(content)/8 + 1 {
+		content[at] ^= 0x55
+	}
+	return content
+}
+
+func halve(content []byte) []byte { return content[:len(content)/2] }
 
 func TestACorruptedFile(t *testing.T) {
 	t.Parallel()
@@ -153,20 +159,22 @@ func TestACorruptedFile(t *testing.T) {
 		t.Run(strings.NewReplacer("/", " ", "*", "").Replace(pattern), func(t *testing.T) {
 			onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
 				victim := c.victims(true)[0]
-				c.await("there is such a file", func() bool {
-					paths, _ := filepath.Glob(filepath.Join(c.nodes[victim].Dir, pattern))
-					if len(paths) == 0 { // a start makes tables and indexes of what the last life left
-						c.kill(victim)
-						c.start(victim)
-						c.awaitReady()
-					}
-					return len(paths) > 0
-				})
-				c.kill(victim)
-				c.corrupt(victim, pattern)
-				c.supervised = true // the damage may show only when it is read
-				c.start(victim)
-				c.recovers()
+				for _, damage := range []func([]byte) []byte{garble, halve} {
+					c.await("there is such a file", func() bool {
+						paths, _ := filepath.Glob(filepath.Join(c.nodes[victim].Dir, pattern))
+						if len(paths) == 0 { // a start makes tables and indexes of what the last life left
+							c.kill(victim)
+							c.start(victim)
+							c.awaitReady()
+						}
+						return len(paths) > 0
+					})
+					c.kill(victim)
+					c.corrupt(victim, pattern, damage)
+					c.supervised = true // the damage may show only when it is read
+					c.start(victim)
+					c.recovers()
+				}
 			})
 		})
 	}

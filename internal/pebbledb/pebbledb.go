@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -87,7 +88,9 @@ func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
 
 // Classify marks an error from Pebble with ErrDamaged if that is what it means.
 func Classify(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+	// Pebble has nothing but its text to tell of a table that was cut short.
+	cutShort := err != nil && strings.Contains(err.Error(), "object size mismatch")
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || cutShort {
 		return Damaged(err)
 	}
 	return err
