@@ -131,6 +131,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	config.FitTo(memory.Usable(int64(o.memoryBytes)))
 	network, err := o.openNetwork(logger)
 	if err != nil {
 		return err

@@ -74,6 +74,14 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// FitTo lowers the limits on requests in flight to what a node with so much memory
+// can carry. A body is copied several times on its way to the replicas.
+func (c *Config) FitTo(memoryBytes int64) {
+	const memoryPerRequest, memoryPerBodyByte = 128 << 10, 16
+	c.MaxRequests = int(min(DefaultMaxRequests, memoryBytes/memoryPerRequest))
+	c.MaxBodyBytes = int(min(DefaultMaxBodyBytes, max(2*readgate.MaxCommitBytes, memoryBytes/memoryPerBodyByte)))
+}
+
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
 	cfg       Config
