@@ -181,7 +181,8 @@ var errNodeFailed = errors.New("the node cannot go on")
 // serve answers agents until ctx ends, and then leaves so that none of them notices.
 func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.Server, logger *slog.Logger) error {
 	// Until now connections were refused, which sends agents to another node at once.
-	listener, err := net.Listen("tcp", o.listen)
+	// Idle ones time out, so they need no keep-alive, which costs four system calls each.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", o.listen)
 	if err != nil {
 		return err
 	}

@@ -101,6 +101,7 @@ type Server struct {
 	closing  atomic.Bool        // idle connections end too
 	drain    context.CancelFunc // ends streams, which never finish by themselves
 	streams  context.Context
+	spare    chan *conn     // to goroutines that have no connection
 	serving  sync.WaitGroup // counts listeners and conns
 
 	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
@@ -120,6 +121,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg:       cfg,
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
+		spare:     make(chan *conn),
 		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
 		mcp:       sync.OnceValue(mcpapi.New),
@@ -174,12 +176,30 @@ func (s *Server) admit(c *conn) {
 	}
 	c.surplus = len(s.conns) >= s.cfg.MaxConnections
 	s.conns[c] = struct{}{}
-	s.serving.Go(func() {
+	select {
+	case s.spare <- c:
+	default:
+		s.serving.Go(func() { s.work(c) })
+	}
+}
+
+// spareWait is how long a goroutine whose connection has ended waits for another.
+const spareWait = 50 * time.Millisecond
+
+// work serves c, and any connections that follow it closely. For clients that
+// connect for each request, that saves growing a new stack each time.
+func (s *Server) work(c *conn) {
+	for {
 		c.serve()
 		s.mu.Lock()
-		defer s.mu.Unlock()
 		delete(s.conns, c)
-	})
+		s.mu.Unlock()
+		select {
+		case c = <-s.spare:
+		case <-time.After(spareWait):
+			return
+		}
+	}
 }
 
 // ShutdownGrace is how long Shutdown leaves idle connections open. To close one
