@@ -29,7 +29,7 @@ import (
 	"readgate/internal/wire"
 )
 
-// Timing. An election starts 300 to 400 ms after the leader's last word, or at
+// Timing. An election starts 300 ms after the leader's last word, or at
 // once if its connections break.
 const (
 	tickEvery     = 10 * time.Millisecond
