@@ -186,5 +186,6 @@ func committedRoll(log *raftlog.Log) (roll, error) {
 			}
 		}
 	}
-	return roll{hard.GetCommit(), seats(voters)}, nil
+	term, err := log.Term(hard.GetCommit())
+	return roll{hard.GetCommit(), term, seats(voters)}, err
 }

@@ -278,7 +278,7 @@ func (m *member) apply(msg *pb.Message) error {
 	}
 	m.voting.Store(m.applied.settled(m.seat))
 	if m.applied.confIndex > m.search.roll.index {
-		m.search.roll = roll{m.applied.confIndex, m.applied.voters()}
+		m.search.roll = roll{m.applied.index, m.applied.term, m.applied.voters()}
 	}
 	return m.step(msg.GetResponses())
 }

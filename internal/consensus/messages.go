@@ -61,14 +61,15 @@ func (e *echo) Fields(c *wire.Codec) {
 	wire.Ints(c, &e.silent)
 }
 
-// A roll lists the voters as of a committed index.
+// A roll lists the voters as of a committed entry.
 type roll struct {
-	index  uint64
-	voters []cluster.Seat
+	index, term uint64
+	voters      []cluster.Seat
 }
 
 func (r *roll) Fields(c *wire.Codec) {
 	wire.Int(c, &r.index)
+	wire.Int(c, &r.term)
 	wire.Ints(c, &r.voters)
 }
 

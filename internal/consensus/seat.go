@@ -114,6 +114,9 @@ func (p *Peer) reviewSeat() {
 		p.takeSeat(granted, known.Epoch)
 	case p.member != nil && p.member.retired(known, granted):
 		p.stand("the seat has gone to another")
+	case p.member != nil && p.member.missesRoll() && p.Log.Commit(p.search.roll.index, p.search.roll.term):
+		p.Logger.Info("applying a change of voters that a peer knows to have committed")
+		p.sit(0)
 	case voter != 0 && p.search.needed(voter):
 		p.resume(voter)
 	case voter == 0 && p.member == nil && p.search.leansOnPartner(known, p.Self.ID):
@@ -149,6 +152,12 @@ func (p *Peer) countable() bool {
 	}
 	m.relieved = m.relieved || len(p.search.roll.voters) <= known.Settings.Replicas
 	return m.relieved
+}
+
+// missesRoll reports whether the member has no leader to tell it that the voters
+// have changed. Until it knows, it would ask for the vote of a seat that nobody runs.
+func (m *member) missesRoll() bool {
+	return m.search.roll.index > m.applied.index && m.leader() == 0 && !slices.Equal(m.search.roll.voters, m.applied.voters())
 }
 
 // keptSeats returns the seats whose promises the disk keeps, as far as anyone knows.

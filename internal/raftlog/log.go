@@ -346,6 +346,18 @@ func (l *Log) Resume(seat cluster.Seat, term uint64) {
 	}
 }
 
+// Commit raises the commit index to an entry that is known to have committed. It
+// reports false if the log lacks that entry or knew already. Raft must start anew.
+func (l *Log) Commit(index, term uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if own, err := l.term(index); err != nil || own != term || index <= l.meta.commit {
+		return false
+	}
+	l.meta.commit = index
+	return true
+}
+
 // Remember notes how far a peer's disk has come. It is stored with the next write.
 func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
 	l.mu.Lock()
