@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate/internal/cluster"
@@ -37,8 +38,9 @@ type Node struct {
 	surveys   surveys
 
 	failOnce sync.Once
+	failing  atomic.Bool
 	failed   chan error
-	broken   chan<- error // is also told, unless the fault is the files'
+	broken   chan error // is also told, unless the fault is the files'
 	closing  chan struct{}
 }
 
@@ -87,7 +89,7 @@ func open(cfg Config) (*Node, error) {
 	}
 }
 
-func assemble(cfg Config, broken chan<- error) (n *Node, err error) {
+func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg, path) {
 		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
 	}
@@ -136,6 +138,7 @@ func exists(cfg Config, path string) bool {
 func (n *Node) fail(err error) {
 	n.failOnce.Do(func() {
 		n.endpoint.Mute()
+		n.failing.Store(true)
 		if errors.Is(err, pebbledb.ErrDamaged) {
 			err = errors.Join(err, writeFile(n.cfg.FS, n.cfg.Dir, damageFile, []byte(err.Error())))
 		} else {
@@ -200,8 +203,24 @@ func (n *Node) HandOver(ctx context.Context) error {
 }
 
 // Close stops the node and closes its network. No request may be in progress.
+// Like Start, it gives up on a disk that fails meanwhile.
 func (n *Node) Close() error {
-	close(n.closing)
+	if n.failing.Load() {
+		close(n.closing) // which frees the goroutines that met the failure
+		return n.stop()
+	}
+	stopped := make(chan error, 1)
+	go func() { stopped <- n.stop() }()
+	select {
+	case err := <-stopped:
+		close(n.closing)
+		return err
+	case err := <-n.broken:
+		return err
+	}
+}
+
+func (n *Node) stop() error {
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()

@@ -10,9 +10,41 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"readgate/internal/cluster"
 	"readgate/internal/node"
+	"readgate/internal/placement"
 	"readgate/internal/transport/memnet"
 )
+
+func TestCloseGivesUpOnAFullDisk(t *testing.T) {
+	var full atomic.Bool
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	founder := cluster.Node{Address: "n0", Seat: cluster.NewSeat(0, 0)}
+	genesis := placement.Genesis([]cluster.Node{founder}, 1, cluster.Settings{Replicas: 1})
+	if err := node.Format(files, "/data", "test", 0, genesis); err != nil {
+		t.Fatal(err)
+	}
+	n, err := node.Start(configOn(files))
+	if err != nil {
+		t.Fatal(err)
+	}
+	full.Store(true)
+	if err := n.Close(); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		t.Errorf("got %v, want an error that says the disk is full", err)
+	}
+}
+
+func configOn(files vfs.FS) node.Config {
+	return node.Config{
+		ClusterID: "test", Address: "n0", FS: files, Dir: "/data",
+		Network: memnet.New(1).Attach("n0"), Logger: slog.New(slog.DiscardHandler), MemoryBytes: 64 << 20,
+	}
+}
 
 // Pebble calls a failure to write its manifest fatal, and must not go on after it.
 func TestStartGivesUpOnAFullDisk(t *testing.T) {
@@ -24,10 +56,7 @@ func TestStartGivesUpOnAFullDisk(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err := node.Start(node.Config{
-		ClusterID: "test", Address: "n0", FS: files, Dir: "/data",
-		Network: memnet.New(1).Attach("n0"), Logger: slog.New(slog.DiscardHandler), MemoryBytes: 64 << 20,
-	})
+	_, err := node.Start(configOn(files))
 	if !failed.Load() || err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
 		t.Errorf("got %v, want an error that says the disk is full", err)
 	}
