@@ -80,10 +80,18 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	}
 	r.reach(r.at.stamp)
 	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
-	r.scan(s.db, r.key(heads), r.key(heads+1), func(_, value []byte) bool {
+	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
+	room := int(s.MemoryBytes / headShare / cluster.MaxPartitions / 2)
+	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
 		var h head
-		if r.decode(value, &h) && h.staged && !s.blobs.Has(h.blob) {
+		if !r.decode(value, &h) {
+			return false
+		}
+		if h.staged && !s.blobs.Has(h.blob) {
 			r.miss(missingBlob{id: h.blob, version: h.version})
+		}
+		if len(r.heads)*headBytes+r.linkBytes < room {
+			r.heads[readgate.ID(key[2:])], r.linkBytes = h, r.linkBytes+h.linkBytes()
 		}
 		return true
 	})
