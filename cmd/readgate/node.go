@@ -155,7 +155,14 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.
 		return err
 	}
-	return errors.Join(err, n.Close())
+	closed := make(chan error, 1)
+	go func() { closed <- n.Close() }()
+	select {
+	case closeErr := <-closed:
+		return errors.Join(err, closeErr)
+	case failure := <-n.Failed():
+		return errors.Join(err, fmt.Errorf("%w: %w", errNodeFailed, failure))
+	}
 }
 
 // removalProblem keeps a refusal from passing for a fault that a retry would cure.
