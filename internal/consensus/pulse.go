@@ -88,7 +88,10 @@ func (p *Peer) onEcho(from string, e *echo) {
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.from, Address: from, Term: e.leads})
-		p.silent.Store(&e.silent)
+		// A deposed leader that wakes from a pause has heard from nobody.
+		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
+			p.silent.Store(&e.silent)
+		}
 	}
 	if e.life == p.Self.Life && e.from != p.Self.ID {
 		p.hear(e)
