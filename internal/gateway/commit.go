@@ -76,7 +76,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		return readgate.Outcome{}, err
 	}
 	defer c.arrival.close()
-	if !c.Partitions.HoldsAll() {
+	if !c.Partitions.HoldsAll() || c.retractable() {
 		c.beforeWaiting()
 	}
 	now := c.Directory.Stamp()
@@ -89,7 +89,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
-		answer, err := c.Sequencer.Submit(ctx, c.op(judgement), c.HungUp)
+		answer, err := c.submit(ctx, judgement)
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
@@ -101,6 +101,24 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		}
 	}
 	return c.replay()
+}
+
+// retractable reports whether the client can call the commit off by hanging up,
+// having no key with which to learn its outcome.
+func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
+
+// submit hands a judgement to the sequencer, unless its client has gone.
+//
+// What a leader has been sent cannot be called back, however long it then waits
+// for a majority. So a retractable commit stays here until its barrier shows one.
+func (c *commit) submit(ctx context.Context, j *judgement) (consensus.Answer, error) {
+	if c.retractable() {
+		c.arrival.await(ctx)
+		if err := ctx.Err(); err != nil {
+			return consensus.Answer{}, err
+		}
+	}
+	return c.Sequencer.Submit(ctx, c.op(j), c.HungUp)
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.

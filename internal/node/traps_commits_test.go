@@ -30,6 +30,22 @@ func TestPausedGatewayDropsOldKeylessCommit(t *testing.T) {
 	})
 }
 
+func TestKeylessCommitAbandonedInAnOutageIsDropped(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader, a, b := s.roles()
+		s.on(leader, "agent get plan => v0 absent", "sleep 100ms")
+		s.Net.Pause(nodetest.Address(a))
+		s.Net.Pause(nodetest.Address(b))
+		old := s.begin(leader, "agent put plan old")
+		time.Sleep(100 * time.Millisecond)
+		s.HangUp("agent")
+		s.Net.Resume(nodetest.Address(a))
+		s.Net.Resume(nodetest.Address(b))
+		s.expect(old, "unavailable")
+		s.Run("auditor get plan => v0 absent")
+	})
+}
+
 func TestPausedGatewayDropsOldKeylessReset(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		leader, a, _ := s.roles()
@@ -113,9 +129,14 @@ func TestLostVerdictAppliesOnce(t *testing.T) {
 			t.Run(fault+key, func(t *testing.T) {
 				playOn(t, []int{3, 6}, nil, func(s *stage) {
 					leader, a, b := s.roles()
-					mend := s.lose(rpc.Verdicts, leader, a)
 					// In this scope nothing but the key stands between a resend and a second creation.
-					commit := s.begin(a, "agent append log x scope=commit"+key)
+					commit := s.Go(fmt.Sprint("agent append log x scope=commit", key, " node=", a))
+					// Without a key, the first verdict is that of the commit's barrier.
+					for key == "" && s.measure(func() { time.Sleep(hop / 10) })[rpc.Verdicts].frames == 0 {
+						continue
+					}
+					mend := s.lose(rpc.Verdicts, leader, a)
+					time.Sleep(20 * hop)
 					s.on(b, "other get log => v1 x", "other delete log => accepted v2")
 					if fault == "failover" {
 						s.Crash(leader)
