@@ -19,9 +19,9 @@ import (
 
 const (
 	reviewEvery = 25 * time.Millisecond
-	// A round of checkpoints takes at most this many positions, which bounds the
-	// log however small this node's share of it is.
-	roundPositions = 2_000_000
+	// A round of checkpoints takes at most one position for each of these in the
+	// log's budget. That bounds the log however small this node's share of it is.
+	logBytesPerPosition = 512
 	// memoryPerEventByte is roughly what applying a byte of events allocates.
 	memoryPerEventByte = 4
 	// minHistoryAge lets a gateway fetch the version that it has just recorded.
@@ -39,7 +39,7 @@ func (s *Store) keep(ctx context.Context) {
 		await := func(fraction float64) bool {
 			for fraction > max(
 				float64(time.Since(start))/float64(s.CheckpointEvery),
-				float64(s.applied.Get()-startPosition)/roundPositions,
+				float64(s.applied.Get()-startPosition)*logBytesPerPosition/float64(s.Peer.LogBytes),
 				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/2),
 			) {
 				if !sleep(ctx, reviewEvery) {
