@@ -42,7 +42,7 @@ func (e Env) In(name string) Env {
 
 // Open opens the database in env.Dir, creating it if need be.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = env.FS, logger{env}
+	options.FS, options.Logger = markersLast{env.FS}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
