@@ -1,0 +1,93 @@
+# The seeded simulation, and what it found
+
+## The problem
+
+The core had two tests when this began. It needed faults in every order, and a way to see a failure again.
+`internal/sim/README.md` says what was built; this says why, and what came of it.
+
+## Plain synctest, or an edited runtime
+
+Plain `testing/synctest` was not built, for three reasons read from its source. A goroutine that waits for a mutex
+stops simulated time, so a slow disk under one of Pebble's locks hangs the run. A process cannot be paused or killed,
+only closed, and Close is what a crash does not do. And selects, maps and timers are random on purpose, so a seed
+would not repeat. Injecting a clock and a scheduler would not reach Pebble or the cache either.
+
+Fifteen small edits to the runtime and package sync, given to the compiler as an overlay, remove all three. The cost
+is a second build of the standard library and edits that may need mending with each Go release. Two runs of a seed
+give the same log, and a test holds that. Two things went wrong on the way:
+
+- Tracing changed the run, because the logger's mutex drew a random number. Lines are now always formatted.
+- With the collector off, Pebble's retry loop (below) allocated for five minutes in eight runs at once. Runs now have
+  limits on memory and CPU time.
+
+A seed does not survive a change to the source, even one more mutex. To try a fix on the run that failed, it has to
+be made to draw no random numbers before the failure.
+
+## Bugs found
+
+| commit | found by | bug |
+|---|---|---|
+| 5949ceb | a seed | a node that lacked a blob panicked if it restarted before there was a leader |
+| 36ff1a9 | seeds | Pebble retried a failed flush, or a corrupt table, without pause |
+| f84a051 | reading, then seeds | a restart left two voters of three for a while; see below |
+| 012c5f1 | seeds | Start hung for good on a full disk |
+| 64fe38a | a seed | a read recorded twice kept a version that the session never saw, and rejections named it |
+| f905de0 | reading | half-copied partitions stayed on disk for ever |
+| 761fa7b | reading | members kept a copy of the map for every second that a node was absent |
+| 28731af | a seed's log | a clean shutdown lost its last receipts |
+| 519abd2 | a seed | a node was ready while its dead seat was still a voter |
+| e1163f3 | a seed | members that had a swap of seats in their logs, and did not know it committed, never elected |
+| 0ed7fe5 | seeds | Close spun for ever on a full disk |
+
+One more is in `pebbledb/markers.go`: power lost while Pebble opened could leave a marker that named no manifest, and a
+sound disk was then set aside as damaged.
+
+## Replacing a seat
+
+The first design (a1729f4) removed a restarted node's seat and then added its new one. In between, one more fault
+cost the majority, and a lost disk cost it for good. Of about 210 seeds 13 never became ready, most of them not
+examined one by one. A sweep that loses a second node at 26 moments of a restart failed at 10.
+
+| option | why not |
+|---|---|
+| add first, then remove | four voters, one of them dead: the same gap |
+| let one forgetful member of an even group vote | safe, but no help if the second node stays down |
+| keep the seat, and recover from a majority of the others | with five, a vote in flight from the old life can elect a second leader |
+| joint consensus | the fallback would need both seats running at once |
+| **promote the new seat in place of the old, in one entry** | chosen: the sweep passes at all 26 |
+
+Only the first design and the last were built.
+
+## Open: a failed fetch can entitle a write
+
+A read's record entitles its session to write at once, and a receipt takes that back if the answer failed. A gateway
+that dies or has no leader cannot send the receipt. Seeds 3327 and 4008 at 22eeff4 have a GET that got a 503 and
+then an accepted write to that shard, against rule 6. The read still counts, so the write does follow the
+version recorded, but the agent never saw that version: in seed 5061 the checker reports it under promise 2.
+
+Entitling only on a receipt would close it. That costs a receipt for every fetch, and a needless `unread_target` for
+the last fetches of a node that is killed. One cumulative receipt in each submission might make it cheap. Neither
+has been built, and the check that finds this has been left on.
+
+For a while the simulation recorded every undelivered read as a 5xx, so that the checker would know that it replaced
+nothing. Six of 374 seeds then failed on this same gap, where a real client cannot tell whether the server wrote its
+answer. The history is now checked as clients saw it, as before, and then again with that knowledge for promise 2.
+
+## Planted bugs
+
+All 15 in `plants.go` were found, each by seed 51 or before. `one-copy-of-a-blob` escaped 200 seeds at first, because
+the other copies arrive a moment later anyway. A fault that fills every disk but one, and then loses that one, finds
+it at seed 11. Four show as a cluster that never becomes ready, and not as a wrong answer.
+
+## Runs
+
+A seed takes 1.3 to 2.3 s of CPU (four measured). These ran on 16 cores of a machine whose load was over 100, on the
+source as it then stood. The aim of 10,000 was not reached.
+
+| seeds | first | failed | why |
+|---|---|---|---|
+| 618 | 1 | 0 | |
+| 374 | 2001 | 7 | rule 6, under the stricter record (6, three of them traced); ready too soon (1) |
+| 631 | 2001 | 0 | |
+| 1,572 | 3001 | 5 | rule 6 (2); Close (2, one of them traced); no election (1) |
+| 588 | 5001 | 2 | rule 6 (1); a marker without its manifest (1) |
