@@ -18,6 +18,8 @@ const WireVersion = 1
 const (
 	// A frame's header is its length and its CRC-32C, both big-endian.
 	headerBytes = 8
+	// beat is a header that no frame follows. It only shows that its sender is there.
+	beat = "\xff\xff\xff\xff\x00\x00\x00\x00"
 	// Frames that are queued together leave in writes of this size.
 	bufferBytes   = 64 << 10
 	maxHelloBytes = 1 << 10
@@ -42,11 +44,14 @@ func (f framing) checksum(frame []byte) uint32 {
 	return crc32.Checksum(frame, castagnoli)
 }
 
-// write sends frames in as few writes as w's buffer allows.
+// write sends frames in as few writes as w's buffer allows, or a beat if there are none.
 func (f framing) write(w *bufio.Writer, frames ...[]byte) error {
+	// w keeps its first error for Flush.
+	if len(frames) == 0 {
+		_, _ = w.WriteString(beat)
+	}
 	for _, frame := range frames {
 		header := binary.BigEndian.AppendUint32(w.AvailableBuffer(), uint32(len(frame)))
-		// w keeps its first error for Flush.
 		_, _ = w.Write(binary.BigEndian.AppendUint32(header, f.checksum(frame)))
 		_, _ = w.Write(frame)
 	}
@@ -56,6 +61,9 @@ func (f framing) write(w *bufio.Writer, frames ...[]byte) error {
 // read returns the next frame in a buffer of its own.
 func (f framing) read(r *bufio.Reader, maxBytes uint32) ([]byte, error) {
 	header, err := r.Peek(headerBytes)
+	for ; string(header) == beat; header, err = r.Peek(headerBytes) {
+		_, _ = r.Discard(headerBytes)
+	}
 	if err != nil {
 		return nil, err
 	}

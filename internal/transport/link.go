@@ -1,11 +1,10 @@
 package transport
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 	"sync"
 	"time"
@@ -23,8 +22,8 @@ const (
 	frameOverheadBytes = 64
 )
 
-// A link is the sending end of a route: a queue, and a goroutine that dials the
-// peer when there is something to send and writes all that has piled up at once.
+// A link is the sending end of a route: a queue, and a goroutine that writes all
+// that has piled up at once, dialling the peer first if there is no connection.
 type link struct {
 	net  *TCP
 	to   route
@@ -32,7 +31,10 @@ type link struct {
 	// failing says that the log's last word on the link is a failed dial.
 	failing bool
 
-	mu         sync.Mutex
+	mu sync.Mutex
+	// There are two connections only if both nodes dialled at once.
+	dialled, accepted *connection
+
 	queue      [][]byte
 	queueBytes int
 	// While the peer is down, frames are refused at once, so that callers turn to
@@ -85,26 +87,65 @@ func (l *link) revive() {
 	}
 }
 
+// attach puts a connection in its place, l.dialled or l.accepted. The node that
+// dialled it has given up any older one.
+func (l *link) attach(place **connection, c *connection) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if *place != nil {
+		(*place).close()
+	}
+	*place = c
+}
+
+func (l *link) detach(c *connection) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch c {
+	case l.dialled:
+		l.dialled = nil
+	case l.accepted:
+		l.accepted = nil
+	}
+}
+
+// connection returns the one to send on, or nil. Of two, both ends choose the same.
+func (l *link) connection() *connection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.net.config.Address < l.to.peer {
+		return cmp.Or(l.dialled, l.accepted)
+	}
+	return cmp.Or(l.accepted, l.dialled)
+}
+
 func (l *link) run() {
+	var frames [][]byte
 	for {
 		select {
 		case <-l.net.ctx.Done():
 			return
 		case <-l.wake:
 		}
-		if raw, conn := l.connect(); conn != nil {
-			l.report(nil)
-			l.pump(raw, conn)
-			l.net.lost(l.to.peer)
+		c := l.connect()
+		if c == nil {
+			continue
 		}
+		l.report(nil)
+		// Let the senders that are about to run add their frames to this write.
+		runtime.Gosched()
+		frames = l.take(frames)
+		c.send(frames)
+		clear(frames)
 	}
 }
 
-// connect dials until it succeeds, or until nobody has a frame for the peer and
-// it returns nil. The link is up afterwards either way, so an old failure never
-// costs a frame. conn is raw, or TLS over it.
-func (l *link) connect() (raw, conn net.Conn) {
-	for again := true; again && l.net.ctx.Err() == nil; {
+// connect dials until there is a connection, or until nobody has a frame for the
+// peer and it returns nil. The link is up afterwards either way, so an old
+// failure never costs a frame.
+func (l *link) connect() *connection {
+	c := l.connection()
+	for again := c == nil; again && l.net.ctx.Err() == nil; {
 		ctx, cancel := context.WithCancel(l.net.ctx)
 		l.mu.Lock()
 		l.wanted = false
@@ -113,31 +154,36 @@ func (l *link) connect() (raw, conn net.Conn) {
 		}
 		l.mu.Unlock()
 
-		var err error
-		if raw, conn, err = l.dial(ctx); err != nil && ctx.Err() == nil {
-			l.fail(cancel)
+		if err := l.dial(ctx); err != nil && ctx.Err() == nil && l.fail(cancel) {
 			l.report(err)
 			sleep(ctx, pauseAfter(err))
 		}
 		cancel()
 
+		c = l.connection()
 		l.mu.Lock()
-		again = conn == nil && (l.wanted || len(l.queue) > 0)
+		again = c == nil && (l.wanted || len(l.queue) > 0)
 		l.down, l.retry = l.down && again, nil
 		l.mu.Unlock()
 	}
-	return raw, conn
+	return c
 }
 
-// fail marks the peer as down and drops the frames that waited for it.
-func (l *link) fail(retry context.CancelFunc) {
+// fail marks the peer as down and drops the frames that waited for it. It
+// reports false, and does neither, if the peer has connected meanwhile.
+func (l *link) fail(retry context.CancelFunc) bool {
 	l.mu.Lock()
+	if l.accepted != nil {
+		l.mu.Unlock()
+		return false
+	}
 	dropped := len(l.queue) > 0
 	l.queue, l.queueBytes, l.down, l.retry = nil, 0, true, retry
 	l.mu.Unlock()
 	if dropped {
 		l.net.lost(l.to.peer)
 	}
+	return true
 }
 
 // report logs the outcome of a dial if it differs from the last one's.
@@ -158,61 +204,18 @@ func pauseAfter(err error) time.Duration {
 	return redialInterval
 }
 
-func (l *link) dial(ctx context.Context) (raw, conn net.Conn, err error) {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+func (l *link) dial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := l.net.config.Dial(dialCtx, "tcp", l.to.peer)
+	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	conn = socket
-	if config := l.net.config.TLS; config != nil {
-		conn = tls.Client(socket, config)
+	c, err := l.net.greet(raw, tls.Client, l.to.lane)
+	if err != nil {
+		return err
 	}
-	// Only Close interrupts a greeting: the peer would take that for a loss.
-	defer context.AfterFunc(l.net.ctx, func() { _ = socket.Close() })()
-	if _, err := l.net.greet(conn, bufio.NewReaderSize(conn, maxHelloBytes), l.to.lane); err != nil {
-		_ = socket.Close()
-		return nil, nil, err
-	}
-	return socket, conn, nil
-}
-
-// pump writes the queue to conn until it breaks.
-func (l *link) pump(raw, conn net.Conn) {
-	ctx, hangUp := context.WithCancel(l.net.ctx)
-	defer hangUp()
-	// Closing raw rather than conn frees a blocked write, and never blocks itself.
-	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	l.net.running.Go(func() {
-		defer hangUp()
-		awaitSilence(conn)
-	})
-
-	w := bufio.NewWriterSize(conn, bufferBytes)
-	var frames [][]byte
-	for {
-		// Let the senders that are about to run add their frames to this write.
-		runtime.Gosched()
-		frames = l.take(frames)
-		if l.net.framing.write(w, frames...) != nil {
-			return
-		}
-		clear(frames)
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// awaitSilence returns when conn closes or its beats stop.
-func awaitSilence(conn net.Conn) {
-	var beats [16]byte
-	for conn.SetReadDeadline(time.Now().Add(silenceTimeout)) == nil {
-		if _, err := conn.Read(beats[:]); err != nil {
-			return
-		}
-	}
+	l.attach(&l.dialled, c)
+	l.net.running.Go(func() { l.net.converse(l, c) })
+	return nil
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -9,20 +8,9 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"readgate/internal/wire"
 )
 
-const (
-	laneCount = Bulk + 1
-
-	// The receiving end of a connection sends a byte every beatInterval, and the
-	// sending end gives the connection up after silenceTimeout without one. TCP
-	// alone would retransmit into a black hole for minutes, and would not notice
-	// a frozen process at all.
-	beatInterval   = 500 * time.Millisecond
-	silenceTimeout = 2 * time.Second
-)
+const laneCount = Bulk + 1
 
 // Config describes a node to its peers.
 type Config struct {
@@ -38,9 +26,9 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
-// TCP is the Network between real processes. Frames flow one way on each
-// connection, from the node that dialled, so two nodes never have to agree on
-// which connection to keep. Within a connection, frames arrive in order.
+// TCP is the Network between real processes. Whichever of two nodes first has a
+// frame for a lane dials, and both then send on that connection. Within a
+// connection, frames arrive in order.
 type TCP struct {
 	config   Config
 	framing  framing
@@ -51,9 +39,8 @@ type TCP struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.RWMutex
-	links   map[route]*link
-	inbound map[route]net.Conn
+	mu    sync.RWMutex
+	links map[route]*link
 }
 
 // A route is one lane to or from one peer.
@@ -73,7 +60,6 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		framing:  framing{checksums: config.TLS == nil},
 		listener: listener,
 		links:    map[route]*link{},
-		inbound:  map[route]net.Conn{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -136,94 +122,39 @@ func (t *TCP) accept() {
 	}
 }
 
-// serve delivers the frames of one accepted connection until it breaks.
+// serve takes an accepted connection into use, until it breaks.
 func (t *TCP) serve(raw net.Conn) {
-	ctx, hangUp := context.WithCancel(t.ctx)
-	defer hangUp()
-	context.AfterFunc(ctx, func() { _ = raw.Close() })
-
-	conn := raw
-	if t.config.TLS != nil {
-		conn = tls.Server(raw, t.config.TLS)
-	}
-	r := bufio.NewReaderSize(conn, bufferBytes)
-	theirs, err := t.greet(conn, r, Control)
+	c, err := t.greet(raw, tls.Server, Control)
 	if err != nil {
 		// The node that dialled logs the reason, once.
 		t.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
 		return
 	}
-	from := route{theirs.address, theirs.lane}
-	t.admit(from, raw)
-	defer t.dismiss(from, raw)
-	t.running.Go(func() { beat(ctx, conn) })
-	for {
-		frame, err := t.framing.read(r, MaxFrameBytes)
-		if err != nil || ctx.Err() != nil {
-			return
-		}
-		t.receiver.Receive(from.peer, frame)
+	l := t.link(route{c.theirs.address, c.theirs.lane})
+	if l == nil {
+		c.close()
+		return
 	}
+	l.attach(&l.accepted, c)
+	t.revive(c.theirs.address)
+	t.converse(l, c)
 }
 
-// greet trades hellos on a new connection and returns the other end's.
-func (t *TCP) greet(conn net.Conn, r *bufio.Reader, lane Lane) (theirs hello, err error) {
-	ours := hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}
-	if err := conn.SetDeadline(time.Now().Add(silenceTimeout)); err != nil {
-		return theirs, err
-	}
-	if err := t.framing.write(bufio.NewWriterSize(conn, maxHelloBytes), wire.Marshal(&ours)); err != nil {
-		return theirs, err
-	}
-	frame, err := t.framing.read(r, maxHelloBytes)
-	if err != nil {
-		return theirs, err
-	}
-	if err := wire.Unmarshal(frame, &theirs); err != nil {
-		return theirs, err
-	}
-	if err := ours.check(&theirs); err != nil {
-		return theirs, err
-	}
-	return theirs, conn.SetDeadline(time.Time{})
-}
-
-// admit makes conn the route's connection. The peer has given up any older one,
-// and is evidently up, so that the answer to its first frame must not be dropped.
-func (t *TCP) admit(from route, conn net.Conn) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if old := t.inbound[from]; old != nil {
-		_ = old.Close()
-	}
-	t.inbound[from] = conn
+// revive is called when a peer is evidently up, so that the answer to its first
+// frame is not dropped on any lane.
+func (t *TCP) revive(peer string) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
 	for lane := range laneCount {
-		if l := t.links[route{from.peer, lane}]; l != nil {
+		if l := t.links[route{peer, lane}]; l != nil {
 			l.revive()
 		}
 	}
 }
 
-func (t *TCP) dismiss(from route, conn net.Conn) {
-	t.mu.Lock()
-	if t.inbound[from] == conn {
-		delete(t.inbound, from)
-	}
-	t.mu.Unlock()
-	t.lost(from.peer)
-}
-
 func (t *TCP) lost(peer string) {
 	if t.ctx.Err() == nil {
 		t.receiver.Lost(peer)
-	}
-}
-
-func beat(ctx context.Context, conn net.Conn) {
-	for sleep(ctx, beatInterval) {
-		if _, err := conn.Write([]byte{0}); err != nil {
-			return
-		}
 	}
 }
 
