@@ -1,0 +1,57 @@
+# Faults on real processes
+
+The tests in `internal/faulttest` were written from the docs, apart from the code. No history broke a promise. What they
+and the long runs found was lost requests, nodes that never came back, and memory. All figures are from a machine
+with a load of over 100 on 32 cores. Each fix's parent commit has the code that lost.
+
+## A rolling restart lost requests: 17d40ec
+21 to 25 a run, on the test's calm workload. Shutdown closed idle connections at once, and the swarm wrote into
+them without looking, which HTTP libraries do not. Now the node waits a second, in which busy agents get `Connection: close`
+with an answer, and the swarm looks at a connection that has lain idle. None was lost in 6 measured restarts of a whole cluster.
+
+I did not build the alternative, to keep listening with `/readyz` failing: agents would reconnect to the same node, and closing the
+listener would then reset its backlog. An agent idle for over a second can still cross with the close, and HTTP/1.1 has no cure.
+The test first counted such agents too. They are still in its workload, but it no longer asserts on them.
+
+## Nodes that never came back
+- **One of two, on an empty or old disk** (dc30d2d). It waited for a leader that its absence ruled out. But a majority of two is both, so
+  the other disk holds every promise, and the seat can be resumed. This is kept to maps of exactly two nodes: with a third, the
+  survivor might not know that it had become a voter.
+- **A garbled `node.json`** (56168f2). It could not be told from another node's. It has a checksum now.
+- **A table cut short** (d10f8ce). Found by damaging each of 15 kinds of file in five ways. Pebble does not class that, or a missing format marker,
+  as corruption. Taking every error at open for damage would be simpler, but one bad mount could then set aside every node's data.
+
+## Two suspicions, both true: dc30d2d
+- A second host with a live node's ID drew off its Raft messages, and the second of 100 commits missed a 20 ms deadline.
+- 20 replayed reports of an earlier life moved the map from epoch 3 to 8. Lives are random, since a disk cannot be trusted to count
+  them. So a new life must show that it has seen a map with the present one, which costs a restart one pulse.
+
+## Split votes: c820cb4
+5 of 100 scripted failovers passed 700 ms. With followers standing 30 ms apart, in the order of their seats, none of 240 did.
+The tie-break in [elections](elections.md) was made at the same time; it now covers what skew leaves.
+
+## Memory, with a budget of 512 MiB
+| change | resident MiB | |
+|---|---|---|
+| Go's limit at nine tenths | 562–639 | |
+| seven eighths, less 64 MiB (9a9466f) | 421–444 | A wrong step alone: with 1,700 agents a node, half its CPU went to the collector, and the term reached 14 in 150 s. |
+| caches sized 256 MiB lower (4c4fa87) | 425, creeping to 548 in 30 minutes | I expected a Go leak, but the heap was level. The growth was in glibc's arenas, up to 14 MiB a thread. |
+| one arena (3a444e4) | 428 or less for 8 minutes | 419 where the run before had 454. Its cost at the full peak was not measured. |
+
+The run with 5,000 fixed names never had the CPU that it needed. It went through 41 terms, and 277,000 tries got 503.
+So it shows that disk levels off, and nothing about false elections. The run with 1,250 agents had no election and no error.
+
+## Overload: 63b4752
+The limits on requests in flight ignored the budget. One run each, 512 MiB a node:
+
+| load | limits | accepts/s | most resident MiB | elections |
+|---|---|---|---|---|
+| 15,000 agents at four times the peak | fixed | 140 | 511 | 4 |
+| | by memory | 269 | 424 | 1 |
+| 600 agents that rewrite 1.5 MB | fixed | 5 | 1,171 | 6 |
+| | by memory | 43 | 437 | 0 |
+
+## Not explained
+On 6 nodes a paused leader left a gap of 610 to 690 ms, where the election takes 300 to 350. I blamed the feed, which turned out to
+hedge, and then the woken leader's list of silent nodes. That was a bug (a9b3e14), but not this one: with 3,000 shards the gap was
+300 to 430 ms before the fix and 330 to 470 after.
