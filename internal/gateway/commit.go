@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"readgate"
@@ -11,7 +10,6 @@ import (
 	"readgate/internal/event"
 	"readgate/internal/partition"
 	"readgate/internal/sequencer"
-	"readgate/internal/wire"
 )
 
 // Commit decides a commit. A rejection is an outcome, not an error.
@@ -69,19 +67,8 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 // run judges the commit on what is known, and has the sequencer check that
 // knowledge and order the judgement in one step. Mostly that takes one round.
 func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
-	if _, err := c.Directory.Serving(ctx); err != nil {
-		return readgate.Outcome{}, err
-	}
-	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
-		return readgate.Outcome{}, err
-	}
 	defer c.arrival.close()
-	if !c.Partitions.HoldsAll() || c.retractable() {
-		c.beforeWaiting()
-	}
-	now := c.Directory.Stamp()
-	c.began = now.Time
-	if err := c.firstLook(ctx, now.Position); err != nil {
+	if err := c.begin(ctx); err != nil {
 		return readgate.Outcome{}, err
 	}
 	for c.view.Outcome == nil && !c.view.Expired {
@@ -101,6 +88,22 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		}
 	}
 	return c.replay()
+}
+
+// begin waits for a leader, notes when the commit arrived, and looks at its session.
+func (c *commit) begin(ctx context.Context) error {
+	if _, err := c.Directory.Serving(ctx); err != nil {
+		return err
+	}
+	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
+		return err
+	}
+	if !c.Partitions.HoldsAll() || c.retractable() {
+		c.beforeWaiting()
+	}
+	now := c.Directory.Stamp()
+	c.began = now.Time
+	return c.firstLook(ctx, now.Position)
 }
 
 // retractable reports whether the client can call the commit off by hanging up,
@@ -149,135 +152,4 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	default:
 		return errShed
 	}
-}
-
-// firstLook takes the session's latest reads, unless that was so slow that they
-// are known to be from after the commit's arrival.
-func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.look(ctx, atLeast); err != nil {
-		return err
-	}
-	if at := c.arrival.earliest(c.view.At); at < c.view.At {
-		c.fenced, c.fence = true, at
-		return c.look(ctx, c.view.KeyAt)
-	}
-	return nil
-}
-
-// look takes the session's reads and the key's outcome from a replica that has
-// applied a position.
-func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	request := partition.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
-	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
-	if errors.Is(err, partition.ErrGone) && c.fenced {
-		// The reads at its arrival are no longer known. Judging it by later ones could
-		// accept a stale plan, so its client has to send it again.
-		return errUnavailable
-	}
-	if err == nil && !c.reset {
-		c.gather()
-	}
-	return err
-}
-
-// settleWait is how long a view waits to hear whether a fetch was delivered. It
-// runs out only if that fetch's gateway has died or its client is very slow.
-const settleWait = 250 * time.Millisecond
-
-// view returns a session's reads, once it is known which of them were replaced.
-func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, beforeWaiting func()) (*partition.View, error) {
-	view, err := g.Partitions.View(ctx, request)
-	for start := time.Now(); err == nil && view.Unsettled && view.Outcome == nil && time.Since(start) < settleWait; {
-		beforeWaiting()
-		if err = pause(ctx); err == nil {
-			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt
-			view, err = g.Partitions.View(ctx, request)
-		}
-	}
-	return view, err
-}
-
-func pause(ctx context.Context) error {
-	time.Sleep(time.Millisecond)
-	return ctx.Err()
-}
-
-// op returns the operation that orders a judgement, if all that it rests on holds.
-func (c *commit) op(j *judgement) *sequencer.Op {
-	evidence := &sequencer.Commit{
-		Began:   c.began,
-		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
-		Key:    sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
-		Staged: j.staged,
-	}
-	// What is stale stays stale, so a rejection needs checks only to be complete.
-	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
-		evidence.Checks = make([]sequencer.Check, len(c.subjects))
-		for i := range c.subjects {
-			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
-		}
-	}
-	if j.refusal != nil || j.deferred {
-		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
-	}
-	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket
-	decision := event.Decision{View: c.view.At, Key: c.key, Outcome: wire.Marshal(&j.outcome)}
-	switch {
-	case c.reset:
-		decision.Effect = event.Reset
-	case j.outcome.Verdict != readgate.Accepted:
-		decision.Effect = event.Rejected
-	case c.Scope == readgate.ScopeCommit:
-		decision.Effect = event.AcceptedOnly
-	default:
-		decision.Effect = event.Accepted
-		for _, w := range c.Writes {
-			decision.Written = append(decision.Written, w.Shard)
-		}
-	}
-	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly
-	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
-}
-
-func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, error) {
-	if j.refusal != nil {
-		return readgate.Outcome{}, j.refusal
-	}
-	if j.outcome.Verdict == readgate.Accepted {
-		for _, t := range c.targets {
-			c.bodies.keep(t.subject.id, t.written(at))
-		}
-	}
-	return c.outcome(&j.outcome, at), nil
-}
-
-var (
-	errKeyExpired = &readgate.Refusal{
-		Code:   readgate.KeyExpired,
-		Detail: "The outcome of this Idempotency-Key is no longer held and this request applied nothing; stop, and start again with empty memory.",
-	}
-	errKeyReused = &readgate.Refusal{
-		Code:   readgate.KeyReused,
-		Detail: "This Idempotency-Key was used for a different request and nothing was applied; send this one with a new key.",
-	}
-)
-
-// replay answers from the key's outcome, which may be this very request's: an
-// earlier round whose result was lost.
-func (c *commit) replay() (readgate.Outcome, error) {
-	switch held := c.view.Outcome; {
-	case held == nil:
-		return readgate.Outcome{}, errKeyExpired
-	case held.Digest != c.digest:
-		return readgate.Outcome{}, errKeyReused
-	default:
-		return c.outcome(held, c.view.Decided), nil
-	}
-}
-
-func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
-	for i := range o.Stale {
-		o.Stale[i].Version = c.shown(o.Stale[i].Version)
-	}
-	return readgate.Outcome{Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Replayed: o.Ticket != c.ticket}
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -81,6 +82,12 @@ func refusal(err error) error {
 }
 
 func newTicket() event.Ticket { return event.Ticket(rand.Uint64() | 1) }
+
+// pause leaves a moment before asking again.
+func pause(ctx context.Context) error {
+	time.Sleep(time.Millisecond)
+	return ctx.Err()
+}
 
 // maxParallel bounds the lookups that one request has under way.
 const maxParallel = 64

@@ -89,7 +89,7 @@ var errPruned = &readgate.Refusal{
 	Detail: "What this session has read is no longer known in full and this request applied nothing; stop, and start again with empty memory.",
 }
 
-// judge applies the contract's tests, in the contract's order.
+// judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.reset:

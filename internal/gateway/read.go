@@ -38,6 +38,7 @@ func newReading(session string, subject readgate.Subject, fetch bool) *reading {
 	return r
 }
 
+// record puts a read in the log, and notes what Settle needs to know.
 func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, error) {
 	answer, err := g.Sequencer.Submit(ctx, &r.op, nil)
 	r.replaceable, r.decided = answer.Replaceable, answer.Decided

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// op returns the operation that orders a judgement, if all that it rests on holds.
+func (c *commit) op(j *judgement) *sequencer.Op {
+	evidence := c.evidence(j)
+	if j.refusal != nil || j.deferred {
+		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
+	}
+	decision := c.decision(j)
+	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly
+	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
+}
+
+// evidence returns the claims that a judgement rests on.
+func (c *commit) evidence(j *judgement) *sequencer.Commit {
+	evidence := &sequencer.Commit{
+		Began:   c.began,
+		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
+		Key:    sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
+		Staged: j.staged,
+	}
+	// What is stale stays stale, so a rejection needs checks only to be complete.
+	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
+		evidence.Checks = make([]sequencer.Check, len(c.subjects))
+		for i := range c.subjects {
+			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
+		}
+	}
+	return evidence
+}
+
+// decision signs the judgement's outcome, and says what it does to the session.
+func (c *commit) decision(j *judgement) event.Decision {
+	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket
+	decision := event.Decision{View: c.view.At, Key: c.key, Outcome: wire.Marshal(&j.outcome)}
+	switch {
+	case c.reset:
+		decision.Effect = event.Reset
+	case j.outcome.Verdict != readgate.Accepted:
+		decision.Effect = event.Rejected
+	case c.Scope == readgate.ScopeCommit:
+		decision.Effect = event.AcceptedOnly
+	default:
+		decision.Effect = event.Accepted
+		for _, w := range c.Writes {
+			decision.Written = append(decision.Written, w.Shard)
+		}
+	}
+	return decision
+}

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"readgate"
+	"readgate/internal/event"
+)
+
+// finish answers with a judgement that the sequencer has placed.
+func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, error) {
+	if j.refusal != nil {
+		return readgate.Outcome{}, j.refusal
+	}
+	if j.outcome.Verdict == readgate.Accepted {
+		for _, t := range c.targets {
+			c.bodies.keep(t.subject.id, t.written(at))
+		}
+	}
+	return c.outcome(&j.outcome, at), nil
+}
+
+var (
+	errKeyExpired = &readgate.Refusal{
+		Code:   readgate.KeyExpired,
+		Detail: "The outcome of this Idempotency-Key is no longer held and this request applied nothing; stop, and start again with empty memory.",
+	}
+	errKeyReused = &readgate.Refusal{
+		Code:   readgate.KeyReused,
+		Detail: "This Idempotency-Key was used for a different request and nothing was applied; send this one with a new key.",
+	}
+)
+
+// replay answers from the key's outcome, which may be this very request's: an
+// earlier round whose result was lost.
+func (c *commit) replay() (readgate.Outcome, error) {
+	switch held := c.view.Outcome; {
+	case held == nil:
+		return readgate.Outcome{}, errKeyExpired
+	case held.Digest != c.digest:
+		return readgate.Outcome{}, errKeyReused
+	default:
+		return c.outcome(held, c.view.Decided), nil
+	}
+}
+
+func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
+	for i := range o.Stale {
+		o.Stale[i].Version = c.shown(o.Stale[i].Version)
+	}
+	return readgate.Outcome{Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Replayed: o.Ticket != c.ticket}
+}

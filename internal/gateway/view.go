@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"readgate"
+	"readgate/internal/partition"
+)
+
+// firstLook takes the session's latest reads, unless that was so slow that they
+// are known to be from after the commit's arrival.
+func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
+	if err := c.look(ctx, atLeast); err != nil {
+		return err
+	}
+	if at := c.arrival.earliest(c.view.At); at < c.view.At {
+		c.fenced, c.fence = true, at
+		return c.look(ctx, c.view.KeyAt)
+	}
+	return nil
+}
+
+// look takes the session's reads and the key's outcome from a replica that has
+// applied a position.
+func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
+	request := partition.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
+	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
+	if errors.Is(err, partition.ErrGone) && c.fenced {
+		// The reads at its arrival are no longer known. Judging it by later ones could
+		// accept a stale plan, so its client has to send it again.
+		return errUnavailable
+	}
+	if err == nil && !c.reset {
+		c.gather()
+	}
+	return err
+}
+
+// settleWait is how long a view waits to hear whether a fetch was delivered. It
+// runs out only if that fetch's gateway has died or its client is very slow.
+const settleWait = 250 * time.Millisecond
+
+// view returns a session's reads, once it is known which of them were replaced.
+func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, beforeWaiting func()) (*partition.View, error) {
+	view, err := g.Partitions.View(ctx, request)
+	for start := time.Now(); err == nil && view.Unsettled && view.Outcome == nil && time.Since(start) < settleWait; {
+		beforeWaiting()
+		if err = pause(ctx); err == nil {
+			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt
+			view, err = g.Partitions.View(ctx, request)
+		}
+	}
+	return view, err
+}
