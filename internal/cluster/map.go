@@ -61,6 +61,14 @@ func (p *Partition) Holds(node NodeID) bool {
 	return p.Incoming == node || slices.Contains(p.Replicas, node)
 }
 
+// Holders returns the nodes that keep a partition or are copying it.
+func (p *Partition) Holders() []NodeID {
+	if p.Incoming == NoNode {
+		return p.Replicas
+	}
+	return append(slices.Clone(p.Replicas), p.Incoming)
+}
+
 // Next returns the replicas as they will be after the move in progress.
 func (p *Partition) Next() []NodeID {
 	if p.Incoming == NoNode {
@@ -117,6 +125,14 @@ func (m *Map) Node(id NodeID) *Node {
 		return nil
 	}
 	return &m.Nodes[i]
+}
+
+// AllNodes returns the map's nodes, and none of a nil map.
+func (m *Map) AllNodes() []Node {
+	if m == nil {
+		return nil
+	}
+	return m.Nodes
 }
 
 // Clone returns a copy that shares nothing with m.

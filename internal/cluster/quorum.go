@@ -2,14 +2,6 @@ package cluster
 
 import "slices"
 
-// Holders returns the nodes that keep a partition or are copying it.
-func (p *Partition) Holders() []NodeID {
-	if p.Incoming == NoNode {
-		return p.Replicas
-	}
-	return append(slices.Clone(p.Replicas), p.Incoming)
-}
-
 // Quorum reports whether acknowledgements given in these lives make a majority
 // of a partition's replicas, both before and after any move in progress. One
 // from a node that has since restarted does not count: its disk may be gone.
@@ -25,12 +17,4 @@ func (m *Map) Quorum(partition int, lives []uint64) bool {
 	}
 	p := &m.Partitions[partition]
 	return majority(p.Replicas) && majority(p.Next())
-}
-
-// AllNodes returns the map's nodes, and none of a nil map.
-func (m *Map) AllNodes() []Node {
-	if m == nil {
-		return nil
-	}
-	return m.Nodes
 }
