@@ -79,12 +79,6 @@ type trimmed struct{ to readgate.Position }
 
 func (t *trimmed) Fields(c *wire.Codec) { wire.Int(c, &t.to) }
 
-// A Cursor is a place in one partition's shards or keys. Its zero From is the start.
-type Cursor struct {
-	Partition int
-	From      readgate.ID
-}
-
 // An Entry is a shard that existed at a snapshot's position.
 type Entry struct {
 	Shard   string
@@ -95,8 +89,7 @@ type Entry struct {
 // A SnapshotPage is some of a partition's entries, perhaps none.
 type SnapshotPage struct {
 	Entries []Entry
-	More    bool
-	Next    readgate.ID
+	PageEnd
 }
 
 // Fields implements wire.Message.
@@ -106,26 +99,17 @@ func (p *SnapshotPage) Fields(c *wire.Codec) {
 		wire.Int(c, &p.Entries[i].Version)
 		wire.Int(c, &p.Entries[i].Bytes)
 	}
-	c.Bool(&p.More)
-	c.Array(p.Next[:])
+	p.PageEnd.Fields(c)
 }
 
 // Snapshot returns a page of the shards as they stood at a position. It fails
 // with ErrGone if no replica that answers has kept enough history.
 func (s *Store) Snapshot(ctx context.Context, cursor Cursor, at readgate.Position) (*SnapshotPage, error) {
-	return ask[SnapshotPage](ctx, s, rpc.Snapshot, &snapshotQuery{target{cursor.Partition, at}, cursor.From})
+	return ask[SnapshotPage](ctx, s, rpc.Snapshot, &snapshotQuery{cursor.query(at)})
 }
 
 // A snapshotQuery is for the position in its target.
-type snapshotQuery struct {
-	target
-	from readgate.ID
-}
-
-func (q *snapshotQuery) Fields(c *wire.Codec) {
-	q.target.Fields(c)
-	c.Array(q.from[:])
-}
+type snapshotQuery struct{ pageQuery }
 
 func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
 	page, kept := new(SnapshotPage), false

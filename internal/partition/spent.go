@@ -21,32 +21,22 @@ const spentPageKeys = 2048
 // A SpentPage is some of a partition's spent keys, perhaps none.
 type SpentPage struct {
 	event.Spent
-	More bool
-	Next readgate.ID
+	PageEnd
 }
 
 // Fields implements wire.Message.
 func (p *SpentPage) Fields(c *wire.Codec) {
 	p.Spent.Fields(c)
-	c.Bool(&p.More)
-	c.Array(p.Next[:])
+	p.PageEnd.Fields(c)
 }
 
 // Spent returns a page of the keys that clients have spent: all up to atLeast,
 // and perhaps some later.
 func (s *Store) Spent(ctx context.Context, cursor Cursor, atLeast readgate.Position) (*SpentPage, error) {
-	return ask[SpentPage](ctx, s, rpc.Spent, &spentQuery{target{cursor.Partition, atLeast}, cursor.From})
+	return ask[SpentPage](ctx, s, rpc.Spent, &spentQuery{cursor.query(atLeast)})
 }
 
-type spentQuery struct {
-	target
-	from readgate.ID
-}
-
-func (q *spentQuery) Fields(c *wire.Codec) {
-	q.target.Fields(c)
-	c.Array(q.from[:])
-}
+type spentQuery struct{ pageQuery }
 
 // answer takes the same range from both tables under one lock, since a key moves
 // from one to the other when it expires. A key may be on two pages.
