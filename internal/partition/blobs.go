@@ -2,17 +2,12 @@ package partition
 
 import (
 	"context"
-	"errors"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"readgate"
 	"readgate/internal/blob"
 	"readgate/internal/cluster"
-	"readgate/internal/event"
 	"readgate/internal/rpc"
 	"readgate/internal/wire"
 )
@@ -23,9 +18,6 @@ const (
 	// repairAfter leaves a blob that is on its way from a gateway time to arrive.
 	repairAfter   = 100 * time.Millisecond
 	repairWorkers = 64
-	// reserveBytes of disk are kept from blobs, so that the log and checkpoints can go on.
-	reserveBytes = 512 << 20
-	sweepBlobs   = 4000 // in each pass
 )
 
 type staging struct {
@@ -38,14 +30,14 @@ func (s *staging) Fields(c *wire.Codec) {
 	c.Bytes(&s.data)
 }
 
-// A receipt acknowledges a blob, in one life of a node.
-type receipt struct{ life uint64 }
+// An ack acknowledges a blob, in one life of a node.
+type ack struct{ life uint64 }
 
-func (r *receipt) Fields(c *wire.Codec) { wire.Int(c, &r.life) }
+func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.life) }
 
 func (s *Store) serveBlobs() {
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *staging, answer func(wire.Message, error)) {
-		s.put(b, func(err error) { answer(&receipt{s.Self.Life}, err) })
+		s.put(b, func(err error) { answer(&ack{s.Self.Life}, err) })
 	})
 	rpc.OnCall(s.RPC, rpc.Blob, func(_ context.Context, id *blob.ID) (*staging, error) {
 		data, err := s.blobs.Get(*id)
@@ -95,8 +87,8 @@ func (s *Store) stageOnce(ctx context.Context, m *cluster.Map, partition int, re
 	for range holders {
 		select {
 		case reply := <-replies:
-			if r := new(receipt); reply.Into(r) == nil {
-				if lives = append(lives, r.life); m.Quorum(partition, lives) {
+			if a := new(ack); reply.Into(a) == nil {
+				if lives = append(lives, a.life); m.Quorum(partition, lives) {
 					return lives, true
 				}
 			}
@@ -174,89 +166,4 @@ func (s *Store) fetch(ctx context.Context, partition int, id blob.ID) error {
 		}
 	}
 	return err
-}
-
-// orphans lists the blobs that no revision may name. Each blob is on it once
-// after it is stored, and again whenever revisions have gone wholesale.
-type orphans struct {
-	mu    sync.Mutex
-	queue []blob.ID
-	all   bool // every blob is to be queued
-}
-
-func (o *orphans) suspect(ids ...blob.ID) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.queue = append(o.queue, ids...)
-}
-
-func (o *orphans) suspectAll() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.all = true
-}
-
-// take returns some blobs that were born before a log time.
-func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) []blob.ID {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.all && (len(o.queue) == 0 || o.queue[0].Born >= bornBefore) {
-		o.all, o.queue = false, blobs.IDs()
-		slices.SortFunc(o.queue, func(a, b blob.ID) int { return int(a.Born - b.Born) })
-	}
-	n := 0
-	for n < min(len(o.queue), sweepBlobs) && o.queue[n].Born < bornBefore {
-		n++
-	}
-	taken := o.queue[:n:n]
-	o.queue = o.queue[n:]
-	return taken
-}
-
-// sweep deletes the blobs that no commit has named and none still can, and
-// watches the disk's free space, until ctx ends.
-func (s *Store) sweep(ctx context.Context) {
-	for sleep(ctx, 2*reviewEvery) {
-		if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
-			s.lowDisk.Store(disk.AvailBytes < min(reserveBytes, disk.TotalBytes/10))
-		}
-		m := s.confirmedMap()
-		if m == nil {
-			continue
-		}
-		// A commit that names an older blob would have been applied by now.
-		now := time.Duration(s.logTime.Load())
-		if s.held.Load() == 0 {
-			now = s.Directory.Stamp().Time
-		}
-		for _, id := range s.orphans.take(s.blobs, now-2*event.Lifetime) {
-			partition := m.PartitionOf(id.Shard)
-			named, err := s.names(partition, id)
-			switch {
-			case err == nil && !named, errors.Is(err, ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
-				s.blobs.Delete(id)
-			case err != nil:
-				s.orphans.suspect(id)
-			}
-		}
-	}
-}
-
-// names reports whether a revision names a blob, once none can newly do so.
-func (s *Store) names(partition int, id blob.ID) (named bool, err error) {
-	r := s.live.Load()[partition]
-	if r == nil {
-		return false, ErrNotHere
-	}
-	if time.Duration(r.logTime.Load()) <= id.Born+event.Lifetime {
-		return false, ErrBehind
-	}
-	err = r.with(func() {
-		if h := r.head(id.Shard); h.staged && h.blob == id {
-			named = true
-			return
-		}
-		r.eachRevision(id.Shard, func(_ readgate.Position, rev *Revision) { named = named || rev.Form == event.Staged && rev.Blob == id })
-	})
-	return named, err
 }

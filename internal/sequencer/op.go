@@ -49,7 +49,7 @@ type Commit struct {
 	Retires bool
 }
 
-// Staged is the receipt for one blob.
+// Staged says which nodes have acknowledged one blob.
 type Staged struct {
 	Shard readgate.ID
 	Lives []uint64 // of the nodes that have it on disk

@@ -1,0 +1,167 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/blob"
+	"readgate/internal/event"
+	"readgate/internal/pebbledb"
+	"readgate/internal/sequencer"
+	"readgate/internal/session"
+	"readgate/internal/wire"
+)
+
+const (
+	// minHistoryAge lets a gateway fetch the version that it has just recorded.
+	minHistoryAge = 2 * time.Second
+	maxPrunes     = 20_000 // from one partition in one round
+)
+
+// tidy brings a replica that has just been checkpointed back within its budgets.
+// It reads the database without the replica's lock, and leaves its changes in the
+// batch for the next checkpoint.
+func (s *Store) tidy(r *replica) {
+	var sessionBytes, historyBytes int64
+	if r.with(func() { sessionBytes, historyBytes = r.at.sessionBytes, r.at.historyBytes }) != nil {
+		return
+	}
+	now := time.Duration(r.logTime.Load())
+	err := cmp.Or(s.fillFilter(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now))
+	if budget := s.share(s.SessionBytes); err == nil && sessionBytes > budget && s.prunes(r) {
+		err = s.pruneSessions(r, sessionBytes-budget*9/10)
+	}
+	if retention := max(s.KeyRetention, 2*event.Lifetime); err == nil && now-r.keysExpired > retention/8 && now > retention {
+		r.keysExpired, err = now, s.expireKeys(r, now-retention)
+	}
+	if err != nil {
+		s.Env.Fatal(err)
+	}
+}
+
+// each decodes the records of a range of keys, until visit returns false.
+func each[M any, P interface {
+	*M
+	wire.Message
+}](s *Store, lower, upper []byte, visit func(key []byte, m *M, bytes int) bool) error {
+	var bad error
+	err := pebbledb.Scan(s.db, lower, upper, func(key, value []byte) bool {
+		m := new(M)
+		bad = wire.Unmarshal(value, P(m))
+		return bad == nil && visit(key, m, len(value))
+	})
+	if bad != nil {
+		return pebbledb.Damaged(bad)
+	}
+	return err
+}
+
+// trimHistory drops the longest superseded chains, whole, until excess bytes are gone.
+// Replicas need not agree on this: only operators, snapshots and diffs read history.
+func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
+	var keys [][]byte
+	var blobs []blob.ID
+	var freed int64
+	var reached trimmed
+	held := s.holds.oldest()
+	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain, _ int) bool {
+		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
+		if freed >= excess || now-chain.ended < minHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
+			return false
+		}
+		reached.to = ended
+		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
+		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
+		for _, l := range chain.links {
+			keys = append(keys, r.revisionKey(shard, l.version))
+		}
+		if chain.staged {
+			blobs = append(blobs, chain.blob)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	_ = r.with(func() { // if it has gone, the sweep finds its blobs
+		for _, key := range keys {
+			r.delete(key)
+		}
+		if r.at.historyBytes -= freed; reached.to != 0 {
+			r.set(r.key(horizon), wire.Marshal(&reached))
+		}
+		for _, id := range blobs {
+			s.blobs.Delete(id)
+		}
+	})
+	return nil
+}
+
+// prunes reports whether this node is the one to choose a partition's sessions to prune.
+func (s *Store) prunes(r *replica) bool {
+	m := s.Directory.Map()
+	if m == nil {
+		return false
+	}
+	for _, id := range m.Partitions[r.number].Replicas {
+		if !slices.Contains(s.Peer.Silent(), id) {
+			return id == s.Self.ID
+		}
+	}
+	return false
+}
+
+// pruneSessions asks the sequencer to prune the longest idle sessions, until
+// excess bytes are gone. It goes through the log so that all replicas agree.
+func (s *Store) pruneSessions(r *replica, excess int64) error {
+	type candidate struct {
+		id    readgate.ID
+		idle  readgate.Position
+		bytes int
+	}
+	var candidates []candidate
+	err := each(s, r.key(sessions), r.key(sessions+1), func(key []byte, state *session.State, bytes int) bool {
+		candidates = append(candidates, candidate{readgate.ID(key[2:]), state.Active().Position, bytes})
+		return true
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.idle, b.idle) })
+	for _, c := range candidates[:min(len(candidates), maxPrunes)] {
+		if excess <= 0 {
+			break
+		}
+		excess -= int64(c.bytes + sessionOverheadBytes)
+		s.Sequencer.Post(&sequencer.Op{Events: []event.Event{event.New(event.KindPrune, c.id, &event.Prune{Idle: c.idle})}})
+	}
+	return err
+}
+
+// expireKeys shrinks the outcomes decided before a log time to fingerprints.
+// Replicas need not agree on when: with either, the key is never run again.
+func (s *Store) expireKeys(r *replica, before time.Duration) error {
+	type expiry struct {
+		key      readgate.ID
+		internal bool
+	}
+	var expired []expiry
+	var outcome event.Outcome
+	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome, _ int) bool {
+		if held.Time < before {
+			expired = append(expired, expiry{readgate.ID(key[2:]), wire.Unmarshal(held.outcome, &outcome) == nil && outcome.Internal})
+		}
+		return true
+	})
+	for chunk := range slices.Chunk(expired, 512) {
+		_ = r.with(func() { // a replica that has gone needs no tidying
+			for _, e := range chunk {
+				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
+					r.set(r.key(expiredKeys, e.key[:]...), nil)
+				}
+			}
+		})
+	}
+	return err
+}
