@@ -88,9 +88,7 @@ func NewClient(endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
 	endpoint.OnLost(func(peer string) {
 		if leader, _ := directory.Leader(); leader.Address == peer {
-			c.mu.Lock()
-			c.requeue(len(c.sent))
-			c.mu.Unlock()
+			c.requeueAll()
 		}
 	})
 	go c.run(ctx)
@@ -175,9 +173,7 @@ func (c *Client) run(ctx context.Context) {
 			continue
 		}
 		if !c.rpc.Notify(leader.Address, rpc.Submission, &s) {
-			c.mu.Lock()
-			c.requeue(len(c.sent))
-			c.mu.Unlock()
+			c.requeueAll()
 			pace = tickEvery
 		}
 		if pace > minPause {
@@ -186,7 +182,7 @@ func (c *Client) run(ctx context.Context) {
 	}
 }
 
-// expire finishes the waiters for whose context ended returns an error.
+// expire finishes the waiters whose contexts have ended, as the function tells.
 func (c *Client) expire(ended func(context.Context) error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -234,10 +230,9 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 	ops, taken := wire.Writer(s.ops[:0]), 0
 	waiters := make([]*waiter, 0, len(c.queue))
 	for ; taken < len(c.queue) && len(ops.Buffer()) < maxSubmissionBytes; taken++ {
-		switch w := c.queue[taken]; {
-		case w.unwanted != nil && w.unwanted():
+		if w := c.queue[taken]; w.unwanted != nil && w.unwanted() {
 			w.finish(Answer{}, ErrUnwanted)
-		default:
+		} else {
 			w.op.Fields(&ops)
 			waiters = append(waiters, w)
 		}
@@ -252,6 +247,12 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops.Buffer()
 	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters})
 	return c.pace / 2, true
+}
+
+func (c *Client) requeueAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.requeue(len(c.sent))
 }
 
 // requeue gives up on the oldest n submissions, and puts their operations first in the queue.

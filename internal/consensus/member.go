@@ -15,23 +15,6 @@ import (
 	"readgate/internal/rpc"
 )
 
-const (
-	heartbeatTicks = 5
-	// leaseTicks is how long a follower ignores candidates after a leader's word,
-	// and how long a leader lasts without a majority.
-	leaseTicks = 28
-	// A follower stands after 300 ms of silence, counted here and not by Raft, whose
-	// range of one to two leases would make failover slow.
-	patienceTicks, patienceSpreadTicks = 30, 10
-	// staggerTicks lies between followers that stand. If they drew lots instead, one
-	// election in ten would split the vote.
-	staggerTicks = 3
-	// After a lost election, or a broken connection to the leader, it takes less.
-	retryTicks, retrySpreadTicks = 6, 10
-	// rivalTicks is how long it leaves another to win, once that has asked for pre-votes.
-	rivalTicks = 3
-)
-
 // A member runs Raft in one seat. The peer's goroutine owns it.
 type member struct {
 	*Peer
@@ -88,57 +71,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
 	return alive && min(time.Since(m.lastLed), time.Since(m.seated)) > 2*time.Second
 }
 
-func (m *member) tick() {
-	if m.raft.BasicStatus().RaftState == raft.StateLeader {
-		m.raft.Tick()
-		m.lastLed = time.Now()
-		if m.office != nil {
-			m.office.tick()
-		}
-		return
-	}
-	if lead := cluster.Seat(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
-		m.standIn += m.forget(lead)
-	}
-	if m.standIn--; m.standIn <= 0 && !m.retiring && time.Now().After(m.holdUntil) {
-		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
-		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
-			m.standIn += patienceTicks // votes wait for disks, which may be slow
-			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(patienceTicks)) * tickEvery)
-		}
-		m.yielded = false
-		_ = m.raft.Campaign() // as above
-	}
-}
-
-// makeWay keeps this member from splitting the vote with one that is asking for
-// pre-votes, which would cost another timeout. If both have asked at once, the
-// longer log goes on, or else the higher seat.
-func (m *member) makeWay(rival *pb.Message) {
-	own, theirs := m.Log.Standing(), raftlog.Standing{LastTerm: rival.GetLogTerm(), LastIndex: rival.GetIndex()}
-	if !theirs.Behind(own) {
-		m.standIn = max(m.standIn, rivalTicks)
-		m.yielded = m.yielded || own.Behind(theirs) || uint64(m.seat) < rival.GetFrom()
-	}
-}
-
-// onLost starts an election at once if the leader's process seems to be gone.
-// If it is not, the other members still hear it and refuse their pre-votes.
-func (m *member) onLost(peer string) {
-	lead := cluster.Seat(m.raft.BasicStatus().Lead)
-	if lead == 0 || lead == m.seat || m.address(lead.Node()) != peer {
-		return
-	}
-	m.standIn = 1 + m.forget(lead)
-}
-
-// forget gives up on the leader, and returns the ticks to leave to those who stand first.
-func (m *member) forget(lead cluster.Seat) int {
-	_ = m.raft.ForgetLeader() // it cannot fail
-	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.Seat) bool { return s == lead })
-	return staggerTicks * max(0, slices.Index(others, m.seat))
-}
-
+// onRaft hands a message to Raft, unless this member has a reason to ignore it.
 func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	sender := cluster.Seat(msg.GetFrom()).Node()
 	if !p.sight(sender, from) {
@@ -157,7 +90,7 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	case pb.MsgHeartbeat:
 		if own := p.Log.Standing(); msg.GetTerm() >= own.Term && msg.GetCommit() > own.LastIndex {
 			p.search.outdated = true
-			p.stand("the leader has had acknowledgements that this disk does not bear out")
+			p.vacate("the leader has had acknowledgements that this disk does not bear out")
 			return
 		}
 	case pb.MsgPreVote:
@@ -196,7 +129,7 @@ func (m *member) advance() (wait time.Duration) {
 		for m.raft.HasReady() {
 			if err := m.handle(m.raft.Ready()); err != nil {
 				m.Fatal(err)
-				m.stand(err.Error())
+				m.vacate(err.Error())
 				return 0
 			}
 		}
@@ -337,27 +270,4 @@ func (m *member) reviewOffice() {
 			m.sendEcho(&n, m.applied.cluster.Epoch-1)
 		}
 	}
-}
-
-// handOver asks the voter that is furthest along to lead. It reports whether
-// this member still leads and has anyone to ask.
-func (m *member) handOver() bool {
-	status := m.raft.Status()
-	if status.RaftState != raft.StateLeader {
-		return false
-	}
-	var heir uint64
-	for id, p := range status.Progress {
-		granted := m.applied.cluster.Node(cluster.Seat(id).Node())
-		if id == status.ID || p.IsLearner || granted == nil || uint64(granted.Seat) != id {
-			continue
-		}
-		if heir == raft.None || p.Match > status.Progress[heir].Match {
-			heir = id
-		}
-	}
-	if heir != raft.None && status.LeadTransferee == raft.None {
-		m.raft.TransferLeader(heir)
-	}
-	return heir != raft.None
 }

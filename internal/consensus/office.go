@@ -121,7 +121,7 @@ func (o *office) propose() time.Duration {
 	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
-		o.stand("a batch was dropped: " + err.Error())
+		o.vacate("a batch was dropped: " + err.Error())
 		o.office = nil
 	}
 	return 0

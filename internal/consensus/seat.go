@@ -113,7 +113,7 @@ func (p *Peer) reviewSeat() {
 	case p.member == nil && granted == p.offer:
 		p.takeSeat(granted, known.Epoch)
 	case p.member != nil && p.member.retired(known, granted):
-		p.stand("the seat has gone to another")
+		p.vacate("the seat has gone to another")
 	case p.member != nil && p.member.missesRoll() && p.Log.Commit(p.search.roll.index, p.search.roll.term):
 		p.Logger.Info("applying a change of voters that a peer knows to have committed")
 		p.sit(0)
@@ -223,8 +223,8 @@ func (p *Peer) sit(holdOff time.Duration) {
 	}
 }
 
-// stand stops Raft.
-func (p *Peer) stand(reason string) {
+// vacate stops Raft, and leaves the seat.
+func (p *Peer) vacate(reason string) {
 	p.Logger.Info("leaving the sequencer", "seat", p.member.seat, "reason", reason)
 	p.member = nil
 	p.voting.Store(false)

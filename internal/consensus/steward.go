@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"readgate/internal/cluster"
 	"readgate/internal/placement"
-	"readgate/internal/rpc"
 )
 
 // A steward is the part of the leader's office that looks after the cluster: it
@@ -192,54 +190,4 @@ func (o *office) amend() *cluster.Map {
 		o.next.Epoch++
 	}
 	return o.next
-}
-
-// Errors of Remove.
-const (
-	errNotLeader rpc.Error = "this node does not lead"
-	// ErrNoSuchNode means that the map has no node with that ID.
-	ErrNoSuchNode rpc.Error = "the cluster has no such node"
-	// ErrTooFew means that the nodes left would be fewer than the replicas.
-	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
-)
-
-func (p *Peer) onRemoval(r *removal) error {
-	o := p.office()
-	if o == nil {
-		return errNotLeader
-	}
-	o.amend()
-	staying := 0
-	for _, n := range o.next.Nodes {
-		if !n.Leaving && n.ID != r.node {
-			staying++
-		}
-	}
-	switch {
-	case o.next.Node(r.node) == nil:
-		return ErrNoSuchNode
-	case staying < o.next.Settings.Replicas:
-		return ErrTooFew
-	}
-	o.next.Node(r.node).Leaving = true
-	return nil
-}
-
-// Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
-func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
-	for {
-		m, err := p.Directory.Serving(ctx)
-		if err != nil {
-			return err
-		}
-		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
-			return nil
-		}
-		leader, _ := p.Directory.Leader()
-		err = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Remove, &removal{id}, &rpc.None{})
-		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
-			return err
-		}
-		time.Sleep(pulseTicks * tickEvery)
-	}
 }
