@@ -16,6 +16,7 @@ import (
 
 	"readgate/internal/admin"
 	"readgate/internal/api"
+	"readgate/internal/wait"
 )
 
 // Options says how the story is shown.
@@ -101,12 +102,7 @@ func (s *stage) narrate(text string) {
 }
 
 func (s *stage) pause() {
-	if s.err != nil {
-		return
-	}
-	select {
-	case <-time.After(s.Beat):
-	case <-s.ctx.Done():
+	if s.err == nil && !wait.For(s.ctx, s.Beat) {
 		s.err = s.ctx.Err()
 	}
 }

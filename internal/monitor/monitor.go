@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/httpapi"
 	"readgate/internal/node"
+	"readgate/internal/wait"
 )
 
 // A Monitor is one node's.
@@ -59,9 +60,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		// On the second, so that the nodes' seconds coincide as far as their clocks do.
 		began := time.Now()
-		select {
-		case <-time.After(time.Second - time.Duration(began.Nanosecond())):
-		case <-ctx.Done():
+		if !wait.For(ctx, time.Second-time.Duration(began.Nanosecond())) {
 			return
 		}
 		m.timeline.advance(m.Totals().sample(), int(time.Since(began).Round(time.Second)/time.Second))

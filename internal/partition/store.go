@@ -26,6 +26,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/pebbledb"
 	"readgate/internal/rpc"
+	"readgate/internal/wait"
 	"readgate/internal/watermark"
 	"readgate/internal/wire"
 )
@@ -291,14 +292,4 @@ func (s *Store) Usage() Usage {
 	return u
 }
 
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
+func sleep(ctx context.Context, d time.Duration) bool { return wait.For(ctx, d) }

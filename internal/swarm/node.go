@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"readgate/internal/socket"
+	"readgate/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (n *node) closeSpares() {
 // watch clears down whenever the node is ready again, until ctx ends.
 func (n *node) watch(ctx context.Context) {
 	prober := &http.Client{Timeout: dialTimeout, Transport: &http.Transport{TLSClientConfig: n.tls.Clone(), DisableKeepAlives: true}}
-	for sleep(ctx, probeInterval) {
+	for wait.For(ctx, probeInterval) {
 		if !n.down.Load() {
 			continue
 		}
@@ -107,15 +108,5 @@ func (n *node) watch(ctx context.Context) {
 			answer.Body.Close()
 			n.down.Store(answer.StatusCode != http.StatusOK)
 		}
-	}
-}
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"readgate/internal/api"
 	"readgate/internal/archive"
 	"readgate/internal/operator"
+	"readgate/internal/wait"
 )
 
 // A Progress is told how a transfer goes. It must be safe for concurrent use.
@@ -60,9 +61,7 @@ func (b *batch) send(ctx context.Context, client *admin.Client, path string, hea
 		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
 			return written, err
 		}
-		select {
-		case <-time.After(resendAfter):
-		case <-ctx.Done():
+		if !wait.For(ctx, resendAfter) {
 			return 0, ctx.Err()
 		}
 	}
