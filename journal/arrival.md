@@ -26,6 +26,9 @@ Only the last was built, so the others have no figures.
 
 The barrier is consulted only if the sequencer finds that the session was active, or if it came back before the lookup did.
 
+The timer woke the network poller for every commit, so `ed9387f` dropped it: a commit now takes the barrier just before
+it would wait for another node or a disk.
+
 ## What is left
 A gateway that is cut off cannot take a barrier either, so its commit arrives when the network heals. The check that
 the client is still connected covers that case.

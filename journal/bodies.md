@@ -7,7 +7,7 @@ The variants of the segment store are `internal/blob/trial/variants.patch`, whic
 
 ## The problem
 
-At peak the agents post 120 MB/s of bodies, and each whole body is synced on three replicas. The design's first rough
+At peak the agents post 120 MB/s of bodies, and each whole body is synced on three replicas. A first rough
 figure for one such write into Pebble was 162 to 251 µs of CPU per replica, against 30 µs for a whole GET. Since the aim
 is commits per core, this is the largest cost that a commit can have.
 

@@ -1,5 +1,5 @@
-// Package check holds a history to the outside contract. It knows nothing of
-// how a server works: only what clients sent, what came back, and when.
+// Package check holds a history to the contract in docs/guarantees.md. It knows
+// nothing of how a server works: only what clients sent, what came back, and when.
 //
 // It is sound: it reports only what no correct server could have answered.
 // Wherever the history leaves room for doubt (a lost answer, overlapping

@@ -11,7 +11,7 @@ import (
 	"readgate/internal/wire"
 )
 
-// A model is the contract's rules, word for word. It keeps every read for ever.
+// A model is the read rules, taken literally. It keeps every read for ever.
 type model struct {
 	reads  []*modelRead
 	reset  readgate.Position
