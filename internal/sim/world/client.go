@@ -56,6 +56,9 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 			time.Sleep(spread(time.Microsecond, time.Millisecond)) // the client may be quicker
 			n.Gateway().Settle(*receipt, x.delivered)
 		}
+		if x.Kind == history.Get && (err != nil || !x.delivered) {
+			c.awaitWord(n.Gateway(), fetch{x.Session, x.StartNanos})
+		}
 	})
 	if done == nil {
 		time.Sleep(time.Millisecond)

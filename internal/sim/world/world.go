@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/http"
 	"os"
 	"runtime"
 	"slices"
@@ -44,13 +43,15 @@ type world struct {
 	keyed      []plan // to send again, much later
 	names      int
 
-	clock   history.Clock
-	ops     []history.Op
-	began   time.Time
-	trace   bool
-	logger  *slog.Logger
-	logged  chan struct{}
-	reached map[string]int
+	clock history.Clock
+	ops   []history.Op
+	// reported has, for each failed fetch, a time by which the log knew of the failure.
+	reported map[fetch]int64
+	began    time.Time
+	trace    bool
+	logger   *slog.Logger
+	logged   chan struct{}
+	reached  map[string]int
 }
 
 // run plays out a seed inside a synctest bubble, and ends the program with its verdict.
@@ -167,6 +168,7 @@ func (w *world) finish(failure string) {
 		print("FAILED: ", failure, "\n")
 		os.Exit(1)
 	}
+	w.doubtUnreported()
 	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
@@ -178,28 +180,6 @@ func (w *world) finish(failure string) {
 		print("reached: ", name, " ×", w.reached[name], "\n")
 	}
 	os.Exit(0)
-}
-
-// checkUndelivered uses what a real client cannot know: here, a read with no answer
-// was never settled as delivered, so it replaces nothing, as if it had got a 5xx.
-//
-// Only promise 2 is held to that. Under rule 6 a fetch entitles its session to write
-// until the log says that it failed, which a gateway that is cut off cannot say.
-func (w *world) checkUndelivered() {
-	for i := range w.ops {
-		if op := &w.ops[i]; op.Status == history.NoAnswer && op.Kind != history.Commit && op.Kind != history.Reset {
-			op.Status = http.StatusBadGateway
-		}
-	}
-	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{})
-	for _, v := range report.Violations {
-		if v.Kind == check.StaleAccepted {
-			w.failf("%v", v)
-		}
-	}
-	if report.Found[check.UnreadAccepted] > 0 {
-		w.reach("write on a fetch that broke unreported")
-	}
 }
 
 // logf writes with the built-in print, which unlike a system call does not let
