@@ -142,8 +142,8 @@ func (a *applied) cutPoint() *pb.Snapshot {
 
 func (a *applied) voters() []cluster.Seat { return seats(a.conf.GetVoters()) }
 
-// settled reports whether seat is a voter and the map grants it.
-func (a *applied) settled(seat cluster.Seat) bool {
+// votes reports whether seat is a voter and the map grants it.
+func (a *applied) votes(seat cluster.Seat) bool {
 	return slices.Contains(a.conf.GetVoters(), uint64(seat)) && a.grants(seat)
 }
 

@@ -209,7 +209,7 @@ func (m *member) apply(msg *pb.Message) error {
 	if snapshot := m.applied.cutPoint(); snapshot != nil {
 		m.Log.Compact(snapshot)
 	}
-	m.voting.Store(m.applied.settled(m.seat))
+	m.voting.Store(m.applied.votes(m.seat))
 	if m.applied.confIndex > m.search.roll.index {
 		m.search.roll = roll{m.applied.index, m.applied.term, m.applied.voters()}
 	}

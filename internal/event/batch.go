@@ -34,7 +34,7 @@ type Header struct {
 	Restored bool
 	// Cut is the log index up to which members may drop the log.
 	Cut uint64
-	// Map is the encoded cluster.Map in force after this batch, if it changed.
+	// Map is the encoded cluster.Map in force from this batch on, if it changed.
 	Map []byte
 }
 

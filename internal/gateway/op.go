@@ -36,7 +36,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	return evidence
 }
 
-// decision signs the judgement's outcome, and says what it does to the session.
+// decision marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket
 	decision := event.Decision{View: c.view.At, Key: c.key, Outcome: wire.Marshal(&j.outcome)}

@@ -32,6 +32,7 @@ type PageEnd struct {
 	Next readgate.ID
 }
 
+// Fields implements wire.Message.
 func (e *PageEnd) Fields(c *wire.Codec) {
 	c.Bool(&e.More)
 	c.Array(e.Next[:])

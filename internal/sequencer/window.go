@@ -10,7 +10,7 @@ type Window struct {
 	young, old map[readgate.ID]readgate.Position
 	limit      int
 	horizon    readgate.Position
-	oldest     readgate.Position // no write in old is later
+	oldEnd     readgate.Position // no write in old is later
 }
 
 // NewWindow returns a window that knows of no write up to horizon, and holds
@@ -18,7 +18,7 @@ type Window struct {
 func NewWindow(size int, horizon readgate.Position) *Window {
 	return &Window{
 		young: map[readgate.ID]readgate.Position{}, old: map[readgate.ID]readgate.Position{},
-		limit: size, horizon: horizon, oldest: horizon,
+		limit: size, horizon: horizon, oldEnd: horizon,
 	}
 }
 
@@ -28,7 +28,7 @@ func (w *Window) Write(id readgate.ID, at readgate.Position) {
 	if len(w.young) >= w.limit {
 		clear(w.old)
 		w.young, w.old = w.old, w.young
-		w.horizon, w.oldest = w.oldest, at
+		w.horizon, w.oldEnd = w.oldEnd, at
 	}
 }
 
