@@ -92,7 +92,7 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 				s.Open(event.Header{}, threeNodes())
 			},
 			"": func(t *rapid.T) {
-				if held := len(s.writes.young) + len(s.writes.old); held > 2*size {
+				if held := s.writes.young.used + s.writes.old.used; held > 2*size {
 					t.Fatalf("the window holds %d", held)
 				}
 			},

@@ -7,7 +7,7 @@ import "readgate"
 // It holds two generations, and forgets the older when the newer is full. Its
 // invariant: every write after the horizon is in one of them.
 type Window struct {
-	young, old map[readgate.ID]readgate.Position
+	young, old table
 	limit      int
 	horizon    readgate.Position
 	oldEnd     readgate.Position // no write in old is later
@@ -16,17 +16,14 @@ type Window struct {
 // NewWindow returns a window that knows of no write up to horizon, and holds
 // between size and twice size IDs once it is full.
 func NewWindow(size int, horizon readgate.Position) *Window {
-	return &Window{
-		young: map[readgate.ID]readgate.Position{}, old: map[readgate.ID]readgate.Position{},
-		limit: size, horizon: horizon, oldEnd: horizon,
-	}
+	return &Window{young: newTable(), old: newTable(), limit: size, horizon: horizon, oldEnd: horizon}
 }
 
 // Write records a write. Positions never go down from one call to the next.
 func (w *Window) Write(id readgate.ID, at readgate.Position) {
-	w.young[id] = at
-	if len(w.young) >= w.limit {
-		clear(w.old)
+	w.young.set(id, at)
+	if w.young.used >= w.limit {
+		w.old.clear()
 		w.young, w.old = w.old, w.young
 		w.horizon, w.oldEnd = w.oldEnd, at
 	}
@@ -34,9 +31,9 @@ func (w *Window) Write(id readgate.ID, at readgate.Position) {
 
 // last returns the position of the last write to id, if the window has it.
 func (w *Window) last(id readgate.ID) (readgate.Position, bool) {
-	at, ok := w.young[id]
+	at, ok := w.young.get(id)
 	if !ok {
-		at, ok = w.old[id]
+		at, ok = w.old.get(id)
 	}
 	return at, ok
 }
