@@ -105,8 +105,9 @@ type verdicts struct {
 	stamp   cluster.Stamp
 	barrier readgate.Position
 	horizon readgate.Position
-	pace    time.Duration // the time that the leader is leaving between batches
-	results []sequencer.Result
+	// beat is the time between batches, and rest what is left of it.
+	beat, rest time.Duration
+	results    []sequencer.Result
 }
 
 func (v *verdicts) Fields(c *wire.Codec) {
@@ -114,7 +115,8 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
-	wire.Int(c, &v.pace)
+	wire.Int(c, &v.beat)
+	wire.Int(c, &v.rest)
 	wire.Slice(c, &v.results)
 }
 
