@@ -54,8 +54,7 @@ type Client struct {
 	queue  []*waiter
 	sent   []sent // oldest first
 	number uint64
-	beat   time.Duration
-	due    time.Time // of the next submission
+	pace   time.Duration
 	closed bool
 }
 
@@ -156,8 +155,6 @@ func (c *Client) run(ctx context.Context) {
 	defer close(c.stopped)
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
-	due := time.NewTimer(time.Hour)
-	defer due.Stop()
 	var s submission
 	for changed := c.directory.Changed(); ; {
 		select {
@@ -167,17 +164,20 @@ func (c *Client) run(ctx context.Context) {
 		case <-changed:
 			changed = c.directory.Changed()
 		case <-c.wake:
-		case <-due.C:
 		case <-review.C:
 			c.expire(context.Context.Err)
 		}
 		leader, alive := c.directory.Leader()
-		switch wait, filled := c.fill(&s, leader, alive); {
-		case wait > 0:
-			due.Reset(wait)
-		case filled && !c.rpc.Notify(leader.Address, rpc.Submission, &s):
+		pace, ok := c.fill(&s, leader, alive)
+		if !ok {
+			continue
+		}
+		if !c.rpc.Notify(leader.Address, rpc.Submission, &s) {
 			c.requeueAll()
-			time.Sleep(tickEvery)
+			pace = tickEvery
+		}
+		if pace > minPause {
+			time.Sleep(pace)
 		}
 	}
 }
@@ -216,19 +216,16 @@ func (c *Client) shut() {
 // minPause is the shortest pause that is worth a timer.
 const minPause = 200 * time.Microsecond
 
-// fill moves queued operations into s. It reports whether there were any, or
-// else how long until they are due.
-func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (wait time.Duration, filled bool) {
+// fill moves queued operations into s. It reports whether there were any, and
+// how long to leave before the next submission.
+func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace time.Duration, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.sent) > 0 && (c.sent[0].term != leader.Term || time.Since(c.sent[0].at) > resendAfter) {
 		c.requeue(len(c.sent))
 	}
-	if !alive || len(c.queue) == 0 {
+	if !alive {
 		return 0, false
-	}
-	if wait = time.Until(c.due); wait > minPause {
-		return wait, false
 	}
 	ops, taken := wire.Writer(s.ops[:0]), 0
 	waiters := make([]*waiter, 0, len(c.queue))
@@ -242,8 +239,6 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (wait ti
 	}
 	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
 		c.signal()
-	} else {
-		c.due = time.Now().Add(c.beat) // unless its results say otherwise
 	}
 	if len(waiters) == 0 {
 		return 0, false
@@ -251,7 +246,7 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (wait ti
 	c.number++
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops.Buffer()
 	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters})
-	return 0, true
+	return c.pace / 2, true
 }
 
 func (c *Client) requeueAll() {
@@ -284,12 +279,7 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 	}
 	c.requeue(i) // the leader answers in order, so these were lost
 	waiters := c.sent[0].waiters
-	if c.sent, c.beat = slices.Delete(c.sent, 0, 1), v.beat; len(c.sent) == 0 {
-		c.due = time.Now().Add(v.rest)
-	}
-	if len(c.queue) > 0 {
-		c.signal()
-	}
+	c.sent, c.pace = slices.Delete(c.sent, 0, 1), v.pace
 	c.mu.Unlock()
 	for j, w := range waiters {
 		w.finish(Answer{Result: v.results[j], Barrier: v.barrier}, nil)

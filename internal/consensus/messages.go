@@ -105,9 +105,8 @@ type verdicts struct {
 	stamp   cluster.Stamp
 	barrier readgate.Position
 	horizon readgate.Position
-	// beat is the time between batches, and rest what is left of it.
-	beat, rest time.Duration
-	results    []sequencer.Result
+	pace    time.Duration // the time that the leader is leaving between batches
+	results []sequencer.Result
 }
 
 func (v *verdicts) Fields(c *wire.Codec) {
@@ -115,8 +114,7 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
-	wire.Int(c, &v.beat)
-	wire.Int(c, &v.rest)
+	wire.Int(c, &v.pace)
 	wire.Slice(c, &v.results)
 }
 

@@ -14,6 +14,10 @@ import (
 )
 
 const (
+	// Under load the leader leaves time between batches, since a round of Raft costs
+	// the same however little it carries; see paceAfter.
+	pacePerOp        = 100 * time.Microsecond
+	minPace, maxPace = time.Millisecond, 4 * time.Millisecond
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 
@@ -39,7 +43,8 @@ type office struct {
 	waiting      []*submission
 	waitingBytes int
 	flying       []flight
-	beat         beat
+	proposed     time.Time
+	pace         time.Duration
 	op           sequencer.Op // reused
 }
 
@@ -76,9 +81,6 @@ func (o *office) admit(s *submission) {
 	if s.number == 1 { // a node has started: forget those that stopped long ago
 		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > forgetClientAfter })
 	}
-	if !o.latest[s.client].at.After(o.beat.last) {
-		o.beat.arrive()
-	}
 	o.latest[s.client] = admitted{s.number, time.Now()}
 	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
 }
@@ -86,14 +88,14 @@ func (o *office) admit(s *submission) {
 // propose orders the waiting operations into a batch, if one is due. If one
 // will be due by the clock alone, it returns how long until then.
 func (o *office) propose() time.Duration {
-	wait, status := o.beat.wait(), o.raft.BasicStatus()
+	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
-	case len(o.waiting) == 0 && o.next == nil && time.Since(o.beat.last) < idleBatchEvery,
+	case len(o.waiting) == 0 && o.next == nil && since < idleBatchEvery,
 		len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return 0
-	case wait > 0 && o.waitingBytes < maxBatchBytes:
-		return wait
+	case since < o.pace && o.waitingBytes < maxBatchBytes:
+		return o.pace - since
 	}
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
@@ -109,10 +111,10 @@ func (o *office) propose() time.Duration {
 	}
 	o.sequencer.Open(header, o.current)
 	answers, ops := o.order()
-	o.beat.strike(ops, maxBeat)
+	o.proposed, o.pace = time.Now(), paceAfter(ops)
 	for i := range answers {
 		v := &answers[i].verdicts
-		v.stamp, v.barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
+		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
 		v.horizon = o.sequencer.Horizon()
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
@@ -123,6 +125,15 @@ func (o *office) propose() time.Duration {
 		o.office = nil
 	}
 	return 0
+}
+
+// paceAfter returns the time to leave after a batch. A lone agent, whose batch has
+// one operation and perhaps a receipt, does not wait at all.
+func paceAfter(ops int) time.Duration {
+	if ops <= 2 {
+		return 0
+	}
+	return min(maxPace, max(minPace, time.Duration(ops)*pacePerOp))
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
@@ -155,7 +166,6 @@ func (o *office) release() {
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		for i := range o.flying[0].answers {
 			a := &o.flying[0].answers[i]
-			a.verdicts.beat, a.verdicts.rest = o.beat.length, max(0, o.beat.rest())
 			o.RPC.Notify(a.to, rpc.Verdicts, &a.verdicts)
 		}
 		o.flying = o.flying[1:]
