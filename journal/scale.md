@@ -1,0 +1,90 @@
+# Scaling out, on separate machines
+
+The aims: the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
+per core; one run on close to 1,000 machines. **All three were missed.** No promise was found broken.
+[Sizing](../docs/sizing.md) describes the machines and has the current figures.
+
+Every figure here is from a single short run, on shared hosts. Two runs of one binary gave a read p99 of 86 and 166 ms, so
+only large differences mean anything. Waits are read p50 / p99 and commit p50 / p99, in ms. "Cores" are the server
+processes' and then the whole machines', tunnel included. Unless marked, the build is `5361fe1` with `60a74d0`.
+
+## Getting machines
+
+A first request for 10 was refused. Of 9 added later one failed to start, and of 145 more, 35 did. That left 49 servers, not 60.
+Ten minutes were lost to a script that waited for a machine which had never started.
+
+## The floor, and the network
+
+| run | attempts/s | waits | lesson |
+|---|---|---|---|
+| floor, 3 servers, 3 agent machines | 3,980 of 8,000 | 614 / 12,205, 894 / 13,475 | the network, not the cores, ends it: 450 MB/s in all |
+| floor, 6 servers, 11 agent machines | not merged | | spoilt: the script stopped the servers a second early |
+| floor, 6 servers, 13 agent machines | 7,995 | 2.2 / 7.3, 2.4 / 7.9 | 4.8 and 12.7 cores: the tunnel costs more than the server |
+
+Plain downloads between pairs of machines ran at 45 to 244 MB/s. The plan for three servers ended there.
+
+## Six servers
+
+| run | attempts/s | waits | cores |
+|---|---|---|---|
+| peak, caches cold | 6,994 | 3,175 / 7,010, 3,505 / 7,439 | 8.6, 15.1 |
+| peak, again | 7,592 | 397 / 3,175, 651 / 3,505 | 8.7, 15.3 |
+| peak, no agents on the leader | about 7,900 | each second's p99 0.8 to 1.6 s for reads | 8.5, 16.1 |
+| half | 3,997 | 27 / 63, 32 / 107 | 6.5, 13.4 |
+| half, just restarted, CUBIC between nodes | 4,088 | 44 / 1,156, 85 / 1,619 | 7.4, 14.0 |
+| half, just restarted, one-way connections (`5361fe1`) | 4,087 | 77 / 1,068, 160 / 1,467 | 8.3, 14.9 |
+| half, one-way connections, warm | 3,993 | 29 / 86, 34 / 211 | lost |
+| the same | 3,997 | 48 / 166, 64 / 484 | lost |
+
+The machines were never above three of four cores, yet fell behind: TCP's own estimate of the round trip between servers
+was 6 to 18 ms at the peak, since Raft's packets queue in the tunnel behind 170 MB/s of bodies.
+
+The last two rows were meant to try a 2 ms pause between writes on the Query and Bulk lanes. The script failed to stop the
+old process, so they measured that twice, and **pacing the lanes remains untried**. It could help only up to about a dozen
+nodes: at 24 a link carries a lookup every 5 ms or so. The guess that BBR's pacing was behind the waits was not borne out, nor ruled out.
+
+## More servers
+
+| servers | run | attempts/s | waits | cores | check |
+|---|---|---|---|---|---|
+| 6, then 12 | peak, after all lost power; six join at 20 s | 3,900, then 10,600 | up to 35 s behind | | 4.1 million requests, clean |
+| 12 | peak | 8,003 | 24 / 131, 38 / 319 | 12.7, 26.7 | |
+| 12 | half | 4,008 | 15 / 50, 19 / 75 | 9.5, 20.4 | |
+| 12 | peak, with every fault | 7,097 | 23 / 14,878, 37 / 15,479 | | 9.1 million, clean |
+| 11, then 12 | peak, a lost host replaced | 8,013 | 29 / 273, 61 / 474 | | 1.8 million, clean |
+| 24 | 2 × | 15,040 | 1,753 / 9,069, 2,054 / 9,435 | 32.3, 63.1 | |
+| 24 | 1.5 × | 11,990 | 35 / 1,203, 74 / 1,467 | 23.3, 54.2 | 2.4 million, clean |
+| 49 | 3 ×, members with `5423eff` | 23,947 | 50 / 4,908, 148 / 5,209 | 52.4, 120.1 | |
+| 49 | 4 ×, likewise | 28,287 | 763 / 7,010, 1,047 / 7,294 | 58.6, 128.3 | 6.1 million; see below |
+
+The 12 and the 24 ran side by side on different machines. From 24 on the agents were on 75 one-core machines, and these
+were part of the limit: at 3 × the p99 of a read ranged from 262 ms to 10 s by the agents' machine, and was lowest on the two with four cores.
+
+### A check that failed
+
+The history at 4 × had 1,219 violations of real-time order, with clocks declared good to 50 ms. All ten that were printed had
+their last request from one machine. Clocks were then measured against that machine's, by the quickest of 12 round trips:
+it was 50 to 151 ms ahead of every other. With each file moved by its measured offset, and the bound **tightened** to 15 ms,
+1,615 violations were left, since one machine had been missed. With that one measured too, there were none.
+Later runs set the clocks first. Do not take a provider's word for `--clock-uncertainty`.
+
+## What was changed
+
+| change | how we knew | result |
+|---|---|---|
+| A member sorts each batch by partition once, and no longer decodes it for each subscriber (`0db54ab`) | by reading: 57 subscribers would each cost a pass over every event | not compared with the old code. With 21 subscribers at 2 ×, a follower spent 0.06 cores on reading the feed |
+| Nodes pull from followers, not the leader, and ask a second member after 25 to 50 ms (`0db54ab`) | likewise; and with two sources a silent one would have stalled half of the nodes for 350 ms | cutting a member off gave no errors |
+| One connection carries a lane both ways, with raw system calls (`60a74d0`) | by reasoning: TCP acknowledged each call and answer with a packet of its own | **not proved**: 7.4 against 8.3 cores in one pair of runs, which also differed in congestion control |
+| The sequencer's windows are flat tables, not Go maps (`5423eff`) | the leader's profile at 2 ×: map lookups were 42% of its goroutine | ordering fell from 16.1 µs an attempt to 9.9 and 9.4, at higher loads. On a busy machine the benchmark could not tell: 188, 353 and 196 thousand commits/s before, 254, 232 and 229 after |
+
+## What bends the curve, and is not fixed
+
+- **A packet for every lookup.** A gateway among 6 sends 2.9 packets for each request that it serves, among 24 about 4.6, and among 49 about 5.
+  CPU per accept goes from 1,290 to 2,490 µs and then stays, and the tunnel's share grows with it. Sending each agent to the
+  node that holds its session would save one call a commit, but the reads' calls can only be saved by larger caches.
+- **A high fixed cost.** Twelve servers use 9.5 cores at half the peak and 12.7 at the whole: most goes to waking up for small frames.
+- **New memory is dear on these machines.** While a gateway's heap was still growing, 30% of its profile was in copying and
+  clearing memory, probably from first touches. Short runs overstate the steady cost.
+- **A cache miss is fetched before the read's round of Raft,** not beside it. That is a round trip that could be saved.
+
+The leader was not the limit in any run: its goroutine was 55% busy at the highest load.
