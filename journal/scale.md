@@ -79,7 +79,7 @@ Later runs set the clocks first. Do not take a provider's word for `--clock-unce
 
 ## What bends the curve, and is not fixed
 
-- **A packet for every lookup.** A gateway among 6 sends 2.9 packets for each request that it serves, among 24 about 4.6, and among 49 about 5.
+- **A packet for every lookup.** For each request that it serves, a gateway among 6 sends and receives about 2 of the tunnel's packets, and among 24 or 49 about 5.
   CPU per accept goes from 1,290 to 2,490 µs and then stays, and the tunnel's share grows with it. Sending each agent to the
   node that holds its session would save one call a commit, but the reads' calls can only be saved by larger caches.
 - **A high fixed cost.** Twelve servers use 9.5 cores at half the peak and 12.7 at the whole: most goes to waking up for small frames.

@@ -28,3 +28,8 @@ That also runs on `testing/synctest`'s clock over pipes, so the tests of reconne
 While dials fail, `Send` refuses at once, so that a read turns to another replica. The catch is a refusal that outlives
 its cause. So a link redials every 25 ms only while frames are being refused, and otherwise forgets the failure; and a
 peer's incoming connection clears it before that peer's first frame is delivered.
+
+## One connection both ways
+Frames first flowed one way, from the node that dialled, so that two nodes never had to agree on a connection. Since
+`60a74d0` an answer uses the connection of its call, and both ends send beats. If both nodes dial at once, both send on the
+one that the lower address dialled. See [scale.md](scale.md) for the reason, and for how little was measured.
