@@ -27,11 +27,9 @@ const (
 	longWait, delayedShare = 8 * time.Millisecond, 0.02
 )
 
-// Govern sets GOMAXPROCS, never above what it is now, until ctx ends. It also
-// times garbage collections, and adds cores for them.
+// Govern sets GOMAXPROCS, never above what it is now, until ctx ends.
 func Govern(ctx context.Context) {
 	g := governor{cores: runtime.GOMAXPROCS(0), limit: runtime.GOMAXPROCS(0)}
-	var garbage collector
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for last := measure(); ; {
@@ -40,15 +38,11 @@ func Govern(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now := measure()
+		now, before := measure(), g.cores
 		used := float64(now.cpu-last.cpu) / float64(now.at.Sub(last.at))
 		delayed := float64(now.delayed-last.delayed) / float64(max(1, now.scheduled-last.scheduled))
-		want := min(g.limit, g.cores+(g.cores+1)/2) // marking takes a quarter of them
-		if last = now; !garbage.observe() {
-			want = g.observe(used, delayed)
-		}
-		if want != runtime.GOMAXPROCS(0) {
-			runtime.GOMAXPROCS(want)
+		if last = now; g.observe(used, delayed) != before {
+			runtime.GOMAXPROCS(g.cores)
 		}
 	}
 }
