@@ -160,7 +160,6 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 	now := old
 	if rev.Form != event.Delta {
 		now = head{exists: rev.Form != event.Deleted}
-		r.linkBytes -= old.linkBytes()
 		delete(r.missing, e.Owner)
 		if old.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
@@ -175,10 +174,10 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 		}
 	}
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
-	stored := link{e.Position, wire.Marshal(rev)}
-	now.links, r.linkBytes = append(now.links, stored), r.linkBytes+stored.bytes()
+	stored := now.extend(e.Position, rev)
+	r.linkBytes += now.linkBytes() - old.linkBytes()
 	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
-	r.set(r.revisionKey(e.Owner, e.Position), stored.revision)
+	r.set(r.revisionKey(e.Owner, e.Position), stored)
 
 	switch {
 	case now.exists == old.exists || readgate.IsSystemShard(rev.Shard):

@@ -76,13 +76,23 @@ type chain struct {
 	blob   blob.ID
 	bytes  int64
 	links  []link
+	// cached holds the revisions that were applied while the chain was in memory,
+	// one after the other. It is not stored: it spares a read the database. As one
+	// slice it is also one object for the garbage collector to mark.
+	cached []byte
 }
 
 type link struct {
-	version readgate.Position
-	// revision is set if it was applied while the chain was in memory. It is not
-	// stored here: it spares a read the database.
-	revision []byte
+	version  readgate.Position
+	from, to int32 // in cached; equal if it is not there
+}
+
+// extend adds a revision to the chain, and returns its encoding.
+func (ch *chain) extend(version readgate.Position, rev *Revision) []byte {
+	from := len(ch.cached)
+	ch.cached = append(ch.cached, wire.Marshal(rev)...)
+	ch.links = append(ch.links, link{version, int32(from), int32(len(ch.cached))})
+	return ch.cached[from:]
 }
 
 func (ch *chain) Fields(c *wire.Codec) {
@@ -98,14 +108,7 @@ func (ch *chain) Fields(c *wire.Codec) {
 // headBytes is roughly the memory that a head takes without its links.
 const headBytes = 160
 
-func (h *head) linkBytes() (n int) {
-	for _, l := range h.links {
-		n += l.bytes()
-	}
-	return n
-}
-
-func (l link) bytes() int { return cap(l.revision) + 48 }
+func (ch *chain) linkBytes() int { return cap(ch.cached) + 16*cap(ch.links) }
 
 // A Revision is a stored version of a shard.
 type Revision struct {

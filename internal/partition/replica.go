@@ -288,8 +288,8 @@ func (r *replica) evict() {
 // revision reads one version of a shard whose head is h, and reports whether it is kept.
 func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
 	for _, l := range slices.Backward(h.links) {
-		if l.version == version && l.revision != nil {
-			return r.decode(l.revision, into)
+		if l.version == version && l.from < l.to {
+			return r.decode(h.cached[l.from:l.to], into)
 		}
 	}
 	return r.get(r.revisionKey(shard, version), into)
