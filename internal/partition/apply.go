@@ -11,6 +11,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/event"
 	"readgate/internal/pebbledb"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func (s *Store) follow(ctx context.Context) {
 		live := s.live.Load()
 		partitions, index := live.cursor()
 		if index == 0 {
-			sleep(ctx, reviewEvery)
+			wait.For(ctx, reviewEvery)
 			continue
 		}
 		stretch, err := feed.Next(ctx, index, &partitions)

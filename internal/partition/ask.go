@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/rpc"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 			return answer, nil
 		case errors.Is(err, ErrGone) || errors.Is(remote, ErrGone):
 			return nil, ErrGone
-		case !sleep(ctx, retryAfter):
+		case !wait.For(ctx, retryAfter):
 			return nil, ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/blob"
 	"readgate/internal/cluster"
 	"readgate/internal/rpc"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, e
 		if lives, ok := s.stageOnce(ctx, m, m.PartitionOf(id.Shard), request, attempt*250*time.Millisecond); ok {
 			return lives, nil
 		}
-		if !sleep(ctx, retryAfter) {
+		if !wait.For(ctx, retryAfter) {
 			return nil, ctx.Err()
 		}
 	}
@@ -131,7 +132,7 @@ func (r *replica) stillMissing() (due []blob.ID) {
 
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
 func (s *Store) repair(ctx context.Context) {
-	for sleep(ctx, reviewEvery) {
+	for wait.For(ctx, reviewEvery) {
 		if s.Directory.Map() == nil || s.lagging() {
 			continue // most of what it lacks may be superseded by the time it has caught up
 		}

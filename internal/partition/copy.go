@@ -16,6 +16,7 @@ import (
 	"readgate/internal/cluster"
 	"readgate/internal/pebbledb"
 	"readgate/internal/rpc"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (s *Store) place(ctx context.Context) {
 	// A partition with no live replica may still have keys: an unfinished copy, or
 	// a checkpoint that the log has left behind.
 	var erased [cluster.MaxPartitions]bool
-	for sleep(ctx, reviewEvery) {
+	for wait.For(ctx, reviewEvery) {
 		m := s.confirmedMap()
 		if m == nil {
 			continue

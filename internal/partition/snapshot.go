@@ -12,6 +12,7 @@ import (
 	"readgate"
 	"readgate/internal/event"
 	"readgate/internal/rpc"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (s *Store) Hold(ctx context.Context, at readgate.Position) {
 		for _, n := range s.Directory.Map().Nodes {
 			s.RPC.Notify(n.Address, rpc.Hold, &hold{at})
 		}
-		if !sleep(ctx, holdEvery) {
+		if !wait.For(ctx, holdEvery) {
 			return
 		}
 	}

@@ -253,7 +253,7 @@ func (s *Store) CaughtUp(ctx context.Context, at readgate.Position) bool {
 				whole = whole && r != nil && r.saved.Load() != 0 && r.whole(at)
 			}
 		}
-		if whole || !sleep(ctx, 5*time.Millisecond) {
+		if whole || !wait.For(ctx, 5*time.Millisecond) {
 			return whole
 		}
 	}
@@ -291,5 +291,3 @@ func (s *Store) Usage() Usage {
 	}
 	return u
 }
-
-func sleep(ctx context.Context, d time.Duration) bool { return wait.For(ctx, d) }

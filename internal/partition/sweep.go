@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/blob"
 	"readgate/internal/event"
+	"readgate/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) []blob.ID {
 // sweep deletes the blobs that no commit has named and none still can, and
 // watches the disk's free space, until ctx ends.
 func (s *Store) sweep(ctx context.Context) {
-	for sleep(ctx, 2*reviewEvery) {
+	for wait.For(ctx, 2*reviewEvery) {
 		if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
 			s.lowDisk.Store(disk.AvailBytes < min(reserveBytes, disk.TotalBytes/10))
 		}
