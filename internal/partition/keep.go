@@ -3,6 +3,8 @@ package partition
 import (
 	"context"
 	"time"
+
+	"readgate/internal/wait"
 )
 
 const (
