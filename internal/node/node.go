@@ -141,11 +141,16 @@ func (n *Node) fail(err error) {
 		n.failing.Store(true)
 		if errors.Is(err, pebbledb.ErrDamaged) {
 			err = errors.Join(err, writeFile(n.cfg.FS, n.cfg.Dir, damageFile, []byte(err.Error())))
-		} else {
-			n.broken <- err
 		}
 		n.failed <- err
 	})
+	// The device may fail after damage was found, while the stores are being closed.
+	if !errors.Is(err, pebbledb.ErrDamaged) {
+		select {
+		case n.broken <- err:
+		default:
+		}
+	}
 }
 
 // Failed yields the error after which the node cannot go on. Its process should
