@@ -56,9 +56,12 @@ nodes: at 24 a link carries a lookup every 5 ms or so. The guess that BBR's paci
 | 24 | 1.5 × | 11,990 | 35 / 1,203, 74 / 1,467 | 23.3, 54.2 | 2.4 million, clean |
 | 49 | 3 ×, members with `5423eff` | 23,947 | 50 / 4,908, 148 / 5,209 | 52.4, 120.1 | |
 | 49 | 4 ×, likewise | 28,287 | 763 / 7,010, 1,047 / 7,294 | 58.6, 128.3 | 6.1 million; see below |
+| 49 | 4 ×, `01999af`, caches cold, 295 agent machines | 29,404 | 4,908 / 14,586, 5,209 / 14,878 | 57.6, 130.5 | 11.5 million, clean |
+| 49 | 3 ×, `01999af`, the leader loses power | 23,932 | 38 / 842, 85 / 1,090 | 49.0, 114.0 without the leader | 13.5 million, clean |
 
-The 12 and the 24 ran side by side on different machines. From 24 on the agents were on 75 one-core machines, and these
-were part of the limit: at 3 × the p99 of a read ranged from 262 ms to 10 s by the agents' machine, and was lowest on the two with four cores.
+The 12 and the 24 ran side by side on different machines. From 24 on the agents were on about 75 one-core machines, unless marked. These
+made the tail: at 3 × the p99 of a read ranged from 262 ms to 10 s by the agents' machine, and was lowest on the two with four cores.
+But four times as many did not raise the rate. The last row was meant to have over 400; most got the command too late.
 
 ### A check that failed
 
@@ -87,4 +90,7 @@ Later runs set the clocks first. Do not take a provider's word for `--clock-unce
   clearing memory, probably from first touches. Short runs overstate the steady cost.
 - **A cache miss is fetched before the read's round of Raft,** not beside it. That is a round trip that could be saved.
 
-The leader was not the limit in any run: its goroutine was 55% busy at the highest load.
+At 3 ×, TCP's median round trip was 11 ms between gateways, 14 ms to agents, and 4 to 6 ms at the leader; a read spent 28 ms in its
+gateway and a commit 44. No server was short of cores, and the leader's goroutine was 55% busy at 4 ×. So the rate probably ends
+at 30,000 attempts/s because of the tunnel. One of its threads on the leader's machine was 90% busy at 3 ×, which
+would make the one leader the limit on this network before its own CPU is. That was not tested further.
