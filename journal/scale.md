@@ -11,6 +11,7 @@ processes' and then the whole machines', tunnel included. Unless marked, the bui
 ## Getting machines
 
 A first request for 10 was refused. Of 9 added later one failed to start, and of 145 more, 35 did. That left 49 servers, not 60.
+Of the last 837, 624 started, over 16 minutes, so the largest run had 749 machines.
 Ten minutes were lost to a script that waited for a machine which had never started.
 
 ## The floor, and the network
@@ -58,10 +59,11 @@ nodes: at 24 a link carries a lookup every 5 ms or so. The guess that BBR's paci
 | 49 | 4 ×, likewise | 28,287 | 763 / 7,010, 1,047 / 7,294 | 58.6, 128.3 | 6.1 million; see below |
 | 49 | 4 ×, `01999af`, caches cold, 295 agent machines | 29,404 | 4,908 / 14,586, 5,209 / 14,878 | 57.6, 130.5 | 11.5 million, clean |
 | 49 | 3 ×, `01999af`, the leader loses power | 23,932 | 38 / 842, 85 / 1,090 | 49.0, 114.0 without the leader | 13.5 million, clean |
+| 49 | 3 ×, `01999af`, 700 agent machines, the leader destroyed | 23,871 | 35 / 602, 71 / 826 | 45.4, 116.1 without the leader | 14.6 million, clean |
 
-The 12 and the 24 ran side by side on different machines. From 24 on the agents were on about 75 one-core machines, unless marked. These
+Sizes between 6 and 12 were not tried. The 12 and the 24 ran side by side on different machines. From 24 on the agents were on about 75 one-core machines, unless marked. These
 made the tail: at 3 × the p99 of a read ranged from 262 ms to 10 s by the agents' machine, and was lowest on the two with four cores.
-But four times as many did not raise the rate. The last row was meant to have over 400; most got the command too late.
+But four times as many did not raise the rate. The run in which the leader loses power was meant to have over 400; it had 68, as the rest were not ready in time.
 
 ### A check that failed
 
