@@ -94,6 +94,10 @@ func (m *member) handOver() bool {
 		if id == status.ID || p.IsLearner || granted == nil || uint64(granted.Seat) != id {
 			continue
 		}
+		// Nothing is ordered while a transfer is tried, so one to a dead voter must not be.
+		if m.office != nil && !m.office.running(cluster.Seat(id)) {
+			continue
+		}
 		if heir == raft.None || p.Match > status.Progress[heir].Match {
 			heir = id
 		}
