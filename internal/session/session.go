@@ -271,7 +271,7 @@ func absorb(records []record, read record) []record {
 // the older version and lasts as long as either would have.
 func mergeOldest(records []record) []record {
 	i := 0
-	for j := range len(records) - 1 {
+	for j := range len(records) / 2 { // a commit in flight may have seen only some of the newer half
 		if mergeLoss(&records[j], &records[j+1]) < mergeLoss(&records[i], &records[i+1]) {
 			i = j
 		}
@@ -291,6 +291,9 @@ func mergeOldest(records []record) []record {
 // fetch may yet turn out to have failed, so merged it no longer lets it write.
 func mergeLoss(a, b *record) (loss int) {
 	if (a.decided == 0) != (b.decided == 0) {
+		loss += 4
+	}
+	if a.version != b.version { // the older would outlive a commit that came between them
 		loss += 2
 	}
 	if a.fetched && a.ticket != 0 || b.fetched && b.ticket != 0 {
