@@ -1,0 +1,162 @@
+# Measurements
+
+Every run on the quiet machine, oldest first. [The performance page](../docs/performance.md) has the method and the conclusions.
+Unless a row says otherwise: `bench/compare`, 3 nodes on 12 cores, scope `commit`, the workload `peak`, 10 s after 3 s of warm-up.
+Waits are in ms. "Node MB" is the largest process, and "disk MB" all nodes together. Each section had a fresh virtual machine.
+
+## `b9617e0`: where we started
+15 s after 5 s, at load 1, with no violation and no needless rejection.
+
+| run | accepts/s | µs per accept | cores | p50 read | p99 read | p99 commit |
+|---|---|---|---|---|---|---|
+| the baseline, `a33ee10` | 7336 | 1441 | 10.6 | 21.6 | 1180 | 1438 |
+| default | 7052 | 1087 | 7.7 | 8.3 | 15.4 | 20.4 |
+| default, while profiled | 7147 | 1018 | | | 15.4 | 20.0 |
+| `--procs 4` | 7067 | 976 | 6.9 | 8.7 | 20.8 | 29.7 |
+| `--procs 3` | 7269 | 885 | 6.4 | 9.8 | 49.6 | 123.4 |
+| floor, not checked | 7992 | 524 | 4.2 | 0.3 | 1.3 | 2.4 |
+
+System calls took 31% of the CPU, the scheduler 15%, and applying the log 12%.
+We concluded that the baseline could not hold the peak. That was wrong; see `8ed9850` below.
+
+## `0d6681e`: with the governor of cores
+No gain from the governor showed above the noise. At saturation system calls took 35%, of which writing answers was 21%.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| default | 1 | 8007 | 6989 | 9.2 | 23.3 | 43.2 | 1172 | 8.1 | 4.2 | 4854 | 11136 | 0 | 0 | 0 | 70 | 0 |
+| default | 2 | 14224 | 12191 | 842 | 2991 | 3174 | 905 | 11.0 | 6.2 | 4880 | 12629 | 0 | 0 | 0 | 20 | 0 |
+| default | 3 | 14600 | 12274 | 2875 | 6224 | 6349 | 908 | 11.1 | 6.3 | 4921 | 13761 | 0 | 0 | 0 | 50 | 0 |
+| default | 4 | 14129 | 12083 | 4717 | 7894 | 8052 | 934 | 11.2 | 6.2 | 4972 | 15068 | 0 | 0 | 0 | 20 | 0 |
+| procs12 | 1 | 7992 | 7146 | 8.3 | 14.8 | 51.6 | 1077 | 7.7 | 3.7 | 4845 | 11114 | 0 | 0 | 0 | 70 | 0 |
+| procs12 | 3 | 16574 | 14458 | 2222 | 5106 | 5312 | 774 | 11.2 | 6.9 | 4869 | 12730 | 0 | 0 | 0 | 20 | 0 |
+| procs3 | 1 | 7974 | 7161 | 12.1 | 70.8 | 227 | 969 | 6.9 | 4.6 | 4856 | 11112 | 0 | 0 | 0 | 20 | 0 |
+| valkey | 0.25 | 1984 | 1753 | 49.6 | 202 | 396 | 3028 | 5.3 | 1.6 | 3827 | 10031 | 0 | 0 | 0 | 90 | 0 |
+| valkey | 0.5 | 3661 | 3347 | 169 | 1495 | 2013 | 1407 | 4.7 | 2.1 | 4016 | 12067 | 0 | 0 | 0 | 40 | 0 |
+| valkey | 0.75 | 3729 | 3269 | 2312 | 5208 | 5750 | 1359 | 4.4 | 2.0 | 4027 | 14089 | 0 | 0 | 0 | 60 | 0 |
+| valkey | 1 | 3571 | 3150 | 4026 | 7439 | 7894 | 1306 | 4.1 | 1.9 | 4019 | 16004 | 0 | 0 | 0 | 60 | 0 |
+| postgres | 0.25 | 2035 | 1790 | 9.5 | 153 | 325 | 3925 | 7.0 | 1.7 | 2874 | 17242 | 0 | 0 | 0 | 150 | 0 |
+| postgres | 0.5 | 1637 | 1395 | 2604 | 5865 | 8213 | 3125 | 4.3 | 1.0 | 3408 | 19403 | 0 | 0 | 0 | 1010 | 1608 |
+| postgres | 1 | 2596 | 2283 | 4908 | 8545 | 9249 | 2234 | 5.1 | 1.5 | 4126 | 21001 | 0 | 0 | 0 | 230 | 0 |
+
+## `3639154`: the first look for cliffs
+The rows from `peak` to `peak-task-resets` shared one cluster, as did the four kinds of write and the two of scope `session`.
+A leader kill was also run, and its summary lost to a mistake in printing it.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 8 cores | 1 | 8019 | 7176 | 13.9 | 34.7 | 83.0 | 909 | 6.5 | 4.3 | 4644 | 11211 | 0 | 0 | 0 | 20 | 0 |
+| 6 cores | 1 | 8522 | 7559 | 51.6 | 1409 | 1651 | 735 | 5.5 | 4.5 | 4642 | 11281 | 0 | 0 | 3 | 20 | 0 |
+| --memory 1GiB | 1 | 7991 | 7171 | 9.0 | 21.1 | 28.5 | 1255 | 9.0 | 4.2 | 935 | 10397 | 0 | 0 | 0 | 10 | 0 |
+| session: peak | 1 | 7989 | 7236 | 8.5 | 16.0 | 45.8 | 990 | 7.1 | 4.0 | 4694 | 11298 | 0 | 0 | 0 | 20 | 0 |
+| session: peak-working-set | 1 | 8008 | 5748 | 8.8 | 16.6 | 21.1 | 1263 | 7.2 | 4.1 | 4657 | 12211 | 0 | 0 | 0 | 10 | 0 |
+| peak | 1 | 7994 | 7239 | 8.3 | 14.5 | 29.6 | 950 | 6.8 | 3.9 | 4648 | 11231 | 0 | 0 | 0 | 10 | 0 |
+| peak-random-node | 1 | 7983 | 7174 | 8.1 | 25.3 | 37.6 | 917 | 6.5 | 4.2 | 4645 | 11742 | 0 | 0 | 0 | 20 | 0 |
+| peak-new-connections | 1 | 8217 | 7263 | 187 | 1495 | 1752 | 1414 | 10.2 | 13.8 | 4630 | 12385 | 0 | 0 | 0 | 20 | 0 |
+| peak-rewrites | 1 | 6693 | 5230 | 544 | 2222 | 2604 | 1889 | 9.8 | 3.4 | 4759 | 17024 | 0 | 0 | 0 | 60 | 0 |
+| peak-wide-reads | 1 | 105 | 63 | 9.5 | 2312 | 4358 | 86158 | 5.4 | 3.6 | 4761 | 16749 | 0 | 0 | 0 | 180 | 0 |
+| peak-popular | 1 | 7996 | 7311 | 8.8 | 34.7 | 86.3 | 1022 | 7.4 | 4.1 | 4761 | 17564 | 0 | 0 | 0 | 60 | 0 |
+| peak-task-resets | 1 | 7984 | 7134 | 8.5 | 23.8 | 29.6 | 987 | 7.0 | 4.2 | 4764 | 18212 | 0 | 0 | 0 | 50 | 0 |
+| peak-content | 1 | 7988 | 7082 | 8.0 | 15.7 | 40.7 | 951 | 6.7 | 4.3 | 4670 | 11232 | 0 | 0 | 0 | 30 | 0 |
+| peak-append | 1 | 8010 | 7161 | 8.0 | 15.7 | 18.0 | 752 | 5.3 | 3.7 | 4644 | 11581 | 0 | 0 | 0 | 20 | 0 |
+| peak-edits | 1 | 7997 | 7247 | 7.8 | 15.7 | 17.3 | 829 | 6.0 | 3.9 | 4661 | 12144 | 0 | 0 | 0 | 10 | 0 |
+| peak-delete | 1 | 7992 | 7222 | 7.4 | 29.6 | 43.2 | 1007 | 7.2 | 3.8 | 4867 | 13611 | 0 | 0 | 0 | 30 | 0 |
+| 12 nodes | 1 | 7930 | 7132 | 17.0 | 46.7 | 97.2 | 1433 | 10.2 | 4.1 | 2342 | 11316 | 0 | 0 | 0 | 30 | 0 |
+| 24 nodes | 1 | 7485 | 6754 | 52.6 | 778 | 1133 | 1645 | 11.1 | 3.8 | 1579 | 10903 | 0 | 0 | 0 | 20 | 0 |
+
+## `c13be1e`
+The disk wrote 326 MB/s, and took 0.28 ms for a synced write of 16 KB. Rewrites did far better on a fresh cluster than on the used one above.
+We suspect the disk, which all nodes share, and did not confirm it.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| leader killed at 10 s of 40 and restarted at 20 (ready 10.3 s later) | 1 | 7999 | 7113 | 10.8 | 793 | 1047 | 1124 | 7.9 | 4.3 | 5258 | 13051 | 0 | 0 | 7 | 240 | 689 |
+| peak | 1 | 7962 | 7140 | 9.5 | 18.4 | 47.6 | 1081 | 7.7 | 4.3 | 5109 | 11187 | 0 | 0 | 0 | 10 | 0 |
+| peak | 1 | 7992 | 7149 | 9.4 | 25.3 | 34.0 | 989 | 7.0 | 4.3 | 5139 | 11886 | 0 | 0 | 0 | 10 | 0 |
+| peak | 1.5 | 11986 | 10781 | 12.4 | 39.9 | 109 | 862 | 9.2 | 5.7 | 5120 | 12894 | 0 | 0 | 0 | 40 | 0 |
+| peak | 2 | 12323 | 10892 | 1251 | 4107 | 4272 | 1022 | 11.1 | 5.8 | 5300 | 13692 | 0 | 0 | 0 | 40 | 0 |
+| peak | 3 | 15438 | 13243 | 2604 | 5638 | 5865 | 834 | 11.0 | 6.6 | 5277 | 15023 | 0 | 0 | 0 | 40 | 0 |
+| peak-wide-reads | 1 | 95 | 60 | 10.8 | 2763 | 5312 | 95769 | 5.7 | 4.1 | 5079 | 10562 | 0 | 0 | 0 | 230 | 0 |
+| peak-idle (55003 connections counted; 4 parts; 15 s after 20) | 1 | 8017 | 7152 | 9.2 | 20.8 | 25.8 | 1057 | 7.6 | 7.7 | 5191 |  | 0 | 0 | 0 | 10 | 0 |
+| peak-rewrites (fresh cluster) | 1 | 7988 | 7165 | 9.5 | 27.9 | 73.7 | 1142 | 8.1 | 3.9 | 5132 | 14937 | 0 | 0 | 0 | 20 | 0 |
+| peak-many-shards (2M shards of 2-15 KB: 2-50 KB does not fit the disk) | 1 | 7997 | 7884 | 16.0 | 294 | 523 | 1320 | 10.4 | 4.0 | 5377 | 45352 | 0 | 0 | 0 | 40 | 0 |
+
+## `460e355`: huge pages, and the baseline under a leader kill
+The baseline's histories had 8,698,363 and 8,191,627 requests.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| leader killed at 10 s of 40 and restarted at 20 (ready 6.1 s later) | 1 | 7992 | 7133 | 9.0 | 27.9 | 51.6 | 994 | 7.0 | 3.9 | 5284 | 13018 | 0 | 0 | 0 | 80 | 544 |
+| huge pages on (default) | 1 | 7993 | 7194 | 8.5 | 15.4 | 39.9 | 885 | 6.3 | 3.8 | 5112 | 11214 | 0 | 0 | 0 | 60 | 0 |
+| huge pages on (default) | 1.5 | 11965 | 10566 | 9.7 | 33.3 | 66.7 | 774 | 8.1 | 5.0 | 5126 | 12411 | 0 | 0 | 0 | 20 | 0 |
+| huge pages off | 1 | 7991 | 7117 | 8.6 | 16.3 | 55.8 | 965 | 6.8 | 3.8 | 5099 | 11194 | 0 | 0 | 0 | 20 | 0 |
+| huge pages off | 1.5 | 11987 | 10875 | 10.8 | 36.1 | 101 | 831 | 9.0 | 5.3 | 5129 | 12399 | 0 | 0 | 0 | 20 | 0 |
+| baseline: 3 nodes; 120 s; leader killed (ready after 19.3 s) | 1 | 7998 | 7123 | 7.5 | 352 | 638 | 1249 | 8.9 | 4.0 | 5331 | 19529 | 0 | 0 | 0 | 330 | 1632 |
+| baseline: 6 nodes; 120 s; leader killed (ready after 19.4 s) | 1 | 7491 | 6602 | 83.0 | 13211 | 13475 | 1680 | 11.0 | 4.0 | 5161 | 20922 | 0 | 0 | 10 | 370 | 825 |
+
+## `8e081a4`: the alternatives at low loads
+The floor was this machine's first run, and so may be too slow.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| floor | 1 | 7995 | 7995 | 0.3 | 7.1 | 12.9 | 653 | 5.2 | 5.1 | 5738 | 0 | 0 |  |  | 50 | 0 |
+| floor | 3 | 24659 | 24659 | 0.6 | 421 | 493 | 368 | 9.0 | 9.5 | 8079 | 0 | 0 |  |  | 40 | 0 |
+| floor | 6 | 32874 | 32874 | 3719 | 4908 | 4908 | 362 | 11.9 | 11.8 | 10946 | 0 | 0 |  |  | 20 | 0 |
+| valkey | 0.1 | 799 | 697 | 8.1 | 17.7 | 18.0 | 4850 | 3.3 | 1.2 | 3702 | 9474 | 0 | 0 | 0 | 30 | 0 |
+| valkey | 0.25 | 2021 | 1821 | 69.4 | 876 | 1251 | 2910 | 5.3 | 1.5 | 3830 | 10124 | 0 | 0 | 0 | 330 | 0 |
+| postgres | 0.1 | 799 | 697 | 3.4 | 89.8 | 150 | 7826 | 5.4 | 1.3 | 2746 | 15621 | 0 | 0 | 0 | 140 | 0 |
+| postgres | 0.25 | 1997 | 1739 | 6.7 | 128 | 194 | 3803 | 6.6 | 1.7 | 2750 | 17573 | 0 | 0 | 0 | 150 | 0 |
+| etcd | 0.1 | 798 | 696 | 6.9 | 232 | 664 | 11255 | 7.8 | 1.0 | 3616 | 14412 | 0 | 0 | 0 | 40 | 0 |
+| etcd | 1 | 1744 | 1446 | 4358 | 9068 | 10837 | 5209 | 7.5 | 1.0 | 4737 | 13994 | 0 | 0 | 0 | 90 | 0 |
+| peak-new-connections | 1 | 7985 | 7199 | 12.9 | 34.0 | 57.0 | 1385 | 9.9 | 13.8 | 5134 | 11177 | 0 | 0 | 0 | 30 | 0 |
+| 8 cores | 1 | 7993 | 7154 | 9.0 | 24.8 | 42.3 | 805 | 5.7 | 4.0 | 5117 | 11202 | 0 | 0 | 0 | 30 | 0 |
+
+## `8ed9850`: three alternating rounds
+Until now each machine's first run had been slow, with long waits for the host's CPUs. We guessed at the first touch of the virtual machine's
+memory, and from here on wrote to most of it before measuring. The baseline then held the peak in all three rounds.
+Valkey did much worse than at `0d6681e`, and both alternatives stalled for seconds; we did not find out why.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| baseline | 1 | 8008 | 7115 | 6.9 | 14.2 | 35.4 | 1203 | 8.5 | 3.9 | 4911 | 11265 | 0 | 0 | 0 | 10 | 0 |
+| baseline | 3 | 13170 | 11445 | 2991 | 6605 | 6872 | 966 | 11.0 | 5.5 | 4969 | 12673 | 0 | 0 | 0 | 30 | 0 |
+| valkey | 1 | 1712 | 1517 | 2933 | 9068 | 9816 | 2754 | 4.1 | 1.0 | 3907 | 10227 | 0 | 0 | 0 | 540 | 0 |
+| postgres | 1 | 5556 | 4712 | 2503 | 4812 | 5208 | 2068 | 9.7 | 3.0 | 3757 | 21359 | 0 | 0 | 0 | 190 | 0 |
+| readgate | 1 | 7988 | 7212 | 8.6 | 16.0 | 39.9 | 896 | 6.4 | 4.0 | 5119 | 11209 | 0 | 0 | 0 | 10 | 0 |
+| readgate | 1.25 | 9995 | 9041 | 8.8 | 22.9 | 35.4 | 766 | 6.9 | 4.4 | 5141 | 12066 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 1.5 | 11986 | 10698 | 9.4 | 27.3 | 52.6 | 739 | 7.9 | 4.9 | 5111 | 12934 | 0 | 0 | 0 | 30 | 0 |
+| readgate | 2 | 16180 | 14663 | 21.1 | 300 | 412 | 740 | 10.8 | 6.4 | 5271 | 14451 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 3 | 17874 | 15477 | 1787 | 4534 | 4717 | 724 | 11.2 | 6.9 | 5304 | 15980 | 0 | 0 | 0 | 40 | 0 |
+| baseline | 1 | 8004 | 7184 | 8.1 | 20.3 | 44.0 | 1316 | 9.4 | 4.3 | 4919 | 11286 | 0 | 0 | 0 | 20 | 0 |
+| baseline | 3 | 11500 | 9735 | 3646 | 7293 | 7588 | 1139 | 11.0 | 5.2 | 4986 | 12574 | 0 | 0 | 0 | 30 | 0 |
+| valkey | 1 | 877 | 811 | 1787 | 16426 | 17090 | 3566 | 2.8 | 0.6 | 3912 | 9874 | 0 | 0 | 0 | 2140 | 12040 |
+| postgres | 1 | 3012 | 2591 | 1651 | 7150 | 7739 | 2109 | 5.4 | 1.5 | 3458 | 18812 | 0 | 0 | 0 | 2420 | 0 |
+| readgate | 1 | 8001 | 7250 | 8.3 | 13.4 | 53.7 | 851 | 6.1 | 3.8 | 5107 | 11226 | 0 | 0 | 0 | 90 | 0 |
+| readgate | 1.25 | 9991 | 8997 | 8.8 | 21.6 | 33.3 | 797 | 7.1 | 4.4 | 5129 | 12095 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 1.5 | 11988 | 10752 | 9.7 | 27.9 | 60.4 | 773 | 8.3 | 5.1 | 5113 | 12942 | 0 | 0 | 0 | 10 | 0 |
+| readgate | 2 | 16508 | 14799 | 65.4 | 1047 | 1156 | 753 | 11.1 | 6.5 | 5291 | 14429 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 3 | 18004 | 15732 | 1860 | 4717 | 4812 | 709 | 11.1 | 7.0 | 5307 | 15959 | 0 | 0 | 0 | 30 | 0 |
+| baseline | 1 | 8014 | 7226 | 7.4 | 14.8 | 35.4 | 1212 | 8.7 | 4.0 | 4901 | 11264 | 0 | 0 | 0 | 10 | 0 |
+| baseline | 3 | 12633 | 11040 | 3646 | 7010 | 7293 | 1007 | 11.1 | 5.4 | 4978 | 12620 | 0 | 0 | 0 | 20 | 0 |
+| valkey | 1 | 1458 | 1239 | 2359 | 10012 | 10837 | 2995 | 3.7 | 0.9 | 3944 | 10077 | 0 | 0 | 0 | 4630 | 5000 |
+| postgres | 1 | 3013 | 2608 | 1251 | 6872 | 7588 | 1961 | 5.1 | 1.5 | 3356 | 18983 | 0 | 0 | 0 | 2220 | 548 |
+| readgate | 1 | 8020 | 7301 | 8.5 | 15.7 | 34.0 | 872 | 6.3 | 3.9 | 5102 | 11214 | 0 | 0 | 0 | 30 | 0 |
+| readgate | 1.25 | 9997 | 8911 | 8.8 | 17.3 | 26.3 | 795 | 7.0 | 4.5 | 5120 | 12073 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 1.5 | 11999 | 10846 | 9.9 | 25.8 | 50.6 | 775 | 8.4 | 5.2 | 5118 | 13139 | 0 | 0 | 0 | 30 | 0 |
+| readgate | 2 | 16535 | 14851 | 23.8 | 733 | 842 | 730 | 10.8 | 6.5 | 5305 | 14496 | 0 | 0 | 0 | 20 | 0 |
+| readgate | 3 | 17310 | 14987 | 2136 | 5006 | 5106 | 744 | 11.1 | 6.9 | 5308 | 15998 | 0 | 0 | 0 | 20 | 0 |
+
+## `2e3f98a`: failure, a hot shard, more nodes and fewer cores
+The host was busy: in the first two groups the CPUs waited 126 s and 70 s for it, against 1 to 14 s above.
+The leader was killed at 10 s of 40, and started again at 20 s.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | given up | violations | needless | gap ms | failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| leader killed (ready after 4.6 s) | 1 | 7990 | 7137 | 9.5 | 31.4 | 59.3 | 990 | 7.0 | 4.0 | 5257 | 13087 | 0 | 0 | 5 | 100 | 705 |
+| leader killed (ready after 4.6 s) | 1 | 7997 | 7093 | 8.8 | 31.4 | 59.3 | 948 | 6.7 | 4.0 | 5272 | 13106 | 0 | 0 | 1 | 100 | 611 |
+| leader killed (ready after 4.5 s) | 1 | 7994 | 7112 | 8.6 | 27.3 | 48.6 | 944 | 6.7 | 4.0 | 5253 | 13094 | 0 | 0 | 1 | 90 | 596 |
+| peak (15 s) | 1 | 7997 | 7263 | 9.2 | 24.3 | 49.6 | 950 | 6.9 | 3.9 | 5140 | 11662 | 0 | 0 | 0 | 20 | 0 |
+| hot-peak (15 s; all groups) | 1 | 8056 | 7240 | 8.6 | 20.7 | 41.5 | 898 | 6.5 | 3.9 | 5102 | 12488 | 0 | 0 | 0 | 20 | 0 |
+| 12 nodes | 1 | 7994 | 7128 | 19.1 | 48.6 | 99.2 | 1430 | 10.2 | 4.3 | 2163 | 11353 | 0 | 0 | 0 | 30 | 0 |
+| 24 nodes | 1 | 7797 | 7033 | 123 | 1026 | 1251 | 1591 | 11.1 | 4.2 | 1443 | 10816 | 0 | 0 | 1 | 30 | 0 |
+| 6 cores | 1 | 7994 | 7297 | 19.9 | 156 | 332 | 760 | 5.5 | 4.6 | 5092 | 11276 | 0 | 0 | 0 | 10 | 0 |
