@@ -160,3 +160,12 @@ The leader was killed at 10 s of 40, and started again at 20 s.
 | 12 nodes | 1 | 7994 | 7128 | 19.1 | 48.6 | 99.2 | 1430 | 10.2 | 4.3 | 2163 | 11353 | 0 | 0 | 0 | 30 | 0 |
 | 24 nodes | 1 | 7797 | 7033 | 123 | 1026 | 1251 | 1591 | 11.1 | 4.2 | 1443 | 10816 | 0 | 0 | 1 | 30 | 0 |
 | 6 cores | 1 | 7994 | 7297 | 19.9 | 156 | 332 | 760 | 5.5 | 4.6 | 5092 | 11276 | 0 | 0 | 0 | 10 | 0 |
+
+## `0e97ed9`: eight cores, and the sequencer alone
+`go test -run '^$' -bench TenReadCommits ./internal/sequencer` gave 293,848, 309,546 and 316,843 commits/s. It leaves out Raft and the network.
+
+| run | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | violations |
+|---|---|---|---|---|---|---|---|---|
+| 8 cores | 7993 | 7150 | 8.6 | 22.4 | 30.2 | 806 | 5.7 | 0 |
+| 8 cores | 7994 | 7129 | 8.6 | 22.4 | 31.4 | 801 | 5.7 | 0 |
+| 8 cores | 8014 | 7093 | 8.5 | 20.7 | 32.0 | 793 | 5.6 | 0 |
