@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"readgate/internal/cluster"
+)
+
+// leaderOfThree returns node 0 as the leader of three voters. Node 1 is further
+// along than node 2, and neither has reported.
+func leaderOfThree(t *testing.T) *member {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	current := &cluster.Map{}
+	var seats []uint64
+	for id := range cluster.NodeID(3) {
+		seat := cluster.NewSeat(id, 0)
+		current.Nodes, seats = append(current.Nodes, cluster.Node{ID: id, Seat: seat}), append(seats, uint64(seat))
+	}
+	const term, index uint64 = 1, 1
+	storage := raft.NewMemoryStorage()
+	must(storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: seats}}}))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: seats[0], Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+	})
+	must(err)
+	must(node.Campaign())
+	for _, from := range seats[1:] {
+		must(node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &seats[0], Term: new(term)}))
+	}
+	must(node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &seats[1], To: &seats[0], Term: new(term), Index: new(index + 1)}))
+	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[seats[1]].Match <= status.Progress[seats[2]].Match {
+		t.Fatalf("node 0 should lead, with node 1 ahead of node 2: %v", status)
+	}
+	m := &member{seat: cluster.Seat(seats[0]), raft: node, applied: &applied{}}
+	m.applied.cluster = current
+	m.office = &office{member: m, steward: newSteward(current)}
+	return m
+}
+
+// Raft drops proposals during a transfer, and one to a dead voter never completes.
+func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
+	for name, c := range map[string]struct {
+		running []cluster.NodeID
+		heir    cluster.Seat
+	}{
+		"both run":                   {[]cluster.NodeID{1, 2}, cluster.NewSeat(1, 0)},
+		"the furthest along is dead": {[]cluster.NodeID{2}, cluster.NewSeat(2, 0)},
+		"both are dead":              {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := leaderOfThree(t)
+				report := func(nodes ...cluster.NodeID) {
+					for _, id := range nodes {
+						m.office.reports[id] = received{&cluster.Report{Node: *m.applied.cluster.Node(id)}, time.Now()}
+					}
+				}
+				report(1, 2)
+				time.Sleep(silentAfter)
+				report(c.running...)
+
+				asked := m.handOver()
+				if heir := cluster.Seat(m.raft.BasicStatus().LeadTransferee); heir != c.heir || asked != (c.heir != 0) {
+					t.Errorf("handOver reports %t with heir %d, want heir %d", asked, heir, c.heir)
+				}
+				if err := m.raft.Propose(nil); c.heir == 0 && err != nil {
+					t.Errorf("with nobody to hand over to, it orders nothing: %v", err)
+				}
+			})
+		})
+	}
+}
