@@ -216,3 +216,27 @@ func TestCommitOlderThanItsLifetimeIsNeverAccepted(t *testing.T) {
 		s.Run("auditor get plan => v0 absent")
 	})
 }
+
+// A 410 is no outcome of the key, so a copy that arrives after a reset is judged
+// afresh. The simulation does not know what bytes to expect of such an append.
+func TestAppendSentAgainAfterA410AddsToWhatIsThere(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, MaxReads: 3}, func(s *stage) {
+		s.Run(`owner put gone old + put kept old + put unread old => accepted v1
+			agent get gone                 => v1 old
+			agent get kept                 => v1 old
+			agent get unread               => v1 old
+			agent get excess               => v0 absent
+			agent append gone LONG key=a   => session_pruned
+			agent append kept LONG key=b   => session_pruned
+			agent append unread LONG key=c => session_pruned
+			owner delete gone              => accepted v2
+			agent reset                    => done
+			agent get kept                 => v1 old
+			agent append gone LONG key=a   => accepted v3
+			agent append kept LONG key=b   => accepted v4
+			agent append unread LONG key=c => unread_target unread
+			auditor get gone               => v3 LONG
+			auditor get kept               => v4 oldLONG
+			auditor get unread             => v1 old`)
+	})
+}
