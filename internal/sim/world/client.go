@@ -154,7 +154,7 @@ func (c client) commit(p plan) history.Op {
 	// A 410 is no outcome. A copy of the request may yet be accepted after a reset, as
 	// the creation of a shard that is gone by then: an append then has nothing before it.
 	for i, w := range p.writes {
-		if op.Code == string(readgate.SessionPruned) && w.Kind == readgate.Append {
+		if op.Code == string(readgate.SessionPruned) && w.Kind == readgate.Append && w.Condition == nil {
 			p.expected[i].After = history.Digest{}
 		}
 	}
