@@ -119,7 +119,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
-	// The record comes first: any change that the names miss is after it.
+	// The record comes first, and the names are those at its position.
 	r := newReading(request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
 	answer, err := g.record(ctx, r)
 	var page Page

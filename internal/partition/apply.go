@@ -180,12 +180,8 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
 	r.set(r.revisionKey(e.Owner, e.Position), stored)
 
-	switch {
-	case now.exists == old.exists || readgate.IsSystemShard(rev.Shard):
-	case now.exists:
-		r.set(r.key(names, []byte(rev.Shard)...), nil)
-	default:
-		r.delete(r.key(names, []byte(rev.Shard)...))
+	if now.exists != old.exists && !readgate.IsSystemShard(rev.Shard) {
+		r.rename(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, rev.Shard, now.exists})
 	}
 }
 
