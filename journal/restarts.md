@@ -36,3 +36,7 @@ with two more guards: the node votes in no term that a peer has seen, and a memb
 - Pebble takes a damaged last record of its manifest for a torn write. If that was the record after the snapshot, it keeps
   every table but numbers new writes from the start again, so old values can hide new ones. A simulated run showed it as
   a listing with one name twice. A node now compares the tables' numbers with the next one, and treats that as damage.
+- Swapping seats in one entry rested on "the two seats never run together". An independent check broke that: a host that
+  was cut off and replaced under its number came back during the swap, and each side of a partition had a majority of one
+  configuration. A node whose disk lacks the old seat now swaps by joint consensus. Promoting and then removing, in two
+  entries, was the other way; with four voters in between, that node losing its disk again would stop the cluster for good.

@@ -22,6 +22,8 @@ type Report struct {
 	Node Node
 	// Offer is a seat that it has never used, for the leader to grant.
 	Offer Seat
+	// Kept lists the seats that have run on its disk, and so run nowhere else.
+	Kept []Seat
 	// Epoch is that of the map which Whole answers to.
 	Epoch uint64
 	// Stored holds the partitions that it has on disk, up to the log index
@@ -36,6 +38,7 @@ type Report struct {
 func (r *Report) Fields(c *wire.Codec) {
 	r.Node.Fields(c)
 	wire.Int(c, &r.Offer)
+	wire.Ints(c, &r.Kept)
 	wire.Int(c, &r.Epoch)
 	c.Array(r.Whole[:])
 	c.Array(r.Stored[:])

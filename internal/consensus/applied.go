@@ -69,6 +69,14 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		}
 		return nil
 	}
+	if e.GetType() == pb.EntryConfChangeV2 { // into a joint configuration, or out of it
+		change := new(pb.ConfChangeV2)
+		if err := proto.Unmarshal(e.GetData(), change); err != nil {
+			return err
+		}
+		a.conf, a.confIndex = node.ApplyConfChange(change), a.index
+		return nil
+	}
 	if len(e.GetData()) == 0 {
 		return nil
 	}
@@ -142,9 +150,9 @@ func (a *applied) cutPoint() *pb.Snapshot {
 
 func (a *applied) voters() []cluster.Seat { return seats(a.conf.GetVoters()) }
 
-// votes reports whether seat is a voter and the map grants it.
+// votes reports whether seat is a voter that the map grants, with no swap half done.
 func (a *applied) votes(seat cluster.Seat) bool {
-	return slices.Contains(a.conf.GetVoters(), uint64(seat)) && a.grants(seat)
+	return slices.Contains(a.conf.GetVoters(), uint64(seat)) && a.grants(seat) && len(a.conf.GetVotersOutgoing()) == 0
 }
 
 func (a *applied) grants(seat cluster.Seat) bool {
@@ -173,12 +181,12 @@ func committedRoll(log *raftlog.Log) (roll, error) {
 		}
 		for _, e := range entries {
 			next = e.GetIndex() + 1
-			if e.GetType() != pb.EntryConfChange {
-				continue
-			}
-			change := new(pb.ConfChange)
-			if err := proto.Unmarshal(e.GetData(), change); err != nil {
+			change, err := voterChange(e)
+			if err != nil {
 				return roll{}, err
+			}
+			if change == nil {
+				continue
 			}
 			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == change.GetNodeId() || unseats(change, id) })
 			if change.GetType() == pb.ConfChangeAddNode {
@@ -188,4 +196,22 @@ func committedRoll(log *raftlog.Log) (roll, error) {
 	}
 	term, err := log.Term(hard.GetCommit())
 	return roll{hard.GetCommit(), term, seats(voters)}, err
+}
+
+// voterChange returns what an entry does to the voters, or nil. A joint swap comes
+// to the same as the promotion that it starts with.
+func voterChange(e *pb.Entry) (*pb.ConfChange, error) {
+	switch e.GetType() {
+	case pb.EntryConfChange:
+		change := new(pb.ConfChange)
+		return change, proto.Unmarshal(e.GetData(), change)
+	case pb.EntryConfChangeV2:
+		joint := new(pb.ConfChangeV2)
+		if err := proto.Unmarshal(e.GetData(), joint); err != nil || len(joint.GetChanges()) == 0 {
+			return nil, err
+		}
+		return &pb.ConfChange{Type: joint.GetChanges()[0].Type, NodeId: joint.GetChanges()[0].NodeId}, nil
+	default:
+		return nil, nil
+	}
 }

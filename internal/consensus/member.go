@@ -231,7 +231,7 @@ func (m *member) send(msg *pb.Message) {
 		// The snapshot is of the log's start, which may be from before the receiver
 		// was added; Raft would ignore it. Naming it as a learner changes no majority.
 		conf := msg.GetSnapshot().GetMetadata().GetConfState()
-		if !slices.Contains(conf.GetVoters(), to) && !slices.Contains(conf.GetLearners(), to) {
+		if !slices.Contains(slices.Concat(conf.GetVoters(), conf.GetVotersOutgoing(), conf.GetLearners()), to) {
 			conf.Learners = append(conf.Learners, to)
 		}
 		defer m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it is lost, Raft probes and sends another

@@ -12,7 +12,7 @@ import (
 // sendPulses reports to the members. A node that has no leader also tries every
 // other address that it knows.
 func (p *Peer) sendPulses() {
-	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer}, mark: p.Log.Standing().Mark}
+	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.keptSeats()}, mark: p.Log.Standing().Mark}
 	if p.member != nil {
 		m.report.Node.Seat = p.member.seat
 	}

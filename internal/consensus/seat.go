@@ -13,9 +13,11 @@ import (
 // If the other members can keep a leader without it, a node does not trust its
 // disk at all. It offers a new seat; the leader adds that as a learner, and once it
 // has caught up promotes it in place of the old one. A new seat has promised nothing,
-// so it can break no promise. The swap is one entry, so the voters are never fewer
-// than the replicas. It needs no joint consensus, because the two seats never run
-// together: a majority of the other voters commits it, and meets every later majority.
+// so it can break no promise. If the node's disk has the old seat, the two never run
+// together, and the swap is one entry: a majority of the other voters commits it, and
+// meets every later majority. If not, the old seat may be alive on a host that was
+// given up for dead, and the swap takes joint consensus. Either way the voters are
+// never fewer than the replicas.
 //
 // If they cannot (all lost power, or one is dead), someone's disk has to count. The
 // node resumes the seat that has its vote, even from the middle of a swap, unless the

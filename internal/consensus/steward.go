@@ -121,7 +121,22 @@ func (o *office) reconfigure() bool {
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
 		case progress.IsLearner && progress.Match > 0 && progress.Match+2*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
-			return change(pb.ConfChangeAddNode, uint64(n.Seat))
+			return o.swapJointly(n.Seat) || change(pb.ConfChangeAddNode, uint64(n.Seat))
+		}
+	}
+	return false
+}
+
+// swapJointly promotes a seat by joint consensus, and reports so, if the voter that
+// it replaces may still be running on another host; see seat.go.
+func (o *office) swapJointly(seat cluster.Seat) bool {
+	for _, old := range o.applied.voters() {
+		if old.Node() == seat.Node() && !slices.Contains(o.reports[seat.Node()].Kept, old) {
+			_ = o.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{ // as in reconfigure
+				{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(seat))},
+				{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},
+			}})
+			return true
 		}
 	}
 	return false

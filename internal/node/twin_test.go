@@ -1,0 +1,89 @@
+package node_test
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"readgate/internal/cluster"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/rpc"
+	"readgate/internal/transport"
+)
+
+// swapCut lets the swap of seats reach one peer, and loses all that follows it.
+type swapCut struct {
+	transport.Network
+	peer *atomic.Pointer[string]
+	sent *atomic.Bool
+}
+
+func (n swapCut) Send(to string, lane transport.Lane, frame []byte) bool {
+	if p := n.peer.Load(); p != nil && *p == to {
+		if n.sent.Load() {
+			return true
+		}
+		n.sent.Store(rpc.Kind(frame[0]) == rpc.Raft && hasSwap(frame))
+	}
+	return n.Network.Send(to, lane, frame)
+}
+
+func hasSwap(frame []byte) bool {
+	for i := range min(32, len(frame)) {
+		m := new(pb.Message)
+		if proto.Unmarshal(frame[i:], m) != nil || m.GetType() != pb.MsgApp {
+			continue
+		}
+		for _, e := range m.GetEntries() {
+			c := new(pb.ConfChange)
+			if e.GetType() == pb.EntryConfChangeV2 || e.GetType() == pb.EntryConfChange && proto.Unmarshal(e.GetData(), c) == nil && c.GetType() == pb.ConfChangeAddNode {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestReplacedHostComesBackDuringTheSwap(t *testing.T) {
+	var peer atomic.Pointer[string]
+	var sent atomic.Bool
+	play(t, nodetest.Options{Nodes: 3, Configure: func(c *node.Config) { c.Network = swapCut{c.Network, &peer, &sent} }}, func(s *stage) {
+		a, b, c := s.roles()
+		A, B, C := nodetest.Address(a), nodetest.Address(b), nodetest.Address(c)
+		s.on(a, "agent put plan one => accepted v1")
+		s.Net.Partition([]string{A, B, "twin"}, []string{C}) // c is taken to be gone for good
+		time.Sleep(30 * time.Second)
+		peer.Store(&B)
+		twin, err := node.Start(node.Config{
+			ClusterID: "test", ID: cluster.NodeID(c), Address: "twin", Seeds: []string{A, B},
+			FS: vfs.NewMem(), Dir: "/data", Network: s.Net.Attach("twin"), Logger: slog.New(slog.DiscardHandler), MemoryBytes: 64 << 20,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer twin.Close()
+		for i := 0; !sent.Load(); i++ {
+			if time.Sleep(hop); i > 60_000 {
+				t.Fatal("no swap")
+			}
+		}
+		time.Sleep(5 * hop)
+		s.Net.Heal()
+		s.Net.Partition([]string{A, "twin"}, []string{B, C})
+		peer.Store(nil)
+		time.Sleep(10 * time.Second)
+		// Each side has two of the node IDs, and neither may take that for a majority.
+		s.on(a, "agent put plan two => unavailable")
+		s.Net.Heal()
+		s.Stop(c)
+		time.Sleep(20 * time.Second)
+		s.on(b, "auditor get plan => v1 one", "auditor put plan three => accepted v2")
+		s.on(a, "auditor get plan => v2 three")
+	})
+}
