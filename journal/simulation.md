@@ -90,8 +90,7 @@ it at seed 11. Four show as a cluster that never becomes ready, and not as a wro
 
 ## Runs
 
-A seed takes 1.3 to 2.3 s of CPU (four measured). These ran on 16 cores of a machine whose load was over 100, on the
-source as it then stood. The aim of 10,000 was not reached.
+A seed takes 1.3 to 2.3 s of CPU (four measured). Each row ran on the source as it then stood.
 
 | seeds | first | failed | why |
 |---|---|---|---|
@@ -100,3 +99,15 @@ source as it then stood. The aim of 10,000 was not reached.
 | 631 | 2001 | 0 | |
 | 1,572 | 3001 | 5 | rule 6 (2); Close (2, one of them traced); no election (1) |
 | 588 | 5001 | 2 | rule 6 (1); a marker without its manifest (1) |
+| 640 | 1 | 1 | a full disk while damaged files were being closed |
+| 10,000 at `2e3f98a` | 1 | 6 | the lead handed for ever to a dead voter (5028, 6575, 7854, 9993); a needless rejection from a merge (5337); the simulated agent's own wrong expectation of an append (7898) |
+| 10,000 at `0e97ed9` | 1 | 0 | |
+| 3,140 at `ff7deb7` | 1 | 0 | |
+
+An independent review judged three changes to checks to be weaker than what they replaced. The excuse for a failed
+fetch applies in a fifth of the seeds, far more than the gap needs, and a planted bug that ignores withdrawals escaped
+75 seconds of seeds both before and after it. An append without `If-Match` that got a 410 no longer has its bytes
+predicted; a scripted test covers that case. On real processes, the rolling restart no longer counts slow thinkers' lost requests.
+
+The simulation found neither the swap of seats with a host that comes back ([restarts.md](restarts.md)) nor the
+listing that was no snapshot ([one-log.md](one-log.md)). It never runs two hosts with one number, and its checker does not ask that a page be one snapshot.
