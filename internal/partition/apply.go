@@ -181,7 +181,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 	r.set(r.revisionKey(e.Owner, e.Position), stored)
 
 	if now.exists != old.exists && !readgate.IsSystemShard(rev.Shard) {
-		r.rename(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, rev.Shard, now.exists})
+		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, rev.Shard, now.exists})
 	}
 }
 

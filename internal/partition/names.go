@@ -1,8 +1,10 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +18,8 @@ import (
 const listWorkers = 64
 
 // Names returns, in byte order, up to limit shards under a prefix that come
-// after a name, and whether there are more. All partitions answer as of one recent position.
+// after a name, and whether there are more. All partitions answer as of one
+// position. It fails with ErrGone if that is too far back.
 func (s *Store) Names(ctx context.Context, prefix, after string, limit int, at readgate.Position) (shards []string, more bool, err error) {
 	// Names are spread evenly, so a little over its share from each partition
 	// nearly always fills the page.
@@ -67,28 +70,41 @@ func (q *namesQuery) answer(r *replica) (*namesPage, error) {
 	if from >= to {
 		return page, nil
 	}
+	var existed map[string]bool
 	limit, kept := max(1, q.limit), false
 	err := r.with(func() {
-		kept = q.atLeast >= r.namesFloor
-		existed := r.undoNames(q.atLeast)
+		if existed, kept = r.nameLog.since(q.atLeast); !kept {
+			return
+		}
 		r.scan(r.reader(), r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
 			if _, changed := existed[string(key[2:])]; !changed {
 				page.shards = append(page.shards, string(key[2:]))
 			}
 			return len(page.shards) <= limit
 		})
-		for name, was := range existed {
-			if was && from <= name && name < to {
-				page.shards = append(page.shards, name)
-			}
-		}
 	})
-	if err == nil && !kept {
-		return nil, ErrGone
+	if err != nil || !kept {
+		return nil, cmp.Or(err, error(ErrGone))
+	}
+	// If the scan stopped early it has a name too many, so the page ends before any that it missed.
+	for name, was := range existed {
+		if was && from <= name && name < to {
+			page.shards = append(page.shards, name)
+		}
 	}
 	slices.Sort(page.shards)
 	page.shards, page.more = page.shards[:min(limit, len(page.shards))], len(page.shards) > limit
-	return page, err
+	return page, nil
+}
+
+// createOrDelete applies a change to the table of names, and logs it for listings under way.
+func (r *replica) createOrDelete(change nameChange) {
+	if key := r.key(names, []byte(change.name)...); change.created {
+		r.set(key, nil)
+	} else {
+		r.delete(key)
+	}
+	r.nameLog.changes = append(r.nameLog.changes, change)
 }
 
 // keepNameChanges is how long, in log time, a listing can take to reach a partition.
@@ -101,28 +117,33 @@ type nameChange struct {
 	created bool
 }
 
-func (r *replica) rename(change nameChange) {
-	if key := r.key(names, []byte(change.name)...); change.created {
-		r.set(key, nil)
-	} else {
-		r.delete(key)
-	}
-	for len(r.nameChanges) > 0 && change.Time-r.nameChanges[0].Time > keepNameChanges {
-		r.namesFloor, r.nameChanges = r.nameChanges[0].Position, r.nameChanges[1:]
-	}
-	r.nameChanges = append(r.nameChanges, change)
+// A nameLog lets a replica list its names as they were a moment ago. It is
+// trimmed at each checkpoint, like all else that applying the log leaves in memory.
+type nameLog struct {
+	changes []nameChange // all after floor, oldest first
+	floor   readgate.Position
 }
 
-// undoNames returns the names that have changed since a position, and whether each existed there.
-func (r *replica) undoNames(at readgate.Position) map[string]bool {
-	existed := map[string]bool{}
-	for _, change := range slices.Backward(r.nameChanges) {
+// since returns the names that have changed after a position, and whether each
+// existed there. It reports false if the log no longer reaches back so far.
+func (l *nameLog) since(at readgate.Position) (existed map[string]bool, ok bool) {
+	existed = map[string]bool{}
+	for _, change := range slices.Backward(l.changes) {
 		if change.Position <= at {
 			break
 		}
 		existed[change.name] = !change.created
 	}
-	return existed
+	return existed, at >= l.floor
+}
+
+// trim frees the changes that no listing can need any more, at a log time.
+func (l *nameLog) trim(now time.Duration) {
+	old := sort.Search(len(l.changes), func(i int) bool { return now-l.changes[i].Time <= keepNameChanges })
+	if old > 0 {
+		// Slicing would keep the whole array.
+		l.floor, l.changes = l.changes[old-1].Position, append([]nameChange(nil), l.changes[old:]...)
+	}
 }
 
 type namesPage struct {

@@ -42,19 +42,17 @@ type replica struct {
 
 	mu sync.Mutex
 	// Store.applying, and not mu, guards at.index and at.stamp.
-	at        checkpoint
-	batch     *pebble.Batch // nil once the replica has been dropped
-	fresh     *pebble.Batch // later writes, which are indexed only if something reads
-	sessions  map[readgate.ID]*cachedSession
-	heads     map[readgate.ID]head
-	linkBytes int // in heads
-	// nameChanges has every create and delete after namesFloor, oldest first.
-	nameChanges []nameChange
-	namesFloor  readgate.Position
-	dirtyHeads  map[readgate.ID]struct{}
-	missing     map[readgate.ID]missingBlob // by shard
-	known       filter                      // of the sessions and keys that it has
-	err         error                       // the first failure of the disk; the node is stopping
+	at         checkpoint
+	batch      *pebble.Batch // nil once the replica has been dropped
+	fresh      *pebble.Batch // later writes, which are indexed only if something reads
+	sessions   map[readgate.ID]*cachedSession
+	heads      map[readgate.ID]head
+	linkBytes  int // in heads
+	nameLog    nameLog
+	dirtyHeads map[readgate.ID]struct{}
+	missing    map[readgate.ID]missingBlob // by shard
+	known      filter                      // of the sessions and keys that it has
+	err        error                       // the first failure of the disk; the node is stopping
 }
 
 type cachedSession struct {
@@ -82,7 +80,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		return nil, r.err
 	}
 	r.reach(r.at.stamp)
-	r.namesFloor = r.at.stamp.Position
+	r.nameLog.floor = r.at.stamp.Position
 	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.MemoryBytes / headShare / cluster.MaxPartitions / 2)
@@ -256,6 +254,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.fresh.Reset()
 			index = r.at.index
 			r.evict()
+			r.nameLog.trim(r.at.stamp.Time)
 		}
 	})
 	return index, err
