@@ -136,10 +136,21 @@ func (f *folder) findChanges() {
 	f.possible = newTimeline(possible)
 }
 
-// checkPage checks a page name by name. It returns the first create or delete
-// by another session that the page surely does not reflect, or nil.
+// A gap is the positions at which a shard was not as a page shows it: from one
+// version up to a later one.
+type gap struct {
+	from  readgate.Position
+	until *version
+	shard *shard
+}
+
+// checkPage checks that a page is right about each name, and about all of them at
+// one position. It returns the first create or delete by another session that the
+// page surely does not reflect, or nil.
 func (m *memory) checkPage(r *read) *change {
-	missed, shownCount := beyond, 0 // the lowest position that the page cannot reflect
+	var gaps []gap
+	var firstMissed *version // the lowest that the page cannot reflect
+	missed, shownCount := beyond, 0
 	for sh, shown := range m.page(r.op) {
 		if shown == present {
 			shownCount++
@@ -148,15 +159,29 @@ func (m *memory) checkPage(r *read) *change {
 			continue
 		}
 		versions := m.during(sh, r.span, m.clock)
-		i := len(versions) - 1
-		for i >= 0 && versions[i].presence&shown == 0 {
-			i--
+		var last *version          // that fits the page
+		var from readgate.Position // where the versions that fit last ended
+		for i := range versions {
+			v := &versions[i]
+			if v.presence&shown == 0 {
+				continue
+			}
+			if last = v; i > 0 && versions[i-1].presence&shown == 0 {
+				gaps = append(gaps, gap{from, v, sh})
+			}
+			if i+1 < len(versions) {
+				from = versions[i+1].position
+			}
 		}
-		if i < 0 {
+		if last == nil {
 			m.violation(WrongListing, ops(versions[0].witness, r.op), "a listing is wrong about %q", m.name(sh.name))
-		} else if next := sh.after(versions[i].position); next != nil {
-			missed = min(missed, next.position)
+		} else if next := sh.after(last.position); next != nil && next.position < missed {
+			firstMissed, missed = next, next.position
 		}
+	}
+	if g := lastGap(gaps); g != nil && g.until.position >= missed {
+		m.violation(TornListing, ops(firstMissed.witness, g.until.witness, r.op),
+			"a page shows %q as of position %d or later, but misses a change at %d", m.name(g.shard.name), g.until.position, missed)
 	}
 	if shownCount != len(m.detail(r.op).shards) {
 		m.violation(WrongListing, ops(r.op), "a page has a name twice, or one outside its range")
@@ -172,6 +197,22 @@ func (m *memory) checkPage(r *read) *change {
 		}
 	}
 	return nil
+}
+
+// lastGap returns the gap at whose end lies the lowest position that a page can
+// have been taken at. It is nil if that position is at the end of none.
+func lastGap(gaps []gap) (last *gap) {
+	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.from, b.from) })
+	var lowest readgate.Position
+	for i, g := range gaps {
+		if g.from > lowest {
+			break
+		}
+		if g.until.position > lowest {
+			lowest, last = g.until.position, &gaps[i]
+		}
+	}
+	return last
 }
 
 // canBeStale reports whether another session may have created or deleted a

@@ -68,11 +68,11 @@ func (mem *memory) forget(records []*record) {
 
 // read answers a read and records it. The returned step follows an answer that
 // was written whole.
-func (m *model) read(op *history.Op) (written func()) {
+func (m *model) read(op *history.Op, whenSent map[string]document) (written func()) {
 	mem := m.memory(op.Session)
 	r := &record{Subject: readgate.Subject{Name: op.Shard, Listing: op.Kind == history.List}}
 	if r.Listing {
-		m.list(op)
+		m.list(op, whenSent)
 		r.version = m.position
 	} else {
 		doc := m.shards[op.Shard]
@@ -107,11 +107,15 @@ func (m *model) read(op *history.Op) (written func()) {
 	}
 }
 
-func (m *model) list(op *history.Op) {
+func (m *model) list(op *history.Op, whenSent map[string]document) {
 	const pageSize = 3
 	op.Status = http.StatusOK
 	for _, name := range slices.Sorted(maps.Keys(m.shards)) {
-		if m.shards[name].exists && strings.HasPrefix(name, op.Shard) && name > op.Cursor && !m.strikes("drops a name") {
+		doc := m.shards[name]
+		if m.bug == "lists at two positions" && m.rand.IntN(2) == 0 { // each name alone is still right
+			doc = whenSent[name]
+		}
+		if doc.exists && strings.HasPrefix(name, op.Shard) && name > op.Cursor && !m.strikes("drops a name") {
 			op.Shards = append(op.Shards, name)
 		}
 	}
@@ -375,6 +379,10 @@ func (w *world) send(request history.Op, then func(*history.Op)) {
 		}
 		return
 	}
+	var whenSent map[string]document
+	if request.Kind == history.List {
+		whenSent = maps.Clone(w.shards)
+	}
 	answer := request
 	reply := func() {
 		if !unavailable {
@@ -390,7 +398,7 @@ func (w *world) send(request history.Op, then func(*history.Op)) {
 			w.reset(&answer)
 			reply()
 		default:
-			if written := w.read(&answer); !unavailable && !w.fault() {
+			if written := w.read(&answer, whenSent); !unavailable && !w.fault() {
 				written()
 			}
 			reply()

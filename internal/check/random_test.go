@@ -107,6 +107,32 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 }
 
+// It takes two creates or deletes during one listing, so this world is a crowded one.
+func TestListingAtTwoPositionsIsFoundThoughEachNameIsRight(t *testing.T) {
+	const runs = 20
+	found := 0
+	for seed := range uint64(runs) {
+		w := &world{seed: seed, scope: readgate.ScopeCommit, bug: "lists at two positions", sessions: 40, names: 8, threads: 1, requests: 10_000}
+		r := w.check(check.Options{})
+		if r.Found[check.WrongListing] > 0 {
+			t.Fatalf("seed %d:\n%v", seed, r)
+		}
+		found += min(r.Found[check.TornListing], 1)
+	}
+	if t.Logf("%d of %d runs", found, runs); found == 0 {
+		t.Error("it was never caught")
+	}
+}
+
+func TestCrowdedModelPasses(t *testing.T) {
+	for seed := range *seeds / 50 {
+		w := &world{seed: seed, scope: readgate.ScopeCommit, sessions: 40, names: 8, threads: 1, requests: 10_000, faultPercent: int(seed % 2)}
+		if r := w.check(check.Options{}); !r.OK() {
+			t.Fatalf("seed %d:\n%v", seed, r)
+		}
+	}
+}
+
 func TestLostReplacementsAreNeedlessUnlessStrict(t *testing.T) {
 	w := world{bug: "never replaces", sessions: 3, names: 6, threads: 1, requests: 2000}
 	again := w

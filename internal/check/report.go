@@ -29,6 +29,7 @@ const (
 	NoSuchVersion        Kind = "reads: no commit made a version"
 	WrongContent         Kind = "reads: the bytes differ"
 	WrongListing         Kind = "reads: a listing is wrong"
+	TornListing          Kind = "reads: a page of a listing is not of one position"
 	UnreadAccepted       Kind = "rules: an unread shard was changed"
 	UnjustifiedRejection Kind = "rules: a rejection has no grounds"
 	IncompleteRejection  Kind = "rules: a rejection is incomplete"

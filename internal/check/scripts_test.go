@@ -106,6 +106,11 @@ func moved(then ...op) []op {
 // rejected is ann's commit of y, rightly rejected after moved.
 var rejected = put("ann", 3, "y").stale("x", 1, 2)
 
+// twoCreates is a listing that overlaps the creation of d/x at 1 and of d/y at 2.
+func twoCreates(shown ...string) []op {
+	return []op{list("ann", "d/"), put("bob", 1, "d/x"), put("cy", 2, "d/y").concurrent(), list("di", "d/", shown...).concurrent()}
+}
+
 var scripts = []struct {
 	name     string
 	want     check.Kind // empty for a correct history
@@ -169,6 +174,15 @@ var scripts = []struct {
 	{name: "rule 10: nor an update", script: []op{put("bob", 1, "d/x"), list("ann", "d/", "d/x"), put("bob", 2, "d/x"), put("ann", 3, "y")}},
 	{name: "rule 10: a name is missing", want: check.WrongListing, script: []op{put("bob", 1, "d/x"), list("ann", "d/")}},
 	{name: "rule 10: a name is foreign", want: check.WrongListing, script: []op{list("ann", "d/", "e/x")}},
+	{name: "a page shows a later create without an earlier", want: check.TornListing, script: twoCreates("d/y")},
+	{name: "a page may show the earlier alone", script: twoCreates("d/x")},
+	{name: "a page shows half of a commit", want: check.TornListing, script: []op{
+		list("ann", "d/"), put("bob", 1, "d/x", "d/y"), list("cy", "d/", "d/x").concurrent(),
+	}},
+	{name: "a page fits after a name has come and gone", script: append(twoCreates("d/y"), remove("bob", 3, "d/x").concurrent())},
+	{name: "a page fits a lost delete", script: append(twoCreates("d/y"), remove("bob", 3, "d/x").lost().concurrent())},
+	{name: "a page fits neither before nor after a name has come and gone", want: check.TornListing, script: append(twoCreates("d/y"),
+		remove("cy", 3, "d/y").concurrent(), remove("bob", 4, "d/x").concurrent())},
 
 	{name: "a rejection names a read never made", want: check.UnjustifiedRejection, needless: 1, script: moved(put("cy", 3, "y").stale("x", 1, 2))},
 	{name: "a rejection omits a read", want: check.IncompleteRejection, script: moved(get("ann", "z", 0), put("bob", 4, "z"), put("ann", 5, "y").stale("z", 0, 4))},
