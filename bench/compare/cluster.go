@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
+	"readgate/bench/internal/rig"
 	"readgate/internal/swarm"
 )
 
@@ -35,94 +33,27 @@ func parseSystem(spec, program string) system {
 	return system{name: spec}
 }
 
-// A cluster is a running system.
 type cluster struct {
-	dir    string
+	*rig.Cluster
 	seeded bool
-	stop   func() // ends its processes and deletes its data
-}
-
-const (
-	startTimeout = 10 * time.Minute // a baseline may have to be installed first
-	stopTimeout  = time.Minute
-	swarmSetUp   = 3 * time.Second // from a seeded swarm's launch until it can start
-)
-
-// pinned returns a command that runs on some CPUs only, and gets SIGTERM when ctx ends.
-func pinned(ctx context.Context, cpus string, argv ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", cpus}, argv...)...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = stopTimeout
-	return cmd
 }
 
 func (c *comparison) start(ctx context.Context, s system) (*cluster, error) {
-	logFile, err := os.OpenFile(filepath.Join(c.outDir, s.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	defer logFile.Close()
-	dir, err := os.MkdirTemp(c.dataDir, "readgate-compare-")
-	if err != nil {
-		return nil, err
-	}
-	argv := []string{"bench/peers/up.sh", s.name, dir, fmt.Sprint(c.port)}
-	if s.program != "" {
-		argv = []string{s.program, "up", "--nodes", fmt.Sprint(c.nodes), "--dir", dir, "--port", fmt.Sprint(c.port)}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	cmd := pinned(ctx, c.serverCPUs, append(argv, "--read-scope", c.scope)...)
-	cmd.Stdout, cmd.Stderr = logFile, logFile
-	exited := make(chan struct{})
-	var exitErr error
-	go func() {
-		defer close(exited)
-		if exitErr = os.Chmod(dir, 0o755); exitErr == nil { // PostgreSQL may run as another user
-			exitErr = cmd.Run()
+	started, err := c.Start(ctx, s.name, func(dir string) []string {
+		argv := []string{"bench/peers/up.sh", s.name, dir, fmt.Sprint(c.Port)}
+		if s.program != "" {
+			argv = c.Up(s.program, dir)
 		}
-	}()
-	cl := &cluster{dir: dir, stop: func() {
-		cancel()
-		<-exited
-		_ = os.RemoveAll(dir)
-		syscall.Sync() // or the next system pays for this one's dirty pages
-	}}
-	for deadline := time.After(startTimeout); err == nil; {
-		select {
-		case <-exited:
-			err = errors.Join(errors.New("it stopped before it was ready"), exitErr)
-		case <-deadline:
-			err = errors.New("it never became ready")
-		case <-time.After(100 * time.Millisecond):
-			if _, err := swarm.ReadCluster(cl.file()); err == nil {
-				return cl, nil
-			}
-		}
-	}
-	cl.stop()
-	return nil, fmt.Errorf("%w; see %s", err, logFile.Name())
-}
-
-func (cl *cluster) file() string { return filepath.Join(cl.dir, "cluster.json") }
-
-// diskBytes returns the space that all of the cluster's files take.
-func (cl *cluster) diskBytes() (sum int64) {
-	// Files come and go during the walk, so errors only skip them.
-	_ = filepath.WalkDir(cl.dir, func(path string, _ fs.DirEntry, _ error) error {
-		var stat syscall.Stat_t
-		if syscall.Lstat(path, &stat) == nil {
-			sum += stat.Blocks * 512
-		}
-		return nil
+		return append(argv, "--read-scope", c.scope)
 	})
-	return sum
+	return &cluster{Cluster: started}, err
 }
 
 // swarm makes one run. If its history breaks the contract, there is both a report and an error.
 func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64) (*swarm.Report, error) {
-	base := filepath.Join(c.outDir, fmt.Sprintf("%s-%s-round%d-load%g", filepath.Base(r.workload), r.system, r.round, load))
+	base := filepath.Join(c.OutDir, fmt.Sprintf("%s-%s-round%d-load%g", filepath.Base(r.workload), r.system, r.round, load))
 	argv := []string{
-		c.program, "swarm", "--cluster", cl.file(), "--workload", r.workload, "--load", fmt.Sprint(load),
+		c.Program, "swarm", "--cluster", cl.File(), "--workload", r.workload, "--load", fmt.Sprint(load),
 		"--duration", c.duration.String(), "--warmup", c.warmup.String(), "--seed", fmt.Sprint(r.round), "--json", base + ".json",
 	}
 	if r.system == floor {
@@ -133,11 +64,11 @@ func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64
 	failure := make(chan error, 1)
 	if c.fail && !cl.seeded {
 		// Seeding takes an unknown time, and the kill must fall at a known one.
-		seed := []string{c.program, "swarm", "--cluster", cl.file(), "--workload", r.workload, "--seed", fmt.Sprint(r.round), "--seed-only"}
-		if output, err := pinned(ctx, c.agentCPUs, slices.Concat(seed, c.swarmArgs)...).CombinedOutput(); err != nil {
+		seed := []string{c.Program, "swarm", "--cluster", cl.File(), "--workload", r.workload, "--seed", fmt.Sprint(r.round), "--seed-only"}
+		if output, err := rig.Pinned(ctx, c.AgentCPUs, slices.Concat(seed, c.swarmArgs)...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("seeding: %w\n%s", err, output)
 		}
-		start := time.Now().Add(swarmSetUp)
+		start := time.Now().Add(rig.SwarmSetUp)
 		argv, cl.seeded = append(argv, "--start-at", start.Format(time.RFC3339Nano)), true
 		go func() { failure <- c.killLeader(ctx, cl, start) }()
 	} else {
@@ -148,7 +79,7 @@ func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64
 	}
 	cl.seeded = true
 	_ = os.Remove(base + ".json") // an earlier comparison's report must not pass for this one's
-	output, err := pinned(ctx, c.agentCPUs, slices.Concat(argv, c.swarmArgs)...).CombinedOutput()
+	output, err := rig.Pinned(ctx, c.AgentCPUs, slices.Concat(argv, c.swarmArgs)...).CombinedOutput()
 	if err = errors.Join(err, os.WriteFile(base+".txt", output, 0o644)); err != nil {
 		err = fmt.Errorf("%w; see %s.txt", err, base)
 	}

@@ -8,38 +8,35 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"readgate/bench/internal/rig"
 )
 
 // A comparison is the command's flags, and the runs so far.
 type comparison struct {
-	systems, workloads    []string
-	rounds, nodes, port   int
-	scope                 string
-	serverCPUs, agentCPUs string
-	duration, warmup      time.Duration
-	loads                 []float64
-	outDir, dataDir       string
-	swarmArgs             []string
-	reuse, fail           bool
+	rig.Rig
+	systems, workloads []string
+	rounds             int
+	scope              string
+	duration, warmup   time.Duration
+	loads              []float64
+	swarmArgs          []string
+	reuse, fail        bool
 
-	program string // the readgate of this checkout
-	runs    []run
+	runs []run
 }
 
 func main() {
 	log.SetFlags(log.Ltime)
 	var c comparison
-	split := min(12, max(runtime.NumCPU()/2, 1))
 	pflag.CommandLine.SortFlags = false
 	pflag.StringSliceVar(&c.systems, "systems", []string{"readgate", "postgres", "valkey", "etcd", "floor"},
 		"what to run; NAME=PATH is another build of readgate")
@@ -51,12 +48,7 @@ func main() {
 	pflag.DurationVar(&c.duration, "duration", 30*time.Second, "measured time of each run")
 	pflag.DurationVar(&c.warmup, "warmup", 10*time.Second, "time before it")
 	pflag.StringVar(&c.scope, "read-scope", "commit", "session (the agents take a name for each task) or commit")
-	pflag.IntVar(&c.nodes, "nodes", 3, "nodes of readgate")
-	pflag.StringVar(&c.serverCPUs, "server-cpus", fmt.Sprintf("0-%d", split-1), "CPUs for all server processes")
-	pflag.StringVar(&c.agentCPUs, "agent-cpus", fmt.Sprintf("%d-%d", split, runtime.NumCPU()-1), "CPUs for the swarm")
-	pflag.IntVar(&c.port, "port", 7000, "the first of 400 free ports")
-	pflag.StringVar(&c.outDir, "out", "bench/results", "`folder` for runs.csv and each run's report")
-	pflag.StringVar(&c.dataDir, "data", os.TempDir(), "`folder` under which the servers keep their data, on the disk to measure")
+	c.AddFlags(pflag.CommandLine)
 	pflag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/compare [flags] [-- flags of readgate swarm]")
 		pflag.PrintDefaults()
@@ -75,12 +67,8 @@ func main() {
 // run alternates the systems within each round, so that a change in the
 // machine's mood falls on all alike. One system's failure does not stop the rest.
 func (c *comparison) run(ctx context.Context) error {
-	if err := os.MkdirAll(c.outDir, 0o755); err != nil {
+	if err := c.Build(ctx); err != nil {
 		return err
-	}
-	c.program = filepath.Join(c.outDir, "readgate")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", c.program, "./cmd/readgate").CombinedOutput(); err != nil {
-		return fmt.Errorf("building readgate: %w\n%s", err, output)
 	}
 	perCluster := 1
 	if c.reuse {
@@ -90,7 +78,7 @@ func (c *comparison) run(ctx context.Context) error {
 	for round := 1; round <= c.rounds; round++ {
 		for workloads := range slices.Chunk(c.workloads, perCluster) {
 			for _, spec := range c.systems {
-				s := parseSystem(spec, c.program)
+				s := parseSystem(spec, c.Program)
 				err := c.onFreshCluster(ctx, s, workloads, round)
 				if ctx.Err() != nil {
 					return ctx.Err()
@@ -111,7 +99,7 @@ func (c *comparison) onFreshCluster(ctx context.Context, s system, workloads []s
 	if err != nil {
 		return err
 	}
-	defer func() { cluster.stop() }()
+	defer func() { cluster.Stop() }()
 	for _, workload := range workloads {
 		err = errors.Join(err, c.series(ctx, cluster, s, workload, round))
 	}
@@ -126,10 +114,10 @@ func (c *comparison) series(ctx context.Context, cluster *cluster, s system, wor
 		if r.Report, err = c.swarm(ctx, cluster, r, load); r.Report == nil {
 			return false, err
 		}
-		r.diskBytes = cluster.diskBytes()
+		r.diskBytes = rig.DiskBytes(cluster.Dir)
 		c.runs = append(c.runs, r)
 		log.Print(r)
-		return r.holds(), errors.Join(err, writeCSV(filepath.Join(c.outDir, "runs.csv"), c.runs))
+		return r.holds(), errors.Join(err, writeCSV(filepath.Join(c.OutDir, "runs.csv"), c.runs))
 	}
 	if len(c.loads) == 0 {
 		return search(measure)

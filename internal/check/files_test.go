@@ -60,7 +60,7 @@ func TestClockUncertaintyExcusesOnlyWhatItMust(t *testing.T) {
 }
 
 func TestTruncatedFileIsNotChecked(t *testing.T) {
-	path := writeFile(t, history.Header{}, peak(100))
+	path := writeFile(t, history.Header{}, peak(100, readgate.ScopeCommit))
 	if err := os.Truncate(path, 200); err != nil {
 		t.Fatal(err)
 	}
@@ -69,19 +69,20 @@ func TestTruncatedFileIsNotChecked(t *testing.T) {
 	}
 }
 
-// peak yields a correct history in scope commit, shaped like a run at peak load:
-// agents take turns, each reading seven shards and then writing one.
-func peak(ops int) iter.Seq[history.Op] {
+// peak yields a correct history shaped like a run at peak load: agents take
+// turns, each reading seven shards and then writing one. In scope session they
+// take a new name for each task.
+func peak(ops int, scope readgate.Scope) iter.Seq[history.Op] {
 	const agents, shards, readsPerCommit = 5000, 200_000, 7
 	return func(yield func(history.Op) bool) {
 		random := rand.New(rand.NewPCG(1, 2))
 		name := func(shard int) string { return fmt.Sprintf("docs/%03d/%06d.md", shard%500, shard) }
 		versions := make([]readgate.Position, shards)
 		reads := make([]map[int]readgate.Position, agents)
-		rejected := make([]bool, agents)
+		rejected, tasks := make([]bool, agents), make([]int, agents)
 		for i := range ops {
 			agent, position := random.IntN(agents), readgate.Position(i+1)
-			session := fmt.Sprint("agent-", agent)
+			session := fmt.Sprintf("agents.%d.0123456789.%d", agent, tasks[agent])
 			var o op
 			switch mine := reads[agent]; {
 			case rejected[agent]:
@@ -108,6 +109,9 @@ func peak(ops int) iter.Seq[history.Op] {
 				}
 				if rejected[agent] = o.Stale != nil; !rejected[agent] {
 					versions[target], reads[agent] = position, nil
+					if scope == readgate.ScopeSession {
+						tasks[agent]++
+					}
 				}
 			}
 			o.StartNanos = 1_800_000_000e9 + int64(i)*15_000
@@ -122,13 +126,17 @@ func peak(ops int) iter.Seq[history.Op] {
 var benchOps = flag.Int("ops", 1_000_000, "ops in the benchmark's history")
 
 func BenchmarkPeak(b *testing.B) {
-	path := writeFile(b, history.Header{Scope: readgate.ScopeCommit}, peak(*benchOps))
-	for b.Loop() {
-		if r, err := check.Files(b.Context(), []string{path}, check.Options{Strict: true}); err != nil || !r.OK() {
-			b.Fatal(r, err)
-		}
-	}
-	if info, err := os.Stat(path); err == nil {
-		b.ReportMetric(float64(info.Size())/float64(*benchOps), "file-bytes/request")
+	for name, scope := range map[string]readgate.Scope{"fixed": readgate.ScopeCommit, "task": readgate.ScopeSession} {
+		b.Run(name, func(b *testing.B) {
+			path := writeFile(b, history.Header{Scope: scope}, peak(*benchOps, scope))
+			for b.Loop() {
+				if r, err := check.Files(b.Context(), []string{path}, check.Options{Strict: true}); err != nil || !r.OK() {
+					b.Fatal(r, err)
+				}
+			}
+			if info, err := os.Stat(path); err == nil {
+				b.ReportMetric(float64(info.Size())/float64(*benchOps), "file-bytes/request")
+			}
+		})
 	}
 }

@@ -20,6 +20,7 @@ type Cluster struct {
 type Member struct {
 	URL     string   `json:"url"`
 	PID     int      `json:"pid"`
+	Dir     string   `json:"dir"`
 	Command []string `json:"command"`
 }
 

@@ -188,6 +188,12 @@ func (r *Report) summarize() {
 	r.ServerCPUMicrosPerAccept = ratio(r.Servers.CPUSeconds*1e6, r.Total.AcceptsPerSecond*float64(r.Seconds))
 }
 
+// Between summarizes the group's seconds from one up to another, counted from the start of the warm-up.
+func (g *GroupReport) Between(from, to int) Summary {
+	part := GroupReport{Agents: g.Agents, OfferedPerSecond: g.OfferedPerSecond, Tallies: g.Tallies[:to]}
+	return part.summary(from)
+}
+
 func (g *GroupReport) summary(warmupSeconds int) Summary {
 	var sum Tally
 	measured := g.Tallies[warmupSeconds:]
