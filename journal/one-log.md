@@ -53,7 +53,7 @@ is a committed blob that a majority has already.
 - **A receipt that never comes is not harmless.** A lone fetch then stays unsettled, and merging it with later HEADs
   lost its right to write. A script of a polling agent found that.
 - **Rule 6 was first going to need the receipt.** Then killing a node just after a GET would have made the next commit
-  `unread_target`. A fetch now counts unless it is reported broken.
+  `unread_target`. Letting a fetch count unless it was reported broken was wrong too; see [fetches.md](fetches.md).
 - **"A listing may show changes after its record, since it is then stale anyway."** It was stale, but not linearizable: each
   partition answered at its own position, so a page could show a later create without an earlier one. An independent check
   reported one such listing in 617,211 reads; its record was lost, so this cause is inferred. Replicas now keep five seconds of

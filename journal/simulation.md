@@ -58,29 +58,10 @@ examined one by one. A sweep that loses a second node at 26 moments of a restart
 
 Only the first design and the last were built.
 
-## A failed fetch can entitle a write
+## A failed fetch could entitle a write
 
-A read's record entitles its session to write at once, and a receipt takes that back if the answer failed. A gateway
-that dies or has no leader cannot send the receipt. Seeds 3327 and 4008 at 22eeff4 have a GET that got a 503 and
-then an accepted write to that shard, against rule 6. The read still counts, so the write does follow the
-version recorded, but the agent never saw that version: in seed 5061 the checker reports it under promise 2.
-
-It cannot be closed for nothing. To the rest of the cluster, a gateway that answered 200 and died looks the same as one
-that was cut off and answered 503:
-
-| design | a 503, then a write | a 200, the gateway dies, then a write | cost |
-|---|---|---|---|
-| a record entitles unless it is withdrawn (kept) | may be accepted | accepted | none |
-| only a receipt entitles | refused | `unread_target`, though the read counts | a receipt for every fetch |
-| a second round, "about to answer", before the answer | refused | accepted | twice the wait of every read |
-
-The second makes every killed node lose its sessions' last reads, for agents that did nothing wrong. The third misses
-the 25 ms target. The first goes wrong only for an agent that writes a shard which it has just failed to fetch, while
-that gateway is dead or cut off. So it stays, as a stated limit. Only the first was built.
-
-That meant changing a check that failed. The simulation now notes when the word of each failed fetch reached the log,
-and excuses only writes of that shard that were sent before then. In exchange it holds every undelivered read to rule 6,
-which it had held only to promise 2: recording them all as 5xx had failed six of 374 seeds on this same gap.
+Seeds 3327 and 4008 at 22eeff4 had a GET that got a 503 and then an accepted write to that shard, against rule 6.
+For a while the check excused that, in a fifth of the seeds. [fetches.md](fetches.md) has the fix. A 503 is now never excused.
 
 ## Planted bugs
 

@@ -22,7 +22,7 @@ type Gateway interface {
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
-// writes the answer, and then calls Settle.
+// calls Announce, completes the answer, and then calls Settle.
 type Caller struct {
 	Gateway Gateway
 	Grant   *access.Grant
@@ -41,6 +41,14 @@ type Caller struct {
 
 // Unsettled reports whether the answer reveals something that was read.
 func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
+
+// Announce tells the gateway that the answer is about to be completed. Only then
+// may the agent write what it has fetched.
+func (c *Caller) Announce() {
+	for _, r := range c.receipts {
+		c.Gateway.Announce(r)
+	}
+}
 
 // Settle tells the gateway whether the agent was given what it has read. Only
 // then may those reads replace earlier ones.

@@ -44,7 +44,7 @@ func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 	at := snapshot.GetMetadata()
 	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: windowSize}
 	if a.index > 0 {
-		if err := wire.Unmarshal(snapshot.GetData(), &a.state); err != nil {
+		if err := a.decode(snapshot.GetData()); err != nil {
 			return nil, err
 		}
 	}
@@ -68,15 +68,31 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 			return err
 		}
 	}
+	if err := a.observe(batch); err != nil {
+		return err
+	}
 	if a.pointBytes += len(e.GetData()); a.stamp.Time-a.pointTime >= cutPointEvery || a.pointBytes >= cutPointEveryBytes {
 		a.addCutPoint()
 		a.pointTime, a.pointBytes = a.stamp.Time, 0
 	}
-	if a.writes == nil {
-		return nil
-	}
+	return nil
+}
+
+// observe takes from a batch what a sequencer needs to go on after it.
+func (a *applied) observe(batch *event.Reader) error {
 	for batch.Next() {
-		sequencer.Observe(a.writes, &batch.Event)
+		switch e := &batch.Event; {
+		case e.Kind == event.KindLedger:
+			var l event.Ledger
+			if err := wire.Unmarshal(e.Body, &l); err != nil {
+				return err
+			}
+			a.ledgers.Add(l)
+		case a.writes == nil:
+			return nil
+		default:
+			sequencer.Observe(a.writes, e)
+		}
 	}
 	return batch.Err()
 }

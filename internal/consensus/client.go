@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cluster"
+	"readgate/internal/event"
 	"readgate/internal/rpc"
 	"readgate/internal/sequencer"
 	"readgate/internal/wire"
@@ -24,6 +25,7 @@ const (
 )
 
 const (
+	// maxQueuedOps does not keep out retractions: each follows a read that it let in.
 	maxQueuedOps       = 1 << 18
 	maxSubmissionBytes = 1 << 20
 	// resendAfter is how long a leader may take before a submission counts as lost.
@@ -41,14 +43,13 @@ type Answer struct {
 // A Client submits one node's operations to the leader, in batches and in order.
 // It submits them again, to whoever leads, until it has their results.
 type Client struct {
-	rpc       *rpc.Endpoint
-	directory *cluster.Directory
-	id        uint64
-	wake      chan struct{}
-	waiters   sync.Pool
-	horizon   atomic.Uint64
-	stop      context.CancelFunc
-	stopped   chan struct{}
+	*ledger
+	id      uint64
+	wake    chan struct{}
+	waiters sync.Pool
+	horizon atomic.Uint64
+	stop    context.CancelFunc
+	stopped chan struct{}
 
 	mu     sync.Mutex
 	queue  []*waiter
@@ -72,16 +73,18 @@ type waiter struct {
 	ctx      context.Context
 	unwanted func() bool
 	done     chan struct{}
+	// failed, unless it is 0, is a fetch to account for once the operation is placed.
+	failed event.Ticket
 
 	answer Answer
 	err    error
 }
 
 // NewClient registers the client's handlers and starts it.
-func NewClient(endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		rpc: endpoint, directory: directory, id: rand.Uint64(),
+		ledger: newLedger(self, endpoint, directory), id: rand.Uint64(),
 		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
 	}
 	c.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
@@ -122,6 +125,12 @@ func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() b
 // any that this client was given earlier, unless the node stops or is overrun.
 func (c *Client) Post(op *sequencer.Op) { c.enqueue(&waiter{op: op}) }
 
+// Retract posts an operation which says that a fetch has failed, and accounts
+// for the fetch only when that is in the log.
+func (c *Client) Retract(op *sequencer.Op, fetch event.Ticket) {
+	c.enqueue(&waiter{op: op, failed: fetch})
+}
+
 // Barrier returns a position that covers every answer given before the call.
 func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 	answer, err := c.Submit(ctx, &sequencer.Op{}, nil)
@@ -135,7 +144,7 @@ func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizo
 func (c *Client) enqueue(w *waiter) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.queue) >= maxQueuedOps || c.closed {
+	if len(c.queue) >= maxQueuedOps && w.failed == 0 || c.closed {
 		return false
 	}
 	if c.queue = append(c.queue, w); len(c.queue) == 1 {
@@ -168,6 +177,7 @@ func (c *Client) run(ctx context.Context) {
 			c.expire(context.Context.Err)
 		}
 		leader, alive := c.directory.Leader()
+		c.retell(leader)
 		pace, ok := c.fill(&s, leader, alive)
 		if !ok {
 			continue
@@ -282,6 +292,9 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.sent, c.pace = slices.Delete(c.sent, 0, 1), v.pace
 	c.mu.Unlock()
 	for j, w := range waiters {
+		if w != nil && w.failed != 0 {
+			c.Account(w.failed)
+		}
 		w.finish(Answer{Result: v.results[j], Barrier: v.barrier}, nil)
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/cluster"
+	"readgate/internal/event"
 	"readgate/internal/placement"
 	"readgate/internal/raftlog"
 	"readgate/internal/rpc"
@@ -78,7 +79,8 @@ type Peer struct {
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
-	retiring  bool // it is shutting down and will not stand for election
+	heard     event.Ledgers // since it last led
+	retiring  bool          // it is shutting down and will not stand for election
 	ticks     int
 }
 
@@ -132,6 +134,7 @@ func NewPeer(cfg Config) *Peer {
 			}
 		})
 	})
+	rpc.OnNotice(p.RPC, rpc.Ledger, func(_ string, l *event.Ledger) { p.post(func() { p.onLedger(*l) }) })
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
 	})

@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"readgate"
 	"readgate/internal/cluster"
+	"readgate/internal/event"
 	"readgate/internal/raftlog"
 	"readgate/internal/sequencer"
 	"readgate/internal/wire"
@@ -163,9 +165,19 @@ func (r *removal) Fields(c *wire.Codec) { wire.Int(c, &r.node) }
 type state struct {
 	stamp   cluster.Stamp
 	cluster *cluster.Map
+	ledgers event.Ledgers
 }
 
 func (s *state) Fields(c *wire.Codec) {
 	s.stamp.Fields(c)
 	wire.Optional(c, &s.cluster)
+	wire.Slice(c, (*[]event.Ledger)(&s.ledgers))
+}
+
+// decode also takes a snapshot from disk format 1, which ends before the count of ledgers.
+func (s *state) decode(data []byte) error {
+	if wire.Unmarshal(data, s) == nil {
+		return nil
+	}
+	return wire.Unmarshal(slices.Concat(data, []byte{0}), s)
 }

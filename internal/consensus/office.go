@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -67,10 +68,14 @@ type answer struct {
 
 func openOffice(m *member) *office {
 	a := m.applied
+	s := sequencer.New(a.stamp.Position, a.lendWindow(), a.ledgers, max(2, m.WindowSize/activityShare))
+	for _, l := range slices.Backward(m.heard) {
+		s.Hear(l)
+	}
+	m.heard = nil
 	return &office{
-		member: m, steward: newSteward(a.cluster), term: a.term,
-		sequencer: sequencer.New(a.stamp.Position, a.lendWindow(), max(2, m.WindowSize/activityShare)),
-		opened:    time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
+		member: m, steward: newSteward(a.cluster), term: a.term, sequencer: s,
+		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
 	}
 }
 
@@ -90,7 +95,7 @@ func (o *office) admit(s *submission) {
 func (o *office) propose() time.Duration {
 	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
-	case len(o.waiting) == 0 && o.next == nil && since < idleBatchEvery,
+	case len(o.waiting) == 0 && o.next == nil && !o.sequencer.HasNews() && since < idleBatchEvery,
 		len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return 0

@@ -63,6 +63,7 @@ const (
 	KindRevision                  // a Revision, of a shard
 	KindTouch                     // a Touch, of a folder
 	KindSpent                     // a Spent, of a partition
+	KindLedger                    // a Ledger, of no partition; these come first in a batch
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

@@ -6,7 +6,8 @@ import (
 	"readgate/internal/wire"
 )
 
-// A Ticket tells one request from every other. It is random and never 0.
+// A Ticket tells one request from every other. It is never 0. Those of fetches
+// are numbered, for a Ledger, and the rest are random.
 type Ticket uint64
 
 // Fields implements wire.Message.

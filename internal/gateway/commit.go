@@ -48,6 +48,12 @@ type commit struct {
 	targets  []*target
 	// checked is set once the sequencer has looked at every subject.
 	checked bool
+
+	// fetches are the claims on ledgers that the last judgement makes, and unheard
+	// the tickets that have been given up on.
+	fetches      []sequencer.Fetch
+	unheard      []event.Ticket
+	unheardSince time.Time
 }
 
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
@@ -144,6 +150,8 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 			moved[i] = &c.subjects[index]
 		}
 		return c.refresh(ctx, moved, answer.Position)
+	case sequencer.Unheard:
+		return c.awaitLedgers(ctx, answer.Moved)
 	case sequencer.Restage:
 		for _, t := range c.targets {
 			t.lives = nil

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/event"
 	"readgate/internal/partition"
 	"readgate/internal/sequencer"
+	"readgate/internal/session"
 )
 
 // A subject is something that a commit rests on: what its session has read, or
@@ -17,7 +18,7 @@ type subject struct {
 	readgate.Read // the oldest that counts
 	id            readgate.ID
 	counted       bool // false for a shard that is written without having been read
-	fetched       bool
+	reads         []session.Counted
 	head          partition.Head // the latest that the gateway knows
 	known         bool           // head has been set
 }
@@ -36,7 +37,7 @@ type judgement struct {
 // gather lists the subjects of the view and the writes.
 func (c *commit) gather() {
 	c.subjects, c.checked = make([]subject, 0, len(c.view.Reads)+len(c.Writes)), false
-	for _, r := range c.view.Reads {
+	for i, r := range c.view.Reads {
 		if n := len(c.subjects); n == 0 || c.subjects[n-1].Subject != r.Subject {
 			c.subjects = append(c.subjects, subject{
 				Read: r.Read, id: r.ID(), counted: true,
@@ -44,7 +45,7 @@ func (c *commit) gather() {
 			})
 		}
 		last := &c.subjects[len(c.subjects)-1]
-		last.fetched = last.fetched || r.Fetched
+		last.reads = c.view.Reads[i-len(last.reads) : i+1]
 	}
 	read := c.subjects
 	if c.targets == nil {
@@ -97,6 +98,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
 	}
+	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
@@ -106,7 +108,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if unread := c.unread(); unread != nil && !c.Blind {
+	if unread := c.unread(); unread != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
 	if refusal := c.compose(); refusal != nil {
@@ -153,14 +155,4 @@ func (c *commit) loadBase(ctx context.Context, t *target) error {
 	}
 	*t = target{Write: t.Write, subject: s, base: base}
 	return err
-}
-
-// unread returns the shards that exist, and that the session would write unseen.
-func (c *commit) unread() (shards []string) {
-	for _, t := range c.targets {
-		if t.base.Exists && !t.subject.fetched {
-			shards = append(shards, t.Shard)
-		}
-	}
-	return shards
 }

@@ -23,8 +23,8 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	evidence := &sequencer.Commit{
 		Began:   c.began,
 		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
-		Key:    sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
-		Staged: j.staged,
+		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
+		Fetches: c.fetches, Staged: j.staged,
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {

@@ -15,6 +15,9 @@ import (
 type Receipt struct {
 	session readgate.ID
 	read    event.Receipt
+	// fetch is set if the read would let its session write, and recorded once the
+	// sequencer may have it.
+	fetch, recorded bool
 	// These are from the sequencer's result.
 	replaceable bool
 	decided     readgate.Position
@@ -30,8 +33,13 @@ type reading struct {
 	events [1]event.Event
 }
 
-func newReading(session string, subject readgate.Subject, fetch bool) *reading {
-	r := &reading{Receipt: Receipt{session: readgate.SessionID(session), read: event.Receipt{Subject: subject, Ticket: newTicket()}}}
+func (g *Gateway) newReading(session string, subject readgate.Subject, fetch bool) *reading {
+	r := &reading{Receipt: Receipt{session: readgate.SessionID(session), fetch: fetch && !subject.Listing}}
+	if r.read.Subject = subject; r.fetch {
+		r.read.Ticket = g.Sequencer.NewFetch()
+	} else {
+		r.read.Ticket = newTicket()
+	}
 	r.body = event.Read{Receipt: r.read, Fetch: fetch}
 	r.events[0] = event.New(event.KindRead, r.session, &r.body)
 	r.op.Events = r.events[:]
@@ -41,6 +49,7 @@ func newReading(session string, subject readgate.Subject, fetch bool) *reading {
 // record puts a read in the log, and notes what Settle needs to know.
 func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, error) {
 	answer, err := g.Sequencer.Submit(ctx, &r.op, nil)
+	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
 	r.replaceable, r.decided = answer.Replaceable, answer.Decided
 	if answer.Status == sequencer.Shed {
 		err = errShed
@@ -49,16 +58,16 @@ func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, err
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
-// Call Settle once the answer has been written.
+// Call Announce before the last of the answer is written, and Settle after.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
 	if err := g.open(ctx, request.Session); err != nil {
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
-	r := newReading(request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	r := g.newReading(request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	doc, err := g.read(ctx, readgate.ShardID(request.Shard), r)
 	if err != nil {
-		g.settle(r.Receipt, event.KindWithdrawn)
+		g.retract(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	shown := doc.Document
@@ -120,17 +129,26 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first, and the names are those at its position.
-	r := newReading(request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
+	r := g.newReading(request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
 	answer, err := g.record(ctx, r)
 	var page Page
 	if err == nil {
 		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, answer.Position)
 	}
 	if err != nil {
-		g.settle(r.Receipt, event.KindWithdrawn)
+		g.retract(r.Receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
 	return page, r.Receipt, nil
+}
+
+// Announce says that nothing but the network can now keep a read's answer from its
+// client. Only then does a fetch let its session write. It returns once the sequencer
+// would hear of that even if this node were killed, so the answer can be completed.
+func (g *Gateway) Announce(receipt Receipt) {
+	if receipt.fetch {
+		g.Sequencer.Announce(receipt.read.Ticket)
+	}
 }
 
 // Settle says whether the answer to a read reached its client. Only then does
@@ -139,12 +157,24 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt,
 func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
-		g.settle(receipt, event.KindBroken)
+		g.retract(receipt, event.KindBroken)
 	case receipt.replaceable && !g.Partitions.Alone(receipt.session, &receipt.read, receipt.decided):
-		g.settle(receipt, event.KindDelivered)
+		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
 }
 
-func (g *Gateway) settle(receipt Receipt, kind event.Kind) {
-	g.Sequencer.Post(&sequencer.Op{Events: []event.Event{event.New(kind, receipt.session, &receipt.read)}})
+// retract tells the log that a read's answer failed.
+func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
+	switch {
+	case receipt.recorded && receipt.fetch:
+		g.Sequencer.Retract(receipt.op(kind), receipt.read.Ticket)
+	case receipt.recorded:
+		g.Sequencer.Post(receipt.op(kind))
+	case receipt.fetch:
+		g.Sequencer.Account(receipt.read.Ticket) // which leaves no gap in the ledger
+	}
+}
+
+func (r Receipt) op(kind event.Kind) *sequencer.Op {
+	return &sequencer.Op{Events: []event.Event{event.New(kind, r.session, &r.read)}}
 }

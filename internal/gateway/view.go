@@ -38,7 +38,7 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 	return err
 }
 
-// settleWait is how long a view waits to hear whether a fetch was delivered. It
+// settleWait is how long a commit waits to hear whether a fetch was delivered. It
 // runs out only if that fetch's gateway has died or its client is very slow.
 const settleWait = 250 * time.Millisecond
 

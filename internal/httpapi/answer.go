@@ -75,7 +75,24 @@ func (x *exchange) send(contentType string, body []byte) {
 		x.head = appendNumber(x.head, "Content-Length: ", uint64(len(body)), "\r\n")
 	}
 	x.endHead()
-	x.transmit(x.head, body)
+	x.complete(x.head, body)
+}
+
+// complete writes the end of the answer, having announced any reads in it. A large
+// answer can stall, so its announcement waits until only the last byte is left.
+func (x *exchange) complete(head, body []byte) {
+	if last := len(body) - 1; last > maxUnsentBytes && x.caller.Unsettled() {
+		x.transmit(head, body[:last])
+		head, body = nil, body[last:]
+	}
+	if x.caller.Unsettled() {
+		// A write to a client that has gone succeeds, so look first. Looking
+		// afterwards would mistake a client that read and left for one that did not.
+		if x.broken = x.broken || x.conn.hungUp(); !x.broken {
+			x.caller.Announce()
+		}
+	}
+	x.transmit(head, body)
 }
 
 // transmit writes part of the answer, and notes if the client cannot have it.
@@ -83,11 +100,7 @@ func (x *exchange) transmit(head, body []byte) {
 	if x.header.IsHead() {
 		body = nil
 	}
-	// A write to a client that has gone succeeds, so look first. Looking
-	// afterwards would mistake a client that read and left for one that did not.
-	gone := x.caller.Unsettled() && x.conn.hungUp()
-	err := x.conn.send(head, body)
-	x.broken = x.broken || gone || err != nil
+	x.broken = x.conn.send(head, body) != nil || x.broken
 	x.event.SentBytes += len(body)
 }
 

@@ -189,7 +189,9 @@ func (w *responseWriter) close() {
 		w.x.send(contentType, w.x.text.Bytes())
 		return
 	}
+	var end []byte
 	if w.Flush(); w.chunking() {
-		w.x.transmit([]byte("0\r\n\r\n"), nil)
+		end = []byte("0\r\n\r\n")
 	}
+	w.x.complete(end, nil)
 }

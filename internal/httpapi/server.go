@@ -3,7 +3,7 @@
 //
 // It promises that a read is settled only after its answer was written, and as
 // delivered only if that write succeeded to a client that was still there;
-// that an answer costs one write, with its body never copied outside TLS; and
+// that a usual answer costs one write, with its body never copied outside TLS; and
 // that the memory held for requests is bounded.
 //
 // fasthttp parses the headers, but the loop around it is ours. Its server

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,6 +29,7 @@ func TestReadIsSettledOnlyOnceItsAnswerIsWritten(t *testing.T) {
 			c := dial(head("GET /s/a/v1/shards/a"))
 			synctest.Wait()
 			equal(t, "settled before the write", len(g.settled), 0)
+			equal(t, "announced before the write", g.announced.Swap(0), 1)
 			if listens {
 				answerOn(t, c).ok()
 			}
@@ -68,6 +70,7 @@ func TestHangingUpIsSeenBeforeTheWrite(t *testing.T) {
 		}
 		close(g.hold)
 		equal(t, "delivered", <-g.settled, false)
+		equal(t, "announced", g.announced.Load(), 0)
 	}
 }
 
@@ -81,6 +84,15 @@ func TestAbandonedAnswerIsNotDeliveredToTheKernelsBuffer(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // for the kernel to take all that it will
 	w.Close()
 	equal(t, "delivered", <-g.settled, false)
+	equal(t, "announced", g.announced.Load(), 0)
+}
+
+func TestLargeAnswerIsAnnouncedAndArrivesWhole(t *testing.T) {
+	g := newStub()
+	g.content = bytes.Repeat([]byte("0123456789"), 100_000)
+	got := serve(t, httpapi.Config{Gateway: g}).do("GET", "/s/a/v1/shards/a", "").ok()
+	equal(t, "whole", got.body == string(g.content), true)
+	equal(t, "announced", g.announced.Load(), 1)
 }
 
 func TestFailedReadIsNotSettled(t *testing.T) {

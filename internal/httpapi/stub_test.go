@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"readgate"
@@ -23,9 +24,10 @@ type stub struct {
 	hold    chan struct{} // if set, requests wait until it is closed
 	err     error
 
-	reads   chan gateway.ReadRequest
-	commits chan gateway.CommitRequest
-	settled chan bool
+	reads     chan gateway.ReadRequest
+	commits   chan gateway.CommitRequest
+	settled   chan bool
+	announced atomic.Int64
 }
 
 func newStub() *stub {
@@ -49,6 +51,7 @@ func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
 
+func (s *stub) Announce(gateway.Receipt)                 { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }
 
 func (s *stub) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {

@@ -19,8 +19,9 @@ import (
 	"readgate/internal/raftlog"
 )
 
-// diskFormat is the version of everything in a node's directory.
-const diskFormat = 1
+// diskFormat is the version of everything in a node's directory. Format 2 added
+// ledgers to the log, so a directory in format 1 needs only a new label.
+const diskFormat = 2
 
 // What a node's directory holds, besides the stores.
 const (
@@ -44,6 +45,11 @@ type label struct {
 func (l label) summed() label {
 	l.Sum = crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Cluster, l.Node))
 	return l
+}
+
+func (l label) write(files vfs.FS, dir string) error {
+	encoded, _ := json.Marshal(l) // strings and integers always encode
+	return writeFile(files, dir, labelFile, encoded)
 }
 
 func labelOf(clusterID string, id cluster.NodeID) label {
@@ -73,8 +79,7 @@ func claim(files vfs.FS, dir string, want label) error {
 	path := files.PathJoin(dir, labelFile)
 	f, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		encoded, _ := json.Marshal(want) // strings and integers always encode
-		return writeFile(files, dir, labelFile, encoded)
+		return want.write(files, dir)
 	} else if err != nil {
 		return err
 	}
@@ -87,8 +92,10 @@ func claim(files vfs.FS, dir string, want label) error {
 		return nil
 	case got != got.summed():
 		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
-	case got.Format != want.Format:
-		return fmt.Errorf("%s is in format %d, and this version of Readgate reads format %d", dir, got.Format, want.Format)
+	case got == label{Format: 1, Cluster: want.Cluster, Node: want.Node}.summed():
+		return want.write(files, dir)
+	case got.Format > want.Format:
+		return fmt.Errorf("%s is in format %d, and this version of Readgate reads formats up to %d", dir, got.Format, want.Format)
 	default:
 		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
 	}

@@ -24,6 +24,7 @@ func read(t *testing.T, n *node.Node, session, shard string) readgate.Document {
 	if err != nil {
 		t.Fatal(err)
 	}
+	n.Gateway().Announce(receipt)
 	n.Gateway().Settle(receipt, true)
 	return doc
 }

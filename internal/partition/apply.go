@@ -112,6 +112,7 @@ func (r *replica) apply(h *event.Header, e *event.Event, b *bodies) {
 		}
 	case event.KindTouch:
 		r.touch(e)
+	case event.KindLedger: // it is for the sequencer
 	case event.KindSpent:
 		r.spend(e)
 	default:

@@ -40,6 +40,8 @@ const (
 
 	Survey // what a node has seen, for the dashboard
 
+	Ledger // the fetches that a gateway has accounted for, to the members
+
 	kinds
 )
 

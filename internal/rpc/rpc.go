@@ -106,6 +106,22 @@ func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
 	return e.send(to, kind.lane(), encode(kind, 0, m))
 }
 
+// Flush waits, for timeout at most, until the messages of a kind that were sent to
+// some peers have left the process or been dropped.
+func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for _, to := range peers {
+		if flushed := e.net.Flush(to, kind.lane()); flushed != nil {
+			select {
+			case <-flushed:
+			case <-timer.C:
+				return
+			}
+		}
+	}
+}
+
 // Go starts a call. At most one Reply is sent to replies, which must have room
 // for it. Pass the result to Forget when the reply is no longer awaited.
 func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<- Reply) (id uint64) {

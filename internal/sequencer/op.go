@@ -44,10 +44,16 @@ type Commit struct {
 	// Key claims that the idempotency key has no outcome.
 	Key    Check
 	Checks []Check
-	Staged []Staged
+	// Fetches are what lets it write, where no receipt has settled that.
+	Fetches []Fetch
+	Staged  []Staged
 	// Retires is set if the decision retires every read in the view.
 	Retires bool
 }
+
+// A Fetch claims that a gateway has accounted for at least one of a session's
+// fetches of a shard, none of which had failed as of Commit.Key.AsOf.
+type Fetch struct{ Tickets []event.Ticket }
 
 // Staged says which nodes have acknowledged one blob.
 type Staged struct {
@@ -66,6 +72,7 @@ const (
 	Restage        // a blob is not on a majority of today's replicas
 	Expired        // the commit is older than event.Lifetime
 	Shed           // the log is at its budget
+	Unheard        // no ledger bears out some fetches
 )
 
 // A Result answers an Op. It is true only once its batch has committed.
@@ -74,7 +81,7 @@ type Result struct {
 	// Position is the Op's own if it placed events, or else the one before it.
 	Position readgate.Position
 	Version  readgate.Position // that a Read found
-	Moved    []int             // indexes into Commit.Checks
+	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
 	// For a read: whether its session may have any read that it could replace, and
 	// a position after which the session has had no decision.
 	Replaceable bool
@@ -107,9 +114,13 @@ func (m *Commit) Fields(c *wire.Codec) {
 	c.Bool(&m.Fenced)
 	m.Key.Fields(c)
 	wire.Slice(c, &m.Checks)
+	wire.Slice(c, &m.Fetches)
 	wire.Slice(c, &m.Staged)
 	c.Bool(&m.Retires)
 }
+
+// Fields implements wire.Message.
+func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.Tickets) }
 
 // Fields implements wire.Message.
 func (s *Staged) Fields(c *wire.Codec) {

@@ -14,6 +14,8 @@
 package sequencer
 
 import (
+	"slices"
+
 	"readgate"
 	"readgate/internal/cluster"
 	"readgate/internal/event"
@@ -27,9 +29,11 @@ type Sequencer struct {
 	// decided has each session's last decision, and emptied its last that left no
 	// read to be replaced. They only save gateways work: see Result.Replaceable.
 	decided, emptied *Window
-	position         readgate.Position
-	// failedRead is where a gateway last said that an answer had not arrived.
-	failedRead readgate.Position
+	// failed has each session's last read whose answer did not arrive.
+	failed   *Window
+	position readgate.Position
+	// news is what ledgers has that the log does not.
+	ledgers, news event.Ledgers
 
 	// The open batch.
 	header  event.Header
@@ -39,10 +43,23 @@ type Sequencer struct {
 
 // New returns a sequencer that goes on from a position. It takes over writes,
 // which must have seen every write up to there; see Observe.
-func New(position readgate.Position, writes *Window, activitySize int) *Sequencer {
+func New(position readgate.Position, writes *Window, ledgers event.Ledgers, activitySize int) *Sequencer {
 	recent := func() *Window { return NewWindow(activitySize, position) }
-	return &Sequencer{writes: writes, activity: recent(), decided: recent(), emptied: recent(), position: position}
+	return &Sequencer{
+		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(),
+		position: position, ledgers: slices.Clone(ledgers),
+	}
 }
+
+// Hear takes over a gateway's ledger. Anything new in it opens the next batch.
+func (s *Sequencer) Hear(l event.Ledger) {
+	if s.ledgers.Add(l) {
+		s.news.Add(l)
+	}
+}
+
+// HasNews reports whether the next batch has something to say, even with no operations.
+func (s *Sequencer) HasNews() bool { return len(s.news) > 0 }
 
 // Observe adds a committed event to a window of writes. Followers keep one, so
 // that a new leader need not send every check back.
@@ -62,6 +79,11 @@ func (s *Sequencer) Horizon() readgate.Position { return s.writes.horizon }
 func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
 	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
+	for i := range s.news {
+		e := event.New(event.KindLedger, readgate.ID{}, &s.news[i])
+		e.Fields(&s.events)
+	}
+	s.news = s.news[:0]
 }
 
 // Bytes returns the size of the open batch's events.
@@ -116,9 +138,9 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.
-	// Nobody waits for word of a failed fetch to commit, so the barrier does not cover it.
-	complete := c.Fenced || c.Session.AsOf >= max(s.header.Barrier, s.failedRead) || s.activity.proves(c.Session)
-	if !complete || !s.activity.proves(c.Key) {
+	// It must also show every failed fetch, since ledgers account for those too.
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.activity.proves(c.Session)
+	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
 		return Result{Status: Behind}
 	}
 	var moved []int
@@ -129,6 +151,14 @@ func (s *Sequencer) check(c *Commit) Result {
 	}
 	if moved != nil {
 		return Result{Status: Moved, Moved: moved}
+	}
+	for i, fetch := range c.Fetches {
+		if !slices.ContainsFunc(fetch.Tickets, s.ledgers.Has) {
+			moved = append(moved, i)
+		}
+	}
+	if moved != nil {
+		return Result{Status: Unheard, Moved: moved}
 	}
 	for _, staged := range c.Staged {
 		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Lives) {
@@ -159,8 +189,7 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 			// A view that misses this shows the read as unsettled, and the gateway
 			// waits for it where it matters.
 		case event.KindBroken, event.KindWithdrawn:
-			s.failedRead = s.position
-			fallthrough
+			s.failed.Write(e.Owner, s.position)
 		default:
 			s.activity.Write(e.Owner, s.position)
 		}

@@ -28,7 +28,7 @@ func threeNodes() *cluster.Map {
 func TestSequencerAgreesWithAFullTable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.IntRange(1, 6).Draw(t, "size")
-		s, follower := New(0, NewWindow(size, 0), size), NewWindow(size, 0)
+		s, follower := New(0, NewWindow(size, 0), nil, size), NewWindow(size, 0)
 		s.Open(event.Header{}, threeNodes())
 		type write struct {
 			shard readgate.ID
@@ -87,7 +87,7 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 					Observe(follower, &batch.Event)
 				}
 				at := s.Position()
-				s, known = New(at, follower, size), followerKnown
+				s, known = New(at, follower, nil, size), followerKnown
 				follower, followerKnown = NewWindow(size, at), at
 				s.Open(event.Header{}, threeNodes())
 			},
@@ -109,29 +109,42 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 	staged := func(lives ...uint64) func(*Commit) {
 		return func(c *Commit) { c.Staged = []Staged{{Lives: lives}} }
 	}
+	ledger := func(ticket event.Ticket) event.Ledger {
+		l := event.Ledger{First: ticket}
+		l.Add(ticket)
+		return l
+	}
+	fetched := func(tickets ...event.Ticket) func(*Commit) {
+		return func(c *Commit) { c.Fetches = []Fetch{{tickets}} }
+	}
 	for name, c := range map[string]struct {
 		earlier []*Op // from position 101
 		barrier readgate.Position
 		change  func(*Commit)
 		want    Status
 	}{
-		"nothing has happened":             {nil, 100, nil, Placed},
-		"another session has read":         {happens(event.KindRead, id(3)), 101, nil, Placed},
-		"the view misses an answered read": {happens(event.KindRead, session), 101, nil, Behind},
-		"or one still in flight":           {happens(event.KindRead, session), 100, nil, Placed},
-		"or one after its fence":           {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
-		"or a delivery":                    {happens(event.KindDelivered, session), 101, nil, Placed},
-		"or a broken fetch":                {happens(event.KindBroken, session), 100, nil, Behind},
-		"or a prune":                       {happens(event.KindPrune, session), 101, nil, Behind},
-		"the view is from another term":    {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},
-		"the key has been used":            {used, 100, func(c *Commit) { c.Fenced = true }, Behind},
-		"the key was seen in another term": {nil, 100, func(c *Commit) { c.Key.AsOf = 99 }, Behind},
-		"it is too old":                    {nil, 100, func(c *Commit) { c.Began = -event.Lifetime - 1 }, Expired},
-		"its blob is on a majority":        {nil, 100, staged(10, 12), Placed},
-		"or on one node, twice":            {nil, 100, staged(10, 10), Restage},
-		"or in an earlier life of one":     {nil, 100, staged(10, 2), Restage},
+		"nothing has happened":              {nil, 100, nil, Placed},
+		"another session has read":          {happens(event.KindRead, id(3)), 101, nil, Placed},
+		"the view misses an answered read":  {happens(event.KindRead, session), 101, nil, Behind},
+		"or one still in flight":            {happens(event.KindRead, session), 100, nil, Placed},
+		"or one after its fence":            {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
+		"or a delivery":                     {happens(event.KindDelivered, session), 101, nil, Placed},
+		"or a broken fetch":                 {happens(event.KindBroken, session), 100, nil, Behind},
+		"even after its fence":              {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"or a prune":                        {happens(event.KindPrune, session), 101, nil, Behind},
+		"the view is from another term":     {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},
+		"the key has been used":             {used, 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"the key was seen in another term":  {nil, 100, func(c *Commit) { c.Key.AsOf = 99 }, Behind},
+		"its fetch is in the log's ledgers": {nil, 100, fetched(10), Placed},
+		"or one of them in a new one":       {nil, 100, fetched(11, 20), Placed},
+		"or in none":                        {nil, 100, fetched(11, 21), Unheard},
+		"it is too old":                     {nil, 100, func(c *Commit) { c.Began = -event.Lifetime - 1 }, Expired},
+		"its blob is on a majority":         {nil, 100, staged(10, 12), Placed},
+		"or on one node, twice":             {nil, 100, staged(10, 10), Restage},
+		"or in an earlier life of one":      {nil, 100, staged(10, 2), Restage},
 	} {
-		s := New(100, NewWindow(8, 100), 8)
+		s := New(100, NewWindow(8, 100), event.Ledgers{ledger(10)}, 8)
+		s.Hear(ledger(20))
 		s.Open(event.Header{Barrier: c.barrier}, threeNodes())
 		for _, op := range c.earlier {
 			s.Order(op)
@@ -177,7 +190,7 @@ func BenchmarkTenReadCommits(b *testing.B) {
 	for i := range shards {
 		writes.Write(id(i), 1)
 	}
-	s, m := New(1, writes, windowSize/32), threeNodes()
+	s, m := New(1, writes, nil, windowSize/32), threeNodes()
 	s.Open(event.Header{}, m)
 	var op Op
 	n := 0

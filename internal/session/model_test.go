@@ -43,12 +43,11 @@ func (m *model) retire(until readgate.Position, match func(*modelRead) bool) {
 }
 
 func (m *model) settle(read *modelRead, kind event.Kind) {
-	switch read.delivered = kind == event.KindDelivered; {
+	read.delivered = kind == event.KindDelivered
+	switch read.fetch = read.fetch && read.delivered; { // rule 6
 	case read.until != 0:
 	case kind == event.KindWithdrawn:
 		read.until = read.at
-	case kind == event.KindBroken:
-		read.fetch = false
 	case read.fetch: // rule 4
 		m.retire(read.at, func(r *modelRead) bool { return r.subject == read.subject && r.decided != 0 && r.decided <= read.began })
 	}

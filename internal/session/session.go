@@ -94,6 +94,13 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 // Settle records how the answer to a read ended.
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
+	if kind != event.KindDelivered {
+		for i := range s.ended { // a commit in flight may still be judged by it
+			if r := &s.ended[i]; r.ticket == receipt.Ticket {
+				r.fetched = false
+			}
+		}
+	}
 	s.edit(receipt.Subject, func(records []record) []record {
 		var read record
 		records = slices.DeleteFunc(records, func(r record) bool {

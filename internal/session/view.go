@@ -23,6 +23,9 @@ type Counted struct {
 	readgate.Read
 	AsOf    readgate.Position // a position at which Version was current
 	Fetched bool              // it entitles the session to write the shard
+	// Ticket is set if no receipt has settled the read. Fetched then holds only if
+	// its gateway's ledger has the ticket.
+	Ticket event.Ticket
 }
 
 // View returns the reads that counted at a position. It reports false if that
@@ -57,7 +60,7 @@ func (s *State) View(at readgate.Position) (View, bool) {
 
 func (s *State) counted(r *record) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
-	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched}
+	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched, Ticket: r.ticket}
 }
 
 // wouldReplace reports whether delivering records[i] would retire an older version.
@@ -82,5 +85,6 @@ func (v *View) Fields(c *wire.Codec) {
 		c.Bool(&r.Carried)
 		wire.Int(c, &r.AsOf)
 		c.Bool(&r.Fetched)
+		r.Ticket.Fields(c)
 	}
 }

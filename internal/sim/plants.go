@@ -49,4 +49,10 @@ var plants = map[string][]edit{
 		{partitionPackage, "now-2*event.Lifetime)", "now)"},
 		{partitionPackage, "<= id.Born+event.Lifetime", "< 0"},
 	},
+	"unannounced-fetch": { // a record alone lets its session write
+		{sequencerPackage, "!slices.ContainsFunc(fetch.Tickets, s.ledgers.Has)", "len(fetch.Tickets) == 0"},
+	},
+	"ignored-withdrawal": {
+		{sessionPackage, "s.advance(h, at)\n\tif kind != event.KindDelivered {", "if kind == event.KindWithdrawn {\nreturn\n}\ns.advance(h, at)\nif kind != event.KindDelivered {"},
+	},
 }

@@ -37,6 +37,8 @@ type link struct {
 
 	queue      [][]byte
 	queueBytes int
+	writing    bool          // frames have been taken from the queue, and are not yet written
+	flushed    chan struct{} // if anyone waits: closed at the end of the next write
 	// While the peer is down, frames are refused at once, so that callers turn to
 	// another replica and do not wait for a dial to time out.
 	down bool
@@ -60,20 +62,48 @@ func (l *link) push(frame []byte) bool {
 	l.queue = append(l.queue, frame)
 	l.queueBytes += len(frame) + frameOverheadBytes
 	if len(l.queue) == 1 {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+		l.signal()
 	}
 	return true
 }
 
-// take empties the queue, and leaves it spare's capacity to fill.
-func (l *link) take(spare [][]byte) [][]byte {
+func (l *link) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// flush returns a channel that is closed once all frames so far are written, or nil if they are.
+func (l *link) flush() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	frames := l.queue
-	l.queue, l.queueBytes = spare[:0], 0
+	if len(l.queue) == 0 && !l.writing {
+		return nil
+	}
+	if l.flushed == nil {
+		l.flushed = make(chan struct{})
+		l.signal()
+	}
+	return l.flushed
+}
+
+// write empties the queue into c, and leaves it spare's capacity to fill. It returns the next spare.
+func (l *link) write(c *connection, spare [][]byte) [][]byte {
+	l.mu.Lock()
+	frames, flushed := l.queue, l.flushed
+	l.queue, l.queueBytes, l.flushed, l.writing = spare[:0], 0, nil, true
+	l.mu.Unlock()
+	if len(frames) > 0 {
+		c.send(frames)
+	}
+	l.mu.Lock()
+	l.writing = false
+	l.mu.Unlock()
+	if flushed != nil {
+		close(flushed)
+	}
+	clear(frames)
 	return frames
 }
 
@@ -134,9 +164,7 @@ func (l *link) run() {
 		l.report(nil)
 		// Let the senders that are about to run add their frames to this write.
 		runtime.Gosched()
-		frames = l.take(frames)
-		c.send(frames)
-		clear(frames)
+		frames = l.write(c, frames)
 	}
 }
 

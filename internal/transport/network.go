@@ -12,7 +12,7 @@ type Lane uint8
 const (
 	// Control carries Raft, submissions, verdicts and pulses.
 	Control Lane = iota
-	// Query carries lookups and the feed.
+	// Query carries lookups, ledgers and the feed.
 	Query
 	// Bulk carries bodies and copies of partitions.
 	Bulk
@@ -29,6 +29,9 @@ type Network interface {
 	// by either side. Send reports false if it dropped the frame at once, because
 	// the peer is known to be unreachable or its queue is full.
 	Send(to string, lane Lane, frame []byte) bool
+	// Flush returns a channel that is closed once the frames queued for a peer so far
+	// have been written to their connection. It is nil if there is nothing to wait for.
+	Flush(to string, lane Lane) <-chan struct{}
 	// Close stops delivery and waits for calls to the receiver to return.
 	Close() error
 }

@@ -80,6 +80,17 @@ func (t *TCP) Send(to string, lane Lane, frame []byte) bool {
 	return l != nil && l.push(frame)
 }
 
+// Flush implements Network.
+func (t *TCP) Flush(to string, lane Lane) <-chan struct{} {
+	t.mu.RLock()
+	l := t.links[route{to, lane}]
+	t.mu.RUnlock()
+	if l == nil || l.connection() == nil {
+		return nil
+	}
+	return l.flush()
+}
+
 // Close implements Network. It may be called more than once.
 func (t *TCP) Close() error {
 	var err error

@@ -63,6 +63,7 @@ func (w *world) read(session, shard string) time.Duration {
 	if _, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: session, Shard: shard}); err != nil {
 		w.Errorf("%s reads %s: %v", session, shard, err)
 	} else {
+		g.Announce(receipt)
 		g.Settle(receipt, true)
 	}
 	return time.Since(start)

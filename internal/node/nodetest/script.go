@@ -32,7 +32,8 @@ import (
 //
 //	node=I           the gateway; without it the nodes that are up take turns
 //	within=DURATION  the deadline, if not 4s
-//	answer=broken    of a read whose answer is cut short; "lost" if its gateway never says
+//	answer=broken    of a read whose answer is cut short; "stalled" if it is never
+//	                 completed; "lost" if it is, but its gateway never says so
 //	after=N limit=N  of a listing
 //	key=K scope=commit if-match=V if-none-match=V
 type Script struct {
@@ -180,7 +181,11 @@ func (r *request) list(ctx context.Context) ([]string, error) {
 }
 
 func (r *request) settle(receipt gateway.Receipt) {
-	if answer := r.options["answer"]; answer != "lost" {
+	answer := r.options["answer"]
+	if answer != "stalled" && answer != "broken" {
+		r.gateway.Announce(receipt)
+	}
+	if answer != "stalled" && answer != "lost" {
 		r.gateway.Settle(receipt, answer != "broken")
 	}
 }

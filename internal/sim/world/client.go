@@ -51,13 +51,19 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		if err != nil {
 			c.refuse(x, err)
 		}
-		x.delivered = !x.hungUp && !chance(c.flakiness)
+		f, intact := fetch{x.Session, x.StartNanos}, !x.hungUp && !chance(c.flakiness)
+		announces := intact && err == nil && receipt != nil
+		if announces {
+			c.announce(n.Gateway(), f, *receipt)
+			intact = !x.hungUp && !chance(c.flakiness/2)
+		}
+		x.delivered = intact
 		if close(x.answered); err == nil && receipt != nil {
 			time.Sleep(spread(time.Microsecond, time.Millisecond)) // the client may be quicker
 			n.Gateway().Settle(*receipt, x.delivered)
 		}
-		if x.Kind == history.Get && (err != nil || !x.delivered) {
-			c.awaitWord(n.Gateway(), fetch{x.Session, x.StartNanos})
+		if announces && x.Kind == history.Get && !x.delivered {
+			c.awaitWord(n.Gateway(), f)
 		}
 	})
 	if done == nil {

@@ -2,6 +2,7 @@ package world
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -11,14 +12,22 @@ import (
 	"readgate/internal/history"
 )
 
-// A fetch entitles its session to write until the log hears that it failed, which
-// a gateway that is dead or cut off cannot tell it; see docs/guarantees.md. The
-// checks here excuse exactly the writes that came before that word.
+// A gateway announces a fetch just before the last of its answer. If the gateway
+// dies just then, or that write breaks, the fetch lets its session write until the
+// log hears otherwise; see docs/guarantees.md. Nothing else is excused here.
 
 // A fetch names a GET.
 type fetch struct {
 	session    string
 	startNanos int64
+}
+
+func (w *world) announce(g *gateway.Gateway, f fetch, receipt gateway.Receipt) {
+	if w.announced == nil {
+		w.announced = map[fetch]int64{}
+	}
+	w.announced[f] = math.MaxInt64
+	g.Announce(receipt)
 }
 
 // awaitWord notes when the gateway's word of a failed fetch has been placed.
@@ -31,33 +40,19 @@ func (w *world) awaitWord(g *gateway.Gateway, f fetch) {
 			return
 		}
 	}
-	if w.reported == nil {
-		w.reported = map[fetch]int64{}
-	}
-	w.reported[f] = w.clock.Nanos()
+	w.announced[f] = w.clock.Nanos()
 }
 
-// outrun reports whether op is a GET whose session went on to write its shard
+// outrun reports whether op is an announced GET whose session went on to write its shard
 // before the log was known to have heard that it failed.
 func (w *world) outrun(op *history.Op) bool {
-	at, reported := w.reported[fetch{op.Session, op.StartNanos}]
-	return op.Kind == history.Get && slices.ContainsFunc(w.ops, func(c history.Op) bool {
+	reportedAt, announced := w.announced[fetch{op.Session, op.StartNanos}]
+	return announced && op.Kind == history.Get && slices.ContainsFunc(w.ops, func(c history.Op) bool {
 		return c.Kind == history.Commit && c.Session == op.Session &&
 			(c.EndNanos > op.StartNanos || c.Status == history.NoAnswer || c.Status == http.StatusServiceUnavailable) &&
-			(!reported || c.StartNanos < at) &&
+			c.StartNanos < reportedAt &&
 			slices.ContainsFunc(c.Writes, func(write history.Write) bool { return write.Shard == op.Shard })
 	})
-}
-
-// doubtUnreported has the checker treat a 503 that was outrun as a lost answer,
-// which may or may not have arrived.
-func (w *world) doubtUnreported() {
-	for i := range w.ops {
-		if op := &w.ops[i]; op.Status == http.StatusServiceUnavailable && w.outrun(op) {
-			op.Status, op.Code = history.NoAnswer, ""
-			w.reach("write sent before word of a failed fetch")
-		}
-	}
 }
 
 // checkUndelivered uses what a real client cannot know: here, a read with no answer

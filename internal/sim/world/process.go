@@ -67,6 +67,8 @@ func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 	return s.net.Send(to, lane, frame)
 }
 
+func (s *socket) Flush(to string, lane transport.Lane) <-chan struct{} { return s.net.Flush(to, lane) }
+
 func (s *socket) Close() error {
 	defer enter(enter(nil))
 	return s.net.Close()

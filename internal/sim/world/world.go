@@ -45,13 +45,13 @@ type world struct {
 
 	clock history.Clock
 	ops   []history.Op
-	// reported has, for each failed fetch, a time by which the log knew of the failure.
-	reported map[fetch]int64
-	began    time.Time
-	trace    bool
-	logger   *slog.Logger
-	logged   chan struct{}
-	reached  map[string]int
+	// announced has, for each announced fetch, a time by which the log knew of any failure.
+	announced map[fetch]int64
+	began     time.Time
+	trace     bool
+	logger    *slog.Logger
+	logged    chan struct{}
+	reached   map[string]int
 }
 
 // run plays out a seed inside a synctest bubble, and ends the program with its verdict.
@@ -168,7 +168,6 @@ func (w *world) finish(failure string) {
 		print("FAILED: ", failure, "\n")
 		os.Exit(1)
 	}
-	w.doubtUnreported()
 	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)

@@ -87,6 +87,9 @@ func (e *Endpoint) Send(to string, lane transport.Lane, frame []byte) bool {
 	return true
 }
 
+// Flush implements transport.Network. Send keeps nothing back.
+func (e *Endpoint) Flush(string, transport.Lane) <-chan struct{} { return nil }
+
 // Close implements transport.Network. To its peers it looks like a crash.
 func (e *Endpoint) Close() error {
 	e.net.mu.Lock()

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"readgate/internal/event"
+	"readgate/internal/sequencer"
+)
+
+// unread returns the shards that exist, and that the session would write unseen.
+// Where only a gateway's ledger can tell, it notes the claim for the sequencer to check.
+func (c *commit) unread() (shards []string) {
+	for _, t := range c.targets {
+		if !t.base.Exists || c.Blind {
+			continue
+		}
+		switch settled, tickets := c.fetchesOf(t.subject); {
+		case settled:
+		case tickets != nil:
+			c.fetches = append(c.fetches, sequencer.Fetch{Tickets: tickets})
+		default:
+			shards = append(shards, t.Shard)
+		}
+	}
+	return shards
+}
+
+// fetchesOf reports whether the session is known to have been sent a subject, and
+// if not, returns the fetches that may have sent it.
+func (c *commit) fetchesOf(s *subject) (settled bool, tickets []event.Ticket) {
+	for _, r := range s.reads {
+		switch {
+		case r.Fetched && r.Ticket == 0:
+			return true, nil
+		case r.Fetched && !slices.Contains(c.unheard, r.Ticket):
+			tickets = append(tickets, r.Ticket)
+		}
+	}
+	return false, tickets
+}
+
+// awaitLedgers gives some fetches' gateways a little longer to account for them,
+// and then counts them as failed.
+func (c *commit) awaitLedgers(ctx context.Context, fetches []int) error {
+	if c.unheardSince.IsZero() {
+		c.unheardSince = time.Now()
+	}
+	if time.Since(c.unheardSince) < settleWait {
+		return pause(ctx)
+	}
+	for _, i := range fetches {
+		c.unheard = append(c.unheard, c.fetches[i].Tickets...)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"readgate/internal/node/nodetest"
+	"readgate/internal/rpc"
+)
+
+// Rule 6 when the gateway of a fetch can no longer say how it ended.
+
+func TestFetchThatFailedAllowsNoWriteThoughItsGatewayCannotSaySo(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader, gateway, _ := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		mendVerdicts := s.lose(rpc.Verdicts, leader, gateway)
+		answer := s.begin(gateway, "agent get plan within=1s")
+		s.on(leader, "agent reads => plan:v1", "agent put plan 2 => unread_target plan")
+		mendSubmissions := s.lose(rpc.Submission, gateway, leader)
+		s.expect(answer, "unavailable")
+		s.on(leader, "agent put plan 2 => unread_target plan")
+		s.Crash(gateway)
+		s.on(leader, "agent put plan 2 => unread_target plan")
+		mendVerdicts()
+		mendSubmissions()
+		s.restart(gateway)
+		s.Run("agent put plan 2 => unread_target plan")
+	})
+}
+
+func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run("owner put plan 1 + put notes 1 + put list 1 => accepted v1")
+		leader, gateway, other := s.roles()
+		s.on(gateway, "ann get plan answer=lost => v1 1")
+		time.Sleep(hop) // a killed process's last bytes arrive, but a lost machine's need not
+		s.Crash(gateway)
+		s.on(other, "ann put plan 2 => accepted v2")
+		s.restart(gateway)
+
+		s.on(leader, "bob get notes answer=lost => v1 1")
+		time.Sleep(hop)
+		s.Crash(leader)
+		s.on(other, "bob put notes 2 => accepted v3")
+		s.restart(leader)
+
+		leader, gateway, other = s.roles()
+		mend := s.lose(rpc.Ledger, gateway, leader)
+		s.on(gateway, "eve get list answer=lost => v1 1")
+		s.Crash(leader)
+		s.on(other, "eve put list 2 => accepted v4")
+		mend()
+	})
+}
+
+func TestLedgersOutliveTheLogAndEveryProcess(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.Run("agent get plan answer=lost => v1 1")
+		time.Sleep(time.Minute) // the log is cut
+		s.Crash(s.all()...)
+		s.restart(s.all()...)
+		s.Run("agent put plan 2 => accepted v2")
+	})
+}

@@ -1,0 +1,44 @@
+# When a fetch lets its session write
+
+## The problem
+
+Rule 6 says that a failed fetch is not enough for a write. But a read is recorded before its answer, and at first the record
+alone allowed the write until a receipt took it back. A gateway that is dead or cut off sends no receipt. The simulation
+found a 503 followed by an accepted write (seeds 3327 and 4008 at `22eeff4`), and so did both independent checks, by pausing a
+majority during a GET and then killing its gateway. A download that merely stalled had the same effect.
+
+It stood as a stated limit up to `6b01f96`. That was a mistake, and it rested on a false choice among the first three rows here.
+
+## Options
+
+The independent checks ask for two things: an error never allows a write, and a 200 always does, even if its node is killed at once.
+
+| design | an error, or a stall | a 200, then its node is killed | cost | built |
+|---|---|---|---|---|
+| the record allows it, unless taken back | **may be accepted** | accepted | none | `6b01f96` |
+| only a receipt allows it, sent after the answer | refused | **`unread_target`** | an event for each fetch, on every replica | no |
+| a second round of Raft before the answer | refused | accepted | twice the wait | no |
+| ask the gateway, and accept if it is seen to have died | refused, unless it died after its 503 | accepted | rests on clocks | no |
+| **word before the answer, with no wait for a reply** | refused | accepted | a message for each batch | chosen |
+
+What had been missed is that the second round need not come back. A killed process's sockets still deliver what it wrote,
+so it is enough that the word leaves before the answer does. The leader's own word goes to the other members.
+If the machine loses power or the network drops the word, the result is a needless rejection, which is the safe side.
+
+An event for each fetch would have doubled the log. So a gateway numbers its fetches, and its word is a **ledger**: the runs
+of numbers that it has accounted for, a few dozen bytes. Partitions never see it. The sequencer keeps each life's latest, and checks
+a commit's claim against it. A failed fetch joins the ledger once its receipt is in the log, which keeps the runs few.
+
+## What cannot be closed
+
+The word and the last write are two steps, and a node can die between them. With the word first, a GET that ends in a lost
+connection may allow a write; with the write first, a GET that succeeded may not. No order avoids both. The first looks, to everyone,
+just like bytes that were written and then lost, which no design can see, so choosing it adds no new kind of failure.
+
+## Found on the way
+
+- A fetch that was retired while in flight, and then failed, still allowed a write by a commit that had arrived before the retirement.
+  The model in the property test had the same gap. Both were corrected.
+- The look at whether the client has hung up must come before the word. Announcing a whole batch as its verdicts arrive would be cheaper,
+  but would let through an agent that gave up on its GET during an outage.
+- A large answer can stall for a minute, so it is announced when one byte is left.
