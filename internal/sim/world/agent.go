@@ -115,7 +115,10 @@ func (a *agent) fetch(shard string) {
 	op, content := a.read(history.Get, shard)
 	if op.Unknown() {
 		a.unsure = a.unsure || op.EndNanos != 0
-	} else if old, ok := a.memory[shard]; !ok || old.Version < op.Version {
+		return
+	}
+	a.contents.keep(content)
+	if old, ok := a.memory[shard]; !ok || old.Version < op.Version {
 		a.memory[shard] = readgate.Document{Version: op.Version, Exists: op.Status == http.StatusOK, Content: content}
 	}
 }
@@ -134,10 +137,11 @@ func (a *agent) plan() plan {
 		w, after := a.write(shard)
 		expected := history.Write{Shard: shard, Delete: w.Kind == readgate.Delete}
 		if after != nil {
-			expected.After = history.Sum(after)
+			expected.After = a.contents.keep(after)
 		}
 		p.writes, p.expected = append(p.writes, w), append(p.expected, expected)
 	}
+	a.contents.note(p)
 	return p
 }
 

@@ -43,8 +43,9 @@ type world struct {
 	keyed      []plan // to send again, much later
 	names      int
 
-	clock history.Clock
-	ops   []history.Op
+	clock    history.Clock
+	ops      []history.Op
+	contents contents
 	// announced has, for each announced fetch, a time by which the log knew of any failure.
 	announced map[fetch]int64
 	began     time.Time
@@ -168,6 +169,7 @@ func (w *world) finish(failure string) {
 		print("FAILED: ", failure, "\n")
 		os.Exit(1)
 	}
+	w.reached["writes predicted afterwards"] = w.contents.predict(w.ops)
 	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
