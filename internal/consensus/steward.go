@@ -131,7 +131,7 @@ func (o *office) reconfigure() bool {
 // it replaces may still be running on another host; see seat.go.
 func (o *office) swapJointly(seat cluster.Seat) bool {
 	for _, old := range o.applied.voters() {
-		if old.Node() == seat.Node() {
+		if old.Node() == seat.Node() && !slices.Contains(o.reports[seat.Node()].Kept, old) {
 			_ = o.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{ // as in reconfigure
 				{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(seat))},
 				{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},
