@@ -90,12 +90,8 @@ func (m *member) handOver() bool {
 	}
 	var heir uint64
 	for id, p := range status.Progress {
-		granted := m.applied.cluster.Node(cluster.Seat(id).Node())
-		if id == status.ID || p.IsLearner || granted == nil || uint64(granted.Seat) != id {
-			continue
-		}
 		// Nothing is ordered while a transfer is tried, so one to a dead voter must not be.
-		if m.office != nil && !m.office.running(cluster.Seat(id)) {
+		if seat := cluster.Seat(id); seat == m.seat || p.IsLearner || !m.applied.grants(seat) || !m.running(seat) {
 			continue
 		}
 		if heir == raft.None || p.Match > status.Progress[heir].Match {

@@ -13,7 +13,7 @@ import (
 )
 
 // leaderOfThree returns node 0 as the leader of three voters. Node 1 is further
-// along than node 2, and neither has reported.
+// along than node 2. It has yet to open its office, or to hear from either.
 func leaderOfThree(t *testing.T) *member {
 	t.Helper()
 	must := func(err error) {
@@ -44,33 +44,34 @@ func leaderOfThree(t *testing.T) *member {
 	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[seats[1]].Match <= status.Progress[seats[2]].Match {
 		t.Fatalf("node 0 should lead, with node 1 ahead of node 2: %v", status)
 	}
-	m := &member{seat: cluster.Seat(seats[0]), raft: node, applied: &applied{}}
+	m := &member{Peer: &Peer{addresses: map[cluster.NodeID]sighting{}}, seat: cluster.Seat(seats[0]), raft: node, applied: &applied{}}
 	m.applied.cluster = current
-	m.office = &office{member: m, steward: newSteward(current)}
 	return m
 }
 
 // Raft drops proposals during a transfer, and one to a dead voter never completes.
 func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
+	one, two := cluster.NewSeat(1, 0), cluster.NewSeat(2, 0)
 	for name, c := range map[string]struct {
-		running []cluster.NodeID
+		running []cluster.Seat
 		heir    cluster.Seat
 	}{
-		"both run":                   {[]cluster.NodeID{1, 2}, cluster.NewSeat(1, 0)},
-		"the furthest along is dead": {[]cluster.NodeID{2}, cluster.NewSeat(2, 0)},
+		"both run":                   {[]cluster.Seat{one, two}, one},
+		"the furthest along is dead": {[]cluster.Seat{two}, two},
+		"it has restarted":           {[]cluster.Seat{cluster.NewSeat(1, 1<<20), two}, two},
 		"both are dead":              {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := leaderOfThree(t)
-				report := func(nodes ...cluster.NodeID) {
-					for _, id := range nodes {
-						m.office.reports[id] = received{&cluster.Report{Node: *m.applied.cluster.Node(id)}, time.Now()}
+				hear := func(seats ...cluster.Seat) {
+					for _, seat := range seats {
+						m.sight(seat.Node(), "address", seat)
 					}
 				}
-				report(1, 2)
+				hear(one, two)
 				time.Sleep(silentAfter)
-				report(c.running...)
+				hear(c.running...)
 
 				asked := m.handOver()
 				if heir := cluster.Seat(m.raft.BasicStatus().LeadTransferee); heir != c.heir || asked != (c.heir != 0) {

@@ -74,7 +74,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
 // onRaft hands a message to Raft, unless this member has a reason to ignore it.
 func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	sender := cluster.Seat(msg.GetFrom()).Node()
-	if !p.sight(sender, from) {
+	if !p.sight(sender, from, cluster.Seat(msg.GetFrom())) {
 		return
 	}
 	p.Log.Remember(sender, mark)
@@ -211,6 +211,9 @@ func (m *member) apply(msg *pb.Message) error {
 	}
 	m.voting.Store(m.applied.votes(m.seat))
 	if m.applied.confIndex > m.search.roll.index {
+		if voters := m.applied.voters(); !slices.Equal(voters, m.search.roll.voters) {
+			m.Logger.Info("the sequencer's voters have changed", "voters", voters)
+		}
 		m.search.roll = roll{m.applied.index, m.applied.term, m.applied.voters()}
 	}
 	return m.step(msg.GetResponses())

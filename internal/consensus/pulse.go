@@ -49,7 +49,7 @@ func (p *Peer) sendPulses() {
 
 func (p *Peer) onPulse(m *pulse) {
 	from := m.report.Node
-	if !p.sight(from.ID, from.Address) {
+	if !p.sight(from.ID, from.Address, from.Seat) {
 		return
 	}
 	if m.mark.Epoch != 0 {
@@ -82,7 +82,11 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch uint64) {
 }
 
 func (p *Peer) onEcho(from string, e *echo) {
-	if !p.sight(e.from, from) {
+	var seat cluster.Seat
+	if e.seated {
+		seat = e.standing.Seat
+	}
+	if !p.sight(e.from, from, seat) {
 		return
 	}
 	p.Directory.Learn(e.stamp, e.cluster)
@@ -98,20 +102,27 @@ func (p *Peer) onEcho(from string, e *echo) {
 	}
 }
 
-// A sighting is where and when a node was last heard from.
+// A sighting is where, when and in which seat a node was last heard from.
 type sighting struct {
 	address string
+	seat    cluster.Seat // 0 if it was not running Raft
 	at      time.Time
 }
 
 // sight notes a node's address, unless the node is alive at another. A second host
 // that was given its ID would otherwise draw off the messages meant for it.
-func (p *Peer) sight(id cluster.NodeID, address string) bool {
+func (p *Peer) sight(id cluster.NodeID, address string, seat cluster.Seat) bool {
 	if last := p.addresses[id]; last.address != address && time.Since(last.at) < placement.LiveWithin {
 		return false
 	}
-	p.addresses[id] = sighting{address, time.Now()}
+	p.addresses[id] = sighting{address, seat, time.Now()}
 	return true
+}
+
+// running reports whether a seat has been heard from lately.
+func (p *Peer) running(seat cluster.Seat) bool {
+	last := p.addresses[seat.Node()]
+	return last.seat == seat && time.Since(last.at) < silentAfter
 }
 
 // address returns where a node was last heard from, or else where the map puts it.

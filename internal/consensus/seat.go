@@ -13,11 +13,15 @@ import (
 // If the other members can keep a leader without it, a node does not trust its
 // disk at all. It offers a new seat; the leader adds that as a learner, and once it
 // has caught up promotes it in place of the old one. A new seat has promised nothing,
-// so it can break no promise. If the node's disk has the old seat, the two never run
-// together, and the swap is one entry: a majority of the other voters commits it, and
-// meets every later majority. If not, the old seat may be alive on a host that was
-// given up for dead, and the swap takes joint consensus. Either way the voters are
-// never fewer than the replicas.
+// so it can break no promise. The voters are never fewer than the replicas, and there
+// are two ways to swap them:
+//
+//   - If the node's disk keeps the old seat's promises, both seats are one acceptor
+//     under two names. One entry swaps them, and at every step the node can stand in
+//     for a second one that is lost. A joint configuration would need both names at once.
+//   - If it does not, the old seat may be alive on a host that was given up for dead.
+//     Each could then make a majority with half of the others, so the swap takes joint
+//     consensus. The node has lost its data, so the cluster is not owed a second loss.
 //
 // If they cannot (all lost power, or one is dead), someone's disk has to count. The
 // node resumes the seat that has its vote, even from the middle of a swap, unless the
@@ -123,6 +127,10 @@ func (p *Peer) reviewSeat() {
 		p.resume(voter)
 	case voter == 0 && p.member == nil && p.search.leansOnPartner(known, p.Self.ID):
 		p.retakeSeat(known.Epoch)
+	case p.member == nil && granted == 0 && known != nil && known.Epoch >= p.Log.Standing().Mark.Epoch && p.search.forgotten(p.Self.ID):
+		if p.Log.Discard() {
+			p.Logger.Info("dropping the log, as this node is no longer a member of the sequencer")
+		}
 	}
 }
 
@@ -137,12 +145,15 @@ func (s *search) leansOnPartner(known *cluster.Map, self cluster.NodeID) bool {
 	return ok && e.seated && e.standing.Seat == partner && time.Since(s.leaderless) > stragglerWait
 }
 
-// voterOf returns a node's seat among the voters, or 0.
-func (s *search) voterOf(id cluster.NodeID) cluster.Seat {
-	if i := slices.IndexFunc(s.roll.voters, func(s cluster.Seat) bool { return s.Node() == id }); i >= 0 {
-		return s.roll.voters[i]
-	}
-	return 0
+func (s *search) voterOf(id cluster.NodeID) cluster.Seat { return seatOf(id, s.roll.voters) }
+
+// forgotten reports whether every voter has lately said that a node is not one of
+// them. Until then one might have to ask for its vote, or to learn from its log.
+func (s *search) forgotten(id cluster.NodeID) bool {
+	return len(s.roll.voters) > 0 && !slices.ContainsFunc(s.roll.voters, func(voter cluster.Seat) bool {
+		e, ok := s.echoes[voter.Node()]
+		return !ok || time.Since(e.at) > silentAfter || !e.follows || !slices.Equal(e.roll.voters, s.roll.voters) || voter.Node() == id
+	})
 }
 
 // countable is false while the node has a voter that it does not run, whatever the
@@ -159,7 +170,8 @@ func (p *Peer) countable() bool {
 // missesRoll reports whether the member has no leader to tell it that the voters
 // have changed. Until it knows, it would ask for the vote of a seat that nobody runs.
 func (m *member) missesRoll() bool {
-	return m.search.roll.index > m.applied.index && m.leader() == 0 && !slices.Equal(m.search.roll.voters, m.applied.voters())
+	return m.search.roll.index > m.applied.index && m.leader() == 0 &&
+		(m.applied.joint() || !slices.Equal(m.search.roll.voters, m.applied.voters()))
 }
 
 // keptSeats returns the seats whose promises the disk keeps, as far as anyone knows.

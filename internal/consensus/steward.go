@@ -96,10 +96,13 @@ func (o *office) tick() {
 // whether the map should wait for that step.
 func (o *office) reconfigure() bool {
 	status := o.raft.Status()
-	change := func(kind pb.ConfChangeType, seat uint64) bool {
+	propose := func(change pb.ConfChangeI) bool {
 		// Raft turns it into an empty entry if another is pending, and it is tried again.
-		_ = o.raft.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &seat})
+		_ = o.raft.ProposeConfChange(change)
 		return true
+	}
+	change := func(kind pb.ConfChangeType, seat uint64) bool {
+		return propose(&pb.ConfChange{Type: &kind, NodeId: &seat})
 	}
 	if !o.applied.grants(o.seat) && o.handOver() {
 		return true
@@ -121,25 +124,25 @@ func (o *office) reconfigure() bool {
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
 		case progress.IsLearner && progress.Match > 0 && progress.Match+2*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
-			return o.swapJointly(n.Seat) || change(pb.ConfChangeAddNode, uint64(n.Seat))
+			if r, ok := o.reports[n.ID]; ok && r.Node.Seat == n.Seat {
+				return propose(promotion(r.Report, o.applied.voters()))
+			}
 		}
 	}
 	return false
 }
 
-// swapJointly promotes a seat by joint consensus, and reports so, if the voter that
-// it replaces may still be running on another host; see seat.go.
-func (o *office) swapJointly(seat cluster.Seat) bool {
-	for _, old := range o.applied.voters() {
-		if old.Node() == seat.Node() && !slices.Contains(o.reports[seat.Node()].Kept, old) {
-			_ = o.raft.ProposeConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{ // as in reconfigure
-				{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(seat))},
-				{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},
-			}})
-			return true
-		}
+// promotion returns the change that makes a voter of the seat that r reports, in
+// place of any other of its node; see seat.go.
+func promotion(r *cluster.Report, voters []cluster.Seat) pb.ConfChangeI {
+	seat, old := uint64(r.Node.Seat), seatOf(r.Node.ID, voters)
+	if old == 0 || slices.Contains(r.Kept, old) {
+		return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat}
 	}
-	return false
+	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{
+		{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat},
+		{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},
+	}}
 }
 
 // canSpare reports whether a voter's node is to have no seat, and the others would
@@ -157,11 +160,6 @@ func (o *office) canSpare(seat cluster.Seat) bool {
 		}
 	}
 	return running > len(left)/2
-}
-
-func (o *office) running(seat cluster.Seat) bool {
-	r, ok := o.reports[seat.Node()]
-	return ok && r.Node.Seat == seat && time.Since(r.at) < silentAfter
 }
 
 // cutIndex returns the index up to which the log may be dropped. The log is the

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"log/slog"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -11,43 +12,48 @@ import (
 	"readgate/internal/raftlog"
 )
 
-// reconfigure applies an entry that changes the members.
+// reconfigure applies an entry that changes the members. A ConfChangeV2 goes into
+// a joint configuration or out of it. A ConfChange that promotes a seat also
+// removes any other voter of its node: that is the swap in one entry; see seat.go.
 func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
-	if e.GetType() == pb.EntryConfChange {
-		change := new(pb.ConfChange)
-		if err := proto.Unmarshal(e.GetData(), change); err != nil {
-			return err
-		}
-		a.conf, a.confIndex = node.ApplyConfChange(change), a.index
-		for _, id := range a.conf.GetVoters() {
-			if unseats(change, id) {
-				a.conf = node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
-			}
-		}
-		return nil
+	var change interface {
+		pb.ConfChangeI
+		proto.Message
+	} = new(pb.ConfChange)
+	if e.GetType() == pb.EntryConfChangeV2 {
+		change = new(pb.ConfChangeV2)
 	}
-	if e.GetType() == pb.EntryConfChangeV2 { // into a joint configuration, or out of it
-		change := new(pb.ConfChangeV2)
-		if err := proto.Unmarshal(e.GetData(), change); err != nil {
-			return err
+	if err := proto.Unmarshal(e.GetData(), change); err != nil {
+		return err
+	}
+	before := a.voters()
+	a.conf, a.confIndex = node.ApplyConfChange(change), e.GetIndex()
+	if single, ok := change.AsV1(); ok && single.GetType() == pb.ConfChangeAddNode {
+		promoted := cluster.Seat(single.GetNodeId())
+		if old := seatOf(promoted.Node(), before); old != 0 && old != promoted {
+			a.conf = node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))})
 		}
-		a.conf, a.confIndex = node.ApplyConfChange(change), a.index
-		return nil
 	}
 	return nil
 }
 
-// unseats reports whether a change promotes a seat in place of a voter; see seat.go.
-func unseats(change *pb.ConfChange, voter uint64) bool {
-	promoted := change.GetNodeId()
-	return change.GetType() == pb.ConfChangeAddNode && voter != promoted && cluster.Seat(voter).Node() == cluster.Seat(promoted).Node()
+// voters returns the voters as they will be once any joint swap is over.
+func (a *applied) voters() []cluster.Seat {
+	voters := make([]cluster.Seat, len(a.conf.GetVoters()))
+	for i, id := range a.conf.GetVoters() {
+		voters[i] = cluster.Seat(id)
+	}
+	slices.Sort(voters)
+	return voters
 }
 
-func (a *applied) voters() []cluster.Seat { return seats(a.conf.GetVoters()) }
+// joint reports whether the voters from before a swap still need a majority too.
+func (a *applied) joint() bool { return len(a.conf.GetVotersOutgoing()) > 0 }
 
-// votes reports whether seat is a voter that the map grants, with no swap half done.
+// votes reports whether the map grants seat, and it counts in every majority.
 func (a *applied) votes(seat cluster.Seat) bool {
-	return slices.Contains(a.conf.GetVoters(), uint64(seat)) && a.grants(seat) && len(a.conf.GetVotersOutgoing()) == 0
+	return a.grants(seat) && slices.Contains(a.conf.GetVoters(), uint64(seat)) &&
+		(!a.joint() || slices.Contains(a.conf.GetVotersOutgoing(), uint64(seat)))
 }
 
 func (a *applied) grants(seat cluster.Seat) bool {
@@ -55,58 +61,41 @@ func (a *applied) grants(seat cluster.Seat) bool {
 	return n != nil && n.Seat == seat
 }
 
-func seats(ids []uint64) []cluster.Seat {
-	out := make([]cluster.Seat, len(ids))
-	for i, id := range ids {
-		out[i] = cluster.Seat(id)
+// seatOf returns a node's seat among the voters, or 0. It never has two.
+func seatOf(id cluster.NodeID, voters []cluster.Seat) cluster.Seat {
+	if i := slices.IndexFunc(voters, func(s cluster.Seat) bool { return s.Node() == id }); i >= 0 {
+		return voters[i]
 	}
-	slices.Sort(out)
-	return out
+	return 0
 }
 
-// committedRoll returns the voters as of a log's commit index, without running Raft.
+// committedRoll returns the voters as of a log's commit index. It puts the changes
+// through a Raft node that is never stepped, and so says and stores nothing.
 func committedRoll(log *raftlog.Log) (roll, error) {
 	hard, conf, _ := log.InitialState() // these are in memory
 	next, _ := log.FirstIndex()
-	voters := conf.GetVoters()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: 1, Storage: log, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+	})
+	if err != nil {
+		return roll{}, err
+	}
+	a := &applied{conf: conf}
 	for next <= hard.GetCommit() {
 		entries, err := log.Entries(next, hard.GetCommit()+1, cutPointEveryBytes)
 		if err != nil {
 			return roll{}, err
 		}
 		for _, e := range entries {
-			next = e.GetIndex() + 1
-			change, err := voterChange(e)
-			if err != nil {
-				return roll{}, err
-			}
-			if change == nil {
+			if next = e.GetIndex() + 1; e.GetType() == pb.EntryNormal {
 				continue
 			}
-			voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == change.GetNodeId() || unseats(change, id) })
-			if change.GetType() == pb.ConfChangeAddNode {
-				voters = append(voters, change.GetNodeId())
+			if err := a.reconfigure(e, node); err != nil {
+				return roll{}, err
 			}
 		}
 	}
 	term, err := log.Term(hard.GetCommit())
-	return roll{hard.GetCommit(), term, seats(voters)}, err
-}
-
-// voterChange returns what an entry does to the voters, or nil. A joint swap comes
-// to the same as the promotion that it starts with.
-func voterChange(e *pb.Entry) (*pb.ConfChange, error) {
-	switch e.GetType() {
-	case pb.EntryConfChange:
-		change := new(pb.ConfChange)
-		return change, proto.Unmarshal(e.GetData(), change)
-	case pb.EntryConfChangeV2:
-		joint := new(pb.ConfChangeV2)
-		if err := proto.Unmarshal(e.GetData(), joint); err != nil || len(joint.GetChanges()) == 0 {
-			return nil, err
-		}
-		return &pb.ConfChange{Type: joint.GetChanges()[0].Type, NodeId: joint.GetChanges()[0].NodeId}, nil
-	default:
-		return nil, nil
-	}
+	return roll{hard.GetCommit(), term, a.voters()}, err
 }

@@ -35,3 +35,23 @@ func TestANodeMayBeLostAtAnyStepOfAnothersRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerMemberDropsItsLogAndCanSitAgain(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		leader, former, other := s.roles()
+		s.on(leader, "agent put plan one => accepted v1")
+		s.Crash(former)
+		time.Sleep(30 * time.Second) // its seat goes to the fourth node
+		s.Restart(former)
+		s.AwaitReady()
+		time.Sleep(time.Second)
+		if status := s.Nodes[former].Status(); status.Nodes[former].Sequencer || status.Usage.LogBytes != 0 {
+			t.Fatalf("it should have no seat and no log: %+v", status)
+		}
+
+		s.Crash(other)
+		time.Sleep(30 * time.Second)
+		s.Crash(leader)
+		s.on(former, "auditor get plan => v1 one", "auditor put plan two => accepted v2")
+	})
+}

@@ -190,6 +190,21 @@ func (l *Log) Compact(snapshot *pb.Snapshot) {
 	l.enqueue(write{snapshot: snapshot})
 }
 
+// Discard empties the log and gives up its seats, whose promises it no longer keeps.
+// It reports false if the log is empty already, or is still being written.
+func (l *Log) Discard() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.last() == 0 || l.writing || len(l.queue) > 0 {
+		return false
+	}
+	l.drop(0, len(l.slots))
+	l.snapshot, l.written, l.evicted = pb.EnsureSnapshot(nil), 0, 0
+	l.meta.seat, l.meta.former, l.meta.commit = 0, nil, 0
+	l.enqueue(write{discard: true, sync: true})
+	return true
+}
+
 func (l *Log) drop(from, to int) {
 	for _, s := range l.slots[from:to] {
 		l.bytes -= int64(s.bytes)

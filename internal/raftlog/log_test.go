@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -253,4 +255,33 @@ func TestLogWithAHoleIsDamaged(t *testing.T) {
 	if _, err := Open(env(disk), cacheBytes); !errors.Is(err, pebbledb.ErrDamaged) {
 		t.Fatal(err)
 	}
+}
+
+func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		l := mustOpen(t, disk)
+		defer l.Close()
+		l.TakeSeat(8, 3, []cluster.Seat{7})
+		for i := range uint64(300) {
+			appendDurably(l, []*pb.Entry{entry(i+1, 1, 9000)}, &pb.HardState{Term: new(uint64(1)), Commit: &i})
+		}
+		l.Compact(snapshotAt(5, 1))
+		synctest.Wait()
+		before, mark := l.db.Metrics().Total().TablesSize, l.Standing().Mark
+		if !l.Discard() || l.Discard() {
+			t.Error("it should discard once")
+		}
+		time.Sleep(time.Minute)
+		if left := l.db.Metrics().Total().TablesSize; left > cacheBytes || l.Bytes() != 0 {
+			t.Errorf("%d of %d bytes are left on disk, and %d in the log", left, before, l.Bytes())
+		}
+
+		after := mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+		defer after.Close()
+		hard, _, _ := after.InitialState()
+		if s := after.Standing(); s.LastIndex != 0 || hard.GetCommit() != 0 || s.Mark.Before(mark) || !slices.Equal(after.Seats(), []cluster.Seat{0}) {
+			t.Errorf("after a crash it has %+v, %v and the seats %v", s, hard, after.Seats())
+		}
+	})
 }

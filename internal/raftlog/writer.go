@@ -1,7 +1,10 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,6 +15,7 @@ import (
 
 // A write is a change that has been made in memory and awaits the disk.
 type write struct {
+	discard  bool // of the snapshot and all entries
 	snapshot *pb.Snapshot
 	entries  []*pb.Entry
 	sync     bool
@@ -69,7 +73,12 @@ func (l *Log) writeLoop() {
 func (l *Log) commit(writes []write, meta []byte, sync bool) error {
 	batch := l.db.NewBatch()
 	err := batch.Set(metaKey, meta, nil)
+	discarded := false
 	for _, w := range writes {
+		if w.discard {
+			discarded = true
+			err = errors.Join(err, batch.Delete(snapshotKey, nil), batch.DeleteRange(entryKey(0), entryKey(math.MaxUint64), nil))
+		}
 		if w.snapshot != nil {
 			err = errors.Join(err, set(batch, snapshotKey, w.snapshot),
 				batch.DeleteRange(entryKey(0), entryKey(w.snapshot.GetMetadata().GetIndex()+1), nil))
@@ -81,7 +90,17 @@ func (l *Log) commit(writes []write, meta []byte, sync bool) error {
 	if err == nil {
 		err = batch.Commit(&pebble.WriteOptions{Sync: sync})
 	}
+	if err == nil && discarded {
+		l.reclaim()
+	}
 	return errors.Join(err, batch.Close())
+}
+
+// reclaim frees the tables of a discarded log, which no later write would push out.
+func (l *Log) reclaim() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	_ = l.db.Compact(ctx, entryKey(0), entryKey(math.MaxUint64), false) // a failure of the disk has been reported
 }
 
 // set encodes m straight into the batch.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"reflect"
-	"slices"
 	"time"
 
 	"readgate"
@@ -82,11 +81,7 @@ func (w *world) auditDisks() {
 	}
 	for _, h := range w.hosts {
 		const idleLogBytes = 8 << 10
-		status := h.status()
-		u := status.Usage
-		if !slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == h.id && m.Sequencer }) {
-			u.LogBytes = 0 // a former member keeps the log as it left it
-		}
+		u := h.status().Usage
 		blobBytes := 2*(liveBytes+u.HistoryBytes) + 6*w.config.SegmentBytes
 		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > w.config.HistoryBytes || u.BlobBytes > blobBytes {
 			w.failf("%v has not come back within its budgets, or %d bytes of blobs: %+v", h, blobBytes, u)

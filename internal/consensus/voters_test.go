@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"readgate/internal/cluster"
+	"readgate/internal/pebbledb"
+	"readgate/internal/raftlog"
+)
+
+// Three founders' seats, and the one that node 2 takes when it restarts.
+var seat0, seat1, oldSeat, newSeat = cluster.NewSeat(0, 0), cluster.NewSeat(1, 0), cluster.NewSeat(2, 0), cluster.NewSeat(2, 1<<20)
+
+func TestOnlyADiskThatKeepsTheOldSeatSwapsInOneEntry(t *testing.T) {
+	voters := []cluster.Seat{seat0, seat1, oldSeat}
+	for name, c := range map[string]struct {
+		voters, kept []cluster.Seat
+		joint        bool
+	}{
+		"its own disk":  {voters, []cluster.Seat{oldSeat, newSeat}, false},
+		"another disk":  {voters, []cluster.Seat{newSeat}, true},
+		"no seat to go": {voters[:2], []cluster.Seat{newSeat}, false},
+	} {
+		change := promotion(&cluster.Report{Node: cluster.Node{ID: 2, Seat: newSeat}, Kept: c.kept}, c.voters)
+		if _, joint := change.AsV2().EnterJoint(); joint != c.joint {
+			t.Errorf("%s: got %v", name, change)
+		}
+	}
+}
+
+// swapLog returns node 0's log with node 2's swap in it, and the last entries not
+// known to have committed.
+func swapLog(t *testing.T, kept []cluster.Seat, uncommitted uint64) *raftlog.Log {
+	t.Helper()
+	log, err := raftlog.Open(pebbledb.Env{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}, 64<<10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	Found(log, 0, &cluster.Map{Epoch: 1, Nodes: []cluster.Node{{ID: 0, Seat: seat0}, {ID: 1, Seat: seat1}, {ID: 2, Seat: oldSeat}}})
+	changes := []pb.ConfChangeI{
+		&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(newSeat))},
+		promotion(&cluster.Report{Node: cluster.Node{ID: 2, Seat: newSeat}, Kept: kept}, []cluster.Seat{seat0, seat1, oldSeat}),
+	}
+	if kept == nil {
+		changes = append(changes, &pb.ConfChangeV2{}) // out of the joint configuration
+	}
+	var entries []*pb.Entry
+	index := GenesisIndex
+	for _, change := range changes {
+		kind, data, err := pb.MarshalConfChange(change)
+		if err != nil {
+			t.Fatal(err)
+		}
+		index++
+		entries = append(entries, &pb.Entry{Type: &kind, Index: new(index), Term: new(uint64(1)), Data: data})
+	}
+	log.Append(nil, entries, &pb.HardState{Term: new(uint64(1)), Commit: new(index - uncommitted)}, func() {})
+	return log
+}
+
+func TestTheRollFollowsEitherSwap(t *testing.T) {
+	for name, c := range map[string]struct {
+		kept        []cluster.Seat
+		uncommitted uint64
+		want        cluster.Seat
+	}{
+		"before one entry": {[]cluster.Seat{oldSeat}, 1, oldSeat},
+		"after it":         {[]cluster.Seat{oldSeat}, 0, newSeat},
+		"before a joint":   {nil, 2, oldSeat},
+		"during it":        {nil, 1, newSeat},
+		"after a joint":    {nil, 0, newSeat},
+	} {
+		got, err := committedRoll(swapLog(t, c.kept, c.uncommitted))
+		if err != nil || !slices.Equal(got.voters, []cluster.Seat{seat0, seat1, c.want}) {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+	}
+}
+
+// The new seat is ready once it knows that the swap is over, and the leader may then
+// be lost. A member that does not know would ask for the old seat's vote for ever.
+func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
+	log := swapLog(t, nil, 1)
+	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
+	p.beginSearch()
+	p.sit(0)
+	p.member.advance()
+	if !p.member.applied.joint() || !p.Voting() {
+		t.Fatalf("it should vote, in a joint configuration: %v", p.member.applied.conf)
+	}
+
+	p.hear(&echo{from: 2, roll: roll{log.Standing().LastIndex, 1, []cluster.Seat{seat0, seat1, newSeat}}})
+	p.reviewSeat()
+	if p.member.advance(); p.member.applied.joint() {
+		t.Errorf("it still needs the old seat: %v", p.member.applied.conf)
+	}
+}
+
+func TestALogIsKeptUntilEveryVoterDoesWithoutIt(t *testing.T) { synctest.Test(t, testForgotten) }
+
+func testForgotten(t *testing.T) {
+	voters, earlier := []cluster.Seat{seat0, seat1}, []cluster.Seat{seat0, seat1, oldSeat}
+	for name, c := range map[string]struct {
+		second *echo
+		want   bool
+	}{
+		"both know":         {&echo{from: 1, follows: true, roll: roll{9, 1, voters}}, true},
+		"one does not":      {&echo{from: 1, follows: true, roll: roll{8, 1, earlier}}, false},
+		"one has no leader": {&echo{from: 1, roll: roll{9, 1, voters}}, false},
+		"one is silent":     {&echo{from: 3, follows: true, roll: roll{9, 1, voters}}, false},
+	} {
+		p := &Peer{Config: Config{Log: swapLog(t, nil, 0)}}
+		p.beginSearch()
+		p.hear(&echo{from: 0, follows: true, roll: roll{9, 1, voters}})
+		p.hear(c.second)
+		if got := p.search.forgotten(2); got != c.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
