@@ -2,6 +2,9 @@ package main
 
 // plants are bugs that the simulation has to find.
 var plants = map[string][]edit{
+	"swap-beside-a-twin": { // in one entry, though the old seat may be running on another host
+		{consensusPackage, "old == 0 || slices.Contains(r.Kept, old)", "true"},
+	},
 	"skipped-read-record": {
 		after(sessionPackage, "version readgate.Position, read *event.Read) {\n", "if at%16 == 0 { return }\n"),
 	},

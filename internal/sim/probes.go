@@ -38,6 +38,8 @@ var probes = []probe{
 	{"snapshot sent", consensusPackage, "if msg.GetType() == pb.MsgSnap {\n"},
 	{"leader elected", consensusPackage, "func openOffice(m *member) *office {\n"},
 	{"new seat taken", consensusPackage, "func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {\n"},
+	{"joint swap proposed", consensusPackage, "NodeId: &seat}\n\t}\n"},
+	{"former member's log dropped", consensusPackage, "if p.Log.Discard() {\n"},
 	{"old seat resumed", consensusPackage, "func (p *Peer) resume(seat cluster.Seat) {\n"},
 	{"old disk noticed", consensusPackage, ".Mark.Before(e.yours) {\n"},
 	{"damaged files set aside", "readgate/internal/node", "aside := files.PathJoin(dir, setAsideDir)\n"},

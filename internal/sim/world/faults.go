@@ -35,6 +35,7 @@ var faults = []fault{
 	{"empty disk", func(w *world) { w.loseDisks((*host).wipe) }},
 	{"old disk", func(w *world) { w.loseDisks((*host).rewind) }},
 	{"gone for good", (*world).loseHost},
+	{"replaced host comes back", (*world).replaceHost},
 	{"join", (*world).join},
 	{"remove", (*world).remove},
 }
@@ -185,10 +186,13 @@ func (w *world) partition() {
 	w.net.Heal()
 }
 
+// maxStraggle is the longest that a message can be overtaken for.
+const maxStraggle = 5 * time.Second
+
 func (w *world) degradeNetwork() {
 	c := memnet.Conditions{
 		Delay: spread(100*time.Microsecond, 100*time.Millisecond), Jitter: spread(100*time.Microsecond, 100*time.Millisecond),
-		Loss: pick(0, 0.02, 0.3), Duplicate: pick(0, 0.05, 0.5), Reorder: pick(0, 0.05, 0.5), Straggle: spread(time.Millisecond, 5*time.Second),
+		Loss: pick(0, 0.02, 0.3), Duplicate: pick(0, 0.05, 0.5), Reorder: pick(0, 0.05, 0.5), Straggle: spread(time.Millisecond, maxStraggle),
 	}
 	if h := w.victim(); chance(0.5) {
 		w.logf("the network has %+v", c)

@@ -2,8 +2,11 @@ package world
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/node"
 )
@@ -11,7 +14,7 @@ import (
 // loseHost ends a host for good. The cluster has to do without it by itself.
 func (w *world) loseHost() {
 	h := w.loser()
-	if h == nil || w.settings.Replicas == 2 {
+	if h == nil || w.settings.Replicas == 2 || w.twinned {
 		return
 	}
 	w.logf("%v is gone for good", h)
@@ -43,6 +46,59 @@ func (w *world) doesWithout(h *host) bool {
 	})
 }
 
+// replaceHost gives up a host that is only cut off, and starts a twin with its number,
+// on an empty disk or an old copy. The first comes back, often just as the twin gets
+// its vote, and each keeps some of the other hosts. In the end one of them is turned off.
+func (w *world) replaceHost() {
+	if w.spare() <= 0 || w.settings.Replicas == 2 || w.twinned || w.leaving {
+		return
+	}
+	w.twinned = true
+	w.missing++ // whichever has the number lacks what the other was given
+	h := pick(w.hosts...)
+	others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
+	twin := &host{world: w, id: h.id, name: w.unique(h.name + "-twin"), disk: disk{files: vfs.NewCrashableMem()}, images: h.images}
+	w.logf("%v is cut off, and replaced by %v", h, twin)
+	w.hosts = append(w.hosts, twin)
+	w.separate([]*host{h}, append(slices.Clone(others), twin))
+	pick(twin.wipe, twin.rewind)()
+	twin.start()
+
+	select {
+	case <-w.swapped:
+		time.Sleep(pick(0, 0, spread(10*time.Microsecond, 100*time.Millisecond)))
+	case <-time.After(pick(span(), 10*time.Second, 10*time.Second)):
+	}
+	w.net.Heal()
+	others = some(len(others), others)
+	half := (len(others) + rand.IntN(2)) / 2
+	w.separate(append([]*host{h}, others[:half]...), append([]*host{twin}, others[half:]...))
+	time.Sleep(2*time.Second + span())
+	w.logf("the network is whole")
+	w.net.Heal()
+	time.Sleep(span())
+
+	pair := some(2, []*host{h, twin})
+	w.logf("%v is turned off, and %v stays", pair[0], pair[1])
+	w.retire(pair[0])
+	w.reach("two hosts had one number")
+	go func() {
+		time.Sleep(2 * maxStraggle) // until then the other's reports may yet take the number back
+		pair[1].lost, w.twinned = true, false
+		w.missing--
+	}()
+}
+
+// separate cuts all paths between two groups of hosts.
+func (w *world) separate(one, other []*host) {
+	w.logf("%v are cut off from %v", one, other)
+	for _, a := range one {
+		for _, b := range other {
+			w.net.Partition([]string{a.name}, []string{b.name})
+		}
+	}
+}
+
 const maxHosts = 8
 
 func (w *world) join() {
@@ -54,7 +110,7 @@ func (w *world) join() {
 // remove takes a node out as an operator would, and turns it off once it has left.
 func (w *world) remove() {
 	h := w.victim()
-	if w.leaving || len(w.hosts)-w.settings.Replicas/2 <= w.settings.Replicas {
+	if w.leaving || w.twinned || len(w.hosts)-w.settings.Replicas/2 <= w.settings.Replicas {
 		return // too few might be left to take its place
 	}
 	w.logf("%v is to be removed", h)

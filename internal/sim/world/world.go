@@ -37,6 +37,7 @@ type world struct {
 	// missing counts the hosts that are gone for good and not yet made up for.
 	missing int
 	leaving bool // a removal is under way
+	twinned bool // two hosts have one number, or have had until lately
 
 	stopping   bool // the agents are to finish
 	background sync.WaitGroup
@@ -51,7 +52,8 @@ type world struct {
 	began     time.Time
 	trace     bool
 	logger    *slog.Logger
-	logged    chan struct{}
+	logged    chan struct{} // is told of each line that a node logs
+	swapped   chan struct{} // and of each change of voters
 	reached   map[string]int
 }
 
@@ -60,7 +62,7 @@ func run(seed uint64, trace bool) {
 	seedRuntime(seed)
 	w := &world{
 		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
-		trace: trace, logged: make(chan struct{}), reached: map[string]int{},
+		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{},
 	}
 	w.logger = w.newLogger()
 	w.logf("seed %d: %v", seed, &w.scenario)
@@ -203,11 +205,18 @@ func (w *world) Write(line []byte) (int, error) {
 		return len(line), nil
 	}
 	w.logf("%s", line)
-	select {
-	case w.logged <- struct{}{}:
-	default:
+	if tell(w.logged); bytes.Contains(line, []byte("voters have changed")) {
+		tell(w.swapped)
 	}
 	return len(line), nil
+}
+
+// tell wakes one goroutine that is waiting on c, if there is any.
+func tell(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 func (w *world) newLogger() *slog.Logger {
