@@ -68,9 +68,12 @@ func (o *office) health() map[cluster.NodeID]cluster.Health {
 	return health
 }
 
+// silent returns the nodes that others should not wait for. A new leader knows some
+// from when it followed, and above all the leader whose silence got it elected.
 func (o *office) silent() (nodes []cluster.NodeID) {
 	for _, n := range o.current.Nodes {
-		if o.healthOf(n.ID).Silent > silentAfter {
+		health, last := o.healthOf(n.ID), o.addresses[n.ID].at
+		if health.Silent > silentAfter || health.Report == nil && !last.IsZero() && time.Since(last) > leaseTicks*tickEvery {
 			nodes = append(nodes, n.ID)
 		}
 	}

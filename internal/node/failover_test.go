@@ -72,6 +72,28 @@ func TestLosingTheLeaderDelaysByAtMost700ms(t *testing.T) {
 	}
 }
 
+// A leader tells gateways of a commit before its followers know. If it stops just
+// then, every replica that runs is behind what the gateways ask for.
+func TestALeaderThatStopsInMidRoundCostsOnlyTheElection(t *testing.T) {
+	for offset := range 6 {
+		t.Run(fmt.Sprint("after ", offset, " hops"), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+				leader, a, b := s.roles()
+				wait := s.longestWait(leader, func() {
+					time.Sleep(time.Duration(offset) * hop)
+					s.Net.Cut(nodetest.Address(leader), nodetest.Address(a))
+					s.Net.Cut(nodetest.Address(leader), nodetest.Address(b))
+					time.Sleep(3 * hop)
+					s.Net.Pause(nodetest.Address(leader))
+				})
+				if wait > 450*time.Millisecond {
+					s.t.Errorf("a request took %v", wait)
+				}
+			})
+		})
+	}
+}
+
 // A request may still wait out one hedge for each replica that it asks.
 func TestLosingAFollowerPausesNobody(t *testing.T) {
 	for name, lose := range losses {

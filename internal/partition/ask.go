@@ -122,14 +122,12 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 	defer func() { s.RPC.Forget(calls...) }()
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
-	failure := error(ErrNotHere)
+	failure, asked := error(ErrNotHere), time.Time{}
 	for failed := 0; failed < len(sources); {
 		if len(calls) < len(sources) {
-			calls = append(calls, s.RPC.Go(sources[len(calls)], kind, q, replies))
-			if timer.Reset(hedgeAfter); len(calls) == len(sources) {
-				timer.Reset(roundPatience)
-			}
+			calls, asked = append(calls, s.RPC.Go(sources[len(calls)], kind, q, replies)), time.Now()
 		}
+		timer.Reset(hedgeAfter)
 		select {
 		case reply := <-replies:
 			err := reply.Into(answer)
@@ -140,7 +138,8 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 				failure = err
 			}
 		case <-timer.C:
-			if len(calls) == len(sources) {
+			// One that was behind may have caught up, while the last has fallen silent.
+			if len(calls) == len(sources) && (time.Since(asked) >= roundPatience || len(s.sources(partition, true)) < len(sources)) {
 				return failure
 			}
 		case <-ctx.Done():
