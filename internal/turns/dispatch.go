@@ -12,7 +12,7 @@ func (q *Queues) dispatch(now time.Time) {
 		if w := h.waiter; w != nil {
 			for _, claims := range [][]*shard{w.writes, w.reads} {
 				for _, s := range claims {
-					s.ahead, s.lanes, s.wanted, s.spared = 0, 0, false, false
+					s.ahead, s.filling, s.wanted, s.spared = 0, false, false, false
 				}
 			}
 		}
@@ -28,8 +28,13 @@ func (q *Queues) dispatch(now time.Time) {
 			return answer, true
 		}
 		if h.Step == Reading {
-			if free = w.admit(now, h.Patience) || late; free && w.phase == rejected {
+			if free = w.admit(now, h) || late; free && w.phase == rejected {
 				w.phase = thinking
+			}
+			if free {
+				for _, s := range w.writes {
+					s.spend(1)
+				}
 			}
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that
@@ -64,7 +69,7 @@ func (q *Queues) release(decide func(*hold) (answer Answer, free bool)) {
 func (q *Queues) obstacles(writes []string) (a Answer) {
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
-			if a.Guarded = a.Guarded || s.guards > 0; len(s.writers) > 0 {
+			if a.Guarded = a.Guarded || s.guards > 0; len(s.writers) > 0 && !(openHeats && s.inHeat()) {
 				a.Reserved = append(a.Reserved, name)
 			}
 		}
@@ -74,12 +79,14 @@ func (q *Queues) obstacles(writes []string) (a Answer) {
 
 // admit reports whether a waiter's read may be served, and begins its turn if it
 // deserves one.
-func (w *waiter) admit(now time.Time, patience time.Duration) bool {
-	lanes := w.lanes(patience)
-	if lanes > 1 && w.writes[0].lanes > 0 {
-		w.writes[0].lanes--
-		w.begin(now, nil, true)
-		return true
+func (w *waiter) admit(now time.Time, h *hold) bool {
+	races := w.races(h.Patience)
+	if races {
+		s := w.writes[0]
+		if s.filling && (s.credit >= 1 || dueJoin && h.deadline.Sub(now) < s.pace()) || lateJoin && s.inHeat() && s.credit >= 1 {
+			w.begin(now, nil, true)
+			return true
+		}
 	}
 	var guards []*shard
 	if w.starving(now) {
@@ -89,8 +96,8 @@ func (w *waiter) admit(now time.Time, patience time.Duration) bool {
 		slices.ContainsFunc(guards, func(s *shard) bool { return len(s.writers) > 0 || s.spared && s.guards == 0 })
 	if !blocked {
 		if w.deserves(now) {
-			if w.begin(now, guards, lanes > 1); lanes > 1 {
-				w.writes[0].lanes = lanes - 1
+			if w.begin(now, guards, races); races {
+				w.writes[0].filling = true
 			}
 		}
 		return true

@@ -1,32 +1,49 @@
 package turns
 
-import "time"
-
-// A heat is a turn that the oldest few waiters share, and the quickest wins. A shard
-// then moves at nearly the speed of a free race, for an attempt in each lane.
-const (
-	// attemptBudget is the most attempts for each accept that heats may bring about.
-	attemptBudget = 7
-	maxLanes      = 6
-	// After maxHeats a waiter goes alone.
-	maxHeats = 10
-	// Whoever lets reads be held for longer than patient cares most about attempts.
-	patient = 5 * time.Second
+import (
+	"os"
+	"strconv"
+	"time"
 )
 
-// lanes returns how many may share a turn with the waiter, itself included, given
-// how long reads can be held. With 1 it goes alone.
-func (w *waiter) lanes(patience time.Duration) int {
-	if len(w.writes) != 1 || len(w.reads) > 0 || w.heats >= maxHeats || patience > patient {
-		return 1
+func knob(name string, usual float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
+		return v
+	}
+	return usual
+}
+
+// The designs under trial.
+var (
+	attemptBudget = knob("BUDGET", 7)
+	openHeats     = knob("OPEN", 1) > 0
+	dueJoin       = knob("DUE", 1) > 0
+	lateJoin      = knob("LATE", 0) > 0
+	slowHeats     = knob("SLOWHEATS", 0) > 0
+	overdueRounds = knob("ROUNDS", 1.75)
+	slowWait      = knob("SLOWWAIT", 0) > 0
+	slack         = knob("SLACK", 0)
+)
+
+// Whoever lets reads be held for longer than patient cares most about attempts.
+const patient = 5 * time.Second
+
+func (w *waiter) overdue() bool {
+	s := w.writes[0]
+	return float64(s.accepts-w.joinedAt) > overdueRounds*float64(s.queue)+slack
+}
+
+// races reports whether the waiter's turns are heats, given how long reads can be held.
+func (w *waiter) races(patience time.Duration) bool {
+	if len(w.writes) != 1 || len(w.reads) > 0 || patience > patient {
+		return false
 	}
 	s := w.writes[0]
-	// A slow waiter would never win, and turns that outlast a hold find few to share them.
-	if !s.crowded || w.think > 2*s.pace() || s.pace() > patience {
-		return 1
-	}
-	// Each turn sees these attempts anyway: a newcomer's first, and those of waiters
-	// whose two holds have run out.
-	forced := 1 + int(time.Duration(s.claims)*s.pace()/(s.pace()+2*patience))
-	return max(1, min(attemptBudget-forced, maxLanes))
+	return s.crowded && !w.overdue() && (slowWait || w.think <= 2*s.pace()) && (slowHeats || s.pace() <= patience)
 }
+
+func (s *shard) spend(attempts float64) {
+	s.credit = max(min(s.credit-attempts, attemptBudget), -float64(s.queue))
+}
+
+func (s *shard) inHeat() bool { return len(s.writers) > 0 && s.writers[0].shared }

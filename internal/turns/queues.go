@@ -131,6 +131,7 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	w.reads = q.claim(reads, w.writes)
 	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
 		w.joinedAt = w.writes[0].accepts
+		w.writes[0].spend(1)
 	}
 	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
 	return w
@@ -143,6 +144,9 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 	// Whoever else has a turn on those shards, or waits to write one, is stale now.
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
+			if s.spend(-attemptBudget); w == nil {
+				s.spend(1)
+			}
 			for s.accepts++; len(s.writers) > 0; {
 				s.writers[0].end(now)
 			}
@@ -229,6 +233,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for name, s := range q.shards {
+		s.queue = s.crowd
 		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
 		if s.crowded || s.hot || s.taken() {
 			hot = append(hot, name)

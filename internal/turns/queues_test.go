@@ -216,7 +216,7 @@ func TestAHeatEndsWithItsFirstAccept(t *testing.T) {
 	s.patience = 3 * time.Second
 	s.crowd("w", 20, "plan")
 	var reads []*reply
-	for i := range 2 + maxLanes {
+	for i := range 2 + 6 {
 		reads = append(reads, s.read(fmt.Sprint("w", i), "plan"))
 	}
 	s.want("+-------", reads...)
@@ -288,7 +288,7 @@ func FuzzQueues(f *testing.F) {
 			replies = append(replies, s.send(kind, fmt.Sprint(step[1]%32), shards(step[2]), shards(step[2]>>3)))
 			s.pass(time.Duration(step[0]/240) * reviewEvery)
 			for _, shard := range s.shards {
-				if len(shard.writers) > maxLanes || len(shard.writers) > 0 && shard.guards > 0 {
+				if len(shard.writers) > 6 || len(shard.writers) > 0 && shard.guards > 0 {
 					t.Fatalf("shard %+v", shard)
 				}
 			}

@@ -49,7 +49,6 @@ type waiter struct {
 	phase          phase
 	losses, wasted int
 	joinedAt       int           // the accepts of its first shard when it joined
-	heats          int           // turns that it has shared
 	returned       bool          // it has tried again, so it is no passer-by
 	think          time.Duration // the longest seen
 	joined, seen   time.Time
@@ -78,12 +77,14 @@ type shard struct {
 	awaited *waiter
 
 	turns, lapses, accepts int
+	queue                  int
+	credit                 float64
 
 	// Scratch for one pass over the waiters or the holds.
 	crowd, ahead   int
 	hot            bool
 	wanted, spared bool
-	lanes          int // that are left in a heat which is being filled
+	filling        bool
 }
 
 func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
@@ -133,7 +134,7 @@ func (w *waiter) awaitable(now time.Time) bool {
 		return false
 	}
 	s := w.writes[0]
-	return s.crowded && s.accepts-w.joinedAt > s.claims*3/2 && w.think <= 2*s.pace() && now.Sub(w.seen) < w.lease()
+	return s.crowded && w.overdue() && w.think <= 2*s.pace() && now.Sub(w.seen) < w.lease()
 }
 
 // guardable reports whether a turn that began now could guard the waiter's reads.
@@ -147,9 +148,6 @@ func (w *waiter) guardable(now time.Time) bool {
 // begin gives the waiter its turn on all of its shards.
 func (w *waiter) begin(now time.Time, guards []*shard, shared bool) {
 	w.phase, w.until, w.guards, w.shared = holding, now.Add(w.lease()), guards, shared
-	if shared {
-		w.heats++
-	}
 	for _, s := range w.writes {
 		s.writers = append(s.writers, w)
 		s.turns++
