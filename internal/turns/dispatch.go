@@ -39,7 +39,7 @@ func (q *Queues) dispatch(now time.Time) {
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that
 			// follows it can be held for the rest of the wait.
-			free = late || w.expectedWait() < h.Patience/2
+			free = late || w.expectedWait() < time.Duration(float64(h.Patience)/nearShare)
 		}
 		for _, s := range w.writes {
 			s.ahead++

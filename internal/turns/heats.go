@@ -22,6 +22,10 @@ var (
 	slowHeats     = knob("SLOWHEATS", 0) > 0
 	overdueRounds = knob("ROUNDS", 1.75)
 	slowWait      = knob("SLOWWAIT", 0) > 0
+	flat          = knob("FLAT", 0)
+	saving        = knob("SAVING", 0)
+	floor         = knob("FLOOR", 1)
+	nearShare     = knob("NEAR", 2)
 	slack         = knob("SLACK", 0)
 )
 
@@ -43,7 +47,7 @@ func (w *waiter) races(patience time.Duration) bool {
 }
 
 func (s *shard) spend(attempts float64) {
-	s.credit = max(min(s.credit-attempts, attemptBudget), -float64(s.queue))
+	s.credit = max(min(s.credit-attempts, attemptBudget-flat+saving), -floor*float64(s.queue))
 }
 
 func (s *shard) inHeat() bool { return len(s.writers) > 0 && s.writers[0].shared }

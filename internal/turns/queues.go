@@ -131,7 +131,7 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	w.reads = q.claim(reads, w.writes)
 	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
 		w.joinedAt = w.writes[0].accepts
-		w.writes[0].spend(1)
+		w.writes[0].spend(1 - flat)
 	}
 	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
 	return w
@@ -144,8 +144,8 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 	// Whoever else has a turn on those shards, or waits to write one, is stale now.
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
-			if s.spend(-attemptBudget); w == nil {
-				s.spend(1)
+			if s.spend(flat - attemptBudget); w == nil {
+				s.spend(1 - flat)
 			}
 			for s.accepts++; len(s.writers) > 0; {
 				s.writers[0].end(now)
