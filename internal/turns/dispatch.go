@@ -97,7 +97,13 @@ func (w *waiter) admit(now time.Time, h *hold) bool {
 	if !blocked {
 		if w.deserves(now) {
 			if w.begin(now, guards, races); races {
-				w.writes[0].filling = true
+				s := w.writes[0]
+				s.filling = true
+				if freeHolds >= 0 {
+					s.credit = max(1, attemptBudget-1-max(0, float64(time.Duration(s.queue)*s.pace()/max(h.Patience, 1))-freeHolds))
+				} else if formula {
+					s.credit = max(1, attemptBudget-1-float64(int(slope*float64(s.queue)*float64(s.pace())/float64(s.pace()+2*h.Patience))))
+				}
 			}
 		}
 		return true

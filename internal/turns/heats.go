@@ -26,6 +26,11 @@ var (
 	saving        = knob("SAVING", 0)
 	floor         = knob("FLOOR", 1)
 	nearShare     = knob("NEAR", 2)
+	formula       = knob("FORMULA", 0) > 0
+	present       = knob("PRESENT", 0) > 0
+	slope         = knob("SLOPE", 1)
+	freeHolds     = knob("FREE", -1)
+	awaitAll      = knob("AWAITALL", 0) > 0
 	slack         = knob("SLACK", 0)
 )
 
@@ -47,6 +52,10 @@ func (w *waiter) races(patience time.Duration) bool {
 }
 
 func (s *shard) spend(attempts float64) {
+	if formula {
+		s.credit -= max(0, attempts)
+		return
+	}
 	s.credit = max(min(s.credit-attempts, attemptBudget-flat+saving), -floor*float64(s.queue))
 }
 

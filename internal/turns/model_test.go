@@ -145,6 +145,9 @@ func TestModel(t *testing.T) {
 		{"skewed", []kind{{300, think, 0, true}}, 1, false, 5 * s, 90 * s},
 		{"mixed", []kind{{280, think, 0, false}, {10, 20 * think, 0, false}, {10, think, .3, false}}, 1, false, 10 * s, 120 * s},
 		{"moving", []kind{{300, think, 0, false}}, 3, true, 5 * s, 90 * s},
+		{"n100", []kind{{100, think, 0, false}}, 1, false, 5 * s, 60 * s},
+		{"n200", []kind{{200, think, 0, false}}, 1, false, 5 * s, 60 * s},
+		{"fourteen", []kind{{14, 100 * think, 0, false}}, 1, false, 30 * s, 400 * s},
 		{"twenty", []kind{{20, think, 0, false}}, 1, false, 5 * s, 40 * s},
 		{"slow", []kind{{40, 100 * think, 0, false}}, 1, false, 30 * s, 1500 * s},
 	} {

@@ -215,11 +215,16 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for _, s := range q.shards {
-		s.crowd, s.hot, s.awaited = 0, false, nil
+		s.crowd, s.present, s.hot, s.awaited = 0, 0, false, nil
 	}
 	// Sessions that gave up, or won unnoticed, must not fill the queues.
 	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
 	for _, w := range q.waiters {
+		if w.phase == holding || now.Sub(w.seen) < max(minActive, w.lease()) {
+			for _, s := range w.writes {
+				s.present++
+			}
+		}
 		switch {
 		case w.phase == holding && !now.Before(w.until):
 			for _, s := range slices.Concat(w.writes, w.guards) {
@@ -233,7 +238,11 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for name, s := range q.shards {
-		s.queue = s.crowd
+		if !present {
+			s.queue = s.crowd
+		} else {
+			s.queue = s.present
+		}
 		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
 		if s.crowded || s.hot || s.taken() {
 			hot = append(hot, name)

@@ -81,10 +81,10 @@ type shard struct {
 	credit                 float64
 
 	// Scratch for one pass over the waiters or the holds.
-	crowd, ahead   int
-	hot            bool
-	wanted, spared bool
-	filling        bool
+	crowd, present, ahead int
+	hot                   bool
+	wanted, spared        bool
+	filling               bool
 }
 
 func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
@@ -130,7 +130,7 @@ func (w *waiter) starving(now time.Time) bool {
 
 // awaitable reports whether its shard should stand idle for the waiter, for about a turn.
 func (w *waiter) awaitable(now time.Time) bool {
-	if len(w.writes) != 1 || w.shared || w.phase == holding {
+	if len(w.writes) != 1 || w.shared && !awaitAll || w.phase == holding {
 		return false
 	}
 	s := w.writes[0]
