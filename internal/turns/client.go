@@ -15,6 +15,7 @@ import (
 const (
 	// workMargin is kept back from a deadline for the read or the commit itself. It
 	// is enough to ride out a failover. A rejection has only to be written.
+	workMargin   = time.Second
 	answerMargin = 50 * time.Millisecond
 	// overdue is how long after its patience a request waits for the keeper.
 	overdue = 2 * reviewEvery
@@ -26,8 +27,6 @@ const (
 	// loses only on what it reads. Most such losses are bad luck, and there are many.
 	readerStreak = 3
 )
-
-var workMargin = time.Duration(knob("MARGIN", 1) * float64(time.Second))
 
 // A Client is one gateway's end. It is safe for concurrent use. None of its waits
 // can fail: if the keeper does not answer, the request goes ahead.

@@ -146,7 +146,7 @@ func TestThreeHundredWriters(t *testing.T) {
 				w.Errorf("hot shards: %+v, %v", hot, err)
 			}
 		})
-		w.expect(8, think*10/7, 2*300*think)
+		w.expect(7, think, 2*300*think)
 
 		time.Sleep(5 * time.Second)
 		if hot, err := w.gateways[1].HotShards(w.Context()); err != nil || len(hot) != 0 {
@@ -169,6 +169,14 @@ func TestASlowThinkerGetsThroughWithinTwoRounds(t *testing.T) {
 		time.Sleep(time.Second)
 		w.writers("slow", 1, 20*think, time.Nanosecond, thePlan)
 		w.expect(8, think*10/7, 2*(100*think+20*think))
+	})
+}
+
+func TestSlowThinkersAmongThreeHundredWriters(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.writers("quick", 290, think, time.Minute, thePlan)
+		w.writers("slow", 10, 20*think, time.Minute, thePlan)
+		w.expect(8, think*10/7, 2*(290*think+10*20*think))
 	})
 }
 

@@ -28,18 +28,14 @@ func (q *Queues) dispatch(now time.Time) {
 			return answer, true
 		}
 		if h.Step == Reading {
-			if free = w.admit(now, h) || late; free && w.phase == rejected {
+			if free = h.admit(now) || late; free && w.phase == rejected {
 				w.phase = thinking
-			}
-			if free {
-				for _, s := range w.writes {
-					s.spend(1)
-				}
 			}
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that
-			// follows it can be held for the rest of the wait.
-			free = late || w.expectedWait() < time.Duration(float64(h.Patience)/nearShare)
+			// follows it can be held for the rest of the wait. That may be much longer
+			// than expected, as the oldest do not win every heat.
+			free = late || w.expectedWait() < h.Patience/4
 		}
 		for _, s := range w.writes {
 			s.ahead++
@@ -69,7 +65,7 @@ func (q *Queues) release(decide func(*hold) (answer Answer, free bool)) {
 func (q *Queues) obstacles(writes []string) (a Answer) {
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
-			if a.Guarded = a.Guarded || s.guards > 0; len(s.writers) > 0 && !(openHeats && s.inHeat()) {
+			if a.Guarded = a.Guarded || s.guards > 0; s.reserved() {
 				a.Reserved = append(a.Reserved, name)
 			}
 		}
@@ -79,14 +75,13 @@ func (q *Queues) obstacles(writes []string) (a Answer) {
 
 // admit reports whether a waiter's read may be served, and begins its turn if it
 // deserves one.
-func (w *waiter) admit(now time.Time, h *hold) bool {
+func (h *hold) admit(now time.Time) bool {
+	w := h.waiter
 	races := w.races(h.Patience)
-	if races {
-		s := w.writes[0]
-		if s.filling && (s.credit >= 1 || dueJoin && h.deadline.Sub(now) < s.pace()) || lateJoin && s.inHeat() && s.credit >= 1 {
-			w.begin(now, nil, true)
-			return true
-		}
+	if races && w.writes[0].joins(h.deadline.Sub(now)) {
+		w.writes[0].lanes--
+		w.begin(now, nil, true)
+		return true
 	}
 	var guards []*shard
 	if w.starving(now) {
@@ -98,12 +93,7 @@ func (w *waiter) admit(now time.Time, h *hold) bool {
 		if w.deserves(now) {
 			if w.begin(now, guards, races); races {
 				s := w.writes[0]
-				s.filling = true
-				if freeHolds >= 0 {
-					s.credit = max(1, attemptBudget-1-max(0, float64(time.Duration(s.queue)*s.pace()/max(h.Patience, 1))-freeHolds))
-				} else if formula {
-					s.credit = max(1, attemptBudget-1-float64(int(slope*float64(s.queue)*float64(s.pace())/float64(s.pace()+2*h.Patience))))
-				}
+				s.filling, s.lanes = true, s.width(h.Patience)-1
 			}
 		}
 		return true

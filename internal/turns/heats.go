@@ -1,62 +1,47 @@
 package turns
 
-import (
-	"os"
-	"strconv"
-	"time"
+import "time"
+
+// A heat is a turn that several waiters share, and the quickest wins. It reserves
+// nothing, and only gives them all a fresh version at the same moment.
+//
+// Its lanes go to the oldest waiters, at the price of an attempt each. It also takes
+// every read whose hold is about to run out. Those attempts would be made anyway,
+// and begun in the middle of a turn they would be sure to lose.
+const (
+	maxLanes = 7
+	// Heats have maxLanes while a round of the queue fits in freeHolds of a read.
+	freeHolds = 2
+	// Whoever lets reads be held for longer than patient cares most about attempts.
+	patient = 5 * time.Second
 )
 
-func knob(name string, usual float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return v
-	}
-	return usual
+// races reports whether the waiter's turn is a heat, given how long reads can be held.
+func (w *waiter) races(patience time.Duration) bool {
+	return len(w.writes) == 1 && len(w.reads) == 0 && patience <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
 }
 
-// The designs under trial.
-var (
-	attemptBudget = knob("BUDGET", 7)
-	openHeats     = knob("OPEN", 1) > 0
-	dueJoin       = knob("DUE", 1) > 0
-	lateJoin      = knob("LATE", 0) > 0
-	slowHeats     = knob("SLOWHEATS", 0) > 0
-	overdueRounds = knob("ROUNDS", 1.75)
-	slowWait      = knob("SLOWWAIT", 0) > 0
-	flat          = knob("FLAT", 0)
-	saving        = knob("SAVING", 0)
-	floor         = knob("FLOOR", 1)
-	nearShare     = knob("NEAR", 2)
-	formula       = knob("FORMULA", 0) > 0
-	present       = knob("PRESENT", 0) > 0
-	slope         = knob("SLOPE", 1)
-	freeHolds     = knob("FREE", -1)
-	awaitAll      = knob("AWAITALL", 0) > 0
-	slack         = knob("SLACK", 0)
-)
+// slow reports whether the writer of one shard takes too long ever to win a heat.
+func (w *waiter) slow() bool { return w.think > 2*w.writes[0].pace() }
 
-// Whoever lets reads be held for longer than patient cares most about attempts.
-const patient = 5 * time.Second
-
+// overdue reports whether the writer of one shard has seen nearly two rounds of
+// others win. It then leaves nothing more to chance.
 func (w *waiter) overdue() bool {
 	s := w.writes[0]
-	return float64(s.accepts-w.joinedAt) > overdueRounds*float64(s.queue)+slack
+	return s.accepts-w.joinedAt > s.queue*7/4
 }
 
-// races reports whether the waiter's turns are heats, given how long reads can be held.
-func (w *waiter) races(patience time.Duration) bool {
-	if len(w.writes) != 1 || len(w.reads) > 0 || patience > patient {
-		return false
-	}
-	s := w.writes[0]
-	return s.crowded && !w.overdue() && (slowWait || w.think <= 2*s.pace()) && (slowHeats || s.pace() <= patience)
+// width returns the number of lanes. The longer a round takes, the more attempts
+// come from holds that run out, and the fewer can be spared.
+func (s *shard) width(patience time.Duration) int {
+	holds := int(time.Duration(s.queue) * s.pace() / max(patience, reviewEvery))
+	return max(1, maxLanes-max(0, holds-freeHolds))
 }
 
-func (s *shard) spend(attempts float64) {
-	if formula {
-		s.credit -= max(0, attempts)
-		return
-	}
-	s.credit = max(min(s.credit-attempts, attemptBudget-flat+saving), -floor*float64(s.queue))
+// joins reports whether a heat that is being filled takes a read with so long left to wait.
+func (s *shard) joins(left time.Duration) bool {
+	return s.filling && (s.lanes > 0 || left < s.pace())
 }
 
-func (s *shard) inHeat() bool { return len(s.writers) > 0 && s.writers[0].shared }
+// reserved reports whether a writer has the shard to itself.
+func (s *shard) reserved() bool { return len(s.writers) > 0 && !s.writers[0].shared }

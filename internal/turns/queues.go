@@ -131,7 +131,6 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	w.reads = q.claim(reads, w.writes)
 	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
 		w.joinedAt = w.writes[0].accepts
-		w.writes[0].spend(1 - flat)
 	}
 	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
 	return w
@@ -144,9 +143,6 @@ func (q *Queues) won(now time.Time, w *waiter, writes []string) {
 	// Whoever else has a turn on those shards, or waits to write one, is stale now.
 	for _, name := range writes {
 		if s := q.shards[name]; s != nil {
-			if s.spend(flat - attemptBudget); w == nil {
-				s.spend(1 - flat)
-			}
 			for s.accepts++; len(s.writers) > 0; {
 				s.writers[0].end(now)
 			}
@@ -215,35 +211,28 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for _, s := range q.shards {
-		s.crowd, s.present, s.hot, s.awaited = 0, 0, false, nil
+		s.queue, s.crowd, s.hot, s.awaited = 0, 0, false, nil
 	}
 	// Sessions that gave up, or won unnoticed, must not fill the queues.
 	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
 	for _, w := range q.waiters {
-		if w.phase == holding || now.Sub(w.seen) < max(minActive, w.lease()) {
-			for _, s := range w.writes {
-				s.present++
-			}
-		}
 		switch {
 		case w.phase == holding && !now.Before(w.until):
 			for _, s := range slices.Concat(w.writes, w.guards) {
 				s.lapses++
 			}
 			q.waste(now, w)
-		case w.active(now):
+		case w.present(now):
 			w.count(now)
 		case now.Sub(w.seen) > max(memory, minActive):
 			q.remove(now, w)
 		}
 	}
 	for name, s := range q.shards {
-		if !present {
-			s.queue = s.crowd
-		} else {
-			s.queue = s.present
-		}
 		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
+		if s.awaited != nil && (!s.crowded || !s.awaited.overdue()) {
+			s.awaited = nil
+		}
 		if s.crowded || s.hot || s.taken() {
 			hot = append(hot, name)
 		} else if s.claims == 0 && !now.Before(s.restsTil) {
@@ -255,8 +244,14 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 	return hot[:min(len(hot), maxHot)]
 }
 
-// count adds an active waiter to what a review learns of its shards.
+// count adds a waiter that is present to what a review learns of its shards.
 func (w *waiter) count(now time.Time) {
+	for _, s := range w.writes {
+		s.queue++
+	}
+	if !w.returned {
+		return
+	}
 	for _, s := range w.writes {
 		s.crowd++
 	}

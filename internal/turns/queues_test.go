@@ -203,28 +203,60 @@ func TestARejectionIsHeldUntilTheReadCanCoverTheRest(t *testing.T) {
 		s.read(fmt.Sprint("w", i), "plan")
 	}
 	last := s.lose("last", "plan") // 40 s from its turn
-	for i := range 100 {
+	for i := range 250 {
 		s.win(fmt.Sprint("w", i), "plan")
 	}
 	s.want("-", last)
-	s.win("w100", "plan")
+	s.win("w250", "plan")
 	s.want("+", last)
 }
 
-func TestAHeatEndsWithItsFirstAccept(t *testing.T) {
+// readAll has the sessions from w<first> up to w<end> read the plan.
+func (s *script) readAll(first, end int) (reads []*reply) {
+	for i := first; i < end; i++ {
+		reads = append(reads, s.read(fmt.Sprint("w", i), "plan"))
+	}
+	return reads
+}
+
+func TestAHeatReservesNothingAndEndsWithItsFirstAccept(t *testing.T) {
 	s := newScript(t)
 	s.patience = 3 * time.Second
 	s.crowd("w", 20, "plan")
-	var reads []*reply
-	for i := range 2 + 6 {
-		reads = append(reads, s.read(fmt.Sprint("w", i), "plan"))
-	}
-	s.want("+-------", reads...)
+	reads := s.readAll(0, 2+maxLanes)
+	s.want("+--------", reads...)
 	s.win("w0", "plan")
-	s.want("+++++++-", reads...)
-	s.want("+", s.commit("w3", "plan"))
-	s.win("w3", "plan")
-	s.want("++++++++", reads...)
+	s.want("++++++++-", reads...)
+	s.want("++", s.commit("w3", "plan"), s.commit("outsider", "plan"))
+	s.win("outsider", "plan")
+	s.want("+++++++++", reads...)
+}
+
+func TestALongQueuesHeatTakesTheOldestAndThoseWhoCannotWait(t *testing.T) {
+	s := newScript(t)
+	s.patience = 3 * time.Second
+	s.crowd("w", 300, "plan")
+	s.read("w0", "plan")
+	oldest, young := s.readAll(1, 3), s.readAll(100, 102)
+	s.patience = think / 2
+	due := s.readAll(200, 202)
+	s.want("------", slices.Concat(oldest, young, due)...)
+	s.win("w0", "plan")
+	s.want("+---++", slices.Concat(oldest, young, due)...)
+}
+
+func TestAnOverdueWriterIsAwaitedAndGoesAlone(t *testing.T) {
+	s := newScript(t)
+	s.patience = 3 * time.Second
+	s.crowd("w", crowdOn, "plan")
+	for range 2 * crowdOn {
+		s.win("outsider", "plan")
+	}
+	s.pass(reviewEvery)
+	younger := s.read("w1", "plan")
+	s.want("-", younger)
+	oldest := s.read("w0", "plan")
+	s.want("+--", oldest, younger, s.commit("outsider", "plan"))
 }
 
 func TestAGuardDelaysWritersBrieflyAndSeldom(t *testing.T) {
@@ -288,7 +320,8 @@ func FuzzQueues(f *testing.F) {
 			replies = append(replies, s.send(kind, fmt.Sprint(step[1]%32), shards(step[2]), shards(step[2]>>3)))
 			s.pass(time.Duration(step[0]/240) * reviewEvery)
 			for _, shard := range s.shards {
-				if len(shard.writers) > 6 || len(shard.writers) > 0 && shard.guards > 0 {
+				alone := slices.ContainsFunc(shard.writers, func(w *waiter) bool { return !w.shared })
+				if alone && len(shard.writers) > 1 || len(shard.writers) > 0 && shard.guards > 0 {
 					t.Fatalf("shard %+v", shard)
 				}
 			}

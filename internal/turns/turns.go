@@ -4,7 +4,8 @@
 // Agents cannot be changed, so its only lever is when they are answered. A
 // session that loses joins a queue. Its rejection and its next read are held for
 // as long as their deadlines allow, and when its turn comes the read is served and
-// the shard is reserved for it: other commits wait until that turn is over.
+// the shard is reserved for it: other commits wait until that turn is over. Quick
+// writers of one shard first share their turns, in heats.
 //
 // All of this is soft state, which affects speed only. Every commit is validated
 // as if turns did not exist, and whatever fails here lets the request go ahead.

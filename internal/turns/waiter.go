@@ -64,6 +64,7 @@ type waiter struct {
 type shard struct {
 	name    string
 	claims  int
+	queue   int // the waiters that write it and were seen lately, as of the last review
 	crowded bool
 	think   time.Duration // a moving average
 
@@ -72,19 +73,18 @@ type shard struct {
 	guards            int
 	guarded, restsTil time.Time
 
-	// awaited is a waiter that has been passed over for a round and a half. It is seldom on
-	// hold just when a turn ends, so no other turn begins while it is due back.
+	// awaited is the oldest waiter, if it is overdue. It is seldom on hold just when a
+	// turn ends, so no other turn begins while it is due back.
 	awaited *waiter
 
 	turns, lapses, accepts int
-	queue                  int
-	credit                 float64
 
 	// Scratch for one pass over the waiters or the holds.
-	crowd, present, ahead int
-	hot                   bool
-	wanted, spared        bool
-	filling               bool
+	crowd, ahead   int
+	hot            bool
+	wanted, spared bool
+	filling        bool // a heat began in this pass
+	lanes          int  // that are left in it
 }
 
 func (w *waiter) claims() []*shard { return slices.Concat(w.writes, w.reads) }
@@ -113,10 +113,13 @@ func (w *waiter) lease() time.Duration {
 	return min(think+leaseSlack, maxLease)
 }
 
-// active reports whether the waiter is likely to try again.
-func (w *waiter) active(now time.Time) bool {
-	return w.phase == holding || w.returned && now.Sub(w.seen) < max(minActive, w.lease())
+// present reports whether the waiter was seen lately.
+func (w *waiter) present(now time.Time) bool {
+	return w.phase == holding || now.Sub(w.seen) < max(minActive, w.lease())
 }
+
+// active reports whether the waiter is likely to try again.
+func (w *waiter) active(now time.Time) bool { return w.returned && w.present(now) }
 
 // deserves reports whether the waiter should be given a turn, rather than left to race.
 func (w *waiter) deserves(now time.Time) bool {
@@ -128,13 +131,10 @@ func (w *waiter) starving(now time.Time) bool {
 	return w.losses >= starvingLosses && (len(w.reads) == 0 || w.guardable(now))
 }
 
-// awaitable reports whether its shard should stand idle for the waiter, for about a turn.
+// awaitable reports whether the waiter's shard would stand idle for about a turn at
+// most, if it were kept for the waiter.
 func (w *waiter) awaitable(now time.Time) bool {
-	if len(w.writes) != 1 || w.shared && !awaitAll || w.phase == holding {
-		return false
-	}
-	s := w.writes[0]
-	return s.crowded && w.overdue() && w.think <= 2*s.pace() && now.Sub(w.seen) < w.lease()
+	return len(w.writes) == 1 && w.phase != holding && !w.slow() && now.Sub(w.seen) < w.lease()
 }
 
 // guardable reports whether a turn that began now could guard the waiter's reads.
