@@ -32,10 +32,7 @@ type Options struct {
 // Ops checks a history that is held in memory, in any order.
 func Ops(h history.Header, ops []history.Op, options Options) *Report {
 	c := newChecker(options)
-	source := c.addSource(h)
-	for i := range ops {
-		c.add(source, &ops[i])
-	}
+	c.addAll(c.addSource(h), ops)
 	return c.run()
 }
 
@@ -74,6 +71,8 @@ func newChecker(options Options) *checker {
 	return c
 }
 
+const batchOps = 1 << 12
+
 func (c *checker) load(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -86,9 +85,19 @@ func (c *checker) load(ctx context.Context, path string) error {
 		return err
 	}
 	source := c.addSource(r.Header)
-	var op history.Op
-	for err = r.Read(&op); err == nil; err = r.Read(&op) {
-		c.add(source, &op)
+	// One batch is decoded while the one before it is added.
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	for batch, spare := make([]history.Op, batchOps), make([]history.Op, batchOps); err == nil; batch, spare = spare, batch {
+		n := 0
+		for ; n < len(batch); n++ {
+			if err = r.Read(&batch[n]); err != nil {
+				break
+			}
+		}
+		ops := batch[:n]
+		adding.Wait()
+		adding.Go(func() { c.addAll(source, ops) })
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

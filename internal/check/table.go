@@ -3,6 +3,7 @@ package check
 import (
 	"iter"
 	"net/http"
+	"sync"
 
 	"readgate"
 	"readgate/internal/history"
@@ -110,6 +111,31 @@ func (d *dictionary) id(s string) nameID {
 	return id
 }
 
+// idsOf numbers one string of each op. A lookup is mostly a wait for memory, so
+// those that are known already are looked up on all cores.
+func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []nameID {
+	const chunkOps, missing = 512, ^nameID(0)
+	ids := make([]nameID, len(ops))
+	starts := make([]int, (len(ops)+chunkOps-1)/chunkOps)
+	for i := range starts {
+		starts[i] = i * chunkOps
+	}
+	inParallel(starts, func(start *int) {
+		for i := *start; i < min(*start+chunkOps, len(ops)); i++ {
+			var known bool
+			if ids[i], known = d.ids[text(&ops[i])]; !known {
+				ids[i] = missing
+			}
+		}
+	})
+	for i, id := range ids {
+		if id == missing {
+			ids[i] = d.id(text(&ops[i]))
+		}
+	}
+	return ids
+}
+
 func newTable() table {
 	var t table
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
@@ -123,10 +149,25 @@ func (t *table) addSource(h history.Header) uint32 {
 	return uint32(len(t.sources) - 1)
 }
 
-func (t *table) add(source uint32, op *history.Op) {
+func (t *table) addAll(source uint32, ops []history.Op) {
+	var sessions []nameID
+	var numbering sync.WaitGroup
+	numbering.Go(func() { sessions = t.sessionNames.idsOf(ops, func(op *history.Op) string { return op.Session }) })
+	first := opID(t.rowCount)
+	for i, shard := range t.names.idsOf(ops, func(op *history.Op) string { return op.Shard }) {
+		t.add(source, shard, &ops[i])
+	}
+	numbering.Wait()
+	for i, session := range sessions {
+		t.row(first + opID(i)).session = session
+	}
+}
+
+// add leaves the row's session to its caller.
+func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	r := row{
 		span: span{op.StartNanos, op.EndNanos}, source: source, kind: op.Kind, status: uint16(op.Status),
-		session: t.sessionNames.id(op.Session), shard: t.names.id(op.Shard), code: t.codes.id(op.Code),
+		shard: shard, code: t.codes.id(op.Code),
 	}
 	switch op.Kind {
 	case history.Get, history.Head:
