@@ -201,6 +201,7 @@ func (s *soak) checkHistory(ctx context.Context) {
 		argv, diskBytes = append(argv, s.path(name)), diskBytes+rig.DiskBytes(s.path(name))
 	}
 	cmd, began := rig.Pinned(ctx, s.ServerCPUs+","+s.AgentCPUs, argv...), time.Now()
+	cmd.Env = append(os.Environ(), "GOGC=25") // the default would let garbage double its memory
 	cmd.Stdout, cmd.Stderr = s.out, s.out
 	fmt.Fprintln(s.out)
 	if err := cmd.Run(); err != nil {

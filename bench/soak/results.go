@@ -30,8 +30,10 @@ func resident(n node) float64 { return n.residentBytes / mib }
 func disk(n node) float64     { return n.diskBytes / mib }
 func database(n node) float64 { return n.databaseBytes / mib }
 func blobs(n node) float64    { return n.blobBytes / mib }
-func raftLog(n node) float64  { return n.logBytes / mib }
 func sessions(n node) float64 { return n.sessionBytes / mib }
+
+// raftLog is the rest of the disk: the log's files, which still hold entries that it has dropped.
+func raftLog(n node) float64 { return disk(n) - database(n) - blobs(n) }
 
 // each returns every node's figure.
 func (s sample) each(m measure) string {
@@ -43,11 +45,11 @@ func (s sample) each(m measure) string {
 }
 
 // most returns the highest figure of any node.
-func (s sample) most(m measure) (highest float64) {
+func (s sample) most(m measure) (most float64) {
 	for _, n := range s.nodes {
-		highest = max(highest, m(n))
+		most = max(most, m(n))
 	}
-	return highest
+	return most
 }
 
 // agents returns the group that makes the peak.
@@ -87,14 +89,14 @@ func (s *soak) judgeSamples() {
 		return
 	}
 	var terms []float64
-	var mostResident float64
 	for _, now := range s.samples {
 		for _, n := range now.nodes {
-			terms, mostResident = append(terms, n.term), max(mostResident, resident(n))
+			terms = append(terms, n.term)
 		}
 	}
 	s.findings.add(slices.Min(terms) > 0 && slices.Min(terms) == slices.Max(terms),
 		"the term was from %.0f to %.0f, and must not change", slices.Min(terms), slices.Max(terms))
+	mostResident := highest(s.samples, resident)
 	s.findings.add(mostResident*mib <= float64(s.memoryBytes), "the most resident memory was %.0f MiB, of %d", mostResident, s.memoryBytes/mib)
 
 	last, middle := s.samples[len(s.samples)-third:], s.samples[len(s.samples)-2*third:][:third]
@@ -104,12 +106,22 @@ func (s *soak) judgeSamples() {
 	}
 	level("memory", resident)
 	level("sessions", sessions)
-	level("disk without the database", func(n node) float64 { return disk(n) - database(n) })
+	level("blobs", blobs)
+	// The log's files go all at once, so seldom that a mean would depend on where the third falls.
+	earlier, lately := highest(s.samples[:len(s.samples)-third], raftLog), highest(last, raftLog)
+	s.findings.add(lately <= earlier*(1+maxGrowth), "the log's files: at most %.0f MiB before the last third, %.0f in it", earlier, lately)
 	before, after := mean(middle, database), mean(last, database)
 	perAttempt := (after - before) * mib / (s.agents().Summary.AttemptsPerSecond * (last[0].at - middle[0].at).Seconds())
 	s.findings.add(perAttempt <= maxFingerprintBytes,
 		"the database: %.0f MiB in the middle third, %.0f in the last, or %.0f bytes an attempt, of %d for fingerprints",
 		before, after, perAttempt, maxFingerprintBytes)
+}
+
+func highest(samples []sample, m measure) (most float64) {
+	for _, s := range samples {
+		most = max(most, s.most(m))
+	}
+	return most
 }
 
 func mean(samples []sample, m measure) (sum float64) {

@@ -31,9 +31,9 @@ type sample struct {
 
 // A node is one node's part of a sample.
 type node struct {
-	term                                             float64 // 0 without a leader
-	residentBytes, diskBytes, freeBytes              float64
-	databaseBytes, blobBytes, logBytes, sessionBytes float64
+	term                                   float64 // 0 without a leader
+	residentBytes, diskBytes, freeBytes    float64
+	databaseBytes, blobBytes, sessionBytes float64
 }
 
 // watch takes samples from start until the run's time is up. It fails only if the run must stop.
@@ -86,7 +86,7 @@ func scrape(ctx context.Context, member swarm.Member) (node, error) {
 	n := node{
 		residentBytes: gauge("process_resident_memory_bytes"), diskBytes: float64(rig.DiskBytes(member.Dir)),
 		freeBytes: gauge("readgate_disk_free_bytes"), databaseBytes: gauge("readgate_database_bytes"),
-		blobBytes: gauge("readgate_blob_bytes"), logBytes: gauge("readgate_log_bytes"), sessionBytes: gauge("readgate_session_bytes"),
+		blobBytes: gauge("readgate_blob_bytes"), sessionBytes: gauge("readgate_session_bytes"),
 	}
 	if gauge("readgate_has_leader") == 1 {
 		n.term = gauge("readgate_term")
