@@ -40,7 +40,7 @@ func (s *stage) longestWait(except int, fault func()) (longest time.Duration) {
 		agents.Go(func() {
 			for i := 0; time.Now().Before(end); i++ {
 				for _, request := range []string{"get %s", "put %s LONG", "append %s x"} {
-					start, name := time.Now(), fmt.Sprint("task", node, "-", i)
+					start, name := time.Now(), fmt.Sprint("task", end.UnixMilli(), "-", node, "-", i)
 					answer := s.Do(fmt.Sprintf("%s "+request+" node=%d", name, name, node))
 					if answer != "v0 absent" && !strings.HasPrefix(answer, "accepted") {
 						s.t.Errorf("%s on node %d: %s", request, node, answer)
@@ -123,6 +123,28 @@ func TestHandingOverIsInvisible(t *testing.T) {
 		})
 		if wait > 150*time.Millisecond {
 			s.t.Errorf("a request took %v", wait)
+		}
+	})
+}
+
+// Agents use every node but the one whose turn it is, as behind a load balancer.
+func TestARollingRestartIsInvisible(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader := s.Leader()
+		for i := range s.Nodes {
+			node := (leader + i) % len(s.Nodes)
+			wait := s.longestWait(node, func() {
+				if err := s.Nodes[node].HandOver(s.t.Context()); err != nil {
+					s.t.Error(err)
+				}
+				s.Stop(node)
+				time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+				s.Restart(node)
+				s.AwaitReady()
+			})
+			if wait > 150*time.Millisecond {
+				s.t.Errorf("a request took %v while node %d restarted", wait, node)
+			}
 		}
 	})
 }
