@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -207,7 +208,7 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	logger.Info("stopping")
 	n.Gateway().Turns.Release()
 	ctx = context.WithoutCancel(ctx)
-	draining, cancel := context.WithTimeout(ctx, httpapi.ShutdownGrace+o.timeout+time.Second)
+	draining, cancel := context.WithTimeout(ctx, cmp.Or(o.drain, httpapi.DefaultDrain)+o.timeout+time.Second)
 	defer cancel()
 	if err := server.Shutdown(draining); err != nil {
 		logger.Warn("some requests were cut short", "error", err)

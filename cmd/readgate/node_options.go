@@ -26,7 +26,7 @@ type tuning struct {
 	sessionHeader, sessionCookie, sessionQuery string
 	allowedHosts                               []string
 	adminTokenFile                             pathValue
-	timeout                                    time.Duration
+	timeout, drain                             time.Duration
 	turns                                      bool
 	maxConnections                             int
 
@@ -59,6 +59,7 @@ func newTuning() *tuning {
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
 	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request without a token may use")
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
+	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
 	f.BoolVar(&t.turns, "turns", true, "give the writers of a contended shard turns")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
@@ -89,6 +90,7 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 	policies := map[string]httpapi.TokenPolicy{"auto": httpapi.TokensOffLoopback, "required": httpapi.TokensRequired, "optional": httpapi.TokensOptional}
 	c := httpapi.Config{
 		Timeout:        o.timeout,
+		Drain:          o.drain,
 		Scope:          scopes[o.scope.String()],
 		SessionHeader:  o.sessionHeader,
 		SessionCookie:  o.sessionCookie,

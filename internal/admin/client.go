@@ -48,6 +48,9 @@ func New(baseURL, token, caFile string) (*Client, error) {
 	return &Client{base: strings.TrimRight(baseURL, "/"), token: strings.TrimSpace(token), http: &http.Client{Transport: transport}}, nil
 }
 
+// Close ends the client's idle connections, for which a node that stops would wait.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
 // Call sends in as JSON and decodes the answer into out. Either may be nil.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
 	var body bytes.Buffer

@@ -108,6 +108,14 @@ func TestARollingRestartLosesNoRequest(t *testing.T) {
 	onEach(t, redundant, calm, func(c *trial) {
 		c.gentle = true
 		c.restartInTurn()
+	}, "--drain=1m")
+}
+
+// Thinkers pause for longer than the default drain.
+func TestAHastyRollingRestartLosesOnlyRequestsThatCrossWithAClose(t *testing.T) {
+	onEach(t, redundant, calm, func(c *trial) {
+		c.gentle, c.impatient = true, true
+		c.restartInTurn()
 	})
 }
 

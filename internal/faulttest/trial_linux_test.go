@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +14,8 @@ import (
 	"time"
 
 	"readgate/internal/check"
+	"readgate/internal/history"
+	"readgate/internal/httpapi"
 	"readgate/internal/swarm"
 )
 
@@ -22,19 +26,21 @@ const calm, rough = "calm.toml", "rough.toml"
 type trial struct {
 	*cluster
 	witnesses []witness
-	// gentle is set by faults that may cost no agent an answer.
-	gentle bool
+	// gentle is set by faults that may cost no agent an answer, and impatient as well
+	// if nodes close idle connections before all agents have had time to use them.
+	gentle, impatient bool
 }
 
 // onEach runs faults on a new cluster of each shape, under load, and then holds
 // all that the agents saw to the promises.
-func onEach(t *testing.T, shapes []shape, workload string, faults func(*trial)) {
+func onEach(t *testing.T, shapes []shape, workload string, faults func(*trial), flags ...string) {
 	t.Parallel()
 	for _, s := range shapes {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()
 			// The log's budget is small, so that absent nodes get left behind.
-			c := &trial{cluster: startCluster(t, s, fmt.Sprint("--replicas=", s.replicas), "--memory=256MiB", "--log-budget=4MiB", "--procs=4")}
+			usual := []string{fmt.Sprint("--replicas=", s.replicas), "--memory=256MiB", "--log-budget=4MiB", "--procs=4"}
+			c := &trial{cluster: startCluster(t, s, append(usual, flags...)...)}
 			c.run(workload, faults)
 		})
 	}
@@ -60,19 +66,51 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	faults(c)
 	c.recovers()
 
-	for name, group := range finish().Groups {
-		// A thinker's connection is idle for longer than a node waits. HTTP/1.1 has no
-		// way to close one that cannot cross with a request.
-		if lost := group.Summary.Errors["lost"]; c.gentle && name != "thinkers" && lost > 0 {
-			t.Errorf("%d requests of the %s were sent and never answered", lost, name)
-		}
-	}
+	lost := finish().Total.Errors["lost"]
 	must(t, agents.ReadBack())
 	must(t, agents.Close())
+	if c.impatient {
+		lost -= crossings(t, record.Name())
+	}
+	if c.gentle && lost > 0 {
+		t.Errorf("%d requests were sent and never answered", lost)
+	}
 	found, err := check.Files(t.Context(), []string{record.Name()}, check.Options{})
 	must(t, err)
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
+	}
+}
+
+// crossings counts the requests in a history that may have crossed with the close of
+// an idle connection, which HTTP/1.1 cannot prevent. Such a request follows a pause as
+// long as a node waits, is ended by the node at once, and has not been applied.
+func crossings(t *testing.T, path string) (n int64) {
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	reader, err := history.NewReader(file)
+	must(t, err)
+	type trail struct {
+		startNanos int64
+		crossed    bool
+	}
+	last := map[string]trail{} // by session
+	for {
+		var op history.Op
+		if err := reader.Read(&op); errors.Is(err, io.EOF) {
+			return n
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		before, known := last[op.Session]
+		if before.crossed && !op.Unknown() && !op.Replayed {
+			t.Log("crossed with a close, and was sent again:", op)
+			n++
+		}
+		paused := known && time.Duration(op.EndNanos-before.startNanos) >= httpapi.DefaultDrain
+		prompt := time.Duration(op.EndNanos-op.StartNanos) < httpapi.DefaultDrain
+		last[op.Session] = trail{op.StartNanos, op.Status == history.NoAnswer && op.Kind == history.Commit && paused && prompt}
 	}
 }
 

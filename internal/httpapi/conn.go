@@ -101,8 +101,9 @@ func (c *conn) await() bool {
 	return n > 0 && c.state.CompareAndSwap(idle, busy)
 }
 
+// closeIfIdle spares a connection whose request has arrived, and is yet to be read.
 func (c *conn) closeIfIdle() {
-	if c.state.CompareAndSwap(idle, closed) {
+	if !c.probe.Readable() && c.state.CompareAndSwap(idle, closed) {
 		_ = c.socket.Close()
 	}
 }

@@ -42,6 +42,7 @@ const (
 // The defaults for a Config.
 const (
 	DefaultTimeout        = 3800 * time.Millisecond
+	DefaultDrain          = time.Second
 	DefaultMaxConnections = 100_000
 	DefaultMaxRequests    = 20_000
 	DefaultMaxBodyBytes   = 256 << 20
@@ -56,7 +57,10 @@ type Config struct {
 
 	// Timeout is how long the gateway has for a request that has arrived whole.
 	Timeout time.Duration
-	Scope   readgate.Scope // unless a token names another
+	// Drain is how long Shutdown leaves idle connections open. To close one loses the
+	// request that its client may be sending just then: it is better told with its next answer.
+	Drain time.Duration
+	Scope readgate.Scope // unless a token names another
 	// A session can also be named by this header, cookie or query parameter.
 	SessionHeader, SessionCookie, SessionQuery string
 
@@ -202,11 +206,6 @@ func (s *Server) work(c *conn) {
 	}
 }
 
-// ShutdownGrace is how long Shutdown leaves idle connections open. To close one
-// loses the request that its client may be sending just then, and a busy client
-// is the likeliest to be: it is better told with its next answer.
-const ShutdownGrace = time.Second
-
 // Shutdown stops accepting, ends each connection with its next answer, and closes
 // those that stay idle. If ctx ends first, it cuts the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
@@ -219,7 +218,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.listeners = nil
 	s.mu.Unlock()
 
-	grace := time.AfterFunc(ShutdownGrace, s.closeIdle)
+	grace := time.AfterFunc(cmp.Or(s.cfg.Drain, DefaultDrain), s.closeIdle)
 	defer grace.Stop()
 	stop := context.AfterFunc(ctx, func() {
 		s.mu.Lock()

@@ -195,7 +195,7 @@ func TestShutdownAnswersAClientThatWasAboutToAsk(t *testing.T) {
 		answerOn(t, conn).ok()
 		stopped := make(chan error)
 		go func() { stopped <- server.Shutdown(t.Context()) }()
-		time.Sleep(httpapi.ShutdownGrace / 2)
+		time.Sleep(httpapi.DefaultDrain / 2)
 		_, err := io.WriteString(conn, head("GET /healthz"))
 		equal(t, "the write", err, nil)
 		equal(t, "closes", answerOn(t, conn).ok().closes, true)

@@ -133,6 +133,7 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 		if clients[i], err = admin.New(n.URL, "", ""); err != nil {
 			return err
 		}
+		defer clients[i].Close()
 	}
 	waiting, alive := slices.Clone(c.Nodes), len(c.Nodes)
 	for nag := time.Tick(nagInterval); len(waiting) > 0; {

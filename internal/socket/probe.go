@@ -22,15 +22,8 @@ func (p *Probe) Watch(c net.Conn) {
 		p.raw, _ = socket.SyscallConn()
 	}
 	p.poll = func(fd uintptr) {
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: pollHangUp}}
-		for {
-			n, err := unix.Poll(fds[:], 0)
-			if n > 0 {
-				p.gone.Store(true)
-			}
-			if err != unix.EINTR { //nolint:errorlint // a bare errno
-				return
-			}
+		if pending(fd, pollHangUp) {
+			p.gone.Store(true)
 		}
 	}
 }
@@ -38,4 +31,21 @@ func (p *Probe) Watch(c net.Conn) {
 // HungUp does not block, and may be called from any goroutine.
 func (p *Probe) HungUp() bool {
 	return p.raw != nil && (p.raw.Control(p.poll) != nil || p.gone.Load())
+}
+
+// Readable reports whether a read would return at once. It may be called from any goroutine.
+func (p *Probe) Readable() (readable bool) {
+	if p.raw != nil {
+		_ = p.raw.Control(func(fd uintptr) { readable = pending(fd, unix.POLLIN) }) // a closed socket has nothing
+	}
+	return readable
+}
+
+func pending(fd uintptr, events int16) bool {
+	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
+	for {
+		if n, err := unix.Poll(fds[:], 0); err != unix.EINTR { //nolint:errorlint // a bare errno
+			return n > 0
+		}
+	}
 }
