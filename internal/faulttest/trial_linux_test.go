@@ -2,9 +2,7 @@ package faulttest
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,8 +12,6 @@ import (
 	"time"
 
 	"readgate/internal/check"
-	"readgate/internal/history"
-	"readgate/internal/httpapi"
 	"readgate/internal/swarm"
 )
 
@@ -79,38 +75,6 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	must(t, err)
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
-	}
-}
-
-// crossings counts the requests in a history that may have crossed with the close of
-// an idle connection, which HTTP/1.1 cannot prevent. Such a request follows a pause as
-// long as a node waits, is ended by the node at once, and has not been applied.
-func crossings(t *testing.T, path string) (n int64) {
-	file, err := os.Open(path)
-	must(t, err)
-	defer file.Close()
-	reader, err := history.NewReader(file)
-	must(t, err)
-	type trail struct {
-		startNanos int64
-		crossed    bool
-	}
-	last := map[string]trail{} // by session
-	for {
-		var op history.Op
-		if err := reader.Read(&op); errors.Is(err, io.EOF) {
-			return n
-		} else if err != nil {
-			t.Fatal(err)
-		}
-		before, known := last[op.Session]
-		if before.crossed && !op.Unknown() && !op.Replayed {
-			t.Log("crossed with a close, and was sent again:", op)
-			n++
-		}
-		paused := known && time.Duration(op.EndNanos-before.startNanos) >= httpapi.DefaultDrain
-		prompt := time.Duration(op.EndNanos-op.StartNanos) < httpapi.DefaultDrain
-		last[op.Session] = trail{op.StartNanos, op.Status == history.NoAnswer && op.Kind == history.Commit && paused && prompt}
 	}
 }
 
