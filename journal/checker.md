@@ -28,4 +28,48 @@ order, so a sequential session would look concurrent and be excused almost anyth
 
 **A wrong guess about speed.** A profile put 5.8 of 17 s of loading in comparing names inside the dictionary's map, so
 the map was keyed by a 128-bit hash instead. On 8 million ops it took 14.9 s against 14.5 s (one run each, on a busy
-machine), so the five-line change was dropped without a commit. Loading on several cores is untried.
+machine), so the five-line change was dropped without a commit.
+
+## A page is one snapshot: 34c76bc
+
+Each name of a page was checked alone, so a page that showed a later create without an earlier one passed. Now each name rules
+out the positions at which it was otherwise, and some position must be left. The lowest candidate only rises, so one sort does it.
+
+A planted bug that answers half of the names as of the request's start was caught in 0 of 40 of the usual model runs: it takes two
+creates or deletes within one listing. With 40 sessions it is caught in 12 of 20, and the check by name finds nothing in any.
+The simulation, with the old listing put back, did not meet it in 60 seeds. Real processes did at once. On three nodes, six clients
+created 2,700 shards while two listed their folder 900 times:
+
+| build | pages of no one position |
+|---|---|
+| a43c078, the last before listings became snapshots | 36 |
+| 51d1930, which made them so | 0 |
+| 99d0381 | 0 |
+
+So the cause that [one-log.md](one-log.md) could only infer does produce that fault. What the cure costs is not settled. In six alternating
+pairs of runs on a busy machine (load 34 to 49), with 200,000 shards, it was the slower in five, but the ranges overlap:
+
+| | a43c078 | 51d1930 |
+|---|---|---|
+| a listing of 20 names, p50 of 500 | 5.2 to 7.2 ms, median 6.0 | 5.1 to 6.7 ms, median 6.5 |
+| 200,000 names, in 200 pages | 1.3 to 2.3 s, median 1.8 | 1.6 to 2.6 s, median 2.1 |
+
+## Thirty minutes of the peak, whole: a55f800, 48856b9
+
+That is 122 million requests, and was to fit 30 GB and about five minutes. 100 million had taken 29 GB, with only 5,000 sessions.
+
+Checking in parts was not built. Cut by time, a part lacks the reads that are minutes old, which are what a long run is for. Cut by
+session it would be sound, but every part needs all commits and versions. And it was not needed: by default Go lets garbage
+grow as large as the live heap. With `GOGC=25`, 123 million requests of 14 million sessions took 24.6 GB.
+
+Three quarters of loading was the numbering of names, on one core. Lookups now run on all cores, beside the decoding of the next batch.
+No idle cores were to be had, so the gain is poorly measured. On 5 million requests it did not show (11.0 and 12.4 s before, 10.1 and 13.1 after).
+On 123 million the old code, on six shared cores, was stopped at 315 s with 9.5 GB loaded; the new, on twelve, finished in 388 s.
+
+## An append's result, worked out afterwards: 99d0381
+
+The simulated agent predicted an append's bytes when it planned it. That was wrong for a copy accepted after a 410 and a reset, so the
+prediction had been dropped there. Allowing two results, on the planned base or on none, would still be wrong: the session may have read a later version.
+But the history tells which version each accepted write followed, so the one right result is computed at the end. It stays open only where a
+lost delete, or the session's own lost write or fetch, may hide the base. In 30 seeds without faults, 2,867 writes were predicted so and none stayed open. It also
+covers runs with faults, where no such write had been predicted. 120 seeds of the usual mix had 5,893, and no alarm.
