@@ -40,6 +40,9 @@ func (p *Peer) sendPulses() {
 		for _, n := range known.AllNodes() {
 			targets = append(targets, n.Address)
 		}
+		for _, last := range p.addresses { // a peer may have moved
+			targets = append(targets, last.address)
+		}
 	}
 	slices.Sort(targets)
 	for _, address := range slices.Compact(targets) {

@@ -78,6 +78,11 @@ func (p *Peer) hear(e *echo) {
 		p.Logger.Warn("this disk is older than peers remember; waiting for a new seat")
 		s.outdated = true
 	}
+	// Another host may have had this node's number for a while. A voter that has caught
+	// up since must not pass for an old disk at its next start.
+	if m := p.member; m != nil && m.leader() != 0 && p.Voting() && m.applied.stamp.Time >= e.stamp.Time {
+		p.Log.Overtake(e.yours)
+	}
 }
 
 // needed reports whether the cluster can get a leader with a voter, and cannot

@@ -50,6 +50,25 @@ func hasSwap(frame []byte) bool {
 	return false
 }
 
+// startTwin starts a node with a number of the cluster's at the address "twin".
+func (s *stage) startTwin(id int, disk vfs.FS) *node.Node {
+	s.t.Helper()
+	cfg := node.Config{
+		ClusterID: "test", ID: cluster.NodeID(id), Address: "twin",
+		FS: disk, Dir: "/data", Network: s.Net.Attach("twin"), Logger: slog.New(slog.DiscardHandler), MemoryBytes: 64 << 20,
+	}
+	for i := range s.Nodes {
+		if i != id {
+			cfg.Seeds = append(cfg.Seeds, nodetest.Address(i))
+		}
+	}
+	twin, err := node.Start(cfg)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return twin
+}
+
 func TestReplacedHostComesBackDuringTheSwap(t *testing.T) {
 	var peer atomic.Pointer[string]
 	var sent atomic.Bool
@@ -60,13 +79,7 @@ func TestReplacedHostComesBackDuringTheSwap(t *testing.T) {
 		s.Net.Partition([]string{A, B, "twin"}, []string{C}) // c is taken to be gone for good
 		time.Sleep(30 * time.Second)
 		peer.Store(&B)
-		twin, err := node.Start(node.Config{
-			ClusterID: "test", ID: cluster.NodeID(c), Address: "twin", Seeds: []string{A, B},
-			FS: vfs.NewMem(), Dir: "/data", Network: s.Net.Attach("twin"), Logger: slog.New(slog.DiscardHandler), MemoryBytes: 64 << 20,
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		twin := s.startTwin(c, vfs.NewMem())
 		defer twin.Close()
 		for i := 0; !sent.Load(); i++ {
 			if time.Sleep(hop); i > 60_000 {
@@ -85,5 +98,45 @@ func TestReplacedHostComesBackDuringTheSwap(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		s.on(b, "auditor get plan => v1 one", "auditor put plan three => accepted v2")
 		s.on(a, "auditor get plan => v2 three")
+	})
+}
+
+// Peers remember how far a number's disk has come, and that was last the twin's.
+func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+		s.on(0, "agent put plan one => accepted v1")
+		s.Net.Partition([]string{nodetest.Address(0), "twin"}, []string{nodetest.Address(1)})
+		twin := s.startTwin(1, vfs.NewMem())
+		time.Sleep(10 * time.Second)
+		s.on(0, "agent put plan two => accepted v2")
+		if err := twin.Close(); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(3 * time.Second) // the term that knew the twin ends
+		s.Net.Heal()
+		time.Sleep(10 * time.Second)
+		s.AwaitReady()
+
+		old := s.Disks[0].CrashClone(vfs.CrashCloneCfg{})
+		time.Sleep(time.Second)
+		s.Crash(0, 1)
+		s.Disks[0] = old
+		s.Restart(0)
+		s.Restart(1)
+		s.AwaitReady()
+		s.on(0, "auditor get plan => v2 two")
+	})
+}
+
+// A node that has just started has no map, and its seeds name the old address.
+func TestAMajorityResumesThoughOneOfItHasMoved(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.on(0, "agent put plan one => accepted v1")
+		s.Crash(0, 1, 2)
+		s.Restart(0)
+		moved := s.startTwin(1, s.Disks[1])
+		defer moved.Close()
+		s.AwaitReady()
+		s.on(0, "auditor get plan => v1 one")
 	})
 }

@@ -59,6 +59,16 @@ func (l *Log) Commit(index, term uint64) bool {
 	return true
 }
 
+// Overtake moves the log's mark beyond another, unless it is there.
+func (l *Log) Overtake(mark Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.meta.mark.Before(mark) {
+		l.meta.mark = mark
+		l.enqueue(write{sync: true})
+	}
+}
+
 // Remember notes how far a peer's disk has come. It is stored with the next write.
 func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
 	l.mu.Lock()

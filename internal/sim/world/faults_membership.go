@@ -50,7 +50,7 @@ func (w *world) doesWithout(h *host) bool {
 // on an empty disk or an old copy. The first comes back, often just as the twin gets
 // its vote, and each keeps some of the other hosts. In the end one of them is turned off.
 func (w *world) replaceHost() {
-	if w.spare() <= 0 || w.settings.Replicas == 2 || w.twinned || w.leaving {
+	if w.spare() <= 0 || w.twinned || w.leaving {
 		return
 	}
 	w.twinned = true
