@@ -18,3 +18,21 @@ waited again. It showed in 3 of at most 250 runs.
 A wider spread would make it rarer and every failover slower. In `8fc5cd7` the member with the shorter log, or else the
 lower seat, leaves the round to the other. After it, none of 480 runs passed the limit. The simulated nodes tick in
 step, so real ones should collide less often; that was not measured.
+
+## A leader paused in mid-round, on 6 nodes: 636 ms
+Real processes had shown a gap in accepts of 610 to 690 ms. That gap did not come again, in 23 pauses on today's build and the one of
+that day (300 to 490 ms), but the longest *wait* was often just over 600. Elections took about 300 ms each time that I looked.
+
+Simulated time showed the same once the leader was cut from its followers 3 ms before the pause. Gateways then know of a position that no running
+replica has. A query hears "behind" from those, asks the paused one last, and gives it 500 ms, although the others catch up as soon as there is a leader.
+On 3 nodes the test did not show it.
+
+| change, each on top of the last | longest wait in 6 runs, ms |
+|---|---|
+| none | 547 to 636 |
+| the feed keeps hedging after a new leader's empty entry (a wrong guess, dropped) | 547 to 635 |
+| a new leader reports its predecessor silent at once, not 500 ms later | 545 to 577 |
+| a query starts over when a replica that it waits for is reported silent | 318 to 356 |
+| the same without the first (`d6231f0`) | 317 to 326 |
+
+No timeout of the election was touched, so false elections are no likelier.

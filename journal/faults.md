@@ -11,7 +11,19 @@ with an answer, and the swarm looks at a connection that has lain idle. None was
 
 I did not build the alternative, to keep listening with `/readyz` failing: agents would reconnect to the same node, and closing the
 listener would then reset its backlog. An agent idle for over a second can still cross with the close, and HTTP/1.1 has no cure.
-The test first counted such agents too. They are still in its workload, but it no longer asserts on them.
+The test first counted such agents too, and for a while did not.
+
+It does again. The client writes before it can have seen the close, and the server closes before it can have seen the request,
+so no order of steps saves it; only not closing does. An unasked 408 or 503 before the close would turn the loss into an error, and was not built.
+`--drain` now sets the wait. With it above the thinkers' pause, no lost request is allowed. With the default, a loss is excused only if it followed a second's
+pause, ended within a second, and had not been applied. None was lost in 9 runs of each. The default stays short, because any idle connection makes a node wait it out:
+the first run took 100 s, since `readgate up` had left one open to every node.
+
+## A wait of 4.7 s in a rolling restart
+It was the agents' timetable on starved cores. A paced agent's delay is added to every later request, so the figure is a backlog.
+On four cores shared with other work, six nodes gave it again (1.2 to 5.8 s in eight restarts), while the slowest single request took 327 to 669 ms. In one log that I read,
+requests were as slow before the first node was stopped. With no restart, at a quieter moment, it was 187 to 602 ms. Data on tmpfs gave the worse four.
+In simulated time, where CPU is free, no request of a rolling restart took over 26 ms, and a test now holds it to 150.
 
 ## Nodes that never came back
 - **One of two, on an empty or old disk** (dc30d2d). It waited for a leader that its absence ruled out. But a majority of two is both, so
@@ -51,7 +63,6 @@ The limits on requests in flight ignored the budget. One run each, 512 MiB a nod
 | 600 agents that rewrite 1.5 MB | fixed | 5 | 1,171 | 6 |
 | | by memory | 43 | 437 | 0 |
 
-## Not explained
-On 6 nodes a paused leader left a gap of 610 to 690 ms, where the election takes 300 to 350. I blamed the feed, which turned out to
-hedge, and then the woken leader's list of silent nodes. That was a bug (a9b3e14), but not this one: with 3,000 shards the gap was
-300 to 430 ms before the fix and 330 to 470 after.
+## A paused leader on 6 nodes
+It left a gap in accepts of 610 to 690 ms, where the election takes 300 to 350. I blamed the feed, which turned out to
+hedge, and then the woken leader's list of silent nodes. That was a bug (a9b3e14), but not this one. See [elections](elections.md).

@@ -40,3 +40,42 @@ with two more guards: the node votes in no term that a peer has seen, and a memb
   was cut off and replaced under its number came back during the swap, and each side of a partition had a majority of one
   configuration. A node whose disk lacks the old seat now swaps by joint consensus. Promoting and then removing, in two
   entries, was the other way; with four voters in between, that node losing its disk again would stop the cluster for good.
+
+## One way to swap, or two
+
+Joint consensus for every swap promised less code, and safety against a copy of a directory run beside its original.
+It was built (`78a590f`), and gave neither.
+
+| | a second node lost at 26 moments of a restart | 500 seeds | a stopped node's directory copied, both started, the network split |
+|---|---|---|---|
+| always joint | 5 stall | 6 never become ready (16, 88, 168, 285, 350, 452) | two leaders in term 3, and both accept |
+| joint only if the disk lacks the old seat (kept) | none | none of 300 | not run; it takes the same path |
+
+The joint configuration {A, B, C} and {A, B, C'} needs C *and* C' once B is lost, and the node runs only one. If B's disk is gone,
+that is for good, although only one disk was lost. Each of the six seeds lost a disk or a host; I did not trace them further.
+On an empty disk the same wait is fair: that node's data is the one loss that three replicas allow.
+
+The copies elect two leaders without any swap, because each *resumes* the seat. Two ways further were weighed and not built:
+
+- **Let one disk answer for both seats** while the configuration is joint. That is the swap in one entry again, with the same
+  assumption and more code. The old rule would also have to stay, to read old logs.
+- **Trust a disk only at the address where it ran.** That stops the copy. It also stops a cluster that comes back from a power
+  loss on new addresses with one node missing, which no operator's mistake caused.
+
+Reading the joint swap again found two faults, mended in `e577c1d`. A member that had missed the end of a swap did not take a peer's word
+for it, since the incoming voters were the same, and so could ask for the dead seat's vote for ever. And every member, not only the new one, was unready during the swap.
+
+## A host that comes back, in the simulation
+
+A twin with the host's number starts on an empty disk or an old copy, and the network splits as a node logs that the voters have changed.
+The fault needs the leader to have committed the swap and a follower not to know, which lasts one message's delay.
+With every swap planted to take one entry, seed 134 ends with replicas that differ.
+
+Seeds with the fault made frequent passed 900 times on 3 to 7 nodes. I had left two nodes out, as for a host gone for good; there they found two stalls that any size could have:
+
+- **A host that outlived its twin looked like an old disk for ever** (2 of 150 seeds). Peers remembered the twin's mark, which is of a later epoch.
+  A voter that has caught up now moves its own mark past theirs. Making it take a new seat was the other way, but it may be needed for a majority just then.
+- **A restarted node never answered to a peer's new address** (1 of 600). It had no map yet, and asked only its seeds, so it never counted a majority.
+  It now also asks wherever it has been called from.
+
+After both, 1,200 such seeds passed.
