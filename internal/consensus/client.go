@@ -137,6 +137,13 @@ func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 	return answer.Position, err
 }
 
+// Pause returns the time that the client is leaving between submissions.
+func (c *Client) Pause() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pace / 2
+}
+
 // Horizon returns the sequencer's horizon as last heard. A check from before it
 // is likely to be sent back.
 func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizon.Load()) }

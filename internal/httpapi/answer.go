@@ -9,6 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/api"
+	"readgate/internal/socket"
 )
 
 const (
@@ -81,7 +82,7 @@ func (x *exchange) send(contentType string, body []byte) {
 // complete writes the end of the answer, having announced any reads in it. A large
 // answer can stall, so its announcement waits until only the last byte is left.
 func (x *exchange) complete(head, body []byte) {
-	if last := len(body) - 1; last > maxUnsentBytes && x.caller.Unsettled() {
+	if last := len(body) - 1; last > socket.MaxUnsentBytes && x.caller.Unsettled() {
 		x.transmit(head, body[:last])
 		head, body = nil, body[last:]
 	}

@@ -19,10 +19,6 @@ const (
 	lingerTimeout  = 4 * time.Second  // for the rest of a refused body
 
 	maxSurplusConnections = 1000
-
-	// A client that abandons a large answer must break the write, or its read
-	// would count as delivered. Usual answers are smaller, and never wait.
-	maxUnsentBytes = 64 << 10
 )
 
 // The states of a conn. Shutdown may close only an idle one.
@@ -42,8 +38,7 @@ type conn struct {
 	loopback bool     // the listener is
 	surplus  bool     // over the limit on connections
 	state    atomic.Int32
-	probe    socket.Probe
-	hungUp   func() bool // probe.HungUp, bound once
+	hungUp   func() bool
 
 	checkedHost string // the last to pass checkHost
 
@@ -57,15 +52,16 @@ type conn struct {
 }
 
 func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
-	socket.LimitUnsent(accepted, maxUnsentBytes)
+	// A client that abandons a large answer must break the write, or its read
+	// would count as delivered. Usual answers are smaller, and never wait.
+	socket.LimitUnsent(accepted)
 	quick := socket.Quick(accepted)
 	c := &conn{server: s, socket: accepted, stream: quick, loopback: loopback}
 	if s.cfg.TLS != nil {
 		c.corked = &corked{Conn: quick}
 		c.stream = tls.Server(c.corked, s.cfg.TLS)
 	}
-	c.probe.Watch(accepted)
-	c.hungUp = c.probe.HungUp
+	c.hungUp = socket.HangUpProbe(accepted)
 	return c
 }
 
@@ -103,7 +99,7 @@ func (c *conn) await() bool {
 
 // closeIfIdle spares a connection whose request has arrived, and is yet to be read.
 func (c *conn) closeIfIdle() {
-	if !c.probe.Readable() && c.state.CompareAndSwap(idle, closed) {
+	if !socket.Readable(c.socket) && c.state.CompareAndSwap(idle, closed) {
 		_ = c.socket.Close()
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"readgate/internal/api"
 	"readgate/internal/cluster"
 	"readgate/internal/mcpapi"
+	"readgate/internal/socket"
 )
 
 // A TokenPolicy says whether a request needs a token.
@@ -55,6 +56,8 @@ type Config struct {
 	Status  func() any // the JSON of /v1/cluster
 	Remove  func(context.Context, cluster.NodeID) error
 
+	// Pause, if set, is how long requests may wait to be read together.
+	Pause func() time.Duration
 	// Timeout is how long the gateway has for a request that has arrived whole.
 	Timeout time.Duration
 	// Drain is how long Shutdown leaves idle connections open. To close one loses the
@@ -117,6 +120,9 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Pause == nil {
+		cfg.Pause = func() time.Duration { return 0 }
+	}
 	if cfg.TLS != nil {
 		cfg.TLS = cfg.TLS.Clone()
 		cfg.TLS.NextProtos = []string{"http/1.1"}
@@ -143,6 +149,10 @@ func New(cfg Config) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(ln net.Listener) error {
+	ln, err := socket.Paced(ln, s.cfg.Pause)
+	if err != nil {
+		return err
+	}
 	s.mu.Lock()
 	if s.draining.Load() {
 		s.mu.Unlock()
@@ -155,10 +165,10 @@ func (s *Server) Serve(ln net.Listener) error {
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
 	for {
-		socket, err := ln.Accept()
+		accepted, err := ln.Accept()
 		switch {
 		case err == nil:
-			s.admit(newConn(s, socket, loopback))
+			s.admit(newConn(s, accepted, loopback))
 		case s.draining.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -2,50 +2,40 @@ package socket
 
 import (
 	"net"
-	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// A Probe asks the kernel whether the other side has closed its end. Reading would
-// not tell: TLS's farewell, or another request, may lie before the end.
-type Probe struct {
-	raw  syscall.RawConn // nil if the connection is not a socket
-	poll func(fd uintptr)
-	gone atomic.Bool
+// HangUpProbe returns a function that asks the kernel whether the other side has
+// closed its end of c, which must not be wrapped. Reading would not tell: TLS's
+// farewell, or another request, may lie before the end. The function does not
+// block, and may be called from any goroutine.
+func HangUpProbe(c net.Conn) (hungUp func() bool) {
+	if paced, ok := c.(interface{ hasHungUp() bool }); ok {
+		return paced.hasHungUp
+	}
+	return func() bool { return pending(c, pollHangUp) }
 }
 
-// Watch aims the probe at c, which must not be wrapped.
-func (p *Probe) Watch(c net.Conn) {
-	if socket, ok := c.(syscall.Conn); ok {
-		p.raw, _ = socket.SyscallConn()
+// Readable reports whether a read of c would return at once. It may be called from any goroutine.
+func Readable(c net.Conn) bool { return pending(c, unix.POLLIN) }
+
+type controller interface {
+	Control(func(fd uintptr)) error
+}
+
+// pending reports whether c is a socket that has one of some events, or has been closed.
+func pending(c net.Conn, events int16) (has bool) {
+	raw, ok := c.(controller)
+	if socket, plain := c.(syscall.Conn); plain {
+		raw, _ = socket.SyscallConn()
+		ok = raw != nil
 	}
-	p.poll = func(fd uintptr) {
-		if pending(fd, pollHangUp) {
-			p.gone.Store(true)
+	return ok && (raw.Control(func(fd uintptr) {
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
+		for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
+			n, err = unix.Poll(fds[:], 0)
 		}
-	}
-}
-
-// HungUp does not block, and may be called from any goroutine.
-func (p *Probe) HungUp() bool {
-	return p.raw != nil && (p.raw.Control(p.poll) != nil || p.gone.Load())
-}
-
-// Readable reports whether a read would return at once. It may be called from any goroutine.
-func (p *Probe) Readable() (readable bool) {
-	if p.raw != nil {
-		_ = p.raw.Control(func(fd uintptr) { readable = pending(fd, unix.POLLIN) }) // a closed socket has nothing
-	}
-	return readable
-}
-
-func pending(fd uintptr, events int16) bool {
-	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
-	for {
-		if n, err := unix.Poll(fds[:], 0); err != unix.EINTR { //nolint:errorlint // a bare errno
-			return n > 0
-		}
-	}
+	}) != nil || has)
 }

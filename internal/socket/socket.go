@@ -10,10 +10,15 @@ import (
 	"net"
 )
 
+type sender interface {
+	send(head, body []byte) (left int, err error)
+}
+
 // WriteBoth writes head and then body, with one system call if the socket has room.
 func WriteBoth(w io.Writer, head, body []byte) error {
-	if quick, ok := w.(interface{ writeBoth(head, body []byte) error }); ok {
-		return quick.writeBoth(head, body)
+	if quick, ok := w.(sender); ok {
+		_, err := quick.send(head, body)
+		return err
 	}
 	_, err := (&net.Buffers{head, body}).WriteTo(w)
 	return err

@@ -49,16 +49,14 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) tryRead(fd uintptr) (done bool) {
-	n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(&c.into[0])), uintptr(len(c.into)))
-	switch {
+	var errno syscall.Errno
+	switch c.received, errno = read(fd, c.into); {
 	case errno == syscall.EAGAIN:
 		return false
 	case errno != 0:
 		c.readErr = errno
-	case n == 0:
+	case c.received == 0:
 		c.readErr = io.EOF
-	default:
-		c.received = int(n)
 	}
 	return true
 }
@@ -66,11 +64,6 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 func (c *conn) Write(p []byte) (int, error) {
 	left, err := c.send(p, nil)
 	return len(p) - left, err
-}
-
-func (c *conn) writeBoth(head, body []byte) error {
-	_, err := c.send(head, body)
-	return err
 }
 
 func (c *conn) send(head, body []byte) (left int, err error) {
@@ -81,21 +74,36 @@ func (c *conn) send(head, body []byte) (left int, err error) {
 }
 
 func (c *conn) tryWrite(fd uintptr) (done bool) {
-	for len(c.unsent[0])+len(c.unsent[1]) > 0 {
+	errno := writeAll(fd, &c.unsent)
+	if errno != 0 && errno != syscall.EAGAIN {
+		c.writeErr = errno
+	}
+	return errno != syscall.EAGAIN
+}
+
+func read(fd uintptr, p []byte) (int, syscall.Errno) {
+	n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// writeAll writes until nothing is unsent, or a system call fails.
+func writeAll(fd uintptr, unsent *[2][]byte) syscall.Errno {
+	for len(unsent[0])+len(unsent[1]) > 0 {
 		var vector [2]syscall.Iovec
-		for i, part := range c.unsent {
+		for i, part := range unsent {
 			vector[i].Base = unsafe.SliceData(part)
 			vector[i].SetLen(len(part))
 		}
-		n, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vector[0])), uintptr(len(vector)))
-		if errno == syscall.EAGAIN {
-			return false
-		} else if errno != 0 {
-			c.writeErr = errno
-			return true
+		message := syscall.Msghdr{Iov: &vector[0], Iovlen: 2}
+		n, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), syscall.MSG_NOSIGNAL)
+		if errno != 0 {
+			return errno
 		}
-		first := min(int(n), len(c.unsent[0]))
-		c.unsent[0], c.unsent[1] = c.unsent[0][first:], c.unsent[1][int(n)-first:]
+		first := min(int(n), len(unsent[0]))
+		unsent[0], unsent[1] = unsent[0][first:], unsent[1][int(n)-first:]
 	}
-	return true
+	return 0
 }

@@ -6,10 +6,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// LimitUnsent makes a write to c wait while more than about limitBytes are still
-// to be sent. Otherwise the kernel takes megabytes at once, and the write succeeds
-// long before the other side has shown any interest in them.
-func LimitUnsent(c net.Conn, limitBytes int) {
+// MaxUnsentBytes is about how much may be waiting to be sent before a write waits too.
+// Otherwise the kernel takes megabytes at once, and the write succeeds long before
+// the other side has shown any interest in them.
+const MaxUnsentBytes = 64 << 10
+
+// LimitUnsent holds c to MaxUnsentBytes. A paced connection is held to it already.
+func LimitUnsent(c net.Conn) {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return
@@ -17,7 +20,7 @@ func LimitUnsent(c net.Conn, limitBytes int) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		// These fail only if the next write will too.
 		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
 		})
 	}
 }

@@ -40,16 +40,16 @@ type node struct {
 
 type connection struct {
 	net.Conn
-	in    *bufio.Reader
-	node  *node
-	probe socket.Probe
-	used  time.Time // when its last request began
+	in     *bufio.Reader
+	node   *node
+	hungUp func() bool
+	used   time.Time // when its last request began
 }
 
 // closedByServer looks for the end of a connection that has lain idle, as HTTP
 // libraries do before they use one again.
 func (c *connection) closedByServer() bool {
-	return time.Since(c.used) >= trustedIdle && c.probe.HungUp()
+	return time.Since(c.used) >= trustedIdle && c.hungUp()
 }
 
 func newNode(rawURL string, config *tls.Config) (*node, error) {
@@ -81,7 +81,7 @@ func (n *node) dial() (*connection, error) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c.probe.Watch(conn)
+	c.hungUp = socket.HangUpProbe(conn)
 	return c, nil
 }
 

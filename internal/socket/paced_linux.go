@@ -1,0 +1,161 @@
+package socket
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Paced takes over a TCP listener, and returns one whose connections are polled
+// together, with the pause that a function gives between polls while they are busy.
+// Any other listener is returned as it is.
+func Paced(ln net.Listener, pause func() time.Duration) (net.Listener, error) {
+	tcp, ok := ln.(*net.TCPListener)
+	if !ok {
+		return ln, nil
+	}
+	defer tcp.Close()
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var fd int
+	var dupErr error
+	if err := raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || dupErr != nil {
+		return nil, cmp.Or(err, dupErr)
+	}
+	var p *poller
+	if err = configure(fd); err == nil {
+		p, err = newPoller(pause)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	l := &pacedListener{addr: ln.Addr()}
+	return l, p.watch(&l.descriptor, fd)
+}
+
+// configure sets what package net would, and MaxUnsentBytes.
+func configure(fd int) error {
+	const keepAliveSeconds = 15
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepAliveSeconds),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes),
+	)
+}
+
+type pacedListener struct {
+	descriptor
+	addr net.Addr
+	// inherits is set once no connection is left from before the listener was
+	// configured. Later ones have its options.
+	inherits bool
+}
+
+func (l *pacedListener) Addr() net.Addr { return l.addr }
+
+func (l *pacedListener) Accept() (net.Conn, error) {
+	c := &pacedConn{local: l.addr}
+	if err := l.do(&l.in, func(fd int) syscall.Errno { return l.accept(fd, c) }); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
+	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	if err == nil {
+		if !l.inherits {
+			_ = configure(fd) // it fails only if the next read will too
+		}
+		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
+	}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	l.inherits = l.inherits || errno == syscall.EAGAIN
+	return errno
+}
+
+type pacedConn struct {
+	descriptor
+	local net.Addr
+	peer  unix.Sockaddr
+}
+
+func (c *pacedConn) Read(p []byte) (n int, err error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
+		n, errno = read(uintptr(fd), p)
+		return errno
+	})
+	if err == nil && n == 0 {
+		return 0, io.EOF
+	}
+	// A short read has emptied the socket, so there is no need to ask again and be told so.
+	c.in.exhausted = err == nil && n < len(p) && !c.hungUp.Load()
+	return n, err
+}
+
+func (c *pacedConn) Write(p []byte) (int, error) {
+	left, err := c.send(p, nil)
+	return len(p) - left, err
+}
+
+func (c *pacedConn) send(head, body []byte) (left int, err error) {
+	unsent := [2][]byte{head, body}
+	err = c.do(&c.out, func(fd int) syscall.Errno { return writeAll(uintptr(fd), &unsent) })
+	return len(unsent[0]) + len(unsent[1]), err
+}
+
+// hangUpAge is how old a poll may be and still say that a client has not hung up.
+const hangUpAge = 100 * time.Microsecond
+
+func (c *pacedConn) HungUp() bool {
+	c.poller.poll(hangUpAge)
+	return c.hungUp.Load()
+}
+
+func (c *pacedConn) CloseWrite() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return os.NewSyscallError("shutdown", unix.Shutdown(c.fd, unix.SHUT_WR))
+}
+
+func (c *pacedConn) LocalAddr() net.Addr { return c.local }
+
+func (c *pacedConn) RemoteAddr() net.Addr {
+	var peer netip.AddrPort
+	switch a := c.peer.(type) {
+	case *unix.SockaddrInet4:
+		peer = netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		peer = netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return net.TCPAddrFromAddrPort(peer)
+}
+
+func (c *pacedConn) SetDeadline(t time.Time) error {
+	c.in.deadline, c.out.deadline = t, t
+	return nil
+}
+
+func (c *pacedConn) SetReadDeadline(t time.Time) error {
+	c.in.deadline = t
+	return nil
+}
+
+func (c *pacedConn) SetWriteDeadline(t time.Time) error {
+	c.out.deadline = t
+	return nil
+}

@@ -1,0 +1,142 @@
+package socket
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A poller learns which sockets are ready, and under load does so only now and then.
+//
+// Go's own poller wakes a thread for every request as it arrives, which costs more
+// than reading it. Requests wait for the next batch of the log anyway, so here they
+// wait in the kernel, and one wake-up serves all of them.
+type poller struct {
+	sockets int // an epoll instance that Go's poller does not watch
+	// Between polls it waits on one of these, which Go's poller does watch. The gate is
+	// an epoll instance that can be armed for one event of the sockets. The alarm is
+	// no Go timer, since those run late while idle cores help the garbage collector.
+	gate, alarm *os.File
+	pause       func() time.Duration
+
+	began  time.Time
+	polled atomic.Int64 // the start of the last finished poll, since began
+
+	mu      sync.Mutex // held for a poll
+	events  [512]unix.EpollEvent
+	watched map[int32]*descriptor // by a number that, unlike a descriptor's, is not soon reused
+	last    int32
+}
+
+// newPoller returns a poller that runs until the last of its descriptors is closed.
+func newPoller(pause func() time.Duration) (*poller, error) {
+	sockets, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	gate, err2 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	alarm, err3 := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	err := errors.Join(err1, err2, err3, unix.SetNonblock(gate, true),
+		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	p := &poller{
+		sockets: sockets, gate: os.NewFile(uintptr(gate), "gate"), alarm: os.NewFile(uintptr(alarm), "alarm"),
+		pause: pause, began: time.Now(), watched: map[int32]*descriptor{},
+	}
+	if err != nil {
+		p.close()
+		return nil, errors.Join(err, unix.Close(sockets))
+	}
+	go p.run()
+	return p, nil
+}
+
+func (p *poller) close() {
+	_, _ = p.gate.Close(), p.alarm.Close() // which ends run, and that closes the rest
+}
+
+func (p *poller) run() {
+	defer unix.Close(p.sockets)
+	// Each of these is called to start a wait, and again when that is over.
+	var pause time.Duration
+	waiting := false
+	armGate := func(fd uintptr) (done bool) {
+		if waiting = !waiting; waiting {
+			_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		} else {
+			readyNow(int(fd), make([]unix.EpollEvent, 1))
+		}
+		return !waiting
+	}
+	setAlarm := func(fd uintptr) (done bool) {
+		if waiting = !waiting; waiting {
+			_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}, nil)
+		}
+		return !waiting
+	}
+	gateConn, _ := p.gate.SyscallConn()
+	alarmConn, _ := p.alarm.SyscallConn()
+	for err := error(nil); err == nil; {
+		if pause = p.pause(); p.poll(0) > 0 && pause > 0 {
+			err = alarmConn.Read(setAlarm)
+		} else {
+			err = gateConn.Read(armGate)
+		}
+	}
+}
+
+// poll tells descriptors of their events, unless that has been done within maxAge.
+func (p *poller) poll(maxAge time.Duration) (events int) {
+	now := time.Since(p.began)
+	if now-time.Duration(p.polled.Load()) < maxAge {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for n := len(p.events); n == len(p.events) && len(p.watched) > 0; events += n {
+		n = readyNow(p.sockets, p.events[:])
+		for _, e := range p.events[:n] {
+			if d := p.watched[e.Fd]; d != nil {
+				d.notify(e.Events)
+			}
+		}
+	}
+	p.polled.Store(int64(now))
+	return events
+}
+
+func readyNow(epoll int, events []unix.EpollEvent) int {
+	n, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 { // it does not wait, so it is not interrupted
+		return 0
+	}
+	return int(n)
+}
+
+// watch takes over a non-blocking socket.
+func (p *poller) watch(d *descriptor, fd int) error {
+	d.poller, d.fd = p, fd
+	d.in.ready, d.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.mu.Lock()
+	for p.last++; p.watched[p.last] != nil; {
+		p.last++
+	}
+	d.number, p.watched[p.last] = p.last, d
+	p.mu.Unlock()
+	err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd,
+		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: d.number})
+	if err != nil {
+		_ = d.Close()
+	}
+	return os.NewSyscallError("epoll_ctl", err)
+}
+
+func (p *poller) forget(d *descriptor) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(p.watched, d.number); len(p.watched) == 0 {
+		p.close()
+	}
+}
