@@ -62,20 +62,33 @@ type snapshot struct {
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, shard: readgate.SystemShard("tokens"), fetching: make(chan struct{}, 1)}
 	if adminSecret != "" {
-		s.root = map[digest]*Grant{sha256.Sum256([]byte(adminSecret)): {Holder: "admin", Admin: true}}
+		s.root = map[digest]*Grant{digestOf(adminSecret): {Holder: "admin", Admin: true}}
 	}
 	s.cache.Store(&snapshot{})
 	return s
 }
 
+// Known returns what a secret allows, or nil unless that can be told at once.
+func (s *Store) Known(secret string, now time.Time) *Grant {
+	sum, cached := digestOf(secret), s.cache.Load()
+	if grant := s.root[sum]; grant != nil || now.Sub(cached.asOf) >= refreshAge {
+		return grant
+	}
+	return cached.grants[sum]
+}
+
+func digestOf(secret string) digest {
+	var buf [64]byte
+	return sha256.Sum256(append(buf[:0], secret...))
+}
+
 // Authenticate returns what a secret allows. It says ErrUnknownToken only from
 // a table fetched after now, so a new token works on every node at once.
 func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) (*Grant, error) {
-	var buf [64]byte
-	sum := sha256.Sum256(append(buf[:0], secret...))
-	if grant := s.root[sum]; grant != nil {
+	if grant := s.Known(secret, now); grant != nil {
 		return grant, nil
 	}
+	sum := digestOf(secret)
 	if now.Sub(s.cache.Load().asOf) >= refreshAge {
 		s.tryRefresh(ctx)
 	}
@@ -94,7 +107,7 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 
 // Resembles reports whether a secret is meant for us, be it in force or not.
 func (s *Store) Resembles(secret string) bool {
-	return strings.HasPrefix(secret, SecretPrefix) || s.root[sha256.Sum256([]byte(secret))] != nil
+	return strings.HasPrefix(secret, SecretPrefix) || s.root[digestOf(secret)] != nil
 }
 
 // tryRefresh makes one request fetch the table while the others carry on.

@@ -22,7 +22,21 @@ func (c *Caller) Read(ctx context.Context, shard string, glance bool) (readgate.
 	if p := c.mayRead(shard); p != nil {
 		return readgate.Document{}, p
 	}
-	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance})
+	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance}))
+}
+
+// BeginRead begins a GET as part of a batch, for FinishRead to finish. If it
+// reports false it has done nothing, and Read will wait or say what is wrong.
+func (c *Caller) BeginRead(batch *gateway.Batch, r *gateway.Reading, shard string) bool {
+	return c.mayRead(shard) == nil && batch.Add(r, gateway.ReadRequest{Session: c.Session, Shard: shard})
+}
+
+// FinishRead returns what Read would have, once the batch is recorded.
+func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, *Problem) {
+	return c.took(r.Finish(ctx))
+}
+
+func (c *Caller) took(doc readgate.Document, receipt gateway.Receipt, err error) (readgate.Document, *Problem) {
 	if err != nil {
 		return readgate.Document{}, ProblemOf(err)
 	}

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/event"
 	"readgate/internal/rpc"
 	"readgate/internal/sequencer"
-	"readgate/internal/wire"
 )
 
 // Errors of Submit.
@@ -46,13 +45,15 @@ type Client struct {
 	*ledger
 	id      uint64
 	wake    chan struct{}
+	hurry   chan struct{} // cuts a pause short
 	waiters sync.Pool
 	horizon atomic.Uint64
 	stop    context.CancelFunc
 	stopped chan struct{}
+	hurried bool // the last pause was cut short; run owns it
 
 	mu     sync.Mutex
-	queue  []*waiter
+	queue  []*Ops
 	sent   []sent // oldest first
 	number uint64
 	pace   time.Duration
@@ -62,22 +63,8 @@ type Client struct {
 type sent struct {
 	stream
 	at      time.Time
-	waiters []*waiter // nil where one has expired
-}
-
-// A waiter is one operation on its way. Whoever takes it out of the client's
-// lists finishes it, so its caller needs to wait on nothing else.
-type waiter struct {
-	op *sequencer.Op
-	// These are nil if nobody waits.
-	ctx      context.Context
-	unwanted func() bool
-	done     chan struct{}
-	// failed, unless it is 0, is a fetch to account for once the operation is placed.
-	failed event.Ticket
-
-	answer Answer
-	err    error
+	waiters []*Ops // nil where one has expired
+	counts  []int  // of each one's operations
 }
 
 // NewClient registers the client's handlers and starts it.
@@ -85,9 +72,9 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		ledger: newLedger(self, endpoint, directory), id: rand.Uint64(),
-		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
+		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
 	}
-	c.waiters.New = func() any { return &waiter{done: make(chan struct{}, 1)} }
+	c.waiters.New = func() any { return new(Ops) }
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
 	endpoint.OnLost(func(peer string) {
 		if leader, _ := directory.Leader(); leader.Address == peer {
@@ -110,25 +97,38 @@ func (c *Client) Stop() {
 // If unwanted is set, it is asked each time that the operation is about to be
 // sent, on another goroutine.
 func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (Answer, error) {
-	w := c.waiters.Get().(*waiter)
+	w := c.waiters.Get().(*Ops)
 	defer c.waiters.Put(w)
-	w.op, w.ctx, w.unwanted = op, ctx, unwanted
+	defer w.Reset()
+	w.Add(op).unwanted = unwanted
+	err := c.await(ctx, w, false)
+	return Answer{w.Result(0), w.barrier}, err
+}
+
+// SubmitAll is Submit for a batch. Its caller has left a pause to gather it, so it is sent at once.
+func (c *Client) SubmitAll(ctx context.Context, ops *Ops) error { return c.await(ctx, ops, true) }
+
+func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
+	if w.ctx = ctx; w.done == nil {
+		w.done = make(chan struct{}, 1)
+	}
 	if !c.enqueue(w) {
-		return Answer{}, ErrFull
+		w.finish(ErrFull)
+	} else if urgent {
+		signal(c.hurry)
 	}
 	<-w.done
-	w.op, w.ctx, w.unwanted = nil, nil, nil
-	return w.answer, w.err
+	return w.err
 }
 
 // Post submits an operation whose result nobody waits for. It is placed after
 // any that this client was given earlier, unless the node stops or is overrun.
-func (c *Client) Post(op *sequencer.Op) { c.enqueue(&waiter{op: op}) }
+func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op)) }
 
 // Retract posts an operation which says that a fetch has failed, and accounts
 // for the fetch only when that is in the log.
 func (c *Client) Retract(op *sequencer.Op, fetch event.Ticket) {
-	c.enqueue(&waiter{op: op, failed: fetch})
+	c.enqueue((&Ops{failed: fetch}).Add(op))
 }
 
 // Barrier returns a position that covers every answer given before the call.
@@ -148,21 +148,21 @@ func (c *Client) Pause() time.Duration {
 // is likely to be sent back.
 func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizon.Load()) }
 
-func (c *Client) enqueue(w *waiter) bool {
+func (c *Client) enqueue(w *Ops) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.queue) >= maxQueuedOps && w.failed == 0 || c.closed {
 		return false
 	}
 	if c.queue = append(c.queue, w); len(c.queue) == 1 {
-		c.signal()
+		signal(c.wake)
 	}
 	return true
 }
 
-func (c *Client) signal() {
+func signal(c chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -171,6 +171,8 @@ func (c *Client) run(ctx context.Context) {
 	defer close(c.stopped)
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
+	rested := time.NewTimer(0)
+	defer rested.Stop()
 	var s submission
 	for changed := c.directory.Changed(); ; {
 		select {
@@ -194,8 +196,23 @@ func (c *Client) run(ctx context.Context) {
 			pace = tickEvery
 		}
 		if pace > minPause {
-			time.Sleep(pace)
+			c.rest(rested, pace)
 		}
+	}
+}
+
+// rest leaves a pause after a submission. While batches come at that pace they set
+// the beat, and other operations go with the next.
+func (c *Client) rest(timer *time.Timer, pause time.Duration) {
+	if c.hurried {
+		pause *= 2
+	}
+	timer.Reset(pause)
+	select {
+	case <-c.hurry:
+		c.hurried = true
+	case <-timer.C:
+		c.hurried = false
 	}
 }
 
@@ -203,13 +220,13 @@ func (c *Client) run(ctx context.Context) {
 func (c *Client) expire(ended func(context.Context) error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	expired := func(w *waiter) bool {
+	expired := func(w *Ops) bool {
 		if w == nil || w.ctx == nil {
 			return false
 		}
 		err := ended(w.ctx)
 		if err != nil {
-			w.finish(Answer{}, err)
+			w.finish(err)
 		}
 		return err != nil
 	}
@@ -244,25 +261,29 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 	if !alive {
 		return 0, false
 	}
-	ops, taken := wire.Writer(s.ops[:0]), 0
-	waiters := make([]*waiter, 0, len(c.queue))
-	for ; taken < len(c.queue) && len(ops.Buffer()) < maxSubmissionBytes; taken++ {
+	select {
+	case <-c.hurry: // whoever asked is in the queue
+	default:
+	}
+	ops, taken := s.ops[:0], 0
+	waiters, counts := make([]*Ops, 0, len(c.queue)), make([]int, 0, len(c.queue))
+	for ; taken < len(c.queue) && len(ops) < maxSubmissionBytes; taken++ {
 		if w := c.queue[taken]; w.unwanted != nil && w.unwanted() {
-			w.finish(Answer{}, ErrUnwanted)
+			w.finish(ErrUnwanted)
 		} else {
-			w.op.Fields(&ops)
-			waiters = append(waiters, w)
+			ops = append(ops, w.encoded.Buffer()...)
+			waiters, counts = append(waiters, w), append(counts, w.count)
 		}
 	}
 	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
-		c.signal()
+		signal(c.wake)
 	}
 	if len(waiters) == 0 {
 		return 0, false
 	}
 	c.number++
-	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops.Buffer()
-	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters})
+	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops
+	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters, counts})
 	return c.pace / 2, true
 }
 
@@ -277,12 +298,12 @@ func (c *Client) requeue(n int) {
 	if n == 0 {
 		return
 	}
-	var again []*waiter
+	var again []*Ops
 	for _, s := range c.sent[:n] {
-		again = append(again, slices.DeleteFunc(s.waiters, func(w *waiter) bool { return w == nil })...)
+		again = append(again, slices.DeleteFunc(s.waiters, func(w *Ops) bool { return w == nil })...)
 	}
 	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
-	c.signal()
+	signal(c.wake)
 }
 
 func (c *Client) onVerdicts(_ string, v *verdicts) {
@@ -290,25 +311,29 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.horizon.Store(uint64(v.horizon))
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
-	if i < 0 || len(v.results) != len(c.sent[i].waiters) {
+	if i < 0 || len(v.results) != c.sent[i].ops() {
 		c.mu.Unlock()
 		return
 	}
 	c.requeue(i) // the leader answers in order, so these were lost
-	waiters := c.sent[0].waiters
+	answered := c.sent[0]
 	c.sent, c.pace = slices.Delete(c.sent, 0, 1), v.pace
 	c.mu.Unlock()
-	for j, w := range waiters {
-		if w != nil && w.failed != 0 {
+	for j, w := range answered.waiters {
+		results := v.results[:answered.counts[j]]
+		if v.results = v.results[len(results):]; w == nil {
+			continue
+		}
+		if w.results, w.barrier = results, v.barrier; w.failed != 0 {
 			c.Account(w.failed)
 		}
-		w.finish(Answer{Result: v.results[j], Barrier: v.barrier}, nil)
+		w.finish(nil)
 	}
 }
 
-func (w *waiter) finish(answer Answer, err error) {
-	if w != nil && w.done != nil {
-		w.answer, w.err = answer, err
-		w.done <- struct{}{}
+func (s *sent) ops() (n int) {
+	for _, count := range s.counts {
+		n += count
 	}
+	return n
 }

@@ -46,7 +46,7 @@ func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	return l
 }
 
-// NewFetch returns the ticket for a fetch. It must end up in Announce or Account.
+// NewFetch returns the ticket for a fetch. It must end up in Account.
 func (l *ledger) NewFetch() event.Ticket { return event.Ticket(l.next.Add(1) - 1) }
 
 // Account adds a ticket to the ledger, for whenever that is next sent.
@@ -56,10 +56,9 @@ func (l *ledger) Account(ticket event.Ticket) {
 	l.own.Add(ticket)
 }
 
-// Announce adds a ticket to the ledger, and returns once that would outlive the process.
-func (l *ledger) Announce(ticket event.Ticket) {
+// Announce sends the ledger, and returns once it would outlive the process.
+func (l *ledger) Announce() {
 	l.mu.Lock()
-	l.own.Add(ticket)
 	told, first := l.told, l.told == nil
 	if first {
 		told = make(chan struct{})

@@ -41,6 +41,13 @@ func (d *document) confirm(at readgate.Position) {
 	}
 }
 
+func (d *document) versionOrNone() readgate.Position {
+	if d == nil {
+		return 0
+	}
+	return d.Version
+}
+
 func (d *document) head() partition.Head {
 	return partition.Head{Version: d.Version, AsOf: readgate.Position(d.asOf.Load())}
 }
@@ -92,24 +99,41 @@ func (b *bodies) cached(shard readgate.ID) *document {
 	return doc
 }
 
-// load builds a version and caches it.
-func (b *bodies) load(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
-	doc, err := b.build(ctx, have, request)
-	if err == nil && doc != have {
-		b.keep(request.Shard, doc)
+// versionHere is version without another node's help. It returns nil if that is not enough.
+func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *document {
+	have := b.cached(shard)
+	if have != nil && have.Version == version {
+		return have
 	}
-	return doc, err
+	if version == 0 {
+		return new(document)
+	}
+	parts, err := b.partitions.LocalContent(partition.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version})
+	if err != nil {
+		return nil
+	}
+	doc, _ := b.build(shard, have, parts) // version will meet the same error
+	return b.keep(shard, doc)
 }
 
-// build asks a replica for what it takes to make a version from the one at hand, if any.
-func (b *bodies) build(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
-	if have != nil {
-		request.Have = have.Version
-	}
+// load fetches a version and caches it.
+func (b *bodies) load(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
+	doc, err := b.fetch(ctx, have, request)
+	return b.keep(request.Shard, doc), err
+}
+
+// fetch asks a replica for what it takes to make a version from the one at hand, if any, and builds it.
+func (b *bodies) fetch(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
+	request.Have = have.versionOrNone()
 	parts, err := b.partitions.Content(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	return b.build(request.Shard, have, parts)
+}
+
+// build makes a version from its parts.
+func (b *bodies) build(shard readgate.ID, have *document, parts *partition.Content) (_ *document, err error) {
 	if have != nil && have.Version == parts.Version {
 		have.confirm(parts.AsOf)
 		return have, nil
@@ -124,18 +148,22 @@ func (b *bodies) build(ctx context.Context, have *document, request partition.Co
 		}
 	}
 	if rev.Form != event.Deleted && xxh3.Hash(content) != rev.Checksum {
-		b.cache.Invalidate(request.Shard)
+		b.cache.Invalidate(shard)
 		return nil, fmt.Errorf("version %d of %q does not match its checksum", parts.Version, rev.Shard)
 	}
 	return newDocument(parts.Version, parts.AsOf, rev, content), nil
 }
 
-// keep caches a version, unless a later one is there.
-func (b *bodies) keep(shard readgate.ID, doc *document) {
+// keep caches a version, unless a later one is there, and returns it.
+func (b *bodies) keep(shard readgate.ID, doc *document) *document {
+	if doc == nil {
+		return nil
+	}
 	b.cache.Compute(shard, func(old *document, found bool) (*document, otter.ComputeOp) {
 		if found && old.Version >= doc.Version {
 			return old, otter.CancelOp
 		}
 		return doc, otter.WriteOp
 	})
+	return doc
 }

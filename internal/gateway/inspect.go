@@ -55,7 +55,9 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 		return nil, err
 	}
 	if version == 0 {
-		return g.read(ctx, shard, new(reading)) // with no event
+		r := Reading{g: g, shard: shard}
+		err := r.run(ctx)
+		return r.doc, err
 	}
 	if version > g.Directory.Stamp().Position {
 		at, err := g.barrier(ctx)

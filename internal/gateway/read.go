@@ -9,52 +9,22 @@ import (
 	"readgate/internal/event"
 	"readgate/internal/partition"
 	"readgate/internal/sequencer"
+	"readgate/internal/wire"
 )
 
-// A Receipt stands for a recorded read whose answer is still to be written.
-type Receipt struct {
-	session readgate.ID
-	read    event.Receipt
-	// fetch is set if the read would let its session write, and recorded once the
-	// sequencer may have it.
-	fetch, recorded bool
-	// These are from the sequencer's result.
-	replaceable bool
-	decided     readgate.Position
-}
-
-// A reading is one read on its way to the log. Its parts are together so that
-// it takes one allocation.
-type reading struct {
+// A Reading is one read on its way to an answer.
+type Reading struct {
 	Receipt
-	op     sequencer.Op
-	check  sequencer.Read
-	body   event.Read
-	events [1]event.Event
-}
+	g     *Gateway
+	shard readgate.ID
+	doc   *document // some version of the shard, or nil
+	// replaces is set if, once delivered, it takes the place of older reads.
+	replaces bool
 
-func (g *Gateway) newReading(session string, subject readgate.Subject, fetch bool) *reading {
-	r := &reading{Receipt: Receipt{session: readgate.SessionID(session), fetch: fetch && !subject.Listing}}
-	if r.read.Subject = subject; r.fetch {
-		r.read.Ticket = g.Sequencer.NewFetch()
-	} else {
-		r.read.Ticket = newTicket()
-	}
-	r.body = event.Read{Receipt: r.read, Fetch: fetch}
-	r.events[0] = event.New(event.KindRead, r.session, &r.body)
-	r.op.Events = r.events[:]
-	return r
-}
-
-// record puts a read in the log, and notes what Settle needs to know.
-func (g *Gateway) record(ctx context.Context, r *reading) (consensus.Answer, error) {
-	answer, err := g.Sequencer.Submit(ctx, &r.op, nil)
-	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
-	r.replaceable, r.decided = answer.Replaceable, answer.Decided
-	if answer.Status == sequencer.Shed {
-		err = errShed
-	}
-	return answer, err
+	// These are from its last round of Raft, if it has had one.
+	tried  bool
+	result sequencer.Result
+	err    error
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
@@ -64,55 +34,117 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
-	r := g.newReading(request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
-	doc, err := g.read(ctx, readgate.ShardID(request.Shard), r)
-	if err != nil {
-		g.retract(r.Receipt, event.KindWithdrawn)
+	r := Reading{shard: readgate.ShardID(request.Shard)}
+	g.begin(&r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	return r.Finish(ctx)
+}
+
+func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
+	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
+	if r.replaces, r.fetch = fetch, fetch && !subject.Listing; r.fetch {
+		r.read.Ticket = g.Sequencer.NewFetch()
+	} else {
+		r.read.Ticket = newTicket()
+	}
+}
+
+// Finish takes whatever steps a read has left, and returns what Read does.
+func (r *Reading) Finish(ctx context.Context) (readgate.Document, Receipt, error) {
+	if err := r.run(ctx); err != nil {
+		r.g.retract(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
-	shown := doc.Document
-	shown.Version = g.shown(doc.Version)
+	shown := r.doc.Document
+	shown.Version = r.g.shown(shown.Version)
 	return shown, r.Receipt, nil
 }
 
-// read takes one round of Raft, which both finds the version that is current at
-// the read's place in the order and puts the read on a majority of disks.
-func (g *Gateway) read(ctx context.Context, shard readgate.ID, r *reading) (*document, error) {
-	for atLeast := g.Sequencer.Horizon(); ; {
-		guess, doc, err := g.guess(ctx, shard, atLeast)
-		if err != nil {
-			return nil, err
+// run mostly takes one round of Raft, which both finds the version that is current
+// at the read's place in the order and puts the read on a majority of disks.
+func (r *Reading) run(ctx context.Context) (err error) {
+	for !r.AtHand() {
+		if r.placed() {
+			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, partition.ErrGone) {
+				r.err = err
+				continue
+			}
+			// It has been overwritten and dropped already: read the next.
 		}
-		r.check = sequencer.Read{Check: sequencer.Check{Subject: shard, AsOf: guess.AsOf}, Version: guess.Version}
-		r.op.Read = &r.check
-		answer, err := g.record(ctx, r)
-		if err != nil {
-			return nil, err
+		if r.err != nil {
+			return r.err
 		}
-		if atLeast = answer.Position; answer.Status == sequencer.Moved {
-			continue // the guess is older than the window
+		var guess partition.Head
+		if guess, r.doc, err = r.g.guess(ctx, r.shard, max(r.g.Sequencer.Horizon(), r.result.Position)); err != nil {
+			return err
 		}
-		if doc == nil || doc.Version != answer.Version {
-			doc, err = g.bodies.version(ctx, shard, answer.Version)
-		}
-		if errors.Is(err, partition.ErrGone) {
-			continue // it has been overwritten and dropped already: read the next
-		}
-		if err == nil {
-			doc.confirm(answer.Position)
-		}
-		return doc, err
+		r.record(ctx, &guess) // which is sent back if it is older than the window
+	}
+	r.doc.confirm(r.result.Position)
+	return nil
+}
+
+func (r *Reading) placed() bool {
+	return r.tried && r.err == nil && r.result.Status == sequencer.Placed
+}
+
+// AtHand reports whether the read is recorded and has its content, so that Finish will not wait.
+func (r *Reading) AtHand() bool {
+	return r.placed() && r.doc != nil && r.doc.Version == r.result.Version
+}
+
+// record puts a read in the log.
+func (r *Reading) record(ctx context.Context, guess *partition.Head) {
+	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
+	r.note(answer.Result, err)
+}
+
+func (r *Reading) note(result sequencer.Result, err error) {
+	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
+	r.tried, r.result, r.err = true, result, err
+	r.replaceable, r.decided = result.Replaceable, result.Decided
+	if result.Status == sequencer.Shed {
+		r.err = errShed
 	}
 }
 
-// guess returns a shard's version as of atLeast or later, as cheaply as it can,
-// and its content if that came with it.
-func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, *document, error) {
-	doc := g.bodies.cached(shard)
-	if doc != nil && doc.head().AsOf >= atLeast {
-		return doc.head(), doc, nil
+// A readOp is room to make a read's operation in.
+type readOp struct {
+	op     sequencer.Op
+	check  sequencer.Read
+	events [1]event.Event
+	body   wire.Codec
+}
+
+// of returns the operation, which is good until the next call. A listing has no
+// guess, and an operator's read, with no ticket, leaves no record.
+func (o *readOp) of(r *Reading, guess *partition.Head) *sequencer.Op {
+	if o.op = (sequencer.Op{}); guess != nil {
+		o.check = sequencer.Read{Check: sequencer.Check{Subject: r.shard, AsOf: guess.AsOf}, Version: guess.Version}
+		o.op.Read = &o.check
 	}
-	if h, ok := g.Partitions.LocalHead(shard); ok && h.AsOf >= atLeast {
+	if r.read.Ticket != 0 {
+		o.body = wire.Writer(o.body.Buffer()[:0])
+		(&event.Read{Receipt: r.read, Fetch: r.replaces}).Fields(&o.body)
+		o.events[0] = event.Event{Kind: event.KindRead, Owner: r.session, Body: o.body.Buffer()}
+		o.op.Events = o.events[:]
+	}
+	return &o.op
+}
+
+// guessHere returns a shard's version as of atLeast or later, if this node knows
+// it, and any version that is cached.
+func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h partition.Head, doc *document, ok bool) {
+	if doc = g.bodies.cached(shard); doc != nil && doc.head().AsOf >= atLeast {
+		return doc.head(), doc, true
+	}
+	h, ok = g.Partitions.LocalHead(shard)
+	return h, doc, ok && h.AsOf >= atLeast
+}
+
+// guess is guessHere, but asks another node if it has to.
+func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, *document, error) {
+	h, doc, ok := g.guessHere(shard, atLeast)
+	if ok {
 		return h, doc, nil
 	}
 	doc, err := g.bodies.load(ctx, doc, partition.ContentRequest{Shard: shard, AtLeast: atLeast})
@@ -124,57 +156,20 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
-func (g *Gateway) List(ctx context.Context, request ListRequest) (Page, Receipt, error) {
+func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first, and the names are those at its position.
-	r := g.newReading(request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
-	answer, err := g.record(ctx, r)
-	var page Page
-	if err == nil {
-		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, answer.Position)
+	var r Reading
+	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
+	r.record(ctx, nil)
+	if err = r.err; err == nil {
+		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, r.result.Position)
 	}
 	if err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
 	return page, r.Receipt, nil
-}
-
-// Announce says that nothing but the network can now keep a read's answer from its
-// client. Only then does a fetch let its session write. It returns once the sequencer
-// would hear of that even if this node were killed, so the answer can be completed.
-func (g *Gateway) Announce(receipt Receipt) {
-	if receipt.fetch {
-		g.Sequencer.Announce(receipt.read.Ticket)
-	}
-}
-
-// Settle says whether the answer to a read reached its client. Only then does
-// the read replace older ones, so losing this step can only cause a rejection.
-// Most reads have nothing to replace, and then the log need not hear of it.
-func (g *Gateway) Settle(receipt Receipt, delivered bool) {
-	switch {
-	case !delivered:
-		g.retract(receipt, event.KindBroken)
-	case receipt.replaceable && !g.Partitions.Alone(receipt.session, &receipt.read, receipt.decided):
-		g.Sequencer.Post(receipt.op(event.KindDelivered))
-	}
-}
-
-// retract tells the log that a read's answer failed.
-func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
-	switch {
-	case receipt.recorded && receipt.fetch:
-		g.Sequencer.Retract(receipt.op(kind), receipt.read.Ticket)
-	case receipt.recorded:
-		g.Sequencer.Post(receipt.op(kind))
-	case receipt.fetch:
-		g.Sequencer.Account(receipt.read.Ticket) // which leaves no gap in the ledger
-	}
-}
-
-func (r Receipt) op(kind event.Kind) *sequencer.Op {
-	return &sequencer.Op{Events: []event.Event{event.New(kind, r.session, &r.read)}}
 }

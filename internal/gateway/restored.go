@@ -11,13 +11,19 @@ var errRestoring = &readgate.Refusal{
 	Detail: "The cluster is being restored from a backup and did nothing; send the same request again later.",
 }
 
+// isOpen reports whether the cluster serves every agent.
+func (g *Gateway) isOpen() bool {
+	m := g.Directory.Map()
+	return m != nil && m.Formed && m.Settings.Awaits == 0
+}
+
 // open waits until the cluster has formed, and refuses agents while it has only
 // part of a backup.
 func (g *Gateway) open(ctx context.Context, session string) error {
 	if err := g.formed(ctx); err != nil {
 		return err
 	}
-	if g.Directory.Map().Settings.Awaits != 0 && !readgate.IsSystemSession(session) {
+	if !g.isOpen() && !readgate.IsSystemSession(session) {
 		return errRestoring
 	}
 	return nil

@@ -53,7 +53,7 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 	return s.eachEntry(ctx, match, func(ctx context.Context, e partition.Entry) error {
 		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
 			// Not through the cache, which has what agents read.
-			return s.gateway.bodies.build(ctx, nil, partition.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
+			return s.gateway.bodies.fetch(ctx, nil, partition.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
 		})
 		if err != nil {
 			return err

@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -63,7 +65,7 @@ func (x *exchange) endHead() {
 	x.last = x.last || x.server.draining.Load() || x.unread && !x.skippable()
 	if x.last {
 		x.set("Connection", "close")
-	} else if !x.header.IsHTTP11() {
+	} else if !x.isHTTP11 {
 		x.set("Connection", "keep-alive")
 	}
 	x.head = append(x.head, "\r\n"...)
@@ -86,7 +88,7 @@ func (x *exchange) complete(head, body []byte) {
 		x.transmit(head, body[:last])
 		head, body = nil, body[last:]
 	}
-	if x.caller.Unsettled() {
+	if x.caller.Unsettled() && !x.batched {
 		// A write to a client that has gone succeeds, so look first. Looking
 		// afterwards would mistake a client that read and left for one that did not.
 		if x.broken = x.broken || x.conn.hungUp(); !x.broken {
@@ -98,10 +100,14 @@ func (x *exchange) complete(head, body []byte) {
 
 // transmit writes part of the answer, and notes if the client cannot have it.
 func (x *exchange) transmit(head, body []byte) {
-	if x.header.IsHead() {
+	if x.isHead {
 		body = nil
 	}
-	x.broken = x.conn.send(head, body) != nil || x.broken
+	left, err := x.conn.send(head, body)
+	if errors.Is(err, socket.ErrWouldWait) {
+		x.unsent, err = slices.Concat(head, body)[len(head)+len(body)-left:], nil
+	}
+	x.broken = x.broken || err != nil
 	x.event.SentBytes += len(body)
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"net"
@@ -28,15 +29,16 @@ const (
 	closed
 )
 
-// A conn is a client's connection, used by one goroutine. All that is large is
-// in an exchange, which it holds only while it serves a request.
+// A conn is a client's connection, used by one goroutine at a time. All that is
+// large is in an exchange, which it holds only while it serves a request.
 type conn struct {
 	server   *Server
 	socket   net.Conn
-	stream   net.Conn // the socket, or TLS over it
-	corked   *corked  // under TLS
-	loopback bool     // the listener is
-	surplus  bool     // over the limit on connections
+	stream   net.Conn    // the socket, or TLS over it
+	corked   *corked     // under TLS
+	paced    socket.Conn // the stream, if it needs no goroutine between requests
+	loopback bool        // the listener is
+	surplus  bool        // over the limit on connections
 	state    atomic.Int32
 	hungUp   func() bool
 
@@ -60,28 +62,46 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
 	if s.cfg.TLS != nil {
 		c.corked = &corked{Conn: quick}
 		c.stream = tls.Server(c.corked, s.cfg.TLS)
+	} else {
+		c.paced, _ = quick.(socket.Conn)
 	}
 	c.hungUp = socket.HangUpProbe(accepted)
 	return c
 }
 
-func (c *conn) serve() {
-	defer c.stream.Close()
-	if secure, ok := c.stream.(*tls.Conn); ok && !c.handshake(secure) {
+// start sees to a new connection, and does not wait.
+func (c *conn) start() {
+	if c.paced != nil && c.rest() {
+		c.paced.Park(c)
 		return
 	}
-	for c.await() {
+	go func() {
+		if secure, ok := c.stream.(*tls.Conn); (!ok || c.handshake(secure)) && c.rest() && c.receive() == nil {
+			c.serve()
+		} else {
+			c.end()
+		}
+	}()
+}
+
+// serve answers the request that has begun, and goes on until the connection is parked or has ended.
+func (c *conn) serve() {
+	for {
 		x := c.server.exchanges.Get().(*exchange)
-		keep := x.serve(c)
-		c.server.exchanges.Put(x)
-		if !keep {
+		keep := x.serve(c) && c.rest()
+		if c.server.exchanges.Put(x); keep && c.paced != nil {
+			c.paced.Park(c)
+			return
+		}
+		if !keep || c.receive() != nil {
+			c.end()
 			return
 		}
 	}
 }
 
-// await waits for the first bytes of a request: for most, that is all of them.
-func (c *conn) await() bool {
+// rest makes the connection idle, and reports whether it may have another request.
+func (c *conn) rest() bool {
 	// Shutdown sets closing and then looks for idle conns. This does the
 	// reverse, so one of the two sees the other.
 	if c.state.Store(idle); c.server.closing.Load() {
@@ -92,9 +112,24 @@ func (c *conn) await() bool {
 	} else if time.Until(c.readDeadline) < idleTimeout/2 {
 		c.setReadDeadline(time.Now().Add(idleTimeout))
 	}
-	n, _ := c.stream.Read(c.first[:])
-	c.pending = c.first[:n]
-	return n > 0 && c.state.CompareAndSwap(idle, busy)
+	return true
+}
+
+// receive takes the first bytes of a request: for most, that is all of them.
+func (c *conn) receive() error {
+	n, err := c.stream.Read(c.first[:])
+	switch c.pending = c.first[:n]; {
+	case n == 0:
+		return cmp.Or(err, io.ErrNoProgress)
+	case !c.state.CompareAndSwap(idle, busy):
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (c *conn) end() {
+	_ = c.stream.Close()
+	c.server.forget(c)
 }
 
 // closeIfIdle spares a connection whose request has arrived, and is yet to be read.
@@ -121,13 +156,13 @@ func (c *conn) setReadDeadline(t time.Time) {
 }
 
 // send writes head and body with one system call, if the socket has room.
-func (c *conn) send(head, body []byte) error {
+func (c *conn) send(head, body []byte) (left int, err error) {
 	if time.Until(c.writeDeadline) < sendTimeout/2 {
 		c.writeDeadline = time.Now().Add(sendTimeout)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
 	}
 	if c.corked != nil {
-		return c.corked.send(c.stream, &net.Buffers{head, body})
+		return 0, c.corked.send(c.stream, &net.Buffers{head, body})
 	}
 	return socket.WriteBoth(c.stream, head, body)
 }

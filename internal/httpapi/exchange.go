@@ -19,48 +19,56 @@ import (
 // MaxHeaderBytes bounds a request's line and headers together.
 const MaxHeaderBytes = 16 << 10
 
-// An exchange is one request and its answer. It is pooled with its buffers.
+// An exchange has the buffers with which a request is read and answered. It is pooled.
 type exchange struct {
 	server *Server
-	conn   *conn
 	in     *bufio.Reader
 	header fasthttp.RequestHeader
 	query  fasthttp.Args
-	caller api.Caller
 	write  [1]readgate.Write
 	head   []byte       // the answer's status line and headers
 	text   bytes.Buffer // its body, unless that is a shard's content
 
-	request
+	*request // own, or one of a batch
+	own      request
 }
 
-// A request is the part of an exchange that starts afresh each time.
+// A request is the part of an exchange that starts afresh each time. It is all
+// that answering a read needs.
 type request struct {
+	conn   *conn
+	caller api.Caller
 	ctx    context.Context
 	date   []byte
 	target target
 	body   *[]byte // see readBody
-	unread bool    // the client has more of the request to send
-	last   bool    // the connection ends with this answer
-	broken bool    // part of the answer did not reach the client
 	event  Event
+
+	isHead, isHTTP11 bool
+	admitted         bool // it counts against the limit on requests
+	unread           bool // the client has more of the request to send
+	last             bool // the connection ends with this answer
+	broken           bool // part of the answer did not reach the client
+	// A batched request must not wait. Its batch announces it, and sees to what is unsent.
+	batched bool
+	unsent  []byte
 }
 
 func newExchange(s *Server) *exchange {
-	return &exchange{server: s, in: bufio.NewReaderSize(nil, MaxHeaderBytes)}
+	x := &exchange{server: s, in: bufio.NewReaderSize(nil, MaxHeaderBytes)}
+	x.request = &x.own
+	return x
 }
 
 // serve answers the request that has begun on c, and any that were sent behind
 // it. It reports whether the connection can be used again.
 func (x *exchange) serve(c *conn) bool {
-	x.conn = c
 	x.in.Reset(c)
 	_, _ = x.in.Peek(1) // takes what is pending
 	keep := true
 	for keep && x.requestBuffered() {
-		keep = x.serveOne()
+		keep = x.serveOne(c)
 	}
-	x.conn = nil
 	x.in.Reset(nil)
 	return keep
 }
@@ -72,31 +80,39 @@ func (x *exchange) requestBuffered() bool {
 	return x.in.Buffered() > 0
 }
 
-func (x *exchange) serveOne() (keep bool) {
-	x.conn.began, x.event.Kind = time.Now(), KindOther
+func (x *exchange) serveOne(c *conn) (keep bool) {
+	x.conn = c
 	p := x.readHeader()
-	x.startClock()
 	if p == nil {
 		p = x.route()
 	}
 	if p != nil {
 		x.refuse(p)
 	}
-	x.caller.Settle(!x.broken)
-	x.observe()
-	x.releaseBody()
-	keep = x.finish()
+	keep = x.conclude()
 
 	x.caller.Clear()
-	x.request, x.write = request{}, [1]readgate.Write{}
+	x.own, x.write = request{caller: x.caller}, [1]readgate.Write{}
 	if x.text.Cap() > maxKeptTextBytes {
 		x.text = bytes.Buffer{}
 	}
 	return keep
 }
 
+// conclude does all that follows an answer, and reports whether the connection can be used again.
+func (x *exchange) conclude() (keep bool) {
+	x.dismiss()
+	x.caller.Settle(!x.broken)
+	x.observe()
+	x.releaseBody()
+	return x.finish()
+}
+
 func (x *exchange) readHeader() *api.Problem {
-	if err := x.header.Read(x.in); err != nil {
+	x.conn.began, x.event.Kind = time.Now(), KindOther
+	err := x.header.Read(x.in)
+	x.isHead, x.isHTTP11 = x.header.IsHead(), x.header.IsHTTP11()
+	if x.startClock(); err != nil {
 		x.unread, x.last = true, true
 		if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 			return api.Problemf(api.HeadersTooLarge, "The URL and headers are over %d bytes: send fewer or shorter ones.", MaxHeaderBytes)

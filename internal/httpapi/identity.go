@@ -129,6 +129,12 @@ func (x *exchange) authenticate(secret *claim, required bool) (*access.Grant, *a
 	case secret.value == "":
 		return x.server.anyone, x.checkHost()
 	}
+	if x.batched {
+		if grant := x.server.tokens.Known(secret.value, x.conn.began); grant != nil {
+			return grant, nil
+		}
+		return nil, overloaded() // which takes it out of the batch
+	}
 	grant, err := x.server.tokens.Authenticate(x.ctx, secret.value, x.conn.began)
 	if errors.Is(err, access.ErrUnknownToken) {
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", secret.source)

@@ -13,30 +13,44 @@ type handler func(*exchange) *api.Problem
 
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
-	var p *api.Problem
-	if x.target, p = parseTarget(string(x.header.RequestURI())); p != nil {
-		return p
+	handle, p := x.match()
+	if p == nil && x.event.Kind != KindPublic {
+		p = x.admit()
 	}
-	x.query.Parse(x.target.query)
-	var handle handler
-	x.event.Kind, handle = x.match()
-	if x.event.Kind == KindPublic {
-		return handle(x)
-	}
-	if x.conn.surplus || !x.server.requests.take(1) {
-		return overloaded()
-	}
-	defer x.server.requests.give(1)
-	if p := x.checkOrigin(); p != nil {
-		return p
-	}
-	if p := x.identify(); p != nil {
+	if p != nil {
 		return p
 	}
 	return handle(x)
 }
 
-func (x *exchange) match() (Kind, handler) {
+// admit counts the request against the limit, and finds out who sent it.
+func (x *exchange) admit() *api.Problem {
+	if x.admitted = !x.conn.surplus && x.server.requests.take(1); !x.admitted {
+		return overloaded()
+	}
+	if p := x.checkOrigin(); p != nil {
+		return p
+	}
+	return x.identify()
+}
+
+func (x *exchange) dismiss() {
+	if x.admitted {
+		x.server.requests.give(1)
+		x.admitted = false
+	}
+}
+
+// match takes the request's URL apart, and returns its handler.
+func (x *exchange) match() (handle handler, p *api.Problem) {
+	if x.target, p = parseTarget(string(x.header.RequestURI())); p == nil {
+		x.query.Parse(x.target.query)
+		x.event.Kind, handle = x.handler()
+	}
+	return handle, p
+}
+
+func (x *exchange) handler() (Kind, handler) {
 	h, path := &x.header, x.target.path
 	fetch := h.IsGet() || h.IsHead()
 	switch {

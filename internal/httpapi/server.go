@@ -26,6 +26,7 @@ import (
 	"readgate/internal/access"
 	"readgate/internal/api"
 	"readgate/internal/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/mcpapi"
 	"readgate/internal/socket"
 )
@@ -56,8 +57,6 @@ type Config struct {
 	Status  func() any // the JSON of /v1/cluster
 	Remove  func(context.Context, cluster.NodeID) error
 
-	// Pause, if set, is how long requests may wait to be read together.
-	Pause func() time.Duration
 	// Timeout is how long the gateway has for a request that has arrived whole.
 	Timeout time.Duration
 	// Drain is how long Shutdown leaves idle connections open. To close one loses the
@@ -99,16 +98,15 @@ type Server struct {
 	openAPI   func() []byte
 	observers []func(*Event)
 
-	clock     clock
-	requests  budget
-	bodyBytes budget
-	exchanges sync.Pool
+	clock              clock
+	requests           budget
+	bodyBytes          budget
+	exchanges, batches sync.Pool
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
 	drain    context.CancelFunc // ends streams, which never finish by themselves
 	streams  context.Context
-	spare    chan *conn     // to goroutines that have no connection
 	serving  sync.WaitGroup // counts listeners and conns
 
 	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
@@ -120,9 +118,6 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	if cfg.Pause == nil {
-		cfg.Pause = func() time.Duration { return 0 }
-	}
 	if cfg.TLS != nil {
 		cfg.TLS = cfg.TLS.Clone()
 		cfg.TLS.NextProtos = []string{"http/1.1"}
@@ -131,7 +126,6 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg:       cfg,
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
-		spare:     make(chan *conn),
 		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
 		mcp:       sync.OnceValue(mcpapi.New),
@@ -142,6 +136,7 @@ func New(cfg Config) *Server {
 		conns:     make(map[*conn]struct{}),
 	}
 	s.exchanges.New = func() any { return newExchange(s) }
+	s.batches.New = func() any { return newBatch(s) }
 	s.streams, s.drain = context.WithCancel(context.Background())
 	s.mountAdmin()
 	return s
@@ -149,7 +144,7 @@ func New(cfg Config) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(ln net.Listener) error {
-	ln, err := socket.Paced(ln, s.cfg.Pause)
+	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.pause, Ready: s.serveReady})
 	if err != nil {
 		return err
 	}
@@ -168,7 +163,9 @@ func (s *Server) Serve(ln net.Listener) error {
 		accepted, err := ln.Accept()
 		switch {
 		case err == nil:
-			s.admit(newConn(s, accepted, loopback))
+			if c := newConn(s, accepted, loopback); s.admit(c) {
+				c.start()
+			}
 		case s.draining.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -180,40 +177,34 @@ func (s *Server) Serve(ln net.Listener) error {
 	}
 }
 
-func (s *Server) admit(c *conn) {
+// pause returns how long requests may wait to be read together: as long as they
+// would then have waited to be sent to the sequencer.
+func (s *Server) pause() time.Duration {
+	if g, ok := s.cfg.Gateway.(*gateway.Gateway); ok {
+		return g.Sequencer.Pause()
+	}
+	return 0
+}
+
+func (s *Server) admit(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Some connections past the limit are kept, just long enough to be told so.
 	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
 		_ = c.socket.Close()
-		return
+		return false
 	}
 	c.surplus = len(s.conns) >= s.cfg.MaxConnections
 	s.conns[c] = struct{}{}
-	select {
-	case s.spare <- c:
-	default:
-		s.serving.Go(func() { s.work(c) })
-	}
+	s.serving.Add(1)
+	return true
 }
 
-// spareWait is how long a goroutine whose connection has ended waits for another.
-const spareWait = 50 * time.Millisecond
-
-// work serves c, and any connections that follow it closely. For clients that
-// connect for each request, that saves growing a new stack each time.
-func (s *Server) work(c *conn) {
-	for {
-		c.serve()
-		s.mu.Lock()
-		delete(s.conns, c)
-		s.mu.Unlock()
-		select {
-		case c = <-s.spare:
-		case <-time.After(spareWait):
-			return
-		}
-	}
+func (s *Server) forget(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	s.serving.Done()
 }
 
 // Shutdown stops accepting, ends each connection with its next answer, and closes

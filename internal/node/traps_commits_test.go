@@ -114,6 +114,8 @@ func TestCommitWhoseArrivalIsForgottenIsRefused(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		_, a, _ := s.roles()
 		s.Run("agent put plan 1 => accepted v1")
+		// A gateway that was behind would fix the commit's reads before it staged, and keep them.
+		s.eventually("the gateway applied it", func() bool { return s.usage(a).Applied > 0 })
 		mend := s.lose(rpc.Stage, a, anyNode)
 		commit := s.begin(a, "agent put plan LONG within=10s")
 		s.Run("agent put plan 2 => accepted v2 \n sleep 2s \n agent put plan 3 => accepted v3")

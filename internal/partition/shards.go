@@ -128,6 +128,15 @@ func (s *Store) Content(ctx context.Context, request ContentRequest) (*Content, 
 	return ask[Content](ctx, s, rpc.Revisions, &contentQuery{s.target(request.Shard, max(request.Want, request.AtLeast)), request})
 }
 
+// LocalContent is Content from this node's replica, if that can answer at once.
+func (s *Store) LocalContent(request ContentRequest) (*Content, error) {
+	r := s.live.Load()[s.Directory.Map().PartitionOf(request.Shard)]
+	if r == nil || r.position.Load() < uint64(max(request.Want, request.AtLeast)) {
+		return nil, ErrBehind
+	}
+	return (&contentQuery{ContentRequest: request}).answer(r)
+}
+
 type contentQuery struct {
 	target
 	ContentRequest

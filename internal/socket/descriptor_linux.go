@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"os"
 	"sync"
@@ -14,9 +15,11 @@ import (
 // A descriptor is a non-blocking socket that a poller watches. It allows one
 // reader and one writer at a time, and each sets its own deadline.
 type descriptor struct {
-	poller *poller
-	number int32
-	hungUp atomic.Bool
+	poller    *poller
+	number    int32
+	hungUp    atomic.Bool
+	impatient bool
+	owner     any // for the poller's handler
 
 	mu sync.Mutex // held for each system call, so that none meets a reused fd
 	fd int        // -1 once closed
@@ -26,77 +29,119 @@ type descriptor struct {
 
 // A direction is where a reader, or a writer, waits.
 type direction struct {
-	// ready has a token if anything may have changed since the last was taken.
-	ready chan struct{}
-	// exhausted is set if a system call is sure to fail until there is a token.
+	state atomic.Int32
+	// exhausted is set if a system call is sure to fail until the state is changed.
 	exhausted bool
+	woken     chan struct{} // made when first needed
 	deadline  time.Time
 	timer     *time.Timer
 	timerEnds time.Time
 }
 
-func (d *descriptor) notify(events uint32) {
+// The states of a direction. Anyone may make it changed, and only its user anything else.
+const (
+	unchanged int32 = iota
+	changed         // since the last system call began
+	waiting         // on woken
+	parked          // nothing waits, and the poller's handler is to be told
+)
+
+// notify passes on events, and reports whether that has ended the descriptor's parking.
+func (d *descriptor) notify(events uint32) (unparked bool) {
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&ended != 0 {
 		d.hungUp.Store(true)
 	}
-	if events&(unix.EPOLLIN|ended) != 0 {
-		d.in.wake()
-	}
 	if events&(unix.EPOLLOUT|ended) != 0 {
-		d.out.wake()
+		d.out.change()
 	}
+	return events&(unix.EPOLLIN|ended) != 0 && d.in.change()
 }
 
-func (w *direction) wake() {
-	select {
-	case w.ready <- struct{}{}:
-	default:
+func (w *direction) change() (unparked bool) {
+	was := w.state.Swap(changed)
+	if was == waiting {
+		w.woken <- struct{}{}
+	}
+	return was == parked
+}
+
+// alert has whoever waits in a direction look again, for a reason other than an event.
+func (d *descriptor) alert(w *direction) {
+	if w.change() {
+		d.poller.Ready([]any{d.owner})
 	}
 }
 
 // do makes a system call, and waits for as long as that would block.
 func (d *descriptor) do(w *direction, call func(fd int) syscall.Errno) error {
 	for {
-		if !w.deadline.IsZero() && time.Until(w.deadline) <= 0 {
-			return os.ErrDeadlineExceeded
+		if err := d.try(w, call); !errors.Is(err, ErrWouldWait) || d.impatient {
+			return err
 		}
-		if w.exhausted {
-			d.wait(w)
+		if w.woken == nil {
+			w.woken = make(chan struct{}, 1)
 		}
-		d.mu.Lock()
-		errno := syscall.EBADF
-		if d.fd >= 0 {
-			errno = call(d.fd)
-		}
-		d.mu.Unlock()
-		switch w.exhausted = errno == syscall.EAGAIN; errno {
-		case 0:
-			return nil
-		case syscall.EAGAIN:
-		case syscall.EBADF:
-			return net.ErrClosed
-		default:
-			return errno
+		if d.setTimer(w); w.state.CompareAndSwap(unchanged, waiting) {
+			<-w.woken
 		}
 	}
 }
 
-// wait takes a token, or waits until the deadline at most. It leaves alone a timer
-// that would only wake it early.
-func (d *descriptor) wait(w *direction) {
-	if !w.deadline.IsZero() && (w.deadline.Before(w.timerEnds) || time.Until(w.timerEnds) <= 0) {
-		d.mu.Lock()
-		if w.timerEnds = w.deadline; w.timer != nil {
-			w.timer.Stop()
-		}
-		if d.fd >= 0 {
-			w.timer = time.AfterFunc(time.Until(w.deadline), w.wake)
-		}
-		d.mu.Unlock()
+func (d *descriptor) try(w *direction, call func(fd int) syscall.Errno) error {
+	if !w.deadline.IsZero() && time.Until(w.deadline) <= 0 {
+		return os.ErrDeadlineExceeded
 	}
-	<-w.ready
+	if w.state.Swap(unchanged) == unchanged && w.exhausted {
+		return ErrWouldWait
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if w.exhausted = false; d.fd < 0 {
+		return net.ErrClosed
+	}
+	switch errno := call(d.fd); errno {
+	case 0:
+		return nil
+	case syscall.EAGAIN:
+		w.exhausted = true
+		return ErrWouldWait
+	default:
+		return errno
+	}
 }
+
+// setTimer makes sure of an alert by the deadline. It leaves alone a timer that would only be early.
+func (d *descriptor) setTimer(w *direction) {
+	if w.deadline.IsZero() || !w.deadline.Before(w.timerEnds) && time.Until(w.timerEnds) > 0 {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if w.timerEnds = w.deadline; w.timer != nil {
+		w.timer.Stop()
+	}
+	if d.fd >= 0 {
+		w.timer = time.AfterFunc(time.Until(w.deadline), func() { d.alert(w) })
+	}
+}
+
+// Park implements Conn.
+func (d *descriptor) Park(owner any) {
+	if !d.in.exhausted { // the last read filled its buffer
+		_ = d.try(&d.in, func(fd int) syscall.Errno {
+			_, errno := receive(uintptr(fd), make([]byte, 1), unix.MSG_PEEK)
+			return errno
+		})
+	}
+	d.owner = owner
+	if d.setTimer(&d.in); !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
+		d.poller.Ready([]any{owner})
+	}
+}
+
+// SetImpatient implements Conn.
+func (d *descriptor) SetImpatient(impatient bool) { d.impatient = impatient }
 
 // Close frees any reader and writer.
 func (d *descriptor) Close() error {
@@ -108,7 +153,9 @@ func (d *descriptor) Close() error {
 	err := unix.Close(d.fd)
 	d.fd = -1
 	d.poller.forget(d)
-	d.notify(unix.EPOLLHUP)
+	d.hungUp.Store(true)
+	d.alert(&d.in)
+	d.alert(&d.out)
 	for _, timer := range []*time.Timer{d.in.timer, d.out.timer} {
 		if timer != nil {
 			timer.Stop()

@@ -13,10 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Paced takes over a TCP listener, and returns one whose connections are polled
-// together, with the pause that a function gives between polls while they are busy.
+// Paced takes over a TCP listener, and returns one whose connections are Conns.
 // Any other listener is returned as it is.
-func Paced(ln net.Listener, pause func() time.Duration) (net.Listener, error) {
+func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	tcp, ok := ln.(*net.TCPListener)
 	if !ok {
 		return ln, nil
@@ -33,7 +32,7 @@ func Paced(ln net.Listener, pause func() time.Duration) (net.Listener, error) {
 	}
 	var p *poller
 	if err = configure(fd); err == nil {
-		p, err = newPoller(pause)
+		p, err = newPoller(pacing)
 	}
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
@@ -78,6 +77,7 @@ func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 		if !l.inherits {
 			_ = configure(fd) // it fails only if the next read will too
 		}
+		c.in.exhausted = true // anything that has come already makes an event
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
@@ -96,7 +96,7 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		return 0, nil
 	}
 	err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
-		n, errno = read(uintptr(fd), p)
+		n, errno = receive(uintptr(fd), p, 0)
 		return errno
 	})
 	if err == nil && n == 0 {
@@ -122,7 +122,7 @@ func (c *pacedConn) send(head, body []byte) (left int, err error) {
 const hangUpAge = 100 * time.Microsecond
 
 func (c *pacedConn) HungUp() bool {
-	c.poller.poll(hangUpAge)
+	c.poller.refresh(hangUpAge)
 	return c.hungUp.Load()
 }
 

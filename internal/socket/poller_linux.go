@@ -23,19 +23,21 @@ type poller struct {
 	// an epoll instance that can be armed for one event of the sockets. The alarm is
 	// no Go timer, since those run late while idle cores help the garbage collector.
 	gate, alarm *os.File
-	pause       func() time.Duration
+	Pacing
 
 	began  time.Time
 	polled atomic.Int64 // the start of the last finished poll, since began
 
-	mu      sync.Mutex // held for a poll
-	events  [512]unix.EpollEvent
-	watched map[int32]*descriptor // by a number that, unlike a descriptor's, is not soon reused
-	last    int32
+	mu       sync.Mutex // held for a poll
+	events   [512]unix.EpollEvent
+	watched  map[int32]*descriptor // by a number that, unlike a descriptor's, is not soon reused
+	last     int32
+	unparked []any
+	pausing  bool // the alarm is set, so the next beat will hand those over
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
-func newPoller(pause func() time.Duration) (*poller, error) {
+func newPoller(pacing Pacing) (*poller, error) {
 	sockets, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	gate, err2 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	alarm, err3 := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
@@ -43,7 +45,7 @@ func newPoller(pause func() time.Duration) (*poller, error) {
 		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	p := &poller{
 		sockets: sockets, gate: os.NewFile(uintptr(gate), "gate"), alarm: os.NewFile(uintptr(alarm), "alarm"),
-		pause: pause, began: time.Now(), watched: map[int32]*descriptor{},
+		Pacing: pacing, began: time.Now(), watched: map[int32]*descriptor{},
 	}
 	if err != nil {
 		p.close()
@@ -79,7 +81,7 @@ func (p *poller) run() {
 	gateConn, _ := p.gate.SyscallConn()
 	alarmConn, _ := p.alarm.SyscallConn()
 	for err := error(nil); err == nil; {
-		if pause = p.pause(); p.poll(0) > 0 && pause > 0 {
+		if pause = p.Pause(); p.beat(pause > 0) {
 			err = alarmConn.Read(setAlarm)
 		} else {
 			err = gateConn.Read(armGate)
@@ -87,24 +89,48 @@ func (p *poller) run() {
 	}
 }
 
-// poll tells descriptors of their events, unless that has been done within maxAge.
-func (p *poller) poll(maxAge time.Duration) (events int) {
-	now := time.Since(p.began)
-	if now-time.Duration(p.polled.Load()) < maxAge {
-		return 0
+// beat polls, hands over what is ready, and reports whether to pause before the next.
+func (p *poller) beat(mayPause bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pausing = p.poll()+len(p.unparked) > 0 && mayPause
+	p.handOver()
+	return p.pausing
+}
+
+// refresh polls, unless that has been done within maxAge.
+func (p *poller) refresh(maxAge time.Duration) {
+	if time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {
+		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.poll(); !p.pausing {
+		p.handOver()
+	}
+}
+
+// poll tells descriptors of their events, and returns how many there were.
+func (p *poller) poll() (events int) {
+	now := time.Since(p.began)
 	for n := len(p.events); n == len(p.events) && len(p.watched) > 0; events += n {
 		n = readyNow(p.sockets, p.events[:])
 		for _, e := range p.events[:n] {
-			if d := p.watched[e.Fd]; d != nil {
-				d.notify(e.Events)
+			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events) {
+				p.unparked = append(p.unparked, d.owner)
 			}
 		}
 	}
 	p.polled.Store(int64(now))
 	return events
+}
+
+func (p *poller) handOver() {
+	if len(p.unparked) > 0 {
+		p.Ready(p.unparked)
+		clear(p.unparked)
+		p.unparked = p.unparked[:0]
+	}
 }
 
 func readyNow(epoll int, events []unix.EpollEvent) int {
@@ -118,7 +144,6 @@ func readyNow(epoll int, events []unix.EpollEvent) int {
 // watch takes over a non-blocking socket.
 func (p *poller) watch(d *descriptor, fd int) error {
 	d.poller, d.fd = p, fd
-	d.in.ready, d.out.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.mu.Lock()
 	for p.last++; p.watched[p.last] != nil; {
 		p.last++
@@ -137,6 +162,7 @@ func (p *poller) forget(d *descriptor) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if delete(p.watched, d.number); len(p.watched) == 0 {
+		p.handOver()
 		p.close()
 	}
 }

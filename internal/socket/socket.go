@@ -15,11 +15,11 @@ type sender interface {
 }
 
 // WriteBoth writes head and then body, with one system call if the socket has room.
-func WriteBoth(w io.Writer, head, body []byte) error {
+// It returns the number of bytes that are left.
+func WriteBoth(w io.Writer, head, body []byte) (left int, err error) {
 	if quick, ok := w.(sender); ok {
-		_, err := quick.send(head, body)
-		return err
+		return quick.send(head, body)
 	}
-	_, err := (&net.Buffers{head, body}).WriteTo(w)
-	return err
+	n, err := (&net.Buffers{head, body}).WriteTo(w)
+	return len(head) + len(body) - int(n), err
 }

@@ -50,7 +50,7 @@ func (c *conn) Read(p []byte) (int, error) {
 
 func (c *conn) tryRead(fd uintptr) (done bool) {
 	var errno syscall.Errno
-	switch c.received, errno = read(fd, c.into); {
+	switch c.received, errno = receive(fd, c.into, 0); {
 	case errno == syscall.EAGAIN:
 		return false
 	case errno != 0:
@@ -81,8 +81,8 @@ func (c *conn) tryWrite(fd uintptr) (done bool) {
 	return errno != syscall.EAGAIN
 }
 
-func read(fd uintptr, p []byte) (int, syscall.Errno) {
-	n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
+func receive(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

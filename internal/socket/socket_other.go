@@ -2,13 +2,10 @@
 
 package socket
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 // Paced returns ln.
-func Paced(ln net.Listener, _ func() time.Duration) (net.Listener, error) { return ln, nil }
+func Paced(ln net.Listener, _ Pacing) (net.Listener, error) { return ln, nil }
 
 // Quick returns c.
 func Quick(c net.Conn) net.Conn { return c }

@@ -36,7 +36,10 @@ func TestMoreThanTheSocketHoldsArrivesWholeAndThenEnds(t *testing.T) {
 		want := make([]byte, 20<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 		sent := make(chan error, 1)
-		go func() { sent <- errors.Join(socket.WriteBoth(a, want[:split], want[split:]), a.Close()) }()
+		go func() {
+			_, err := socket.WriteBoth(a, want[:split], want[split:])
+			sent <- errors.Join(err, a.Close())
+		}()
 		got, err := io.ReadAll(struct{ io.Reader }{b})
 		if err = errors.Join(err, <-sent); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("split at %d: got %d bytes, %v", split, len(got), err)

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/event"
+	"readgate/internal/sequencer"
+	"readgate/internal/wire"
+)
+
+// Ops is operations that are submitted together. Whoever takes it out of the
+// client's lists finishes it, so its caller needs to wait on nothing else.
+type Ops struct {
+	encoded wire.Codec
+	count   int
+	// These are nil if nobody waits.
+	ctx      context.Context
+	unwanted func() bool
+	done     chan struct{}
+	// failed, unless it is 0, is a fetch to account for once the operation is placed.
+	failed event.Ticket
+
+	results []sequencer.Result
+	barrier readgate.Position
+	err     error
+}
+
+// Add adds an operation, and keeps none of its memory.
+func (o *Ops) Add(op *sequencer.Op) *Ops {
+	op.Fields(&o.encoded)
+	o.count++
+	return o
+}
+
+// Result returns the result of the operation that was added after i others.
+func (o *Ops) Result(i int) sequencer.Result {
+	if o.err != nil {
+		return sequencer.Result{}
+	}
+	return o.results[i]
+}
+
+// Reset readies o for other operations.
+func (o *Ops) Reset() {
+	const maxKeptBytes = 64 << 10
+	room := o.encoded.Buffer()[:0]
+	if cap(room) > maxKeptBytes {
+		room = nil
+	}
+	*o = Ops{encoded: wire.Writer(room), done: o.done}
+}
+
+func (o *Ops) finish(err error) {
+	if o.done != nil {
+		o.err = err
+		o.done <- struct{}{}
+	}
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/consensus"
+)
+
+// A Batch takes many reads through the steps of Read together, so that one
+// goroutine can serve them all. No step waits on behalf of a single read.
+type Batch struct {
+	g        *Gateway
+	ops      consensus.Ops
+	scratch  readOp
+	readings []*Reading
+}
+
+// NewBatch returns an empty batch, for one goroutine at a time.
+func (g *Gateway) NewBatch() *Batch { return &Batch{g: g} }
+
+// Add begins a read in r. It reports false, and does nothing, if the read would
+// first have to wait for something: Read will then do that.
+func (b *Batch) Add(r *Reading, request ReadRequest) bool {
+	g := b.g
+	if !g.isOpen() || g.Turns.MayHold(request.Shard) {
+		return false
+	}
+	shard := readgate.ShardID(request.Shard)
+	guess, doc, ok := g.guessHere(shard, g.Sequencer.Horizon())
+	if !ok {
+		return false
+	}
+	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	r.shard, r.doc = shard, doc
+	b.ops.Add(b.scratch.of(r, &guess))
+	b.readings = append(b.readings, r)
+	return true
+}
+
+// buildPatience is how long a batch spends on building versions, which may take a disk.
+const buildPatience = time.Millisecond
+
+// Record puts the reads in the log, and empties the batch. Each must then be finished.
+func (b *Batch) Record(ctx context.Context) {
+	err := b.g.Sequencer.SubmitAll(ctx, &b.ops)
+	began := time.Now()
+	for i, r := range b.readings {
+		if r.note(b.ops.Result(i), err); r.placed() && !r.AtHand() && time.Since(began) < buildPatience {
+			r.doc = b.g.bodies.versionHere(r.shard, r.result.Version)
+		}
+	}
+	clear(b.readings)
+	b.readings = b.readings[:0]
+	b.ops.Reset()
+}
+
+// Announce does for several finished reads what Gateway.Announce does for one.
+func (b *Batch) Announce(readings []*Reading) {
+	for _, r := range readings {
+		if r.fetch {
+			b.g.Sequencer.Account(r.read.Ticket)
+		}
+	}
+	b.g.Sequencer.Announce()
+}

@@ -1,0 +1,198 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"readgate"
+	"readgate/internal/api"
+	"readgate/internal/gateway"
+	"readgate/internal/socket"
+)
+
+// maxBatch bounds the connections in a batch, so that a busy node uses more cores.
+const maxBatch = 64
+
+// A batch serves the connections that one poll found ready. Most have a plain GET,
+// and one goroutine takes all of those through each step in turn. That costs far
+// less than a goroutine for each, whose stack and buffers go cold while it waits.
+//
+// Nothing here waits for one client. A request that is anything else, or that
+// turns out to need a wait, gets a goroutine of its own.
+type batch struct {
+	server *Server
+	x      *exchange
+	conns  []*conn
+	in     bytes.Reader
+
+	reads    *gateway.Batch // nil if the gateway has none
+	fetches  []fetch
+	readings []*gateway.Reading
+}
+
+// A fetch is a GET in a batch.
+type fetch struct {
+	request
+	reading gateway.Reading
+	// These are set once the read is finished.
+	finished bool
+	doc      readgate.Document
+	problem  *api.Problem
+}
+
+func newBatch(s *Server) *batch {
+	b := &batch{server: s, x: newExchange(s), fetches: make([]fetch, 0, maxBatch)}
+	if g, ok := s.cfg.Gateway.(*gateway.Gateway); ok {
+		b.reads = g.NewBatch()
+	}
+	return b
+}
+
+// serveReady is told of parked connections that have something to read.
+func (s *Server) serveReady(owners []any) {
+	for chunk := range slices.Chunk(owners, maxBatch) {
+		b := s.batches.Get().(*batch)
+		for _, c := range chunk {
+			b.conns = append(b.conns, c.(*conn))
+		}
+		go b.serve()
+	}
+}
+
+func (b *batch) serve() {
+	for _, c := range b.conns {
+		b.receive(c)
+	}
+	if len(b.fetches) > 0 {
+		b.reads.Record(b.fetches[0].ctx)
+		b.announce()
+		b.answer()
+	}
+	clear(b.conns)
+	b.conns, b.fetches = b.conns[:0], b.fetches[:0]
+	b.server.batches.Put(b)
+}
+
+// receive reads what has come on a connection, and adds it to the batch if it can.
+func (b *batch) receive(c *conn) {
+	c.paced.SetImpatient(true)
+	err := c.receive()
+	c.paced.SetImpatient(false)
+	switch {
+	case errors.Is(err, socket.ErrWouldWait):
+		c.paced.Park(c)
+	case err != nil:
+		c.end()
+	case !b.begin(c):
+		go c.serve()
+	}
+}
+
+// begin starts the read that a plain GET asks for. Otherwise it leaves the request
+// as it came, and whoever serves that will say what may be wrong with it.
+func (b *batch) begin(c *conn) bool {
+	if b.reads == nil || !bytes.HasPrefix(c.pending, []byte("GET ")) || !bytes.HasSuffix(c.pending, []byte("\r\n\r\n")) {
+		return false
+	}
+	x, f := b.x, &b.fetches[:len(b.fetches)+1][len(b.fetches)]
+	x.request, f.conn, f.batched = &f.request, c, true
+	b.in.Reset(c.pending)
+	x.in.Reset(&b.in)
+	if x.readHeader() == nil && x.in.Buffered() == 0 && !x.unread && x.resolve() && x.admit() == nil && x.condition() == nil {
+		if shard, p := x.shardAfter(shardsPath); p == nil && x.caller.BeginRead(b.reads, &f.reading, shard) {
+			c.pending, b.fetches = nil, b.fetches[:len(b.fetches)+1]
+			return true
+		}
+	}
+	x.dismiss()
+	f.clear()
+	return false
+}
+
+// resolve reports whether the request is for a shard.
+func (x *exchange) resolve() bool {
+	_, p := x.match()
+	return p == nil && x.event.Kind == KindRead
+}
+
+// announce finishes the reads, and announces those whose clients are still there.
+func (b *batch) announce() {
+	for i := range b.fetches {
+		f := &b.fetches[i]
+		if f.reading.AtHand() {
+			f.finish()
+		}
+		if !f.finished || len(f.doc.Content) > socket.MaxUnsentBytes || f.conn.hungUp() {
+			b.detach(f)
+		} else {
+			b.readings = append(b.readings, &f.reading)
+		}
+	}
+	b.reads.Announce(b.readings)
+	b.readings = b.readings[:0]
+}
+
+func (b *batch) answer() {
+	for i := range b.fetches {
+		f := &b.fetches[i]
+		if f.conn == nil {
+			continue // it was detached
+		}
+		f.conn.paced.SetImpatient(true)
+		b.x.answerFetch(f)
+		if f.conn.paced.SetImpatient(false); f.unsent != nil {
+			b.detach(f)
+		} else {
+			b.x.leave(f)
+		}
+	}
+}
+
+// detach gives a fetch a goroutine of its own, for whatever steps it has left.
+func (b *batch) detach(f *fetch) {
+	s, own := b.server, *f
+	*f, own.batched = fetch{}, false
+	go func() {
+		x := s.exchanges.Get().(*exchange)
+		defer s.exchanges.Put(x)
+		if x.request = &own.request; own.unsent != nil {
+			x.transmit(own.unsent, nil)
+		} else {
+			x.answerFetch(&own)
+		}
+		x.leave(&own)
+	}()
+}
+
+func (f *fetch) finish() {
+	if !f.finished {
+		f.doc, f.problem = f.caller.FinishRead(f.ctx, &f.reading)
+		f.finished = true
+	}
+}
+
+func (x *exchange) answerFetch(f *fetch) {
+	x.request = &f.request
+	if f.finish(); f.problem != nil {
+		x.refuse(f.problem)
+	} else {
+		x.sendShard(x.event.Shard, f.doc)
+	}
+}
+
+// leave ends a fetch that has been answered, and parks its connection.
+func (x *exchange) leave(f *fetch) {
+	c, keep := f.conn, x.conclude()
+	f.clear()
+	if x.request = &x.own; keep && c.rest() {
+		c.paced.Park(c)
+	} else {
+		c.end()
+	}
+}
+
+func (f *fetch) clear() {
+	f.caller.Clear()
+	*f = fetch{request: request{caller: f.caller}}
+}
