@@ -62,11 +62,9 @@ func (c *commit) gather() {
 		t.subject = &c.subjects[i]
 	}
 	// This node's own replicas are cheap to ask, and spare most rejections a round.
-	// With many reads, that is worth it only for those that the sequencer cannot check.
-	const fewReads = 32
 	horizon := c.Sequencer.Horizon()
 	for i := range c.subjects {
-		if s := &c.subjects[i]; !s.Listing && (len(read) <= fewReads || !s.known || s.head.AsOf < horizon) {
+		if s := &c.subjects[i]; !s.Listing && (!s.known || s.head.AsOf < horizon || c.Partitions.MayHaveMoved(s.id, s.head.AsOf)) {
 			if head, ok := c.Partitions.LocalHead(s.id); ok && head.AsOf >= s.head.AsOf {
 				s.head, s.known = head, true
 			}

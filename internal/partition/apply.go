@@ -65,7 +65,6 @@ func (s *Store) follow(ctx context.Context) {
 // returns the stamp of its last batch.
 func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluster.Stamp) {
 	var index uint64
-	var scratch bodies
 	for _, entry := range stretch.Entries {
 		if index = entry.Index; len(entry.Batch) == 0 {
 			continue
@@ -74,7 +73,7 @@ func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluste
 		for batch.Next() {
 			e := &batch.Event
 			if r := set[e.Partition%len(set)]; r != nil && r.at.index < index && r.lock() == nil {
-				r.apply(&batch.Header, e, &scratch)
+				r.apply(&batch.Header, e)
 				r.mu.Unlock()
 				bytes += len(e.Body)
 			}
@@ -97,15 +96,15 @@ func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluste
 	return stamp
 }
 
-// bodies is room to decode the most frequent events in.
-type bodies struct {
+// scratch is room to decode the most frequent events in.
+type scratch struct {
 	read     event.Read
 	decision event.Decision
 	revision Revision
 }
 
-func (r *replica) apply(h *event.Header, e *event.Event, b *bodies) {
-	switch e.Kind {
+func (r *replica) apply(h *event.Header, e *event.Event) {
+	switch b := &r.scratch; e.Kind {
 	case event.KindRevision:
 		if b.revision = (Revision{WallMillis: h.WallMillis}); r.decode(e.Body, &b.revision.Revision) {
 			r.revise(h, e, &b.revision)
@@ -115,15 +114,19 @@ func (r *replica) apply(h *event.Header, e *event.Event, b *bodies) {
 	case event.KindLedger: // it is for the sequencer
 	case event.KindSpent:
 		r.spend(e)
+	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindDecision, event.KindPrune:
+		r.postpone(h, e)
 	default:
-		s := r.session(e.Owner, h.Restored)
-		s.dirty, r.sessions[e.Owner] = true, s
-		r.applyToSession(s, h, e, b)
+		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
 	}
 }
 
-func (r *replica) applyToSession(s *cachedSession, h *event.Header, e *event.Event, b *bodies) {
-	switch e.Kind {
+func (r *replica) applyToSession(h *event.Header, e *event.Event) {
+	s := r.loadSession(e.Owner, h.Restored)
+	if !s.dirty {
+		s.dirty, r.sessions[e.Owner] = true, s
+	}
+	switch b := &r.scratch; e.Kind {
 	case event.KindRead:
 		if !r.decode(e.Body, &b.read) {
 			return
@@ -153,11 +156,11 @@ func (r *replica) applyToSession(s *cachedSession, h *event.Header, e *event.Eve
 			delete(r.sessions, e.Owner)
 		}
 	default:
-		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
 	}
 }
 
 func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
+	r.store.lastWrites.of(e.Owner).Store(uint64(e.Position))
 	old := r.head(e.Owner)
 	now := old
 	if rev.Form != event.Delta {

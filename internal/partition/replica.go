@@ -20,7 +20,7 @@ import (
 // A replica is this node's copy of one partition.
 //
 // What it has applied since its last checkpoint is in memory only: sessions and
-// heads in maps, the rest in a batch, through which all reads go. So a
+// heads in maps or a backlog, the rest in a batch, through which all reads go. So a
 // session that lives for a second costs one write, however much it reads.
 type replica struct {
 	store  *Store
@@ -44,6 +44,8 @@ type replica struct {
 	// Store.applying, and not mu, guards at.index and at.stamp.
 	at         checkpoint
 	batch      *pebble.Batch // nil once the replica has been dropped
+	backlog    backlog
+	scratch    scratch
 	fresh      *pebble.Batch // later writes, which are indexed only if something reads
 	sessions   map[readgate.ID]*cachedSession
 	heads      map[readgate.ID]head
@@ -170,8 +172,13 @@ func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, 
 	r.check(pebbledb.Scan(from, lower, upper, visit))
 }
 
-// session returns a session's state, loading it if need be.
+// session returns a session's state, with all its events applied, and so its keys' outcomes stored.
 func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
+	r.catchUp(bucketOf(id))
+	return r.loadSession(id, restored)
+}
+
+func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
 	if s, ok := r.sessions[id]; ok {
 		return s
 	}
@@ -222,6 +229,7 @@ func (r *replica) unstore(id readgate.ID, s *cachedSession, next table) {
 // flush. The caller holds Store.applying, so no batch of events is half applied.
 func (r *replica) checkpoint() (index uint64, err error) {
 	err = r.with(func() {
+		r.catchUpAll()
 		var value []byte
 		for id, s := range r.sessions {
 			if !s.dirty {
@@ -305,5 +313,5 @@ func (r *replica) close() {
 	if r.batch != nil {
 		r.check(errors.Join(r.batch.Close(), r.fresh.Close()))
 	}
-	r.batch, r.sessions, r.heads = nil, nil, nil
+	r.batch, r.sessions, r.heads, r.backlog = nil, nil, nil, backlog{}
 }

@@ -43,6 +43,7 @@ type spentQuery struct{ pageQuery }
 func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	page := new(SpentPage)
 	return page, r.with(func() {
+		r.catchUpAll()
 		for _, t := range []table{outcomes, expiredKeys} {
 			read := 0
 			r.scan(r.reader(), r.key(t, q.from[:]...), r.key(t+1), func(key, value []byte) bool {

@@ -75,6 +75,8 @@ type Store struct {
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
 
+	lastWrites lastWrites
+
 	copies  copies
 	orphans orphans
 	holds   holds
@@ -120,7 +122,7 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 // Open loads the replicas on disk and registers the store's handlers. Call Start
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{Config: cfg, stop: func() {}}
+	s := &Store{Config: cfg, stop: func() {}, lastWrites: newLastWrites(cfg.MemoryBytes)}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
 		return nil, err
