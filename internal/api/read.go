@@ -31,7 +31,7 @@ func (c *Caller) BeginRead(batch *gateway.Batch, r *gateway.Reading, shard strin
 	return c.mayRead(shard) == nil && batch.Add(r, gateway.ReadRequest{Session: c.Session, Shard: shard})
 }
 
-// FinishRead returns what Read would have, once the batch is recorded.
+// FinishRead returns what Read would have, once the batch is recorded. The content stays in r.
 func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, *Problem) {
 	return c.took(r.Finish(ctx))
 }

@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"bytes"
 	"errors"
 
 	"readgate"
@@ -11,31 +10,33 @@ import (
 // ErrMismatch is the error for a delta that is malformed, or was made from another base.
 var ErrMismatch = errors.New("delta: malformed, or made from another base")
 
-// Apply returns the body that a chain of deltas, oldest first, makes of base.
-// The result shares no memory with the inputs.
+// Apply returns the body that a chain of deltas, oldest first, makes of b. The
+// result may share b's base, and shares no memory with the deltas.
 //
 // The versions in between exist only as lists of pieces of the inputs.
-func Apply(base []byte, deltas ...[]byte) ([]byte, error) {
-	if len(base) > readgate.MaxShardBytes {
-		return nil, ErrMismatch
+func (b Body) Apply(deltas ...[]byte) (Body, error) {
+	if b.size > readgate.MaxShardBytes {
+		return Body{}, ErrMismatch
 	}
-	var scratch [2][64][]byte
-	body, next := append(scratch[0][:0], base), scratch[1][:0]
+	if len(deltas) == 0 {
+		return b, nil
+	}
+	var lists [2][64][]byte
+	body, next := b.AppendPieces(lists[0][:0]), lists[1][:0]
 	var h header
 	for _, d := range deltas {
 		c := wire.Reader(d)
 		h.Fields(&c)
 		next = patch(next[:0], body, &c)
 		if c.Finish() != nil || h.targetBytes > readgate.MaxShardBytes || length(next) != int(h.targetBytes) {
-			return nil, ErrMismatch
+			return Body{}, ErrMismatch
 		}
 		body, next = next, body
 	}
-	result := bytes.Join(body, nil)
-	if len(deltas) > 0 && checksum(result) != h.checksum {
-		return nil, ErrMismatch
+	if checksum(body...) != h.checksum {
+		return Body{}, ErrMismatch
 	}
-	return result, nil
+	return join(b.base, body), nil
 }
 
 // patch appends to out the pieces of body as edited by c. It uses body up, and

@@ -49,4 +49,9 @@ func (e *edit) Fields(c *wire.Codec) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func checksum(body []byte) uint32 { return crc32.Checksum(body, castagnoli) }
+func checksum(pieces ...[]byte) (sum uint32) {
+	for _, p := range pieces {
+		sum = crc32.Update(sum, castagnoli, p)
+	}
+	return sum
+}

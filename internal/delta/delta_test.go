@@ -38,13 +38,18 @@ func scatter(rng *rand.Rand, text []byte, n int) []byte {
 	return text
 }
 
+func applied(base []byte, deltas ...[]byte) ([]byte, error) {
+	body, err := Whole(base).Apply(deltas...)
+	return body.AppendTo(nil), err
+}
+
 func mustMake(t testing.TB, base, target []byte, maxBytes int) []byte {
 	t.Helper()
 	d, ok := Make(base, target, maxBytes)
 	if !ok || len(d) > maxBytes {
 		t.Fatalf("Make gave %d bytes, %v; want at most %d", len(d), ok, maxBytes)
 	}
-	if got, err := Apply(base, d); err != nil || !bytes.Equal(got, target) {
+	if got, err := applied(base, d); err != nil || !bytes.Equal(got, target) {
 		t.Fatalf("Apply did not give the target back: %v", err)
 	}
 	return d
@@ -122,16 +127,16 @@ func chain(t testing.TB, length int) (base, last []byte, deltas [][]byte) {
 func TestChains(t *testing.T) {
 	for _, length := range []int{0, 1, 16, 500} {
 		base, want, deltas := chain(t, length)
-		got, err := Apply(base, deltas...)
-		if err != nil || !bytes.Equal(got, want) || &got[0] == &base[0] {
-			t.Errorf("a chain of %d gave a wrong or shared body: %v", length, err)
+		got, err := applied(base, deltas...)
+		if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("a chain of %d gave a wrong body: %v", length, err)
 		}
 	}
 }
 
 func TestAChainAllocatesOnlyItsResult(t *testing.T) {
 	base, _, deltas := chain(t, 16)
-	if n := testing.AllocsPerRun(10, func() { _, _ = Apply(base, deltas...) }); n != 1 {
+	if n := testing.AllocsPerRun(10, func() { _, _ = Whole(base).Apply(deltas...) }); n != 1 {
 		t.Errorf("%v allocations", n)
 	}
 }
@@ -141,16 +146,16 @@ func TestAWrongBaseOrDeltaGivesNoBody(t *testing.T) {
 	d := deltas[0]
 	other := bytes.Clone(base)
 	other[0]++
-	if _, err := Apply(other, d); !errors.Is(err, ErrMismatch) {
+	if _, err := applied(other, d); !errors.Is(err, ErrMismatch) {
 		t.Errorf("another base: %v", err)
 	}
 	for i := range d {
-		if _, err := Apply(base, d[:i]); !errors.Is(err, ErrMismatch) {
+		if _, err := applied(base, d[:i]); !errors.Is(err, ErrMismatch) {
 			t.Errorf("cut at %d: %v", i, err)
 		}
 		flipped := bytes.Clone(d)
 		flipped[i] ^= 2
-		if got, err := Apply(base, flipped); err == nil && !bytes.Equal(got, want) {
+		if got, err := applied(base, flipped); err == nil && !bytes.Equal(got, want) {
 			t.Errorf("a flip at %d gave a wrong body", i)
 		}
 	}
@@ -172,7 +177,7 @@ func FuzzApply(f *testing.F) {
 	a, b, c := []byte("one two three"), []byte("one 2 three"), []byte("one 2 three four")
 	f.Add(a, mustMake(f, a, b, 99), mustMake(f, b, c, 99))
 	f.Fuzz(func(t *testing.T, base, first, second []byte) {
-		got, _ := Apply(base, first, second)
+		got, _ := applied(base, first, second)
 		if len(got) > len(base)+len(first)+len(second) {
 			t.Errorf("%d bytes out of nowhere", len(got))
 		}
@@ -207,7 +212,7 @@ func BenchmarkApply(b *testing.B) {
 		base, _, deltas := chain(b, length)
 		b.Run(fmt.Sprint(length, " deltas"), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Apply(base, deltas...); err != nil {
+				if _, err := Whole(base).Apply(deltas...); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/blob"
-	"readgate/internal/delta"
 	"readgate/internal/event"
 	"readgate/internal/sequencer"
 )
@@ -85,7 +84,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 	}
 	// A chain ends once its deltas would come to half the content.
 	if limit := min(maxDeltaBytes, room, size/2-base.deltaBytes); base.Exists && base.depth < maxDepth && limit > 0 {
-		if d, ok := delta.Make(base.Content, t.content, limit); ok {
+		if d, ok := base.body.Diff(t.content, limit); ok {
 			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
 			rev.Depth, rev.DeltaBytes = base.depth+1, base.deltaBytes+len(d)
 			return rev

@@ -19,14 +19,16 @@ import (
 
 // A document is one version of a shard. Only asOf ever changes.
 type document struct {
-	readgate.Document
+	readgate.Document // without its content
+	body              delta.Body
 	depth, deltaBytes int           // of its chain
 	asOf              atomic.Uint64 // the latest position at which it is known to be current
 }
 
-func newDocument(version, asOf readgate.Position, rev *event.Revision, content []byte) *document {
+func newDocument(version, asOf readgate.Position, rev *event.Revision, body delta.Body) *document {
 	doc := &document{
-		Document: readgate.Document{Version: version, Exists: rev.Form != event.Deleted, ContentType: rev.ContentType, Content: content},
+		Document: readgate.Document{Version: version, Exists: rev.Form != event.Deleted, ContentType: rev.ContentType},
+		body:     body,
 		depth:    rev.Depth, deltaBytes: rev.DeltaBytes,
 	}
 	doc.confirm(asOf)
@@ -65,7 +67,7 @@ func newBodies(partitions *partition.Store, budgetBytes int64) *bodies {
 	const overheadBytes = 256
 	return &bodies{partitions: partitions, cache: otter.Must(&otter.Options[readgate.ID, *document]{
 		MaximumWeight: uint64(budgetBytes),
-		Weigher:       func(_ readgate.ID, d *document) uint32 { return uint32(cap(d.Content) + overheadBytes) },
+		Weigher:       func(_ readgate.ID, d *document) uint32 { return uint32(d.body.MemoryBytes() + overheadBytes) },
 	})}
 }
 
@@ -138,20 +140,35 @@ func (b *bodies) build(shard readgate.ID, have *document, parts *partition.Conte
 		have.confirm(parts.AsOf)
 		return have, nil
 	}
-	content, rev := parts.Base, &parts.Revision.Revision
-	if len(parts.Deltas) > 0 {
-		if !parts.Whole {
-			content = have.Content
-		}
-		if content, err = delta.Apply(content, parts.Deltas...); err != nil {
-			return nil, err
-		}
+	body, rev := delta.Whole(parts.Base), &parts.Revision.Revision
+	if len(parts.Deltas) > 0 && !parts.Whole {
+		body = have.body
 	}
-	if rev.Form != event.Deleted && xxh3.Hash(content) != rev.Checksum {
+	body, err = body.Apply(parts.Deltas...) // which checks what it makes
+	if err != nil || len(parts.Deltas) == 0 && rev.Form != event.Deleted && xxh3.Hash(parts.Base) != rev.Checksum {
 		b.cache.Invalidate(shard)
 		return nil, fmt.Errorf("version %d of %q does not match its checksum", parts.Version, rev.Shard)
 	}
-	return newDocument(parts.Version, parts.AsOf, rev, content), nil
+	return newDocument(parts.Version, parts.AsOf, rev, body), nil
+}
+
+// whole returns a version with its content. If that has to be put together, the
+// cache keeps it so, for others who need it in one piece.
+func (b *bodies) whole(shard readgate.ID, doc *document) readgate.Document {
+	whole, flat := doc.Document, false
+	if whole.Content, flat = doc.body.Flat(); flat {
+		return whole
+	}
+	whole.Content = doc.body.AppendTo(make([]byte, 0, doc.body.Len()))
+	b.cache.ComputeIfPresent(shard, func(cached *document) (*document, otter.ComputeOp) {
+		if cached != doc {
+			return cached, otter.CancelOp
+		}
+		joined := &document{Document: doc.Document, body: delta.Whole(whole.Content), depth: doc.depth, deltaBytes: doc.deltaBytes}
+		joined.confirm(doc.head().AsOf)
+		return joined, otter.WriteOp
+	})
+	return whole
 }
 
 // keep caches a version, unless a later one is there, and returns it.

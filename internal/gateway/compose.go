@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/delta"
 	"readgate/internal/event"
 	"readgate/internal/wire"
 )
@@ -43,9 +44,9 @@ func (c *commit) compose() *readgate.Refusal {
 		case readgate.Put:
 			t.content = t.Content
 		case readgate.Append:
-			t.content = slices.Concat(t.base.Content, t.Content)
+			t.content = append(t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content))), t.Content...)
 		case readgate.Edit:
-			t.content, refusal = edit(t.Shard, t.base.Content, t.Edits)
+			t.content, refusal = edit(t.Shard, t.base.body.AppendTo(make([]byte, 0, t.base.body.Len())), t.Edits)
 		case readgate.Delete:
 		}
 		switch total += len(t.content); {
@@ -72,6 +73,7 @@ func holds(condition *readgate.Condition, doc *readgate.Document) bool {
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
 }
 
+// edit changes content in place.
 func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *readgate.Refusal) {
 	mismatch := func(i int, how string) *readgate.Refusal {
 		return &readgate.Refusal{
@@ -79,7 +81,6 @@ func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *
 			Detail: fmt.Sprintf("The old text of edit %d %s in %q; quote a passage that occurs exactly once.", i+1, how, shard),
 		}
 	}
-	content = bytes.Clone(content)
 	for i, e := range edits {
 		old := []byte(e.Old)
 		at := bytes.Index(content, old)
@@ -96,10 +97,15 @@ func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *
 
 // written returns the version that the write made.
 func (t *target) written(at readgate.Position) *document {
+	if t.revision.Form == event.Delta {
+		if body, err := t.base.body.Apply(t.revision.Data); err == nil {
+			return newDocument(at, at, t.revision, body)
+		}
+	}
 	if t.Kind == readgate.Put {
 		t.content = bytes.Clone(t.content) // it is the request's memory
 	}
-	return newDocument(at, at, t.revision, t.content)
+	return newDocument(at, at, t.revision, delta.Whole(t.content))
 }
 
 // digest tells one request from another that reuses its key.

@@ -47,7 +47,7 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 	if err != nil {
 		return readgate.Document{}, refusal(err)
 	}
-	return doc.Document, nil
+	return g.bodies.whole(readgate.ShardID(shard), doc), nil
 }
 
 func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/delta"
 	"readgate/internal/event"
 	"readgate/internal/partition"
 	"readgate/internal/sequencer"
@@ -36,7 +37,11 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 	g.awaitTurnToRead(ctx, request)
 	r := Reading{shard: readgate.ShardID(request.Shard)}
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
-	return r.Finish(ctx)
+	doc, receipt, err := r.Finish(ctx)
+	if err == nil {
+		doc.Content = r.Content()
+	}
+	return doc, receipt, err
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -48,7 +53,7 @@ func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fe
 	}
 }
 
-// Finish takes whatever steps a read has left, and returns what Read does.
+// Finish takes whatever steps a read has left, and returns what Read does but for the content.
 func (r *Reading) Finish(ctx context.Context) (readgate.Document, Receipt, error) {
 	if err := r.run(ctx); err != nil {
 		r.g.retract(r.Receipt, event.KindWithdrawn)
@@ -58,6 +63,12 @@ func (r *Reading) Finish(ctx context.Context) (readgate.Document, Receipt, error
 	shown.Version = r.g.shown(shown.Version)
 	return shown, r.Receipt, nil
 }
+
+// Content returns a finished read's content.
+func (r *Reading) Content() []byte { return r.g.bodies.whole(r.shard, r.doc).Content }
+
+// Body returns the same as it is cached, which may spare a copy.
+func (r *Reading) Body() delta.Body { return r.doc.body }
 
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.

@@ -58,7 +58,7 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 		if err != nil {
 			return err
 		}
-		return visit(e.Shard, doc.Document)
+		return visit(e.Shard, s.gateway.bodies.whole(readgate.ShardID(e.Shard), doc))
 	})
 }
 

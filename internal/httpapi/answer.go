@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/api"
+	"readgate/internal/delta"
 	"readgate/internal/socket"
 )
 
@@ -72,10 +73,12 @@ func (x *exchange) endHead() {
 }
 
 // send finishes the answer. The type is empty for a status that has no body.
-func (x *exchange) send(contentType string, body []byte) {
+func (x *exchange) send(contentType string, body []byte) { x.sendBody(contentType, delta.Whole(body)) }
+
+func (x *exchange) sendBody(contentType string, body delta.Body) {
 	if contentType != "" {
 		x.set("Content-Type", contentType)
-		x.head = appendNumber(x.head, "Content-Length: ", uint64(len(body)), "\r\n")
+		x.head = appendNumber(x.head, "Content-Length: ", uint64(body.Len()), "\r\n")
 	}
 	x.endHead()
 	x.complete(x.head, body)
@@ -83,12 +86,12 @@ func (x *exchange) send(contentType string, body []byte) {
 
 // complete writes the end of the answer, having announced any reads in it. A large
 // answer can stall, so its announcement waits until only the last byte is left.
-func (x *exchange) complete(head, body []byte) {
-	if last := len(body) - 1; last > socket.MaxUnsentBytes && x.caller.Unsettled() {
-		x.transmit(head, body[:last])
-		head, body = nil, body[last:]
-	}
+func (x *exchange) complete(head []byte, body delta.Body) {
 	if x.caller.Unsettled() && !x.batched {
+		if content, _ := body.Flat(); len(content) > socket.MaxUnsentBytes { // only a batch sends pieces
+			x.transmit(head, delta.Whole(content[:len(content)-1]))
+			head, body = nil, delta.Whole(content[len(content)-1:])
+		}
 		// A write to a client that has gone succeeds, so look first. Looking
 		// afterwards would mistake a client that read and left for one that did not.
 		if x.broken = x.broken || x.conn.hungUp(); !x.broken {
@@ -99,16 +102,17 @@ func (x *exchange) complete(head, body []byte) {
 }
 
 // transmit writes part of the answer, and notes if the client cannot have it.
-func (x *exchange) transmit(head, body []byte) {
-	if x.isHead {
-		body = nil
+func (x *exchange) transmit(head []byte, body delta.Body) {
+	if x.parts = append(x.parts[:0], head); !x.isHead {
+		x.parts = body.AppendPieces(x.parts)
+		x.event.SentBytes += body.Len()
 	}
-	left, err := x.conn.send(head, body)
+	err := x.conn.send(x.parts)
 	if errors.Is(err, socket.ErrWouldWait) {
-		x.unsent, err = slices.Concat(head, body)[len(head)+len(body)-left:], nil
+		x.unsent, err = slices.Concat(x.parts...), nil
 	}
 	x.broken = x.broken || err != nil
-	x.event.SentBytes += len(body)
+	clear(x.parts)
 }
 
 func (x *exchange) sendJSON(contentType string, value any) {

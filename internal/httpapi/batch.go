@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/api"
+	"readgate/internal/delta"
 	"readgate/internal/gateway"
 	"readgate/internal/socket"
 )
@@ -123,7 +124,7 @@ func (b *batch) announce() {
 		if f.reading.AtHand() {
 			f.finish()
 		}
-		if !f.finished || len(f.doc.Content) > socket.MaxUnsentBytes || f.conn.hungUp() {
+		if !f.finished || f.reading.Body().Len() > socket.MaxUnsentBytes || f.conn.hungUp() {
 			b.detach(f)
 		} else {
 			b.readings = append(b.readings, &f.reading)
@@ -157,7 +158,7 @@ func (b *batch) detach(f *fetch) {
 		x := s.exchanges.Get().(*exchange)
 		defer s.exchanges.Put(x)
 		if x.request = &own.request; own.unsent != nil {
-			x.transmit(own.unsent, nil)
+			x.transmit(own.unsent, delta.Body{})
 		} else {
 			x.answerFetch(&own)
 		}
@@ -174,10 +175,13 @@ func (f *fetch) finish() {
 
 func (x *exchange) answerFetch(f *fetch) {
 	x.request = &f.request
-	if f.finish(); f.problem != nil {
+	switch f.finish(); {
+	case f.problem != nil:
 		x.refuse(f.problem)
-	} else {
-		x.sendShard(x.event.Shard, f.doc)
+	case f.batched:
+		x.sendShard(x.event.Shard, f.doc, f.reading.Body())
+	default:
+		x.sendShard(x.event.Shard, f.doc, delta.Whole(f.reading.Content()))
 	}
 }
 

@@ -42,7 +42,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, overloaded()
 	}
 	if x.expectsContinue() {
-		_, _ = x.conn.send([]byte("HTTP/1.1 100 Continue\r\n\r\n"), nil) // if it fails, so will the read
+		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
 	var p *api.Problem
 	if length == chunked {

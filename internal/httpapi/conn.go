@@ -155,16 +155,16 @@ func (c *conn) setReadDeadline(t time.Time) {
 	_ = c.socket.SetReadDeadline(t) // it fails only if the next read will too
 }
 
-// send writes head and body with one system call, if the socket has room.
-func (c *conn) send(head, body []byte) (left int, err error) {
+// send writes, and shortens, parts: with one system call, if the socket has room.
+func (c *conn) send(parts [][]byte) error {
 	if time.Until(c.writeDeadline) < sendTimeout/2 {
 		c.writeDeadline = time.Now().Add(sendTimeout)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
 	}
 	if c.corked != nil {
-		return 0, c.corked.send(c.stream, &net.Buffers{head, body})
+		return c.corked.send(c.stream, parts)
 	}
-	return socket.WriteBoth(c.stream, head, body)
+	return socket.WriteAll(c.stream, parts)
 }
 
 // linger lets a refused client finish sending. Closing with its bytes unread

@@ -28,6 +28,7 @@ type exchange struct {
 	write  [1]readgate.Write
 	head   []byte       // the answer's status line and headers
 	text   bytes.Buffer // its body, unless that is a shard's content
+	parts  [][]byte     // of one write
 
 	*request // own, or one of a batch
 	own      request

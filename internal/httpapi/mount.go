@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/api"
+	"readgate/internal/delta"
 )
 
 // Mount serves h to admins at a pattern of http.ServeMux. Call it before Serve.
@@ -177,7 +178,7 @@ func (w *responseWriter) Flush() {
 		x.head = append(strconv.AppendInt(x.head, int64(x.text.Len()), 16), "\r\n"...)
 		x.text.WriteString("\r\n")
 	}
-	if x.transmit(x.head, x.text.Bytes()); x.broken {
+	if x.transmit(x.head, delta.Whole(x.text.Bytes())); x.broken {
 		w.onBroken()
 	}
 	x.text.Reset()
@@ -193,5 +194,5 @@ func (w *responseWriter) close() {
 	if w.Flush(); w.chunking() {
 		end = []byte("0\r\n\r\n")
 	}
-	w.x.complete(end, nil)
+	w.x.complete(end, delta.Body{})
 }

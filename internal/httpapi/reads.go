@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/api"
+	"readgate/internal/delta"
 )
 
 const (
@@ -38,7 +39,7 @@ func (x *exchange) read() *api.Problem {
 		x.beginShard(http.StatusNotModified, doc.Version)
 		x.send("", nil)
 	default:
-		x.sendShard(shard, doc)
+		x.sendShard(shard, doc, delta.Whole(doc.Content))
 	}
 	return nil
 }
@@ -51,7 +52,7 @@ func (x *exchange) beginShard(status int, version readgate.Position) {
 	x.set("Content-Security-Policy", "sandbox")
 }
 
-func (x *exchange) sendShard(shard string, doc readgate.Document) {
+func (x *exchange) sendShard(shard string, doc readgate.Document, content delta.Body) {
 	if !doc.Exists {
 		p := api.Absent(shard)
 		x.beginProblem(p)
@@ -60,7 +61,7 @@ func (x *exchange) sendShard(shard string, doc readgate.Document) {
 		return
 	}
 	x.beginShard(http.StatusOK, doc.Version)
-	x.send(cmp.Or(doc.ContentType, textType), doc.Content)
+	x.sendBody(cmp.Or(doc.ContentType, textType), content)
 }
 
 func (x *exchange) diff() *api.Problem {
@@ -77,7 +78,7 @@ func (x *exchange) diff() *api.Problem {
 	case p != nil:
 		return p
 	case diff == "":
-		x.sendShard(shard, doc)
+		x.sendShard(shard, doc, delta.Whole(doc.Content))
 	default:
 		x.begin(http.StatusOK)
 		x.setVersion(doc.Version)

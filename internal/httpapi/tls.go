@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"readgate/internal/socket"
 )
 
 const plainToTLS = `{"title":"Bad Request","status":400,"code":"bad_request","detail":"This port speaks TLS: use an https:// URL."}`
@@ -43,10 +45,10 @@ func (c *corked) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (c *corked) send(secure net.Conn, answer *net.Buffers) error {
+func (c *corked) send(secure net.Conn, answer [][]byte) error {
 	c.gathered = corks.Get().(*bufio.Writer)
 	c.gathered.Reset(c.Conn)
-	_, err := answer.WriteTo(secure)
+	err := socket.WriteAll(secure, answer)
 	if err == nil {
 		err = c.gathered.Flush()
 	}

@@ -63,7 +63,7 @@ func (c *Config) setDefaults() {
 // How the memory budget is shared, in percent. The rest is for requests in
 // flight and for garbage.
 const (
-	cachePercent    = 47
+	cachePercent    = 56
 	sessionPercent  = 22
 	databasePercent = 6
 	windowPercent   = 2

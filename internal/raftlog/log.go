@@ -62,8 +62,8 @@ type Log struct {
 func Open(env pebbledb.Env, cacheBytes int) (*Log, error) {
 	options := &pebble.Options{
 		MemTableSize: uint64(cacheBytes), MemTableStopWritesThreshold: 4, CacheSize: 1 << 20,
-		// Entries arrive in key order and soon leave, so tables never overlap.
-		L0CompactionThreshold: 64, L0StopWritesThreshold: 1 << 10, LBaseMaxBytes: 64 << 30,
+		// Entries soon leave, so a compaction rewrites little. Only then is their space freed.
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 1 << 10, LBaseMaxBytes: 64 << 30,
 	}
 	options.Levels[0].BlockSize = 64 << 10
 	options.TargetFileSizes[0] = int64(cacheBytes)

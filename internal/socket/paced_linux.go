@@ -108,14 +108,13 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 }
 
 func (c *pacedConn) Write(p []byte) (int, error) {
-	left, err := c.send(p, nil)
-	return len(p) - left, err
+	parts := [][]byte{p}
+	err := c.send(parts)
+	return len(p) - len(parts[0]), err
 }
 
-func (c *pacedConn) send(head, body []byte) (left int, err error) {
-	unsent := [2][]byte{head, body}
-	err = c.do(&c.out, func(fd int) syscall.Errno { return writeAll(uintptr(fd), &unsent) })
-	return len(unsent[0]) + len(unsent[1]), err
+func (c *pacedConn) send(parts [][]byte) error {
+	return c.do(&c.out, func(fd int) syscall.Errno { return writeAll(uintptr(fd), parts) })
 }
 
 // hangUpAge is how old a poll may be and still say that a client has not hung up.

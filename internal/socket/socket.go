@@ -11,15 +11,16 @@ import (
 )
 
 type sender interface {
-	send(head, body []byte) (left int, err error)
+	send(parts [][]byte) error
 }
 
-// WriteBoth writes head and then body, with one system call if the socket has room.
-// It returns the number of bytes that are left.
-func WriteBoth(w io.Writer, head, body []byte) (left int, err error) {
+// WriteAll writes parts in order, with one system call if the socket has room. It
+// shortens them by what it has written.
+func WriteAll(w io.Writer, parts [][]byte) error {
 	if quick, ok := w.(sender); ok {
-		return quick.send(head, body)
+		return quick.send(parts)
 	}
-	n, err := (&net.Buffers{head, body}).WriteTo(w)
-	return len(head) + len(body) - int(n), err
+	buffers := net.Buffers(parts)
+	_, err := buffers.WriteTo(w)
+	return err
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A conn allows one reader and one writer at a time.
@@ -18,7 +20,8 @@ type conn struct {
 	read, write       func(fd uintptr) (done bool)
 	into              []byte
 	received          int
-	unsent            [2][]byte
+	unsent            [][]byte
+	one               [1][]byte
 	readErr, writeErr error
 }
 
@@ -62,19 +65,22 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	left, err := c.send(p, nil)
-	return len(p) - left, err
+	c.one[0] = p
+	err := c.send(c.one[:])
+	n := len(p) - len(c.one[0])
+	c.one[0] = nil
+	return n, err
 }
 
-func (c *conn) send(head, body []byte) (left int, err error) {
-	c.unsent, c.writeErr = [2][]byte{head, body}, nil
-	err = c.raw.Write(c.write)
-	left, c.unsent = len(c.unsent[0])+len(c.unsent[1]), [2][]byte{}
-	return left, cmp.Or(err, c.writeErr)
+func (c *conn) send(parts [][]byte) error {
+	c.unsent, c.writeErr = parts, nil
+	err := c.raw.Write(c.write)
+	c.unsent = nil
+	return cmp.Or(err, c.writeErr)
 }
 
 func (c *conn) tryWrite(fd uintptr) (done bool) {
-	errno := writeAll(fd, &c.unsent)
+	errno := writeAll(fd, c.unsent)
 	if errno != 0 && errno != syscall.EAGAIN {
 		c.writeErr = errno
 	}
@@ -82,28 +88,35 @@ func (c *conn) tryWrite(fd uintptr) (done bool) {
 }
 
 func receive(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), 0
 }
 
-// writeAll writes until nothing is unsent, or a system call fails.
-func writeAll(fd uintptr, unsent *[2][]byte) syscall.Errno {
-	for len(unsent[0])+len(unsent[1]) > 0 {
-		var vector [2]syscall.Iovec
-		for i, part := range unsent {
-			vector[i].Base = unsafe.SliceData(part)
-			vector[i].SetLen(len(part))
+// writeAll writes and shortens parts until they are empty, or a system call fails.
+func writeAll(fd uintptr, parts [][]byte) syscall.Errno {
+	for {
+		vector := make([]unix.Iovec, 0, 40)
+		for _, part := range parts {
+			if len(part) > 0 && len(vector) < cap(vector) {
+				vector = append(vector, unix.Iovec{Base: &part[0]})
+				vector[len(vector)-1].SetLen(len(part))
+			}
 		}
-		message := syscall.Msghdr{Iov: &vector[0], Iovlen: 2}
-		n, _, errno := syscall.RawSyscall(syscall.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), syscall.MSG_NOSIGNAL)
+		if len(vector) == 0 {
+			return 0
+		}
+		message := unix.Msghdr{Iov: &vector[0]}
+		message.SetIovlen(len(vector))
+		n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 		if errno != 0 {
 			return errno
 		}
-		first := min(int(n), len(unsent[0]))
-		unsent[0], unsent[1] = unsent[0][first:], unsent[1][int(n)-first:]
+		for i, part := range parts {
+			written := min(int(n), len(part))
+			parts[i], n = part[written:], n-uintptr(written)
+		}
 	}
-	return 0
 }

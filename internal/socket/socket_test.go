@@ -37,8 +37,7 @@ func TestMoreThanTheSocketHoldsArrivesWholeAndThenEnds(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 		sent := make(chan error, 1)
 		go func() {
-			_, err := socket.WriteBoth(a, want[:split], want[split:])
-			sent <- errors.Join(err, a.Close())
+			sent <- errors.Join(socket.WriteAll(a, [][]byte{want[:split], want[split:]}), a.Close())
 		}()
 		got, err := io.ReadAll(struct{ io.Reader }{b})
 		if err = errors.Join(err, <-sent); err != nil || !bytes.Equal(got, want) {
