@@ -8,7 +8,7 @@ import (
 const (
 	// A sync costs as much CPU as several puts, so syncs are rationed to one per
 	// syncInterval. An idle store saves up syncBurst of them and does not wait.
-	syncInterval = 3 * time.Millisecond
+	syncInterval = 6 * time.Millisecond
 	syncBurst    = 4
 
 	// maxGroupBytes bounds what one sync flushes, and so how long it keeps the

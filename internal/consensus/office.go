@@ -18,7 +18,7 @@ const (
 	// Under load the leader leaves time between batches, since a round of Raft costs
 	// the same however little it carries; see paceAfter.
 	pacePerOp        = 100 * time.Microsecond
-	minPace, maxPace = time.Millisecond, 4 * time.Millisecond
+	minPace, maxPace = time.Millisecond, 6 * time.Millisecond
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 

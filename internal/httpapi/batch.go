@@ -57,7 +57,7 @@ func (s *Server) serveReady(owners []any) {
 		for _, c := range chunk {
 			b.conns = append(b.conns, c.(*conn))
 		}
-		go b.serve()
+		s.workers.run(b)
 	}
 }
 
@@ -86,7 +86,7 @@ func (b *batch) receive(c *conn) {
 	case err != nil:
 		c.end()
 	case !b.begin(c):
-		go c.serve()
+		b.server.workers.run(c)
 	}
 }
 

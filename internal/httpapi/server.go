@@ -102,6 +102,7 @@ type Server struct {
 	requests           budget
 	bodyBytes          budget
 	exchanges, batches sync.Pool
+	workers            workers
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
@@ -229,6 +230,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	})
 	s.serving.Wait()
+	s.workers.close()
 	if !stop() {
 		return ctx.Err()
 	}

@@ -120,15 +120,25 @@ func (c *pacedConn) send(parts [][]byte) error {
 // hangUpAge is how old a poll may be and still say that a client has not hung up.
 const hangUpAge = 100 * time.Microsecond
 
-func (c *pacedConn) HungUp() bool {
+func (c *pacedConn) hasHungUp() bool {
 	c.poller.refresh(hangUpAge)
 	return c.hungUp.Load()
 }
 
-func (c *pacedConn) CloseWrite() error {
+// Control calls f with the socket, unless that has been closed.
+func (c *pacedConn) Control(f func(fd uintptr)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return os.NewSyscallError("shutdown", unix.Shutdown(c.fd, unix.SHUT_WR))
+	if c.fd < 0 {
+		return net.ErrClosed
+	}
+	f(uintptr(c.fd))
+	return nil
+}
+
+func (c *pacedConn) CloseWrite() (err error) {
+	closed := c.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	return cmp.Or(closed, os.NewSyscallError("shutdown", err))
 }
 
 func (c *pacedConn) LocalAddr() net.Addr { return c.local }

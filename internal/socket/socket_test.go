@@ -69,8 +69,7 @@ func TestAProbeSeesBytesThatAreYetToBeRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
-	var probe socket.Probe
-	if probe.Watch(client); probe.Readable() {
+	if socket.Readable(client) {
 		t.Error("nothing has been sent")
 	}
 	server, err := listener.Accept()
@@ -79,7 +78,7 @@ func TestAProbeSeesBytesThatAreYetToBeRead(t *testing.T) {
 	}
 	defer server.Close()
 	_, _ = server.Write([]byte("ab"))
-	if _, err := client.Read(make([]byte, 1)); err != nil || !probe.Readable() || probe.HungUp() {
+	if _, err := client.Read(make([]byte, 1)); err != nil || !socket.Readable(client) || socket.HangUpProbe(client)() {
 		t.Errorf("one byte is left, and the connection is open: %v", err)
 	}
 }
