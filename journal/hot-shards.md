@@ -86,6 +86,98 @@ These are pairs of 35 s runs at a quarter of the peak, alone / with the hot shar
 
 The third pair misses the bound of 1.5 for commits. The runs alone differ by more than that among themselves, so this needs a quiet machine.
 
-## What falls short
+## What fell short
 - With slow thinkers in the queue a round is longer, and attempts rise to 9.5 and 9.8 (`hot-mixed`). When all think for 20 s, a hold of 6 s saves little: 256 attempts an accept, one in eight of them `not_your_turn`.
 - Three or four writers race until one has lost eight times, which in fake time came to as much as four of their short rounds.
+
+# Second pass: let the forced attempts race
+
+The figures above are for the design up to `888ab51`, called "old" here. It missed in four places: 8.2 attempts an accept beside the whole peak, 9.5 to 9.8 in `hot-mixed`,
+`hot-moving` 6 to 11% slower than a race, and one pair of runs with other agents' commit p99 at 1.9 times.
+
+## The cause
+300 waiters who must each be answered every 6.45 s make 46 attempts a second, whatever the queue does. So attempts per accept fall only if the shard moves faster.
+And those 46 were all sure to lose: each began in the middle of someone else's turn. Served at the start of a heat, up to 0.1 s early, they are lanes that cost nothing.
+
+## Designs
+`8f963d8`, `1b946d7` and `3ade846` have them all, chosen by variables in the environment, and `2fc1821` keeps one. The figures are from `TestModel` in those commits: the real queues in fake time,
+with a fixed 0.7 ms for each hop, as means of six seeds. It gave the old design's measured figures to within a few percent. Each cell is accepts/s, then attempts per accept.
+
+| design | `hot` | `hot-mixed` | `hot-moving` |
+|---|---|---|---|
+| no turns | 16.6, 171 | 16.6, 166 | 53.6, 53 |
+| old | 9.3, 6.7 | 6.2, 9.4 | 46.5, 6.0 |
+| a budget: each accept earns 7 attempts, and heats spend what is left | 13.4, 7.0 | 9.1, 8.1 | 49.3, 6.6 |
+| the same, rejections let go later and debts kept longer | 13.6, 7.0 | 8.7, 7.7 | 48.9, 6.5 |
+| much the same, reads held 0.25 s longer | 13.6, 7.0 | 8.7, 7.6 | 49.1, 6.5 |
+| a budget of 12 | 15.0, 12.0 | 9.0, 12.1 | 50.5, 10.2 |
+| no budget: the oldest, and reads that are due | 12.3, 5.8 | 9.0, 7.1 | 40.8, 2.9 |
+| width by the queue's length, due reads do not join, heats reserve the shard | 9.3, 6.5 | 6.3, 9.0 | 48.6, 6.5 |
+| width by the queue's length, due reads join, heats reserve the shard | 12.1, 5.8 | 8.1, 7.7 | 49.0, 6.4 |
+| the same, heats reserve nothing, alone after two rounds | 12.4, 5.8 | 9.4, 6.9 | 49.8, 6.5 |
+| **nearly the same, alone after 1¾ rounds** (on new seeds) | 12.1, 5.8 | 8.6, 7.3 | 49.8, 6.8 |
+
+Rows differ in minor settings too, as each was built on the best before it. The eighth and ninth differ only in whether due reads join, and that is most of the gain.
+
+- The budget is the neater idea, and it lost. It spends all that it is allowed while the shard is quick, so a slow thinker's turn finds nothing saved. It also needs state that a formula does not.
+- Longer holds bought 1%, out of the second that lets a read ride out a failover.
+- Going alone after two rounds is faster, but waits reached 2.3 rounds. After 1¾ they reach 2.0.
+- One more free hold in the formula gave `hot-moving` 50.6, but a steady 100 writers then took 8.4 attempts an accept, against 7.5.
+- Two special cases went. Heats now also run when thinking outlasts a hold (40 writers who think for 10 s: 0.13 accepts/s at 20 attempts, against 0.10 at 26), and being overdue replaces the count of ten heats.
+- Reasoned, not built: starting the next heat when a commit is sent rather than when it is accepted would save a Raft round in each turn. But a read that overtook the commit would waste its lane, and only a guessed delay could prevent that.
+
+## Wrong guesses
+- *Wider heats would catch up with a race.* Twelve attempts an accept gave 50.5 against 53.6. A heat also waits for news of the accept, and short queues cannot fill it.
+- *The crowd is the queue.* The crowd leaves out those whose first rejection is still held, which in `hot-moving` is about half. So writers were overdue far too soon, and the first new design was slower than the old (43.3 accepts/s).
+- One batch on real processes was thrown away: an edit had been lost from the build, and every turn went alone.
+
+## On real processes
+Alternately, on seeds that had not been used for tuning, at a load average of 10 to 40 on shared cores. Every history was checked, with no violation.
+
+| | accepts/s | attempts per accept | longest task, s |
+|---|---|---|---|
+| `hot`, old | 8.8, 9.3, 9.3 | 7.0, 7.1, 6.6 | 36, 34, 34 |
+| `hot`, **new** | 11.7, 11.9, 12.3 | 5.8, 5.7, 5.6 | 55, 53, 49 |
+| `hot-mixed`, old | 6.2, 6.2, 6.2 | 9.3, 9.6, 9.4 | 56, 61, 57 |
+| `hot-mixed`, **new** | 8.5, 8.5, 8.9 | 7.5, 7.4, 7.2 | 71, 68, 64 |
+| `hot-moving`, no turns | 47.4, 50.3, 50.6 | 53, 53, 53 | 36, 37, 37 |
+| `hot-moving`, old | 46.2, 46.7, 48.2 | 6.1, 6.1, 6.0 | 11, 11, 11 |
+| `hot-moving`, **new** | 48.5, 50.6, 51.8 | 6.7, 6.8, 6.8 | 16, 12, 13 |
+| `hot-several`, old | 17.9, 18.1, 17.8 | 4.4, 4.4, 4.4 | 20, 19, 19 |
+| `hot-several`, **new** | 17.1, 18.2, 17.9 | 3.9, 3.9, 3.9 | 20, 19, 19 |
+| `hot-mild`, no turns | 761, 750, 766 | 3.7, 3.7, 3.6 | 5.4, 5.5, 4.4 |
+| `hot-mild`, **new** | 745, 756, 760 | 3.4, 3.5, 3.5 | 2.7, 2.4, 2.4 |
+
+`hot-moving` is level with the race here, and 7% behind it in the model. The model's race is not slowed by its own 2,700 attempts a second, and the real one is. On idle, faster servers the race may lead again.
+
+The price is evenness. In `hot` the longest wait went from one round to two, and Jain's index over 70 s from 0.97 to 0.99 down to 0.72 to 0.75: writers won 1 to 14 times each, where all had won 2 or 3 times.
+We took that for a third more accepts and a sixth fewer attempts, since two rounds is the stated bound. Fairness now costs about a quarter of a race's accepts, down from 42%.
+
+## Other agents' p99
+Runs one after another could not answer this. At a quarter of the peak, with the load average between 26 and 56:
+
+| others' p99 alone, ms | with the hot shard, new | its accepts/s, attempts | with it, old | its accepts/s, attempts |
+|---|---|---|---|---|
+| 13 / 14 | 33 / 37 | 10.2, 6.7 | 51 / 90 | 7.2, 8.5 |
+| 37 / 50 | 25 / 28 | 11.0, 6.3 | 103 / 278 | 6.2, 9.5 |
+| 237 / 421 | 123 / 301 | 7.6, 8.2 | 53 / 126 | 7.1, 8.4 |
+| 664 / 876 | 77 / 211 | 8.7, 7.4 | | |
+
+The first pair is over the bound, but the runs alone differ among themselves sixty times over. So we ran the two sides at the same time on the same cores, each at a tenth of the peak, where they meet the same noise.
+That hides whatever one cluster costs the other in CPU, and shows what the hot shard costs inside its own.
+
+| alone: accepts/s, read / commit p99 | with the hot shard | its accepts/s, attempts |
+|---|---|---|
+| 722, 23.9 / 25.3 | 712, 23.9 / 26.9 | 11.4, 6.1 |
+| 723, 20.4 / 23.9 | 730, 19.2 / 21.6 | 11.4, 6.2 |
+| 725, 15.7 / 17.4 | 731, 20.8 / 23.9 | 11.6, 6.1 |
+| 712, 20.0 / 25.8 | 710, 18.8 / 21.2 | 11.1, 6.2 |
+| 725, 12.4 / 12.9 | 730, 12.4 / 13.4 | 11.8, 5.9 |
+| 723, 11.0 / 12.4 | 721, 12.4 / 13.4 | 11.9, 6.0 |
+
+The worst ratio is 1.37. Nothing was changed for this target.
+
+## What falls short
+- On servers short of CPU turns grow longer, and attempts pass eight (8.2 above).
+- `hot-mixed` has the least margin: the model gives 7.4 attempts with 2 ms a hop, and a near variant gave 8.5 with 4 ms.
+- When all think for 20 s, holds still save little: 123 attempts an accept.
