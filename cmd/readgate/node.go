@@ -146,6 +146,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 	}
 	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
+	go memory.Yield(ctx, n.Gateway().Cache())
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)

@@ -17,8 +17,8 @@ import (
 const (
 	// Under load the leader leaves time between batches, since a round of Raft costs
 	// the same however little it carries; see paceAfter.
-	pacePerOp        = 100 * time.Microsecond
-	minPace, maxPace = time.Millisecond, 6 * time.Millisecond
+	pacePerOp, pacePerCommit         = 100 * time.Microsecond, 500 * time.Microsecond
+	minPace, maxPaceOfReads, maxPace = time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 
@@ -115,8 +115,8 @@ func (o *office) propose() time.Duration {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
-	answers, ops := o.order()
-	o.proposed, o.pace = time.Now(), paceAfter(ops)
+	answers, ops, commits := o.order()
+	o.proposed, o.pace = time.Now(), paceAfter(ops, commits)
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
@@ -133,16 +133,17 @@ func (o *office) propose() time.Duration {
 }
 
 // paceAfter returns the time to leave after a batch. A lone agent, whose batch has
-// one operation and perhaps a receipt, does not wait at all.
-func paceAfter(ops int) time.Duration {
+// one operation and perhaps a receipt, does not wait at all. Reads with few commits
+// among them come from agents that make hundreds in a row, and wait for each.
+func paceAfter(ops, commits int) time.Duration {
 	if ops <= 2 {
 		return 0
 	}
-	return min(maxPace, max(minPace, time.Duration(ops)*pacePerOp))
+	return max(minPace, min(maxPaceOfReads, time.Duration(ops)*pacePerOp), min(maxPace, time.Duration(commits)*pacePerCommit))
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
-func (o *office) order() (answers []answer, ops int) {
+func (o *office) order() (answers []answer, ops, commits int) {
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken := 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
@@ -151,6 +152,9 @@ func (o *office) order() (answers []answer, ops int) {
 		for c := wire.Reader(s.ops); len(c.Buffer()) > 0; ops++ {
 			if o.op.Fields(&c); c.Buffer() == nil {
 				break // malformed: the client sees too few results
+			}
+			if o.op.Commit != nil {
+				commits++
 			}
 			result := sequencer.Result{Status: sequencer.Shed}
 			if !shed || o.op.Read == nil && o.op.Commit == nil {
@@ -163,7 +167,7 @@ func (o *office) order() (answers []answer, ops int) {
 	}
 	clear(o.waiting[:taken])
 	o.waiting = o.waiting[taken:]
-	return answers, ops
+	return answers, ops, commits
 }
 
 // release sends the results of the batches that have committed.

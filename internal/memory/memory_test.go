@@ -18,3 +18,11 @@ func TestNodesShareHalfOfTheMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheGetsWhatTheRestOfTheHeapLeaves(t *testing.T) {
+	for _, c := range []struct{ cached, live, want int64 }{{500, 600, 650}, {500, 900, 350}, {0, 800, -50}, {500, 400, 750}} {
+		if got := roomFor(c.cached, c.live, 1000); got != c.want {
+			t.Errorf("with %d of %d live bytes it may hold %d, want %d", c.cached, c.live, got, c.want)
+		}
+	}
+}

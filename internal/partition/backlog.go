@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"readgate"
 	"readgate/internal/cluster"
@@ -23,8 +24,12 @@ type backlog struct {
 	newest [math.MaxUint8 + 1]int32
 }
 
-// maxBacklog bounds the entries, and so the time that applying them all takes.
-const maxBacklog = 1 << 13
+// maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
+const maxBacklogBytes = 1 << 19
+
+func (b *backlog) bytes() int64 {
+	return int64(len(b.entries)*int(unsafe.Sizeof(deferred{})) + len(b.bodies))
+}
 
 // A deferred is an event, and what it needs of its batch's header.
 type deferred struct {
@@ -43,7 +48,7 @@ func bucketOf(session readgate.ID) uint8 { return session[len(session)-1] }
 // postpone adds one of a session's events to the backlog.
 func (r *replica) postpone(h *event.Header, e *event.Event) {
 	b := &r.backlog
-	if len(b.entries) == maxBacklog {
+	if b.bytes() > min(maxBacklogBytes, r.store.MemoryBytes/backlogShare/cluster.MaxPartitions) {
 		r.catchUpAll()
 	}
 	newest, from := &b.newest[bucketOf(e.Owner)], uint32(len(b.bodies))

@@ -40,9 +40,7 @@ func (s *Store) keep(ctx context.Context) {
 			if !await(float64(i+1) / float64(len(replicas))) {
 				return
 			}
-			if indexes[i] = s.checkpoint(r); indexes[i] != 0 {
-				s.tidy(r)
-			}
+			indexes[i] = s.checkpoint(r)
 		}
 		if !await(1) || !s.flush() {
 			return

@@ -37,8 +37,10 @@ type replica struct {
 	// earliestMissing is no later than any version in missing, or 0 if that is empty.
 	earliestMissing atomic.Uint64
 
-	// keysExpired is the log time of the last search for old outcomes. Store.keep owns it.
-	keysExpired time.Duration
+	// untidy is set by a checkpoint, which has all that the last tidying changed.
+	untidy atomic.Bool
+	// keySearch numbers the last search for old outcomes. Store.tidyAll owns it.
+	keySearch int64
 
 	mu sync.Mutex
 	// Store.applying, and not mu, guards at.index and at.stamp.
@@ -262,6 +264,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.fresh.Reset()
 			index = r.at.index
 			r.evict()
+			r.untidy.Store(true)
 			r.nameLog.trim(r.at.stamp.Time)
 		}
 	})
@@ -273,7 +276,7 @@ const idleSessionAge = 3 * time.Second
 
 // Store.MemoryBytes over these is the memory for each purpose. The rest is for
 // what accumulates between checkpoints.
-const sessionShare, headShare, filterShare = 5, 3, 16
+const sessionShare, headShare, filterShare, backlogShare = 5, 3, 16, 10
 
 // evict drops idle sessions from memory, and then whatever else is over the
 // replica's share of the budget. Nothing is dirty.

@@ -3,16 +3,19 @@ package partition
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"readgate"
 	"readgate/internal/blob"
+	"readgate/internal/cluster"
 	"readgate/internal/event"
 	"readgate/internal/pebbledb"
 	"readgate/internal/sequencer"
 	"readgate/internal/session"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -22,9 +25,21 @@ const (
 	maxPrunes     = 20_000 // from one partition in one round
 )
 
-// tidy brings a replica that has just been checkpointed back within its budgets.
-// It reads the database without the replica's lock, and leaves its changes in the
-// batch for the next checkpoint.
+// tidyAll tidies each replica after each of its checkpoints, until ctx ends. That can
+// take long, and checkpoints must not wait for it: they are what frees memory.
+func (s *Store) tidyAll(ctx context.Context) {
+	for wait.For(ctx, reviewEvery) {
+		for _, r := range s.replicas() {
+			if r.untidy.Load() && ctx.Err() == nil {
+				s.tidy(r)
+				_ = r.with(func() { r.untidy.Store(false) }) // so that only a later checkpoint sets it
+			}
+		}
+	}
+}
+
+// tidy brings a replica back within its budgets. It reads the database without the
+// replica's lock, and leaves its changes in the batch for the next checkpoint.
 func (s *Store) tidy(r *replica) {
 	var sessionBytes, historyBytes int64
 	if r.with(func() { sessionBytes, historyBytes = r.at.sessionBytes, r.at.historyBytes }) != nil {
@@ -35,24 +50,28 @@ func (s *Store) tidy(r *replica) {
 	if budget := s.share(s.SessionBytes); err == nil && sessionBytes > budget && s.prunes(r) {
 		err = s.pruneSessions(r, sessionBytes-budget*9/10)
 	}
-	if retention := max(s.KeyRetention, 2*event.Lifetime); err == nil && now-r.keysExpired > retention/8 && now > retention {
-		r.keysExpired, err = now, s.expireKeys(r, now-retention)
+	// Partitions take turns, so that the work is spread over the time between searches.
+	retention := max(s.KeyRetention, 2*event.Lifetime)
+	every := retention / 8
+	if search := int64((now + every*time.Duration(r.number)/cluster.MaxPartitions) / every); err == nil && search != r.keySearch && now > retention {
+		r.keySearch, err = search, s.expireKeys(r, now-retention)
 	}
 	if err != nil {
 		s.Env.Fatal(err)
 	}
 }
 
-// each decodes the records of a range of keys, until visit returns false.
+// each decodes the records of a range of keys, one after the other into the same
+// place, until visit returns false.
 func each[M any, P interface {
 	*M
 	wire.Message
-}](s *Store, lower, upper []byte, visit func(key []byte, m *M, bytes int) bool) error {
+}](s *Store, lower, upper []byte, visit func(key []byte, m *M) bool) error {
 	var bad error
+	m := new(M)
 	err := pebbledb.Scan(s.db, lower, upper, func(key, value []byte) bool {
-		m := new(M)
 		bad = wire.Unmarshal(value, P(m))
-		return bad == nil && visit(key, m, len(value))
+		return bad == nil && visit(key, m)
 	})
 	if bad != nil {
 		return pebbledb.Damaged(bad)
@@ -68,7 +87,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	var freed int64
 	var reached trimmed
 	held := s.holds.oldest()
-	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain, _ int) bool {
+	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain) bool {
 		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
 		if freed >= excess || now-chain.ended < minHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
 			return false
@@ -124,8 +143,8 @@ func (s *Store) pruneSessions(r *replica, excess int64) error {
 		bytes int
 	}
 	var candidates []candidate
-	err := each(s, r.key(sessions), r.key(sessions+1), func(key []byte, state *session.State, bytes int) bool {
-		candidates = append(candidates, candidate{readgate.ID(key[2:]), state.Active().Position, bytes})
+	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(key, value []byte) bool {
+		candidates = append(candidates, candidate{readgate.ID(key[2:]), session.ActiveOf(value).Position, len(value)})
 		return true
 	})
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.idle, b.idle) })
@@ -148,7 +167,7 @@ func (s *Store) expireKeys(r *replica, before time.Duration) error {
 	}
 	var expired []expiry
 	var outcome event.Outcome
-	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome, _ int) bool {
+	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome) bool {
 		if held.Time < before {
 			expired = append(expired, expiry{readgate.ID(key[2:]), wire.Unmarshal(held.outcome, &outcome) == nil && outcome.Internal})
 		}

@@ -3,6 +3,7 @@ package session
 import (
 	"unsafe"
 
+	"readgate/internal/cluster"
 	"readgate/internal/event"
 	"readgate/internal/wire"
 )
@@ -17,6 +18,13 @@ func (s *State) Fields(c *wire.Codec) {
 	if c.Reading() {
 		s.subjects, s.floor = countSubjects(s.records), s.active.Position
 	}
+}
+
+// ActiveOf returns what Active would of an encoded state, without decoding the rest.
+func ActiveOf(encoded []byte) (active cluster.Stamp) {
+	c := wire.Reader(encoded)
+	active.Fields(&c)
+	return active
 }
 
 func (r *record) Fields(c *wire.Codec) {
