@@ -35,4 +35,5 @@ On 3 nodes the test did not show it.
 | a query starts over when a replica that it waits for is reported silent | 318 to 356 |
 | the same without the first (`d6231f0`) | 317 to 326 |
 
+On real processes, nine pauses each, alternately: the longest wait was 339 to 405 ms before and 319 to 339 after, and the gap 290 to 320 in both.
 No timeout of the election was touched, so false elections are no likelier.

@@ -22,7 +22,7 @@ the first run took 100 s, since `readgate up` had left one open to every node.
 ## A wait of 4.7 s in a rolling restart
 It was the agents' timetable on starved cores. A paced agent's delay is added to every later request, so the figure is a backlog.
 On four cores shared with other work, six nodes gave it again (1.2 to 5.8 s in eight restarts), while the slowest single request took 327 to 669 ms. In one log that I read,
-requests were as slow before the first node was stopped. With no restart, at a quieter moment, it was 187 to 602 ms. Data on tmpfs gave the worse four.
+requests were as slow before the first node was stopped. With no restart, at a quieter moment, it was 187 to 602 ms. Data on tmpfs gave the worse four. On twelve cores it was 15 to 80 ms.
 In simulated time, where CPU is free, no request of a rolling restart took over 26 ms, and a test now holds it to 150.
 
 ## Nodes that never came back

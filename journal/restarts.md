@@ -69,7 +69,8 @@ for it, since the incoming voters were the same, and so could ask for the dead s
 
 A twin with the host's number starts on an empty disk or an old copy, and the network splits as a node logs that the voters have changed.
 The fault needs the leader to have committed the swap and a follower not to know, which lasts one message's delay.
-With every swap planted to take one entry, seed 134 ends with replicas that differ.
+With every swap planted to take one entry, the replicas end up differing: at seed 134 in one
+build and 325 in a later one, where the other planted bugs take about 50.
 
 Seeds with the fault made frequent passed 900 times on 3 to 7 nodes. I had left two nodes out, as for a host gone for good; there they found two stalls that any size could have:
 
@@ -78,4 +79,4 @@ Seeds with the fault made frequent passed 900 times on 3 to 7 nodes. I had left 
 - **A restarted node never answered to a peer's new address** (1 of 600). It had no map yet, and asked only its seeds, so it never counted a majority.
   It now also asks wherever it has been called from.
 
-After both, 1,200 such seeds passed.
+After both, 1,200 such seeds passed, and at `950f780` another 300 on larger clusters and 600 ordinary ones.
