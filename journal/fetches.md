@@ -42,3 +42,15 @@ just like bytes that were written and then lost, which no design can see, so cho
 - The look at whether the client has hung up must come before the word. Announcing a whole batch as its verdicts arrive would be cheaper,
   but would let through an agent that gave up on its GET during an outage.
 - A large answer can stall for a minute, so it is announced when one byte is left.
+
+An independent review of the first version (`ea774c1`) showed that the claim above was too early. It reproduced these, which are fixed:
+
+| what it found | fix |
+|---|---|
+| With all three nodes killed under load, 30 of 36 answered GETs then allowed no write: the leader had the word only in memory | The ledger is also noted in a mapped file, and told again by the next life. A `write` could wait for the file system's journal; a store does not |
+| The same with the leader and the gateway, two of five | With five replicas the word goes to every member |
+| A diff took a stalled download for a version that the session held, and so allowed a write after 369 bytes | A diff's base is checked against the ledgers |
+| An answer pipelined behind unread ones was announced, and then stalled | A socket with unsent bytes gets the same treatment as a large answer |
+
+The test for the diff then failed for another reason: the kernel took 770 KB of a stalled answer. The limit on unsent bytes had been
+moved to the listener, and Go's listeners are multipath ones, which do not pass it on. It is set on each connection again.

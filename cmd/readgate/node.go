@@ -138,7 +138,11 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer network.Close()
-	n, err := node.Start(o.nodeConfig(network, logger))
+	nodeConfig := o.nodeConfig(network, logger)
+	if nodeConfig.Notebook, err = openNotebook(nodeConfig.Dir); err != nil {
+		return err
+	}
+	n, err := node.Start(nodeConfig)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ type Gateway interface {
 	access.Shards
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Session(ctx context.Context, name string) (gateway.SessionState, error)
+	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,

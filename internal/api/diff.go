@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/aymanbagabas/go-udiff"
 
 	"readgate"
-	"readgate/internal/session"
 )
 
 const (
@@ -65,13 +63,10 @@ func diffable(d readgate.Document) bool {
 // heldVersion returns a version of a shard if the session was sent it, that read
 // still counts and it is still kept, and otherwise a Document that does not exist.
 func (c *Caller) heldVersion(ctx context.Context, shard string, version readgate.Position) (readgate.Document, *Problem) {
-	state, err := c.Gateway.Session(ctx, c.Session)
+	held, err := c.Gateway.Holds(ctx, c.Session, shard, version)
 	if err != nil {
 		return readgate.Document{}, ProblemOf(err)
 	}
-	held := slices.ContainsFunc(state.Reads, func(r session.Counted) bool {
-		return r.Subject == readgate.Subject{Name: shard} && r.Version == version && r.Fetched
-	})
 	if !held || version == 0 {
 		return readgate.Document{}, nil
 	}

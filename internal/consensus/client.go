@@ -67,11 +67,11 @@ type sent struct {
 	counts  []int  // of each one's operations
 }
 
-// NewClient registers the client's handlers and starts it.
-func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
+// NewClient registers the client's handlers and starts it. The notebook may be nil.
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook Notebook) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		ledger: newLedger(self, endpoint, directory), id: rand.Uint64(),
+		ledger: newLedger(self, endpoint, directory, notebook), id: rand.Uint64(),
 		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
 	}
 	c.waiters.New = func() any { return new(Ops) }

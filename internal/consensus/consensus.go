@@ -134,7 +134,7 @@ func NewPeer(cfg Config) *Peer {
 			}
 		})
 	})
-	rpc.OnNotice(p.RPC, rpc.Ledger, func(_ string, l *event.Ledger) { p.post(func() { p.onLedger(*l) }) })
+	rpc.OnNotice(p.RPC, rpc.Ledger, func(_ string, m *page) { p.post(func() { p.onLedgers(m.ledgers) }) })
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
 	})

@@ -3,7 +3,6 @@ package consensus
 import (
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,22 +24,27 @@ const (
 // A recorded fetch lets its session write only once the sequencer has it in a
 // ledger, so one that ends in an error never does, whatever then becomes of this
 // node. An answer waits until the ledger has left the process, but not for a reply:
-// if the network loses it and the node dies, the cost is a needless rejection.
+// if the network loses it and the node never returns, the cost is a needless rejection.
 type ledger struct {
 	self      cluster.NodeID
 	rpc       *rpc.Endpoint
 	directory *cluster.Directory
 	next      atomic.Uint64 // ticket
+	earlier   event.Ledgers // from the notebook
 
 	mu       sync.Mutex
 	own      event.Ledger
+	notebook Notebook
+	notes    int
 	told     chan struct{} // set while a caller is about to send own; closed once it has left
+
+	// The client's goroutine owns these.
 	lastTold time.Time
 	lastTerm uint64
 }
 
-func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *ledger {
-	l := &ledger{self: self, rpc: endpoint, directory: directory}
+func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook Notebook) *ledger {
+	l := &ledger{self: self, rpc: endpoint, directory: directory, notebook: notebook, earlier: notebook.read()}
 	l.own.First = event.Ticket(1 + rand.Uint64()/2)
 	l.next.Store(uint64(l.own.First))
 	return l
@@ -72,42 +76,47 @@ func (l *ledger) Announce() {
 	defer close(told)
 	runtime.Gosched() // the other reads of the same batch join in
 	l.mu.Lock()
-	l.told = nil
+	l.told, l.notes = nil, l.notes+1
+	l.notebook.write(l.notes, append([]event.Ledger{l.own}, l.earlier...))
 	l.mu.Unlock()
-	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell())
+	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
 }
 
-// retell sends the ledger if the leader is new, or may have missed it.
+// retell sends all ledgers if the leader is new, or may have missed them.
 func (l *ledger) retell(leader cluster.Leader) {
-	l.mu.Lock()
-	due := l.own.Len() > 0 && (leader.Term != l.lastTerm || time.Since(l.lastTold) >= retellEvery)
-	l.mu.Unlock()
-	if due {
-		l.tell()
+	if leader.Term != l.lastTerm || time.Since(l.lastTold) >= retellEvery {
+		l.lastTold, l.lastTerm = time.Now(), leader.Term
+		l.tell(l.earlier)
 	}
 }
 
-// tell sends the ledger to the leader and returns where it went. The leader's own
-// would die with it, so that goes to every member.
-func (l *ledger) tell() (addresses []string) {
-	leader, _ := l.directory.Leader()
+// tell sends this life's ledger, and any others, and returns where they went. The
+// leader is enough, unless it may be lost together with this node.
+func (l *ledger) tell(others []event.Ledger) (addresses []string) {
 	l.mu.Lock()
-	own := l.own.Clone()
-	l.lastTold, l.lastTerm = time.Now(), leader.Term
+	ledgers := &page{append([]event.Ledger{l.own.Clone()}, others...)}
 	l.mu.Unlock()
-	for _, n := range l.directory.Map().Nodes {
-		if n.ID == leader.Node || leader.Node == l.self && n.Seat != 0 {
+	m := l.directory.Map()
+	if m == nil || len(others) == 0 && ledgers.ledgers[0].Len() == 0 {
+		return nil
+	}
+	leader, _ := l.directory.Leader()
+	everyMember := leader.Node == l.self || m.Settings.Replicas > 3
+	for _, n := range m.Nodes {
+		if (n.ID == leader.Node || everyMember && n.Seat != 0) && l.rpc.Notify(n.Address, rpc.Ledger, ledgers) {
 			addresses = append(addresses, n.Address)
 		}
 	}
-	return slices.DeleteFunc(addresses, func(to string) bool { return !l.rpc.Notify(to, rpc.Ledger, &own) })
+	return addresses
 }
 
-// onLedger gives a gateway's ledger to the sequencer, or keeps it for when this node leads.
-func (p *Peer) onLedger(l event.Ledger) {
-	if o := p.office(); o != nil {
-		o.sequencer.Hear(l)
-	} else {
-		p.heard.Add(l)
+// onLedgers gives a gateway's ledgers to the sequencer, or keeps them for when this node leads.
+func (p *Peer) onLedgers(ledgers []event.Ledger) {
+	for _, l := range ledgers {
+		if o := p.office(); o != nil {
+			o.sequencer.Hear(l)
+		} else {
+			p.heard.Add(l)
+		}
 	}
 }

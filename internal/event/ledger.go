@@ -86,7 +86,7 @@ type Ledgers []Ledger
 func (ls *Ledgers) Add(l Ledger) bool {
 	i := slices.IndexFunc(*ls, func(old Ledger) bool { return old.First == l.First })
 	switch {
-	case i >= 0 && (*ls)[i].Len() >= l.Len():
+	case l.Len() == 0, i >= 0 && (*ls)[i].Len() >= l.Len():
 		return false
 	case i < 0:
 		i = min(len(*ls), maxLedgers-1)

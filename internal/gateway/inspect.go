@@ -3,9 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"readgate"
 	"readgate/internal/partition"
+	"readgate/internal/sequencer"
+	"readgate/internal/session"
 )
 
 // Nothing here is recorded as a read, so none of it may be shown to an agent as
@@ -13,24 +16,45 @@ import (
 
 // Session returns the reads that count for a session.
 func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error) {
+	view, err := g.latestView(ctx, readgate.SessionID(name))
+	if err != nil {
+		return SessionState{}, refusal(err)
+	}
+	for i := range view.Reads {
+		view.Reads[i].Version = g.shown(view.Reads[i].Version)
+	}
+	same := func(a, b session.Counted) bool { return a.Subject == b.Subject && a.Version == b.Version }
+	return SessionState{Pruned: view.Pruned, Reads: slices.CompactFunc(view.Reads, same)}, nil
+}
+
+func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*partition.View, error) {
 	at, err := g.barrier(ctx)
 	if err != nil {
-		return SessionState{}, refusal(err)
+		return nil, err
 	}
-	view, err := g.view(ctx, partition.ViewRequest{Session: readgate.SessionID(name), AtLeast: at}, func() {})
+	return g.view(ctx, partition.ViewRequest{Session: session, AtLeast: at}, func() {})
+}
+
+// Holds reports whether a session is known to have been sent a version of a shard,
+// by a read that still counts.
+func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
+	id := readgate.SessionID(name)
+	view, err := g.latestView(ctx, id)
 	if err != nil {
-		return SessionState{}, refusal(err)
+		return false, refusal(err)
 	}
-	state := SessionState{Pruned: view.Pruned}
-	for _, r := range view.Reads {
-		r.Version = g.shown(r.Version)
-		if n := len(state.Reads) - 1; n >= 0 && state.Reads[n].Subject == r.Subject && state.Reads[n].Version == r.Version {
-			state.Reads[n].Fetched = state.Reads[n].Fetched || r.Fetched
-		} else {
-			state.Reads = append(state.Reads, r)
-		}
+	other := func(r session.Counted) bool {
+		return r.Subject != readgate.Subject{Name: shard} || r.Version != version
 	}
-	return state, nil
+	settled, tickets := fetchesAmong(slices.DeleteFunc(view.Reads, other), nil)
+	if settled || tickets == nil {
+		return settled, nil
+	}
+	answer, err := g.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{
+		Began: g.Directory.Stamp().Time, Session: sequencer.Check{Subject: id}, Fenced: true,
+		Key: sequencer.Check{AsOf: view.KeyAt}, Fetches: []sequencer.Fetch{{Tickets: tickets}},
+	}}, nil)
+	return err == nil && answer.Status == sequencer.Placed, refusal(err)
 }
 
 var errVersionGone = &readgate.Refusal{

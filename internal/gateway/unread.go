@@ -7,6 +7,7 @@ import (
 
 	"readgate/internal/event"
 	"readgate/internal/sequencer"
+	"readgate/internal/session"
 )
 
 // unread returns the shards that exist, and that the session would write unseen.
@@ -16,7 +17,7 @@ func (c *commit) unread() (shards []string) {
 		if !t.base.Exists || c.Blind {
 			continue
 		}
-		switch settled, tickets := c.fetchesOf(t.subject); {
+		switch settled, tickets := fetchesAmong(t.subject.reads, c.unheard); {
 		case settled:
 		case tickets != nil:
 			c.fetches = append(c.fetches, sequencer.Fetch{Tickets: tickets})
@@ -27,14 +28,14 @@ func (c *commit) unread() (shards []string) {
 	return shards
 }
 
-// fetchesOf reports whether the session is known to have been sent a subject, and
-// if not, returns the fetches that may have sent it.
-func (c *commit) fetchesOf(s *subject) (settled bool, tickets []event.Ticket) {
-	for _, r := range s.reads {
+// fetchesAmong reports whether any of some reads is known to have sent its content,
+// and if not, returns the fetches that may have.
+func fetchesAmong(reads []session.Counted, except []event.Ticket) (settled bool, tickets []event.Ticket) {
+	for _, r := range reads {
 		switch {
 		case r.Fetched && r.Ticket == 0:
 			return true, nil
-		case r.Fetched && !slices.Contains(c.unheard, r.Ticket):
+		case r.Fetched && !slices.Contains(except, r.Ticket):
 			tickets = append(tickets, r.Ticket)
 		}
 	}

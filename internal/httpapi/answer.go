@@ -84,11 +84,11 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 	x.complete(x.head, body)
 }
 
-// complete writes the end of the answer, having announced any reads in it. A large
-// answer can stall, so its announcement waits until only the last byte is left.
+// complete writes the end of the answer, having announced any reads in it. If the
+// answer may stall, that waits until only its last byte is left.
 func (x *exchange) complete(head []byte, body delta.Body) {
 	if x.caller.Unsettled() && !x.batched {
-		if content, _ := body.Flat(); len(content) > socket.MaxUnsentBytes { // only a batch sends pieces
+		if content, _ := body.Flat(); len(content) > 0 && x.conn.mayStall(len(content)) { // only a batch sends pieces
 			x.transmit(head, delta.Whole(content[:len(content)-1]))
 			head, body = nil, delta.Whole(content[len(content)-1:])
 		}

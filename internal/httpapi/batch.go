@@ -124,7 +124,7 @@ func (b *batch) announce() {
 		if f.reading.AtHand() {
 			f.finish()
 		}
-		if !f.finished || f.reading.Body().Len() > socket.MaxUnsentBytes || f.conn.hungUp() {
+		if !f.finished || f.conn.mayStall(f.reading.Body().Len()) || f.conn.hungUp() {
 			b.detach(f)
 		} else {
 			b.readings = append(b.readings, &f.reading)
@@ -144,7 +144,11 @@ func (b *batch) answer() {
 		b.x.answerFetch(f)
 		if f.conn.paced.SetImpatient(false); f.unsent != nil {
 			b.detach(f)
-		} else {
+		}
+	}
+	// Settling may wait for a replica, and nothing may come between an announcement and its answer.
+	for i := range b.fetches {
+		if f := &b.fetches[i]; f.conn != nil {
 			b.x.leave(f)
 		}
 	}
@@ -187,6 +191,7 @@ func (x *exchange) answerFetch(f *fetch) {
 
 // leave ends a fetch that has been answered, and parks its connection.
 func (x *exchange) leave(f *fetch) {
+	x.request = &f.request
 	c, keep := f.conn, x.conclude()
 	f.clear()
 	if x.request = &x.own; keep && c.rest() {

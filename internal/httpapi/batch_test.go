@@ -49,16 +49,36 @@ func TestClientsThatStallHoldUpNoOtherAndLoseNoBytes(t *testing.T) {
 	}
 }
 
+// stall sends a request, and takes the start of its answer through a narrow window.
+func (s *site) stall(request string) *wire {
+	s.t.Helper()
+	w := s.dial("")
+	err := w.SetReadBuffer(64 << 10)
+	fmt.Fprint(w, head(request))
+	if _, peekErr := w.in.Peek(1); err != nil || peekErr != nil {
+		s.t.Fatal(err, peekErr)
+	}
+	return w
+}
+
 func TestStalledDownloadAllowsNoWrite(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	s.do("PUT", "/s/ann/v1/shards/large", strings.Repeat("x", readgate.MaxShardBytes)).ok()
-	download := s.dial(head("GET /s/bob/v1/shards/large"))
-	if _, err := download.in.Peek(1); err != nil {
-		t.Fatal(err)
-	}
+	download := s.stall("GET /s/bob/v1/shards/large")
 	s.do("PUT", "/s/bob/v1/shards/large", "unseen").want(http.StatusConflict, "unread_target")
 	download.answer().ok()
 	s.do("PUT", "/s/bob/v1/shards/large", "seen").ok()
+}
+
+func TestStalledDownloadIsNoBaseForADiff(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	text := strings.Repeat(strings.Repeat("x", 999)+"\n", 900)
+	old := s.do("PUT", "/s/ann/v1/shards/large", text).ok().version()
+	s.stall("GET /s/bob/v1/shards/large")
+	s.do("GET", "/s/eve/v1/shards/large", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/large", text+"more\n").ok()
+	equal(t, "bob's base", s.do("GET", "/s/bob/v1/diffs/large?from="+old, "").ok().header.Get("Diff-From"), "")
+	equal(t, "eve's base", s.do("GET", "/s/eve/v1/diffs/large?from="+old, "").ok().header.Get("Diff-From"), old)
 }
 
 func TestManyClientsAtOnceEachGetTheirOwnShard(t *testing.T) {

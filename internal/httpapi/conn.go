@@ -167,6 +167,11 @@ func (c *conn) send(parts [][]byte) error {
 	return socket.WriteAll(c.stream, parts)
 }
 
+// mayStall reports whether a write of some size could have to wait for the client.
+func (c *conn) mayStall(bytes int) bool {
+	return bytes > socket.MaxUnsentBytes || socket.Stalled(c.socket)
+}
+
 // linger lets a refused client finish sending. Closing with its bytes unread
 // would reset the connection, and most clients would never see the answer.
 func (c *conn) linger() {

@@ -74,6 +74,10 @@ func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway
 
 func (s *stub) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, s.err }
 
+func (s *stub) Holds(context.Context, string, string, readgate.Position) (bool, error) {
+	return false, s.err
+}
+
 func (s *stub) Session(context.Context, string) (gateway.SessionState, error) {
 	return gateway.SessionState{}, s.err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/cluster"
+	"readgate/internal/consensus"
 	"readgate/internal/placement"
 	"readgate/internal/transport"
 )
@@ -30,10 +31,11 @@ type Config struct {
 	Zone      string
 	Seeds     []string // addresses at which to look for the cluster
 
-	FS      vfs.FS
-	Dir     string
-	Network transport.Network
-	Logger  *slog.Logger
+	FS       vfs.FS
+	Dir      string
+	Notebook consensus.Notebook // or nil
+	Network  transport.Network
+	Logger   *slog.Logger
 
 	MemoryBytes  int64 // for the whole process
 	SessionBytes int64 // of disk for read logs

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/consensus"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/rpc"
 )
@@ -51,6 +53,38 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 		s.Crash(leader)
 		s.on(other, "eve put list 2 => accepted v4")
 		mend()
+	})
+}
+
+func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledUntold(t *testing.T) {
+	notebooks := make([]byte, 3*consensus.NotebookBytes)
+	keep := func(cfg *node.Config) {
+		cfg.Notebook = notebooks[int(cfg.ID)*consensus.NotebookBytes:][:consensus.NotebookBytes]
+	}
+	play(t, nodetest.Options{Nodes: 3, Configure: keep}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		_, gateway, _ := s.roles()
+		mend := s.lose(rpc.Ledger, gateway, anyNode)
+		s.on(gateway, "agent get plan answer=lost => v1 1")
+		for range 2 {
+			s.Crash(s.all()...)
+			s.restart(s.all()...)
+			s.on(gateway, "other get plan => v1 1")
+		}
+		mend()
+		s.Run("agent put plan 2 => accepted v2")
+	})
+}
+
+func TestFetchThatWasAnsweredAllowsAWriteAfterItsGatewayAndTheLeaderOfFiveAreLost(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		leader, gateway, other := s.roles()
+		s.lose(rpc.Ledger, gateway, leader)
+		s.on(gateway, "agent get plan answer=lost => v1 1")
+		time.Sleep(2 * hop)
+		s.Crash(leader, gateway)
+		s.on(other, "agent put plan 2 => accepted v2")
 	})
 }
 

@@ -108,7 +108,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
 		Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
-	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory)
+	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, cfg.Notebook)
 	n.store, err = partition.Open(partition.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: partition.Budgets{

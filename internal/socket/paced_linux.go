@@ -9,6 +9,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,10 +31,7 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	if err := raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || dupErr != nil {
 		return nil, cmp.Or(err, dupErr)
 	}
-	var p *poller
-	if err = configure(fd); err == nil {
-		p, err = newPoller(pacing)
-	}
+	p, err := newPoller(pacing)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
@@ -41,24 +39,9 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	return l, p.watch(&l.descriptor, fd)
 }
 
-// configure sets what package net would, and MaxUnsentBytes.
-func configure(fd int) error {
-	const keepAliveSeconds = 15
-	return errors.Join(
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, keepAliveSeconds),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes),
-	)
-}
-
 type pacedListener struct {
 	descriptor
 	addr net.Addr
-	// inherits is set once no connection is left from before the listener was
-	// configured. Later ones have its options.
-	inherits bool
 }
 
 func (l *pacedListener) Addr() net.Addr { return l.addr }
@@ -74,14 +57,13 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if err == nil {
-		if !l.inherits {
-			_ = configure(fd) // it fails only if the next read will too
-		}
+		// These fail only if the next read will too. A multipath listener would not pass them on.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
 		c.in.exhausted = true // anything that has come already makes an event
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
-	l.inherits = l.inherits || errno == syscall.EAGAIN
 	return errno
 }
 
@@ -123,6 +105,14 @@ const hangUpAge = 100 * time.Microsecond
 func (c *pacedConn) hasHungUp() bool {
 	c.poller.refresh(hangUpAge)
 	return c.hungUp.Load()
+}
+
+func (c *pacedConn) stalled() bool {
+	var unsentBytes int32
+	_ = c.Control(func(fd uintptr) { // if it is closed, the next write fails
+		_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&unsentBytes)))
+	})
+	return unsentBytes > 0
 }
 
 // Control calls f with the socket, unless that has been closed.

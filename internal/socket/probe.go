@@ -21,21 +21,39 @@ func HangUpProbe(c net.Conn) (hungUp func() bool) {
 // Readable reports whether a read of c would return at once. It may be called from any goroutine.
 func Readable(c net.Conn) bool { return pending(c, unix.POLLIN) }
 
+// Stalled reports whether c is known to have bytes that the other side has yet to make room for.
+func Stalled(c net.Conn) bool {
+	if paced, ok := c.(interface{ stalled() bool }); ok {
+		return paced.stalled()
+	}
+	return false
+}
+
 type controller interface {
 	Control(func(fd uintptr)) error
 }
 
+// control calls f with c's descriptor, if it has one. It fails if c is closed.
+func control(c net.Conn, f func(fd uintptr)) error {
+	switch c := c.(type) {
+	case controller:
+		return c.Control(f)
+	case syscall.Conn:
+		raw, err := c.SyscallConn()
+		if err != nil {
+			return err
+		}
+		return raw.Control(f)
+	}
+	return nil
+}
+
 // pending reports whether c is a socket that has one of some events, or has been closed.
 func pending(c net.Conn, events int16) (has bool) {
-	raw, ok := c.(controller)
-	if socket, plain := c.(syscall.Conn); plain {
-		raw, _ = socket.SyscallConn()
-		ok = raw != nil
-	}
-	return ok && (raw.Control(func(fd uintptr) {
+	return control(c, func(fd uintptr) {
 		fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
 		for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
 			n, err = unix.Poll(fds[:], 0)
 		}
-	}) != nil || has)
+	}) != nil || has
 }

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"readgate/internal/consensus"
+)
+
+// openNotebook maps a file in a node's directory, so that a note costs no system call.
+// It stays mapped until the process ends.
+func openNotebook(dir string) (consensus.Notebook, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "ledger"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	// A hole would need room on the disk at the first note, when there may be none.
+	size, err := f.Seek(0, io.SeekEnd)
+	if err == nil && size < consensus.NotebookBytes {
+		_, err = f.Write(make([]byte, consensus.NotebookBytes-size))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(f.Fd()), 0, consensus.NotebookBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
