@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // crossings counts the requests in a history that may have crossed with the close of
-// an idle connection, which HTTP/1.1 cannot prevent. Such a request follows a pause as
+// an idle connection, which HTTP/1.1 cannot prevent. Such a request follows a thinker's pause as
 // long as a node waits, is ended by the node at once, and has not been applied.
 func crossings(t *testing.T, path string) (n int64) {
 	file, err := os.Open(path)
@@ -39,7 +40,7 @@ func crossings(t *testing.T, path string) (n int64) {
 			t.Log("crossed with a close, and was sent again:", op)
 			n++
 		}
-		paused := known && time.Duration(op.EndNanos-before.startNanos) >= httpapi.DefaultDrain
+		paused := known && strings.HasPrefix(op.Session, "thinkers.") && time.Duration(op.EndNanos-before.startNanos) >= httpapi.DefaultDrain
 		prompt := time.Duration(op.EndNanos-op.StartNanos) < httpapi.DefaultDrain
 		last[op.Session] = trail{op.StartNanos, op.Status == history.NoAnswer && op.Kind == history.Commit && paused && prompt}
 	}
@@ -61,9 +62,9 @@ func TestOnlyACrossingIsExcused(t *testing.T) {
 		record, err := history.NewWriter(file, history.Header{})
 		must(t, err)
 		sent, lost := int64(c.pause), int64(c.pause+c.wait)
-		record.Write(&history.Op{Kind: history.Get, Session: "s", Status: http.StatusOK, EndNanos: 1})
-		record.Write(&history.Op{Kind: history.Commit, Session: "s", Status: history.NoAnswer, StartNanos: sent, EndNanos: lost})
-		record.Write(&history.Op{Kind: history.Commit, Session: "s", Status: http.StatusOK, StartNanos: lost + 1, EndNanos: lost + 2, Replayed: c.applied})
+		record.Write(&history.Op{Kind: history.Get, Session: "thinkers.0", Status: http.StatusOK, EndNanos: 1})
+		record.Write(&history.Op{Kind: history.Commit, Session: "thinkers.0", Status: history.NoAnswer, StartNanos: sent, EndNanos: lost})
+		record.Write(&history.Op{Kind: history.Commit, Session: "thinkers.0", Status: http.StatusOK, StartNanos: lost + 1, EndNanos: lost + 2, Replayed: c.applied})
 		must(t, errors.Join(record.Close(), file.Close()))
 		if got := crossings(t, file.Name()); got != c.want {
 			t.Errorf("%s: %d are excused", name, got)

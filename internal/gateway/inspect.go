@@ -20,11 +20,14 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	if err != nil {
 		return SessionState{}, refusal(err)
 	}
-	for i := range view.Reads {
-		view.Reads[i].Version = g.shown(view.Reads[i].Version)
+	state := SessionState{Pruned: view.Pruned}
+	for _, r := range view.Reads {
+		r.Version = g.shown(r.Version)
+		if n := len(state.Reads) - 1; n < 0 || state.Reads[n].Subject != r.Subject || state.Reads[n].Version != r.Version {
+			state.Reads = append(state.Reads, r)
+		}
 	}
-	same := func(a, b session.Counted) bool { return a.Subject == b.Subject && a.Version == b.Version }
-	return SessionState{Pruned: view.Pruned, Reads: slices.CompactFunc(view.Reads, same)}, nil
+	return state, nil
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*partition.View, error) {

@@ -3,9 +3,11 @@ package httpapi_test
 import (
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"readgate"
@@ -34,13 +36,29 @@ func TestBatchedGetIsAnsweredLikeAnyOther(t *testing.T) {
 	}
 }
 
+// listenNarrowly returns another address of the site, whose sockets take less than an answer.
+func (s *site) listenNarrowly() string {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 8<<10) })
+	}}
+	config.SetMultipathTCP(false)
+	ln, err := config.Listen(s.t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	addr := ln.Addr().String()
+	go func() { _ = s.Serve(ln) }() // until the site's shutdown
+	return addr
+}
+
 func TestClientsThatStallHoldUpNoOtherAndLoseNoBytes(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	text := strings.Repeat("0123456789", 6000)
 	s.do("PUT", "/s/ann/v1/shards/plan", text).ok()
+	s.addr = s.listenNarrowly()
 	// The GETs are sent one by one, so they are batched until the socket is full.
 	stalled, sent := s.dial(""), 0
-	for ; sent < 200; sent++ {
+	for ; sent < 6; sent++ {
 		fmt.Fprint(stalled, head("GET /s/slow/v1/shards/plan"))
 		equal(t, "content", s.do("GET", "/s/bob/v1/shards/plan", "").ok().body, text)
 	}

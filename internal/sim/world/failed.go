@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"readgate"
 	"readgate/internal/check"
 	"readgate/internal/gateway"
 	"readgate/internal/history"
@@ -15,6 +16,25 @@ import (
 // A gateway announces a fetch just before the last of its answer. If the gateway
 // dies just then, or that write breaks, the fetch lets its session write until the
 // log hears otherwise; see docs/guarantees.md. Nothing else is excused here.
+
+// runChancer fetches a shard that nobody else writes, in one new session after
+// another, and writes it only if that failed. So nothing but rule 6 can stop it.
+func (w *world) runChancer() {
+	shard, c := w.unique("quiet"), &client{world: w}
+	write := func() {
+		p := plan{session: c.session, key: "key", writes: []readgate.Write{{Shard: shard, Content: []byte(c.session)}}}
+		p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
+		for op := c.commit(p); op.Unknown() && !w.stopping; op = c.commit(p) {
+			time.Sleep(w.pace)
+		}
+	}
+	for ; !w.stopping; time.Sleep(spread(w.pace/30, w.pace)) {
+		c.session = w.unique("chancer")
+		if op, _ := c.read(history.Get, shard); op.Status != http.StatusOK {
+			write()
+		}
+	}
+}
 
 // A fetch names a GET.
 type fetch struct {

@@ -71,6 +71,7 @@ func run(seed uint64, trace bool) {
 
 	if w.faults != nil {
 		stallAtLocks(w.stallChance, 50*time.Millisecond)
+		w.background.Go(w.runChancer)
 	}
 	for range w.agents {
 		w.background.Go(w.runAgent)
