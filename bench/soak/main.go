@@ -59,7 +59,7 @@ func main() {
 	pflag.DurationVar(&s.duration, "duration", 30*time.Minute, "measured time")
 	pflag.DurationVar(&s.warmup, "warmup", 10*time.Second, "time before it")
 	pflag.DurationVar(&s.every, "every", 30*time.Second, "whole seconds between samples")
-	pflag.StringVar(&s.memory, "memory", "4GiB", "each node's memory budget")
+	pflag.StringVar(&s.memory, "memory", "5632MiB", "each node's memory budget")
 	sessionBudget := pflag.String("session-budget", "", "each node's disk for sessions (default 256MiB, or 16MiB with fixed names)")
 	pflag.StringVar(&s.historyBudget, "history-budget", "128MiB", "each node's disk for old versions")
 	pflag.StringVar(&s.logBudget, "log-budget", "512MiB", "each node's disk for the log")

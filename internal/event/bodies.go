@@ -141,6 +141,9 @@ func (r *Revision) Fields(c *wire.Codec) {
 	c.String(&r.ContentType)
 	wire.Int(c, &r.Bytes)
 	wire.Int(c, &r.Checksum)
+	if c.Reading() {
+		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes = nil, blob.ID{}, 0, 0, 0
+	}
 	switch wire.Int(c, &r.Form); r.Form {
 	case Deleted:
 	case Inline:

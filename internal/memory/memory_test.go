@@ -20,7 +20,7 @@ func TestNodesShareHalfOfTheMachine(t *testing.T) {
 }
 
 func TestCacheGetsWhatTheRestOfTheHeapLeaves(t *testing.T) {
-	for _, c := range []struct{ cached, live, want int64 }{{500, 600, 650}, {500, 900, 350}, {0, 800, -50}, {500, 400, 750}} {
+	for _, c := range []struct{ cached, live, want int64 }{{500, 600, 600}, {500, 900, 300}, {0, 800, -100}, {500, 400, 700}} {
 		if got := roomFor(c.cached, c.live, 1000); got != c.want {
 			t.Errorf("with %d of %d live bytes it may hold %d, want %d", c.cached, c.live, got, c.want)
 		}

@@ -19,7 +19,7 @@ type Cache interface {
 // livePercent is how much of the heap's limit may be live. With less room for
 // garbage the collector runs ever more often, the node falls behind, and what is
 // waiting takes more memory still.
-const livePercent = 75
+const livePercent = 70
 
 // Yield has a cache give way to whatever else needs memory, until ctx ends.
 func Yield(ctx context.Context, cache Cache) {

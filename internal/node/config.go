@@ -62,11 +62,11 @@ func (c *Config) setDefaults() {
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))
 }
 
-// How the memory budget is shared, in percent. The rest is for requests in
-// flight and for garbage.
+// How the memory budget is shared, in percent. These are the most that each may take:
+// the cache gives way to the others, to requests in flight and to garbage.
 const (
 	cachePercent    = 56
-	sessionPercent  = 22
+	sessionPercent  = 40
 	databasePercent = 6
 	windowPercent   = 2
 	logPercent      = 1

@@ -106,7 +106,8 @@ type scratch struct {
 func (r *replica) apply(h *event.Header, e *event.Event) {
 	switch b := &r.scratch; e.Kind {
 	case event.KindRevision:
-		if b.revision = (Revision{WallMillis: h.WallMillis}); r.decode(e.Body, &b.revision.Revision) {
+		if r.decode(e.Body, &b.revision.Revision) {
+			b.revision.WallMillis = h.WallMillis
 			r.revise(h, e, &b.revision)
 		}
 	case event.KindTouch:

@@ -27,7 +27,7 @@ func (s *Store) keep(ctx context.Context) {
 			for fraction > max(
 				float64(time.Since(start))/float64(s.CheckpointEvery),
 				float64(s.applied.Get()-startPosition)*logBytesPerPosition/float64(s.Peer.LogBytes),
-				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/2),
+				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/batchShare),
 			) {
 				if !wait.For(ctx, reviewEvery) {
 					return false

@@ -95,6 +95,14 @@ func (ch *chain) extend(version readgate.Position, rev *Revision) []byte {
 	return ch.cached[from:]
 }
 
+// uncache drops the cached revisions. They must be in the database.
+func (ch *chain) uncache() {
+	ch.cached = nil
+	for i := range ch.links {
+		ch.links[i].from, ch.links[i].to = 0, 0
+	}
+}
+
 func (ch *chain) Fields(c *wire.Codec) {
 	if c.Bool(&ch.staged); ch.staged {
 		ch.blob.Fields(c)

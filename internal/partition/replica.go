@@ -274,9 +274,9 @@ func (r *replica) checkpoint() (index uint64, err error) {
 // idleSessionAge is how long a saved session stays in memory without an event.
 const idleSessionAge = 3 * time.Second
 
-// Store.MemoryBytes over these is the memory for each purpose. The rest is for
-// what accumulates between checkpoints.
-const sessionShare, headShare, filterShare, backlogShare = 5, 3, 16, 10
+// Store.MemoryBytes over these is the memory for each purpose. Heads get the most, since
+// each delta that is not with its head costs a read as much as a whole blob from the disk.
+const headShare, sessionShare, filterShare, backlogShare, batchShare = 2, 8, 24, 16, 4
 
 // evict drops idle sessions from memory, and then whatever else is over the
 // replica's share of the budget. Nothing is dirty.
@@ -294,8 +294,13 @@ func (r *replica) evict() {
 		if len(r.heads)*headBytes+r.linkBytes <= budget {
 			return
 		}
-		r.linkBytes -= h.linkBytes()
-		delete(r.heads, id)
+		// Applying a write needs the head, so its deltas go first.
+		if r.linkBytes -= h.linkBytes(); len(r.heads)*headBytes > budget/2 {
+			delete(r.heads, id)
+		} else {
+			h.uncache()
+			r.heads[id], r.linkBytes = h, r.linkBytes+h.linkBytes()
+		}
 	}
 }
 

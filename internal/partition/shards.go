@@ -158,11 +158,10 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 		}
 		// Walk back to the version that the gateway has, or to the start of the chain.
 		for version := t.Version; version != q.Have && version != 0; version = rev.Base {
-			*rev = Revision{}
 			if found = r.revision(q.Shard, &h, version, rev); version == t.Version {
 				t.Revision, t.Revision.Data = *rev, nil
 			}
-			if t.Whole = rev.Form != event.Delta; t.Whole {
+			if t.Whole = rev.Form != event.Delta; t.Whole || !found {
 				break
 			}
 			t.Deltas = append(t.Deltas, rev.Data)

@@ -130,12 +130,12 @@ func (c *Codec) Bytes(v *[]byte) {
 	}
 }
 
-// String codes a string.
+// String codes a string. Reading allocates nothing if it is there already.
 func (c *Codec) String(v *string) {
-	if n := c.length(len(*v)); c.reading {
-		*v = string(c.take(n))
-	} else {
+	if n := c.length(len(*v)); !c.reading {
 		c.buf = append(c.buf, *v...)
+	} else if text := c.take(n); *v != string(text) {
+		*v = string(text)
 	}
 }
 
