@@ -49,9 +49,8 @@ A client that half-closes after sending is taken for gone: it gets its answer, b
 Requests that arrive within 30 ms of each other share one context, and so one timer. Socket deadlines are moved only once half of their time has passed,
 or when a request needs a second read. A GET on a busy connection touches no timer at all. These were not measured on their own.
 
-## Not tried
-Go reads once more after each answer, finds nothing, and only then waits. Skipping that read means running the whole request inside a
-`RawConn.Read` callback, where a body cannot be waited for. It would save part of the 13%, and cost a second path through the loop.
+## Later
+On Linux the loop now has a poller of its own, which also does the looking, and serves plain GETs together: see [batches.md](batches.md).
 
 ## Real clients
 curl, urllib, requests, Node's fetch and Go's client needed nothing special, and each sees the 413 for a body that it is still sending.

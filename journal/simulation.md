@@ -56,7 +56,7 @@ examined one by one. A sweep that loses a second node at 26 moments of a restart
 | joint consensus | the fallback would need both seats running at once |
 | **promote the new seat in place of the old, in one entry** | chosen: the sweep passes at all 26 |
 
-Only the first design and the last were built.
+Joint consensus for every swap was built later, and lost; see [restarts.md](restarts.md).
 
 ## A failed fetch could entitle a write
 
@@ -65,9 +65,12 @@ For a while the check excused that, in a fifth of the seeds. [fetches.md](fetche
 
 ## Planted bugs
 
-All 15 in `plants.go` were found, each by seed 51 or before. `one-copy-of-a-blob` escaped 200 seeds at first, because
+The first 15 in `plants.go` were found, each by seed 51 or before. `one-copy-of-a-blob` escaped 200 seeds at first, because
 the other copies arrive a moment later anyway. A fault that fills every disk but one, and then loses that one, finds
 it at seed 11. Four show as a cluster that never becomes ready, and not as a wrong answer.
+
+`ignored-withdrawal` escaped 400 seeds, since agents seldom write what they have failed to fetch, and are mostly stale when they do.
+An agent that does nothing else, on a shard of its own, finds it at seed 22, and `unannounced-fetch` at seed 10 in place of 104.
 
 ## Runs
 
@@ -85,10 +88,10 @@ A seed takes 1.3 to 2.3 s of CPU (four measured). Each row ran on the source as 
 | 10,000 at `0e97ed9` | 1 | 0 | |
 | 3,140 at `ff7deb7` | 1 | 0 | |
 
-An independent review judged three changes to checks to be weaker than what they replaced. The excuse for a failed
-fetch applies in a fifth of the seeds, far more than the gap needs, and a planted bug that ignores withdrawals escaped
-75 seconds of seeds both before and after it. An append without `If-Match` that got a 410 no longer has its bytes
-predicted; a scripted test covers that case. On real processes, the rolling restart no longer counts slow thinkers' lost requests.
+An independent review judged three changes to checks to be weaker than what they replaced: the excuse for a failed fetch, the
+prediction of an append after a 410, and slow thinkers in a rolling restart. All three were restored, and a second review found each stricter than before,
+but for one excuse that was then narrowed to the thinkers.
 
-The simulation found neither the swap of seats with a host that comes back ([restarts.md](restarts.md)) nor the
-listing that was no snapshot ([one-log.md](one-log.md)). It never runs two hosts with one number, and its checker does not ask that a page be one snapshot.
+The simulation found neither the swap of seats with a host that comes back ([restarts.md](restarts.md)) nor the listing that was no
+snapshot ([one-log.md](one-log.md)). It now runs two hosts with one number, and finds the first when it is planted. The checker now asks that a page be one snapshot,
+and flags the second on real processes, but 60 seeds did not reach it. The simulation calls the gateway directly, so it does not run the poller or the batches.

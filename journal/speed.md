@@ -33,8 +33,6 @@ waiting for memory: one map lookup cost several cache misses.
 | A longer pace than 4 ms | At 6 ms: 865 and 879 µs; with gateways sending twice as often, 819, 952 and 909. At 8 ms: 764 and 717 µs, but read p99 was 22 and 29 ms. Only 8 ms clearly saves, and it spends the margin | a constant |
 | Compress blobs | On the swarm's text, S2 saves 23% for 38 µs and Huffman coding 46% for 28 µs. That helps only a cluster that is short of disk bandwidth | a micro-benchmark |
 
-An event loop of our own, to poll agents' sockets once a millisecond, was not built. The profile bounds its gain at about a tenth.
-
 ## Wrong guesses
 
 - **"The floor is 228 µs, so 330 is in reach."** That figure is at saturation, on another machine. Here the floor takes
@@ -43,7 +41,6 @@ An event loop of our own, to poll agents' sockets once a millisecond, was not bu
   p99 that was traced, from about 12 ms to between 30 and 60, was one node's mark phase, and the leader's delays everyone.
   These spikes, not the mean, are what keeps a higher load from holding.
 
-## What is left
+## What came next
 
-About a quarter of the CPU is the agents' sockets, which any server pays. Applying events on all three replicas is an eighth.
-Moving bodies and heads off Go's heap would remove the spikes, and with them the reason not to pace at 8 ms.
+We thought that an event loop of our own could gain a tenth at most, and that bodies had to leave Go's heap. Both were wrong: see [batches.md](batches.md).
