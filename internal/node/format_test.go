@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"archive/zip"
+	"errors"
+	"io"
+	"path"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/node/nodetest"
+)
+
+// load replaces the disks with those in an archive, whose names start with a node's number.
+func (s *stage) load(archive string) error {
+	z, err := zip.OpenReader(archive)
+	if err != nil {
+		return err
+	}
+	defer z.Close()
+	for i := range s.Disks {
+		s.Disks[i] = vfs.NewCrashableMem()
+	}
+	for _, entry := range z.File {
+		disk, name := s.Disks[entry.Name[0]-'0'], entry.Name[1:]
+		dirErr := disk.MkdirAll(path.Dir(name), 0o700)
+		from, openErr := entry.Open()
+		to, createErr := disk.Create(name, vfs.WriteCategoryUnspecified)
+		if err := errors.Join(dirErr, openErr, createErr); err != nil {
+			return err
+		}
+		_, copyErr := io.Copy(to, from)
+		if err := errors.Join(copyErr, to.Close(), from.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// The archive has the disks of three nodes at commit 6b01f96, which lost power after this:
+//
+//	owner put plan LONG + put notes 1 key=k
+//	owner append plan .2
+//	stale get notes
+//	fresh get plan
+//	sleep 1m
+//	owner put notes 2
+//	late get notes
+func TestDisksInFormat1OpenWhole(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Crash(s.all()...)
+		if err := s.load("testdata/format1.zip"); err != nil {
+			s.t.Fatal(err)
+		}
+		s.restart(s.all()...)
+		s.Run(`stale reads      => notes:v1
+			fresh reads         => plan:v2
+			late reads          => notes:v3
+			stale put other x   => stale_read notes:v1>v3
+			owner put other x key=k => key_reused
+			auditor get notes   => v3 2
+			fresh put other x   => accepted v4
+			fresh append plan .3 => unread_target plan
+			fresh get plan      => v2 LONG.2
+			fresh append plan .3 => accepted v5`)
+		for _, i := range s.all() {
+			s.on(i, "auditor get plan => v5 LONG.2.3")
+		}
+	})
+}
