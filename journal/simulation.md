@@ -14,11 +14,13 @@ would not repeat. Injecting a clock and a scheduler would not reach Pebble or th
 
 Fifteen small edits to the runtime and package sync, given to the compiler as an overlay, remove all three. The cost
 is a second build of the standard library and edits that may need mending with each Go release. Two runs of a seed
-give the same log, and a test holds that. Two things went wrong on the way:
+give the same log, and a test holds that. Three things went wrong on the way:
 
 - Tracing changed the run, because the logger's mutex drew a random number. Lines are now always formatted.
 - With the collector off, Pebble's retry loop (below) allocated for five minutes in eight runs at once. Runs now have
   limits on memory and CPU time.
+- A call of `runtime.Gosched` in the product made seeds differ from run to run: the global queue is polled on a count that real time affects.
+  The test of one seed did not notice, and a failure was lost that way. A yield now stays on its own queue, and the test takes four seeds.
 
 A seed does not survive a change to the source, even one more mutex. To try a fix on the run that failed, it has to
 be made to draw no random numbers before the failure.
@@ -87,6 +89,7 @@ A seed takes 1.3 to 2.3 s of CPU (four measured). Each row ran on the source as 
 | 10,000 at `2e3f98a` | 1 | 6 | the lead handed for ever to a dead voter (5028, 6575, 7854, 9993); a needless rejection from a merge (5337); the simulated agent's own wrong expectation of an append (7898) |
 | 10,000 at `0e97ed9` | 1 | 0 | |
 | 3,140 at `ff7deb7` | 1 | 0 | |
+| 2,462 at `98363ff` | 1001 | 1 | 2194 did not repeat. In its log every node is ready and the map changes five times a second, as when the test asks for ever to remove a node that was lost before it joined. The test now gives up on such a node, and a refused removal makes no new map |
 
 An independent review judged three changes to checks to be weaker than what they replaced: the excuse for a failed fetch, the
 prediction of an append after a 410, and slow thinkers in a rolling restart. All three were restored, and a second review found each stricter than before,

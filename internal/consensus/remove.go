@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,20 +24,19 @@ func (p *Peer) onRemoval(r *removal) error {
 	if o == nil {
 		return errNotLeader
 	}
-	o.amend()
-	staying := 0
-	for _, n := range o.next.Nodes {
+	m, staying := cmp.Or(o.next, o.current), 0
+	for _, n := range m.Nodes {
 		if !n.Leaving && n.ID != r.node {
 			staying++
 		}
 	}
 	switch {
-	case o.next.Node(r.node) == nil:
+	case m.Node(r.node) == nil:
 		return ErrNoSuchNode
-	case staying < o.next.Settings.Replicas:
+	case staying < m.Settings.Replicas:
 		return ErrTooFew
 	}
-	o.next.Node(r.node).Leaving = true
+	o.amend().Node(r.node).Leaving = true
 	return nil
 }
 

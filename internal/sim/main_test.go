@@ -26,8 +26,10 @@ func TestASeedRepeatsExactly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if first, second := c.runSeed(t.Context(), binary, 1), c.runSeed(t.Context(), binary, 1); !bytes.Equal(first.log, second.log) {
-		t.Error("two runs of one seed have different logs")
+	for seed := range uint64(4) {
+		if first, second := c.runSeed(t.Context(), binary, seed+1), c.runSeed(t.Context(), binary, seed+1); !bytes.Equal(first.log, second.log) {
+			t.Errorf("two runs of seed %d have different logs", seed+1)
+		}
 	}
 }
 

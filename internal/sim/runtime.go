@@ -28,8 +28,9 @@ var runtimeEdits = []edit{
 	{"runtime", "j := cheaprandn(uint32(norder + 1))\n", "j := randn(uint32(norder + 1))\n"},
 	{"runtime", "t.rand = cheaprand()\n", "t.rand = uint32(simRand())\n"},
 
-	// Real time decides nothing: no goroutine is preempted, and mutexes measure
-	// starvation by the bubble's clock.
+	// Real time decides nothing: no goroutine is preempted, one that yields goes to
+	// the back of its own queue, and mutexes measure starvation by the bubble's clock.
+	after("runtime", "func Gosched() {\n", "if getg().bubble != nil { goyield(); return }\n"),
 	{"runtime", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
 }

@@ -2,12 +2,14 @@ package world
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/consensus"
 	"readgate/internal/node"
 )
 
@@ -118,7 +120,9 @@ func (w *world) remove() {
 	go func() {
 		for left := false; !left; time.Sleep(200 * time.Millisecond) {
 			pick(w.hosts...).call(time.Second, func(ctx context.Context, n *node.Node) {
-				left = n.Remove(ctx, h.id) == nil && !slices.ContainsFunc(n.Status().Nodes, func(m node.Member) bool { return m.ID == h.id })
+				err := n.Remove(ctx, h.id)
+				neverJoined := errors.Is(err, consensus.ErrNoSuchNode) && !slices.Contains(w.hosts, h) // and has since been lost
+				left = neverJoined || err == nil && !slices.ContainsFunc(n.Status().Nodes, func(m node.Member) bool { return m.ID == h.id })
 			})
 		}
 		w.logf("%v has been removed", h)
