@@ -6,15 +6,17 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/partition"
 )
 
 // A Batch takes many reads through the steps of Read together, so that one
 // goroutine can serve them all. No step waits on behalf of a single read.
 type Batch struct {
-	g        *Gateway
-	ops      consensus.Ops
-	scratch  readOp
-	readings []*Reading
+	g          *Gateway
+	ops        consensus.Ops
+	scratch    readOp
+	readings   []*Reading
+	prefetches []*prefetch
 }
 
 // NewBatch returns an empty batch, for one goroutine at a time.
@@ -29,11 +31,15 @@ func (b *Batch) Add(r *Reading, request ReadRequest) bool {
 	}
 	shard := readgate.ShardID(request.Shard)
 	guess, doc, ok := g.guessHere(shard, g.Sequencer.Horizon())
-	if !ok {
+	prefetch := b.prefetch(shard, doc)
+	if !ok && prefetch == nil {
 		return false
 	}
+	if !ok {
+		guess = partition.Head{} // which is true, and does if the sequencer's window has the shard
+	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
-	r.shard, r.doc = shard, doc
+	r.shard, r.doc, r.prefetch = shard, doc, prefetch
 	b.ops.Add(b.scratch.of(r, &guess))
 	b.readings = append(b.readings, r)
 	return true
@@ -44,6 +50,9 @@ const buildPatience = time.Millisecond
 
 // Record puts the reads in the log, and empties the batch. Each must then be finished.
 func (b *Batch) Record(ctx context.Context) {
+	for _, p := range b.prefetches {
+		go p.run(b.g.bodies)
+	}
 	err := b.g.Sequencer.SubmitAll(ctx, &b.ops)
 	began := time.Now()
 	for i, r := range b.readings {
@@ -52,7 +61,8 @@ func (b *Batch) Record(ctx context.Context) {
 		}
 	}
 	clear(b.readings)
-	b.readings = b.readings[:0]
+	clear(b.prefetches)
+	b.readings, b.prefetches = b.readings[:0], b.prefetches[:0]
 	b.ops.Reset()
 }
 

@@ -16,9 +16,10 @@ import (
 // A Reading is one read on its way to an answer.
 type Reading struct {
 	Receipt
-	g     *Gateway
-	shard readgate.ID
-	doc   *document // some version of the shard, or nil
+	g        *Gateway
+	shard    readgate.ID
+	doc      *document // some version of the shard, or nil
+	prefetch *prefetch // of the shard, or nil
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 
@@ -73,6 +74,12 @@ func (r *Reading) Body() delta.Body { return r.doc.body }
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
+	if r.prefetch != nil && r.err == nil && !r.AtHand() {
+		<-r.prefetch.done
+		if !r.placed() {
+			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
+		}
+	}
 	for !r.AtHand() {
 		if r.placed() {
 			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, partition.ErrGone) {

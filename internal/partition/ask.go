@@ -150,12 +150,13 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 }
 
 // sources returns the addresses of a partition's other replicas that the leader
-// is hearing from. They are in random order, or, if steady, in one that stays the
-// same so that a replica's caches serve it.
+// is hearing from. They are in random order, or, if steady, in one that depends only
+// on the nodes. Placement puts many partitions on the same nodes, so each node then
+// asks few others, and its calls share packets.
 func (s *Store) sources(partition int, steady bool) []string {
 	m := s.Directory.Map()
-	replicas := m.Partitions[partition].Replicas
-	first := partition / len(replicas)
+	replicas := slices.Sorted(slices.Values(m.Partitions[partition].Replicas))
+	first := int(s.Self.ID)
 	if !steady {
 		first = rand.IntN(len(replicas))
 	}
@@ -172,6 +173,7 @@ func (s *Store) serveQueries() {
 	serve[viewQuery, View](s, rpc.View)
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
+	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)

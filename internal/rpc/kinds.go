@@ -42,6 +42,8 @@ const (
 
 	Ledger // the fetches that a gateway has accounted for, to the members
 
+	Contents // what makes up several shards' current versions
+
 	kinds
 )
 

@@ -106,7 +106,7 @@ func (c *client) refuse(x *exchange, err error) {
 // read sends a history.Get or a history.Head.
 func (c *client) read(kind history.Kind, shard string) (history.Op, []byte) {
 	return c.send(history.Op{Kind: kind, Shard: shard}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: shard, Glance: kind == history.Head})
+		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: shard, Glance: kind == history.Head})
 		x.Version, x.Status = doc.Version, http.StatusOK
 		if !doc.Exists {
 			x.Status, x.Code = http.StatusNotFound, "not_found"
@@ -115,6 +115,20 @@ func (c *client) read(kind history.Kind, shard string) (history.Op, []byte) {
 		}
 		return &receipt, err
 	})
+}
+
+// readEitherWay takes a read through a batch or by itself, as the HTTP server may.
+func readEitherWay(ctx context.Context, g *gateway.Gateway, request gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+	batch, r := g.NewBatch(), new(gateway.Reading)
+	if chance(0.5) || !batch.Add(r, request) {
+		return g.Read(ctx, request)
+	}
+	batch.Record(ctx)
+	doc, receipt, err := r.Finish(ctx)
+	if err == nil {
+		doc.Content = r.Content()
+	}
+	return doc, receipt, err
 }
 
 // list reads a prefix page by page, and reports whether it got to the end.

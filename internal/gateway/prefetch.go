@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"readgate"
+	"readgate/internal/partition"
+)
+
+// A prefetch brings some shards up to date in the cache, with one call to one node,
+// while their reads are in Raft. It only saves time: a read that does not find
+// its version there afterwards fetches it.
+type prefetch struct {
+	source   string
+	requests []partition.ContentRequest
+	have     []*document // for each request
+	done     chan struct{}
+}
+
+// freshFor is the number of positions, half a second's at the peak, for which a
+// cached version is so likely to be current that it is not worth asking.
+const freshFor = 1 << 15
+
+// prefetch adds a shard to the batch's prefetch from its source and returns that,
+// or nil if there is no call for one.
+func (b *Batch) prefetch(shard readgate.ID, have *document) *prefetch {
+	if have != nil && have.head().AsOf+freshFor > b.g.Directory.Stamp().Position && have.head().AsOf >= b.g.Sequencer.Horizon() {
+		return nil
+	}
+	source, ok := b.g.Partitions.Source(shard)
+	if !ok {
+		return nil
+	}
+	i := slices.IndexFunc(b.prefetches, func(p *prefetch) bool { return p.source == source })
+	if i < 0 {
+		i, b.prefetches = len(b.prefetches), append(b.prefetches, &prefetch{source: source, done: make(chan struct{})})
+	}
+	p, request := b.prefetches[i], partition.ContentRequest{Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone()}
+	if !slices.Contains(p.requests, request) {
+		p.requests, p.have = append(p.requests, request), append(p.have, have)
+	}
+	return p
+}
+
+func (p *prefetch) run(b *bodies) {
+	defer close(p.done)
+	for i, parts := range b.partitions.Contents(context.Background(), p.source, p.requests) {
+		if parts != nil {
+			doc, _ := b.build(p.requests[i].Shard, p.have[i], parts) // a read will meet the same error
+			b.keep(p.requests[i].Shard, doc)
+		}
+	}
+}

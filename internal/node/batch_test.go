@@ -1,0 +1,66 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/rpc"
+)
+
+const batchShards = 40
+
+// writeAll gives each shard of a batch an edition of the text.
+func writeAll(s *stage, t *testing.T, edition int) {
+	for i := range batchShards {
+		session, shard := fmt.Sprint("writer", edition, "-", i), fmt.Sprint("doc", i)
+		read(t, s.Nodes[0], session, shard)
+		put(t, s.Nodes[0], session, shard, text(edition), readgate.Accepted)
+	}
+	time.Sleep(time.Second)
+}
+
+// readAll reads them in one batch, and expects an edition.
+func readAll(t *testing.T, n *node.Node, edition int) {
+	t.Helper()
+	batch, readings := n.Gateway().NewBatch(), make([]gateway.Reading, batchShards)
+	for i := range readings {
+		if !batch.Add(&readings[i], gateway.ReadRequest{Session: "reader", Shard: fmt.Sprint("doc", i), Glance: true}) {
+			t.Fatalf("doc%d was left out of the batch", i)
+		}
+	}
+	batch.Record(t.Context())
+	for i := range readings {
+		if _, _, err := readings[i].Finish(t.Context()); err != nil || !bytes.Equal(readings[i].Content(), text(edition)) {
+			t.Fatalf("doc%d is not edition %d: %v", i, edition, err)
+		}
+	}
+}
+
+func TestBatchFetchesItsMissesInOneCall(t *testing.T) {
+	for _, configure := range []func(*node.Config){nil, tinyWindow} {
+		playOn(t, []int{6}, configure, func(s *stage) {
+			writeAll(s, t, 1)
+			sent := s.measure(func() { readAll(t, s.Nodes[4], 1) })
+			if sent[rpc.Contents].frames != 1 || sent[rpc.Revisions].frames != 0 {
+				t.Errorf("it made %d calls for many shards, and %d for one", sent[rpc.Contents].frames, sent[rpc.Revisions].frames)
+			}
+			writeAll(s, t, 2)
+			readAll(t, s.Nodes[4], 2)
+		})
+	}
+}
+
+func TestBatchDoesWithoutItsPrefetch(t *testing.T) {
+	for _, configure := range []func(*node.Config){nil, tinyWindow} {
+		playOn(t, []int{6}, configure, func(s *stage) {
+			writeAll(s, t, 1)
+			defer s.lose(rpc.Contents, 4, anyNode)()
+			readAll(t, s.Nodes[4], 1)
+		})
+	}
+}
