@@ -309,6 +309,7 @@ func (c *Client) requeue(n int) {
 func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.directory.Learn(v.stamp, nil)
 	c.horizon.Store(uint64(v.horizon))
+	c.rpc.Pace(v.pace / 2)
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
 	if i < 0 || len(v.results) != c.sent[i].ops() {

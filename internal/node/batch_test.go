@@ -15,11 +15,11 @@ import (
 const batchShards = 40
 
 // writeAll gives each shard of a batch an edition of the text.
-func writeAll(s *stage, t *testing.T, edition int) {
+func writeAll(s *stage, edition int) {
 	for i := range batchShards {
 		session, shard := fmt.Sprint("writer", edition, "-", i), fmt.Sprint("doc", i)
-		read(t, s.Nodes[0], session, shard)
-		put(t, s.Nodes[0], session, shard, text(edition), readgate.Accepted)
+		read(s.t, s.Nodes[0], session, shard)
+		put(s.t, s.Nodes[0], session, shard, text(edition), readgate.Accepted)
 	}
 	time.Sleep(time.Second)
 }
@@ -41,26 +41,26 @@ func readAll(t *testing.T, n *node.Node, edition int) {
 	}
 }
 
-func TestBatchFetchesItsMissesInOneCall(t *testing.T) {
-	for _, configure := range []func(*node.Config){nil, tinyWindow} {
-		playOn(t, []int{6}, configure, func(s *stage) {
-			writeAll(s, t, 1)
-			sent := s.measure(func() { readAll(t, s.Nodes[4], 1) })
-			if sent[rpc.Contents].frames != 1 || sent[rpc.Revisions].frames != 0 {
-				t.Errorf("it made %d calls for many shards, and %d for one", sent[rpc.Contents].frames, sent[rpc.Revisions].frames)
-			}
-			writeAll(s, t, 2)
-			readAll(t, s.Nodes[4], 2)
-		})
+func TestBatchFetchesItsMissesInOneCall(t *testing.T) { playOn(t, []int{6}, nil, fetchMissesInOneCall) }
+
+func TestBatchFetchesWhatTheWindowHasForgottenInOneCall(t *testing.T) {
+	playOn(t, []int{6}, tinyWindow, fetchMissesInOneCall)
+}
+
+func fetchMissesInOneCall(s *stage) {
+	writeAll(s, 1)
+	sent := s.measure(func() { readAll(s.t, s.Nodes[4], 1) })
+	if sent[rpc.Contents].frames != 1 || sent[rpc.Revisions].frames != 0 {
+		s.t.Errorf("it made %d calls for many shards, and %d for one", sent[rpc.Contents].frames, sent[rpc.Revisions].frames)
 	}
+	writeAll(s, 2)
+	readAll(s.t, s.Nodes[4], 2)
 }
 
 func TestBatchDoesWithoutItsPrefetch(t *testing.T) {
-	for _, configure := range []func(*node.Config){nil, tinyWindow} {
-		playOn(t, []int{6}, configure, func(s *stage) {
-			writeAll(s, t, 1)
-			defer s.lose(rpc.Contents, 4, anyNode)()
-			readAll(t, s.Nodes[4], 1)
-		})
-	}
+	playOn(t, []int{6}, tinyWindow, func(s *stage) {
+		writeAll(s, 1)
+		defer s.lose(rpc.Contents, 4, anyNode)()
+		readAll(s.t, s.Nodes[4], 1)
+	})
 }

@@ -122,6 +122,9 @@ func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
 	}
 }
 
+// Pace sets the time for which queries and their answers may wait to share a packet.
+func (e *Endpoint) Pace(gap time.Duration) { e.net.Pace(gap) }
+
 // Go starts a call. At most one Reply is sent to replies, which must have room
 // for it. Pass the result to Forget when the reply is no longer awaited.
 func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<- Reply) (id uint64) {

@@ -151,6 +151,7 @@ func (l *link) connection() *connection {
 
 func (l *link) run() {
 	var frames [][]byte
+	var wrote time.Time
 	for {
 		select {
 		case <-l.net.ctx.Done():
@@ -162,9 +163,25 @@ func (l *link) run() {
 			continue
 		}
 		l.report(nil)
-		// Let the senders that are about to run add their frames to this write.
+		l.gather(wrote)
+		wrote, frames = time.Now(), l.write(c, frames)
+	}
+}
+
+// gather lets more frames join the next write: those of senders that are about to run,
+// and on a paced lane all that come until the gap since the last write has passed.
+func (l *link) gather(wrote time.Time) {
+	left := time.Duration(l.net.gap.Load()) - time.Since(wrote)
+	l.mu.Lock()
+	urgent := l.flushed != nil
+	l.mu.Unlock()
+	if l.to.lane != Query || left <= 0 || urgent {
 		runtime.Gosched()
-		frames = l.write(c, frames)
+		return
+	}
+	select {
+	case <-l.wake: // with frames in the queue, only flush signals
+	case <-time.After(left):
 	}
 }
 

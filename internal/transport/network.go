@@ -5,6 +5,8 @@
 // cluster to another.
 package transport
 
+import "time"
+
 // A Lane is a queue of its own to each peer, so that large frames do not hold
 // up urgent ones.
 type Lane uint8
@@ -32,6 +34,9 @@ type Network interface {
 	// Flush returns a channel that is closed once the frames queued for a peer so far
 	// have been written to their connection. It is nil if there is nothing to wait for.
 	Flush(to string, lane Lane) <-chan struct{}
+	// Pace sets the least time between writes to a peer's Query lane, so that frames
+	// share packets. Flush overrides it.
+	Pace(gap time.Duration)
 	// Close stops delivery and waits for calls to the receiver to return.
 	Close() error
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +35,7 @@ type TCP struct {
 	framing  framing
 	listener net.Listener
 	receiver Receiver
+	gap      atomic.Int64 // see Pace
 
 	ctx     context.Context // ends at Close, and every connection with it
 	cancel  context.CancelFunc
@@ -90,6 +92,9 @@ func (t *TCP) Flush(to string, lane Lane) <-chan struct{} {
 	}
 	return l.flush()
 }
+
+// Pace implements Network.
+func (t *TCP) Pace(gap time.Duration) { t.gap.Store(int64(gap)) }
 
 // Close implements Network. It may be called more than once.
 func (t *TCP) Close() error {

@@ -320,3 +320,29 @@ func FuzzGreeting(f *testing.F) {
 		}
 	})
 }
+
+func TestPaceHoldsOnlyQueriesThatFollowClosely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &switchboard{t: t}
+		a, b := s.start("a"), s.start("b")
+		a.Pace(time.Millisecond)
+		send := func(lane Lane, arrived int) {
+			t.Helper()
+			a.Send("b", lane, nil)
+			if synctest.Wait(); len(b.frames) != arrived {
+				t.Fatalf("%d frames have arrived, want %d", len(b.frames), arrived)
+			}
+		}
+		send(Query, 1)
+		send(Query, 1)
+		send(Control, 2)
+		send(Control, 3)
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		send(Query, 4)
+		began := time.Now()
+		if <-a.Flush("b", Query); time.Since(began) != 0 {
+			t.Error("Flush waited for the gap")
+		}
+	})
+}

@@ -157,3 +157,6 @@ func (n *Net) stream(r route) *rand.Rand {
 	}
 	return n.streams[r]
 }
+
+// Pace implements transport.Network. Frames here share nothing, so none waits.
+func (e *Endpoint) Pace(time.Duration) {}
