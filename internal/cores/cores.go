@@ -19,7 +19,9 @@ const (
 	sampleEvery = 100 * time.Millisecond
 	// calmSamples in a row must show a core to be spare before it is given up.
 	calmSamples = 10
-	minCores    = 2
+	// The garbage collector takes a quarter of the cores. With fewer than four that is
+	// no whole one, so it takes turns on each, and holds up whatever is queued there.
+	minCores = 4
 	// Cores are added above busyShare of their time, and not cut back to more than calmShare.
 	busyShare, calmShare = 0.8, 0.6
 	// A goroutine that waits longWait for a core is delayed. That also shows a

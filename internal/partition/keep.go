@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"readgate/internal/wait"
@@ -22,10 +23,12 @@ func (s *Store) keep(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas := s.replicas()
 		start, startPosition, startBytes := time.Now(), s.applied.Get(), s.appliedBytes.Load()
+		// Nodes that started together would otherwise flush together, perhaps to one disk.
+		length := s.CheckpointEvery - rand.N(s.CheckpointEvery/3)
 		// await waits until a fraction of the round is over, by any measure.
 		await := func(fraction float64) bool {
 			for fraction > max(
-				float64(time.Since(start))/float64(s.CheckpointEvery),
+				float64(time.Since(start))/float64(length),
 				float64(s.applied.Get()-startPosition)*logBytesPerPosition/float64(s.Peer.LogBytes),
 				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/batchShare),
 			) {
