@@ -97,4 +97,4 @@ but for one excuse that was then narrowed to the thinkers.
 
 The simulation found neither the swap of seats with a host that comes back ([restarts.md](restarts.md)) nor the listing that was no
 snapshot ([one-log.md](one-log.md)). It now runs two hosts with one number, and finds the first when it is planted. The checker now asks that a page be one snapshot,
-and flags the second on real processes, but 60 seeds did not reach it. The simulation calls the gateway directly, so it does not run the poller or the batches.
+and flags the second on real processes, but 60 seeds did not reach it. The simulation calls the gateway directly, so it does not run the poller or the HTTP side of a batch.

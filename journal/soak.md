@@ -1,0 +1,53 @@
+# Thirty minutes at the peak
+
+## The problem
+
+Every figure for the peak came from a run of under two minutes, and the long runs had been at a quarter of it. `bench/soak` holds the full peak
+for 30 minutes with small budgets, and checks the whole history. Its first run, with a new session for each task, failed within four minutes.
+All runs here shared their machine with other work.
+
+| run | memory for a node | what happened |
+|---|---|---|
+| `ea774c1`, 8 cores | 4 GiB | Pruning began at 2 minutes. By 6, two nodes were at 4.9 GiB, sessions were at twice their budget, and there had been three elections. Stopped at 10 |
+| tidying apart from checkpoints, and a cache that gives way; 9 cores | 4 GiB | Memory held, with no election. But from 6 minutes the nodes had no CPU to spare, and sessions crept to 390 MiB of 256. Stopped at 9 |
+| `d14abd2`, 12 cores | 5.5 GiB, the default | Passed every row; see [the figures](../docs/faults.md#pruning) |
+
+The third run had more memory and more cores than the others, so it does not show that 4 GiB would now do.
+
+## The first failure fed itself
+
+One goroutine took each partition's checkpoint and then tidied it. Choosing sessions to prune decoded all of them, so a round of checkpoints
+fell behind. What awaited a checkpoint grew to 1.6 GB, beside a cache that kept its 2.1 GB. The live heap passed Go's limit, the collector ran
+without pause and took over half of the CPU, and the round fell further behind.
+
+| change | why |
+|---|---|
+| Tidying has a goroutine of its own | Checkpoints are what free memory, so nothing may hold them up |
+| Pruning reads only a session's first field | It needs no more |
+| Partitions search for old keys at different times | All 256 did so in one round |
+| After each collection the cache is cut to leave 30% of the heap for garbage | Fixed shares cannot be right for every load. This ends the spiral whatever else has grown |
+
+## The second: memory in the wrong place
+
+A tenth of the CPU was lookups of single deltas in Pebble. Heads and their chains had 280 MB and needed over twice that, while bodies had 1.5 GB.
+But a body that is not cached costs one read from the page cache, and a chain one lookup for each delta, about seven.
+Chains now come first, and under pressure a head loses its deltas but stays.
+
+## The tail
+
+With the long run's p99 at twice the limit, we logged every slow step on a quiet machine, in scope `session`. Slow batches came in bunches,
+and each bunch was one node's mark phase, but only when the governor of cores had gone down to three:
+
+| cores for each node | marking, ms | p99 read / commit, ms | µs per accept |
+|---|---|---|---|
+| the governor, mostly three | 109 to 435 on three | 18.1 / 22.0, 18.1 / 22.5 | 624, 661 |
+| four | 87 to 168 | 14.3 / 18.4 | 650 |
+| five | 74 to 123 | 13.7 / 18.1 | 643 |
+
+Go gives the collector a quarter of the cores. Of four that is one. Of three it is a quarter of each, taken in slices, and whatever is queued on that core waits.
+The governor now stops at four. The other bunches were slow syncs just after all three nodes had flushed at once, so rounds now differ in length; that was not measured alone.
+
+## What is left
+
+The steady cost is well above that of a short run: 1,150 µs an accept on a busy machine, where a 25 s run on a quiet one had 624. In its profile, compaction was 8%,
+loading sessions in order to prune them 7%, and searching for old sessions and keys 4%. The small budgets exaggerate the last two.
