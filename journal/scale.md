@@ -6,7 +6,7 @@ per core; one run on close to 1,000 machines. **All three were missed.** No prom
 
 Every figure here is from a single short run, on shared hosts. Two runs of one binary gave a read p99 of 86 and 166 ms, so
 only large differences mean anything. Waits are read p50 / p99 and commit p50 / p99, in ms. "Cores" are the server
-processes' and then the whole machines', tunnel included. Unless marked, the build is `5361fe1` with `60a74d0`.
+processes' and then the whole machines', tunnel included. Unless marked, the build is `5361fe1` with `60a74d0`. The [second round](#second-round-fewer-calls) is at the end.
 
 ## Getting machines
 
@@ -82,7 +82,7 @@ Later runs set the clocks first. Do not take a provider's word for `--clock-unce
 | One connection carries a lane both ways, with raw system calls (`60a74d0`) | by reasoning: TCP acknowledged each call and answer with a packet of its own | **not proved**: 7.4 against 8.3 cores in one pair of runs, which also differed in congestion control |
 | The sequencer's windows are flat tables, not Go maps (`5423eff`) | the leader's profile at 2 ×: map lookups were 42% of its goroutine | ordering fell from 16.1 µs an attempt to 9.9 and 9.4, at higher loads. On a busy machine the benchmark could not tell: 188, 353 and 196 thousand commits/s before, 254, 232 and 229 after |
 
-## What bends the curve, and is not fixed
+## What bent the curve
 
 - **A packet for every lookup.** For each request that it serves, a gateway among 6 sends and receives about 2 of the tunnel's packets, and among 24 or 49 about 5.
   CPU per accept goes from 1,290 to 2,490 µs and then stays, and the tunnel's share grows with it. Sending each agent to the
@@ -96,3 +96,60 @@ At 3 ×, TCP's median round trip was 11 ms between gateways, 14 ms to agents, an
 gateway and a commit 44. No server was short of cores, and the leader's goroutine was 55% busy at 4 ×. So the rate probably ends
 at 30,000 attempts/s because of the tunnel. One of its threads on the leader's machine was 90% busy at 3 ×, which
 would make the one leader the limit on this network before its own CPU is. That was not tested further.
+
+## Second round: fewer calls
+
+After batches had halved the CPU on three nodes, 12 on one machine still cost twice as much an accept. A miss left its batch, and made a call
+before or after its round of Raft; every call and answer took a packet. Three things were changed. Nothing that was built lost, so there is no losing commit.
+
+| change | commit |
+|---|---|
+| A batch asks each source once for all that it lacks or has not confirmed lately, beside its round. It only warms the cache, so no promise rests on it | `cd1bfcc` |
+| A node picks among replicas by its own ID, not the partition's number. Six nodes are two groups of three, so each has one source where it had three | `cd1bfcc` |
+| Under load the Query lane is written at most every 3 ms. The ledger does not wait | `40de593` |
+
+A miss has no guess, so it is submitted as "version 0 at position 0". If the window has forgotten the shard that costs a second round,
+where a fetch and one round used to do. That case is tested, but was not timed.
+
+Not built: answering queries in the transport's reader, since a replica's lock or disk would then hold up the ledger and the feed.
+Nor a new placement. `up` already makes disjoint groups of three for 6, 12 and 24 nodes, but nodes that join one by one do not: 31 sets of replicas at 12, and 120 at 24.
+
+### On one machine: no gain in CPU could be shown
+
+All nodes shared four cores of a busy machine, so the load was scaled down. Runs of 8 s, old (`98363ff`) and new in turn.
+
+| nodes, load | build | µs an accept | packets/s between nodes | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|
+| 3, half | old | 799, 611, 721 | 3,964, 4,026, 3,789 | 27, 16, 38 | 35, 21, 54 |
+| | new | 644, 693, 656 | 3,900, 3,974, 3,927 | 20, 24, 23 | 24, 30, 31 |
+| 6, half | old | 1,135, 1,103, 1,040 | 15,351, 15,621, 15,045 | 29, 31, 38 | 46, 47, 66 |
+| | new | 1,121, 969, 1,098 | 8,803, 9,641, 9,604 | 33, 21, 32 | 64, 40, 56 |
+| 12, a quarter | old | 2,138, 1,760, 2,200 | 22,125, 23,485, 22,754 | 42, 22, 27 | 68, 33, 43 |
+| | new | 1,993, 1,826, 2,043 | 12,893 (overloaded), 21,855, 20,499 | 705, 20, 26 | 930, 38, 48 |
+
+Six nodes send 39% fewer packets. The guess that lookups were most of the cost was wrong at this load: on 12 nodes about 13,000 packets a second
+do not depend on it. Each node sends 300 submissions, 200 ledgers and 160 requests for the feed. Polling every 6 ms and not 3 cut the packets
+to 17,700, with no gain in CPU and longer waits. **The target of 1.5 times the CPU of three nodes is still missed, as far as is known:** the full peak on 12 and 24 nodes was not run again.
+
+### On six machines
+
+Three requests for machines failed (22, 18 and 3 of them), which left 20 minutes for these runs. Sizes other than six were not tried.
+The table is from one running cluster, whose binary could switch the prefetch and the pacing; the choice of sources was always on.
+Its runs are 10 s each, in the order off, prefetch, both, both, prefetch, off, prefetch, off, both, while caches were still warming. All kept the rate.
+
+| | µs an accept | machines' cores | read p50 | read p99 | commit p50 | commit p99 |
+|---|---|---|---|---|---|---|
+| both off | 832, 728, 835 | 13.4, 12.8, 13.9 | 28, 23, 27 | 207, 88, 262 | 39, 29, 35 | 405, 257, 456 |
+| prefetch | 759, 731, 751 | 13.0, 12.6, 13.2 | 23, 23, 23 | 90, 74, 80 | 29, 28, 27 | 273, 233, 257 |
+| prefetch and pacing | 739, 808, 769 | 12.4, 13.3, 12.6 | 22, 25, 22 | 45, 90, 62 | 30, 35, 30 | 131, 273, 207 |
+| both, with the leader's pace at 3 ms | 734 | 12.6 | 19 | 68 | 26 | 207 |
+
+So six servers now keep the rate mostly thanks to the earlier work on three nodes. The prefetch shortens the tail.
+Pacing is **not proved**: it costs commits 2 ms or more at the median, and was kept for its packets, which this network charges for.
+
+Cold caches are the weakness. After all six restarted, the slowest agents were 17 s behind after 40 s, and 26 s after 70. The old build, restarted
+later on the same data, was 15 s behind after 40 s, so the prefetch neither causes nor cures that. The script stopped that run's servers before its agents had finished;
+only its timeline counts. An earlier run was lost to a start time that had passed. The floor's CPU lacks one server, whose power loss had ended the script's file server.
+
+The run with faults is in [sizing](../docs/sizing.md#faults-on-six). It was the first on separate machines with [ledgers](fetches.md), and had no `unread_target`.
+Clocks drifted by up to 16 ms in seven minutes, so they were set just before it, declared good to 15 ms, and found within 7.5 ms after.
