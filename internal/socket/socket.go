@@ -3,6 +3,8 @@
 // Go treats a system call that lasts 20 µs as blocked, and wakes another thread to
 // take over its core. Sending 15 KB takes about that long, though a non-blocking
 // socket never blocks, so a busy node would wake threads all day for nothing.
+// Quick spares a connection that. Paced also spares it a wake-up for each request,
+// and a goroutine between requests.
 package socket
 
 import (
