@@ -35,6 +35,10 @@ The word and the last write are two steps, and a node can die between them. With
 connection may allow a write; with the write first, a GET that succeeded may not. No order avoids both. The first looks, to everyone,
 just like bytes that were written and then lost, which no design can see, so choosing it adds no new kind of failure.
 
+The independent check at `4eda9f7` measured both sides under faults. None of 1,224 GETs that got a 503 allowed a write. Five of 15,728 that lost their
+connection did, each as its node was killed. And 21 of 184,963 that got a 200 did not: every node was killed just after the answer, and the gateway came back
+on an empty or older disk. Members could note the ledgers that they hear as well, which would narrow that last case but not close it. That was not built.
+
 ## Found on the way
 
 - A fetch that was retired while in flight, and then failed, still allowed a write by a commit that had arrived before the retirement.

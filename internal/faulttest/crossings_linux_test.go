@@ -50,21 +50,23 @@ func TestOnlyACrossingIsExcused(t *testing.T) {
 	for name, c := range map[string]struct {
 		pause, wait time.Duration
 		applied     bool
+		session     string
 		want        int64
 	}{
-		"a crossing":               {3 * time.Second, time.Millisecond, false, 1},
-		"a busy agent's request":   {50 * time.Millisecond, time.Millisecond, false, 0},
-		"one that the node held":   {3 * time.Second, 2 * time.Second, false, 0},
-		"one that the node served": {3 * time.Second, time.Millisecond, true, 0},
+		"a crossing":                         {3 * time.Second, time.Millisecond, false, "thinkers.0", 1},
+		"a quick agent's, after a slow read": {3 * time.Second, time.Millisecond, false, "posters.0", 0},
+		"a busy agent's request":             {50 * time.Millisecond, time.Millisecond, false, "thinkers.0", 0},
+		"one that the node held":             {3 * time.Second, 2 * time.Second, false, "thinkers.0", 0},
+		"one that the node served":           {3 * time.Second, time.Millisecond, true, "thinkers.0", 0},
 	} {
 		file, err := os.Create(filepath.Join(t.TempDir(), "history"))
 		must(t, err)
 		record, err := history.NewWriter(file, history.Header{})
 		must(t, err)
 		sent, lost := int64(c.pause), int64(c.pause+c.wait)
-		record.Write(&history.Op{Kind: history.Get, Session: "thinkers.0", Status: http.StatusOK, EndNanos: 1})
-		record.Write(&history.Op{Kind: history.Commit, Session: "thinkers.0", Status: history.NoAnswer, StartNanos: sent, EndNanos: lost})
-		record.Write(&history.Op{Kind: history.Commit, Session: "thinkers.0", Status: http.StatusOK, StartNanos: lost + 1, EndNanos: lost + 2, Replayed: c.applied})
+		record.Write(&history.Op{Kind: history.Get, Session: c.session, Status: http.StatusOK, EndNanos: 1})
+		record.Write(&history.Op{Kind: history.Commit, Session: c.session, Status: history.NoAnswer, StartNanos: sent, EndNanos: lost})
+		record.Write(&history.Op{Kind: history.Commit, Session: c.session, Status: http.StatusOK, StartNanos: lost + 1, EndNanos: lost + 2, Replayed: c.applied})
 		must(t, errors.Join(record.Close(), file.Close()))
 		if got := crossings(t, file.Name()); got != c.want {
 			t.Errorf("%s: %d are excused", name, got)

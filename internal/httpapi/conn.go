@@ -3,8 +3,10 @@ package httpapi
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -147,7 +149,12 @@ func (c *conn) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
-	return c.stream.Read(p)
+	n, err := c.stream.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) && socket.Readable(c.socket) { // this node stalled, and not the client
+		c.setReadDeadline(time.Now().Add(stallTimeout))
+		return c.stream.Read(p)
+	}
+	return n, err
 }
 
 func (c *conn) setReadDeadline(t time.Time) {

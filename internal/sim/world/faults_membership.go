@@ -120,9 +120,10 @@ func (w *world) remove() {
 	go func() {
 		for left := false; !left; time.Sleep(200 * time.Millisecond) {
 			pick(w.hosts...).call(time.Second, func(ctx context.Context, n *node.Node) {
+				h.joined = h.joined || lists(w.statusOf(n), h)
 				err := n.Remove(ctx, h.id)
-				neverJoined := errors.Is(err, consensus.ErrNoSuchNode) && !slices.Contains(w.hosts, h) // and has since been lost
-				left = neverJoined || err == nil && !slices.ContainsFunc(n.Status().Nodes, func(m node.Member) bool { return m.ID == h.id })
+				lostBeforeJoining := !h.joined && !slices.Contains(w.hosts, h) && errors.Is(err, consensus.ErrNoSuchNode)
+				left = lostBeforeJoining || err == nil && !lists(n.Status(), h)
 			})
 		}
 		w.logf("%v has been removed", h)

@@ -3,6 +3,7 @@ package world
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,10 +15,12 @@ import (
 // A host is a machine, with a supervisor that keeps one node running on it.
 type host struct {
 	*world
-	id   cluster.NodeID
-	name string
-	disk disk
-	life *life // nil while no process runs
+	// joined is set once a map has been seen to have it.
+	joined bool
+	id     cluster.NodeID
+	name   string
+	disk   disk
+	life   *life // nil while no process runs
 	// holds counts the faults that are keeping the node down.
 	holds int
 	// lost is set from when its data is lost until it is ready again.
@@ -192,6 +195,7 @@ func (h *host) call(deadline time.Duration, f func(context.Context, *node.Node))
 func (h *host) ready() bool {
 	l, ready := h.life, false
 	ready = h.call(2*time.Second, func(_ context.Context, n *node.Node) { ready = n.Ready() }) && ready && h.life == l
+	h.joined = h.joined || ready
 	if ready && h.lost {
 		h.logf("%v has recovered", h)
 		h.lost = false
@@ -202,8 +206,21 @@ func (h *host) ready() bool {
 // status returns what the node says of the cluster, or no leader if it says nothing.
 func (h *host) status() node.Status {
 	status := node.Status{Leader: cluster.NoNode, Node: h.id}
-	h.call(time.Second, func(_ context.Context, n *node.Node) { status = n.Status() })
+	h.call(time.Second, func(_ context.Context, n *node.Node) { status = h.statusOf(n) })
 	return status
+}
+
+// statusOf returns a node's status, and notes the hosts that it lists.
+func (w *world) statusOf(n *node.Node) node.Status {
+	status := n.Status()
+	for _, h := range w.hosts {
+		h.joined = h.joined || lists(status, h)
+	}
+	return status
+}
+
+func lists(status node.Status, h *host) bool {
+	return slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == h.id })
 }
 
 func (w *world) addHost() *host {
