@@ -101,7 +101,7 @@ func (p *Peer) onEcho(from string, e *echo) {
 		}
 	}
 	if e.life == p.Self.Life && e.from != p.Self.ID {
-		p.hear(e)
+		p.hear(from, e)
 	}
 }
 

@@ -33,7 +33,7 @@ import (
 // holds every promise, so the other node may resume its seat whatever it has forgotten.
 
 const (
-	// stragglerWait is how long a majority waits for the other members' word.
+	// stragglerWait is how long a majority waits for the other nodes' word.
 	stragglerWait = 1500 * time.Millisecond
 	// electionWait is how long a node leaves a majority of seated peers to elect.
 	electionWait = 3 * time.Second
@@ -53,7 +53,8 @@ type search struct {
 
 type heard struct {
 	*echo
-	at time.Time
+	address string
+	at      time.Time
 }
 
 func (p *Peer) beginSearch() {
@@ -65,9 +66,9 @@ func (p *Peer) beginSearch() {
 }
 
 // hear takes in a peer's answer to this life of the node.
-func (p *Peer) hear(e *echo) {
+func (p *Peer) hear(from string, e *echo) {
 	s := &p.search
-	s.echoes[e.from] = heard{e, time.Now()}
+	s.echoes[e.from] = heard{e, from, time.Now()}
 	if e.follows {
 		s.leaderless = time.Now()
 	}
@@ -87,7 +88,7 @@ func (p *Peer) hear(e *echo) {
 
 // needed reports whether the cluster can get a leader with a voter, and cannot
 // without it.
-func (s *search) needed(seat cluster.Seat) bool {
+func (s *search) needed(seat cluster.Seat, seedsAnswered bool) bool {
 	present, seated := 0, 0
 	for _, voter := range s.roll.voters {
 		e, ok := s.echoes[voter.Node()]
@@ -106,11 +107,21 @@ func (s *search) needed(seat cluster.Seat) bool {
 	switch {
 	case seated >= majority:
 		return waited > electionWait
-	case present == len(s.roll.voters):
+	case present == len(s.roll.voters) && seedsAnswered:
 		return true
 	default:
 		return present >= majority && waited > stragglerWait
 	}
+}
+
+// seedsAnswered reports whether every other node that this one was told of has given its
+// word. If the voters' disks are all old, only a node that took a seat later knows it.
+func (p *Peer) seedsAnswered() bool {
+	answered := map[string]bool{p.Self.Address: true}
+	for _, e := range p.search.echoes {
+		answered[e.address] = true
+	}
+	return !slices.ContainsFunc(p.Seeds, func(seed string) bool { return !answered[seed] })
 }
 
 // reviewSeat starts or stops Raft on this node, as the map and the peers require.
@@ -128,7 +139,7 @@ func (p *Peer) reviewSeat() {
 	case p.member != nil && p.member.missesRoll() && p.Log.Commit(p.search.roll.index, p.search.roll.term):
 		p.Logger.Info("applying a change of voters that a peer knows to have committed")
 		p.sit(0)
-	case voter != 0 && p.search.needed(voter):
+	case voter != 0 && p.search.needed(voter, p.seedsAnswered()):
 		p.resume(voter)
 	case voter == 0 && p.member == nil && p.search.leansOnPartner(known, p.Self.ID):
 		p.retakeSeat(known.Epoch)

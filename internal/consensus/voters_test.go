@@ -96,7 +96,7 @@ func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 		t.Fatalf("it should vote, in a joint configuration: %v", p.member.applied.conf)
 	}
 
-	p.hear(&echo{from: 2, roll: roll{log.Standing().LastIndex, 1, []cluster.Seat{seat0, seat1, newSeat}}})
+	p.hear("peer", &echo{from: 2, roll: roll{log.Standing().LastIndex, 1, []cluster.Seat{seat0, seat1, newSeat}}})
 	p.reviewSeat()
 	if p.member.advance(); p.member.applied.joint() {
 		t.Errorf("it still needs the old seat: %v", p.member.applied.conf)
@@ -118,8 +118,8 @@ func testForgotten(t *testing.T) {
 	} {
 		p := &Peer{Config: Config{Log: swapLog(t, nil, 0)}}
 		p.beginSearch()
-		p.hear(&echo{from: 0, follows: true, roll: roll{9, 1, voters}})
-		p.hear(c.second)
+		p.hear("peer", &echo{from: 0, follows: true, roll: roll{9, 1, voters}})
+		p.hear("peer", c.second)
 		if got := p.search.forgotten(2); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}

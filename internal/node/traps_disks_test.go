@@ -270,3 +270,32 @@ func TestFailedSyncStopsTheNodeAndAcknowledgesNothing(t *testing.T) {
 		s.Run("auditor get plan => v2 2")
 	})
 }
+
+// The copies agree with each other, and all the voters that they know of are there.
+func TestOldDisksOnEveryFormerVoterWaitForALaterOne(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		s.Run("agent put plan 1 => accepted v1")
+		leader, a, b := s.roles()
+		later := 0 + 1 + 2 + 3 - leader - a - b
+		s.Crash(s.all()...)
+		var copies []*vfs.MemFS
+		for i := range s.Disks {
+			copies = append(copies, s.copyOfDisk(i))
+		}
+		s.restart(s.all()...)
+		s.Crash(b)
+		s.eventually("the seat moved", func() bool { return s.Nodes[later].Status().Nodes[later].Sequencer && s.Nodes[later].Ready() })
+		time.Sleep(time.Second)
+		s.Run("agent put plan 2 => accepted v2")
+
+		s.Crash(leader, a, later)
+		for _, i := range []int{leader, a, b} {
+			s.Disks[i] = copies[i]
+			s.Restart(i)
+		}
+		time.Sleep(time.Second)
+		s.Restart(later)
+		time.Sleep(5 * time.Second)
+		s.on(leader, "auditor get plan => unavailable")
+	})
+}

@@ -59,7 +59,7 @@ func (w *world) replaceHost() {
 	w.missing++ // whichever has the number lacks what the other was given
 	h := pick(w.hosts...)
 	others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
-	twin := &host{world: w, id: h.id, name: w.unique(h.name + "-twin"), disk: disk{files: vfs.NewCrashableMem()}, images: h.images}
+	twin := &host{world: w, id: h.id, name: w.unique(h.name + "-twin"), disk: disk{files: vfs.NewCrashableMem()}, images: h.images, joined: h.joined}
 	w.logf("%v is cut off, and replaced by %v", h, twin)
 	w.hosts = append(w.hosts, twin)
 	w.separate([]*host{h}, append(slices.Clone(others), twin))
