@@ -169,3 +169,78 @@ The leader was killed at 10 s of 40, and started again at 20 s.
 | 8 cores | 7993 | 7150 | 8.6 | 22.4 | 30.2 | 806 | 5.7 | 0 |
 | 8 cores | 7994 | 7129 | 8.6 | 22.4 | 31.4 | 801 | 5.7 | 0 |
 | 8 cores | 8014 | 7093 | 8.5 | 20.7 | 32.0 | 793 | 5.6 | 0 |
+
+## `ea774c1`: single runs
+10 s after 4 s. An empty cell was not kept.
+
+| run | attempts/s | accepts/s | p99 read | p99 commit | µs per accept |
+|---|---|---|---|---|---|
+| load 1, on a busy host | 7908 | 6911 | 2710 | 2933 | 1126 |
+| load 3, on a busy host | 18738 | 16230 | 5528 | 5638 | 629 |
+| 5 cores | 7942 | 7046 | 326 | 534 | 610 |
+| 6 cores | 7979 | 7158 | 39 | 67 | 653 |
+| peak-wide-reads | 95 of 120 | | 3505 | 5983 | |
+| peak-new-connections | | 7260 | 31 | 35 | 956 |
+| peak-popular | | 7321 | 21 | 26 | 617 |
+| peak-rewrites | 7160 | | 826 | 1382 | 1295 |
+| 12 nodes | | 7127 | 36 | 58 | 1300 |
+| 24 nodes | | 7344 | 64 | 176 | 1406 |
+
+## `4eda9f7` against `6b01f96`
+"Old" is `6b01f96`, and every other row is `4eda9f7`, whose swarm drove both. 12 s after 8 s. No run had a violation or gave up a request.
+"CPU wait" is how long the machine's CPUs waited for the host's, in all; "same" means that the figure above covers this row too.
+The three rounds had seeds 1 to 3, and each round's four loads shared a cluster.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | needless | gap ms | failed tries | CPU wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| old | 1 | 8001 | 7118 | 8.0 | 15.7 | 20.0 | 859 | 6.1 | 3.8 | 5129 | 11730 | 0 | 20 | 0 | 0.5 |
+| new | 1 | 8001 | 7006 | 10.0 | 18.1 | 22.0 | 810 | 5.7 | 3.7 | 5132 | 11671 | 0 | 20 | 0 | 25 |
+| new | 1.5 | 11828 | 10657 | 14.3 | 211 | 346 | 722 | 7.7 | 4.8 | 5211 | 12924 | 0 | 40 | 0 | same |
+| new | 2 | 15706 | 13640 | 2095 | 4107 | 4189 | 819 | 11.2 | 6.9 | 5366 | 14329 | 0 | 30 | 0 | same |
+| new | 3 | 18117 | 15986 | 3175 | 6476 | 6606 | 705 | 11.3 | 7.2 | 5395 | 16174 | 0 | 20 | 0 | same |
+| old | 1 | 8003 | 7090 | 8.5 | 15.4 | 18.4 | 922 | 6.5 | 4.2 | 5124 | 11740 | 0 | 30 | 0 | 1.0 |
+| new | 1 | 8003 | 7104 | 8.7 | 17.0 | 21.2 | 741 | 5.3 | 3.6 | 5135 | 11681 | 0 | 10 | 0 | 5.0 |
+| new | 1.5 | 12004 | 10949 | 13.2 | 47.7 | 103 | 750 | 8.2 | 5.1 | 5208 | 12897 | 0 | 40 | 0 | same |
+| new | 2 | 15219 | 12928 | 1203 | 3175 | 3303 | 878 | 11.4 | 6.8 | 5392 | 14146 | 0 | 30 | 0 | same |
+| new | 3 | 16547 | 14262 | 4107 | 7439 | 7588 | 802 | 11.4 | 7.1 | 5356 | 15746 | 0 | 30 | 0 | same |
+| old | 1 | 7997 | 7225 | 8.2 | 20.4 | 25.8 | 863 | 6.2 | 4.0 | 5141 | 11700 | 0 | 10 | 0 | 0.8 |
+| new | 1 | 7998 | 7202 | 9.4 | 17.7 | 22.0 | 754 | 5.4 | 3.6 | 5131 | 11686 | 0 | 20 | 0 | 4.3 |
+| new | 1.5 | 11998 | 10837 | 11.7 | 30.2 | 59.3 | 677 | 7.3 | 4.7 | 5182 | 13076 | 0 | 30 | 0 | same |
+| new | 2 | 15500 | 13555 | 1382 | 3238 | 3437 | 810 | 11.0 | 6.7 | 5364 | 14462 | 0 | 40 | 0 | same |
+| new | 3 | 15748 | 13611 | 5313 | 8546 | 8716 | 836 | 11.4 | 6.9 | 5399 | 15878 | 0 | 20 | 0 | same |
+| 6 cores | 1 | 8002 | 7098 | 11.9 | 23.4 | 27.9 | 649 | 4.6 | 3.9 | 5110 | 11694 | 0 | 20 | 0 | 0.3 |
+| 6 cores | 1 | 7998 | 7349 | 12.9 | 26.3 | 31.5 | 657 | 4.8 | 4.1 | 5141 | 11730 | 0 | 10 | 0 | 74 |
+| 6 cores | 1 | 7145 | 6365 | 19.6 | 1382 | 1685 | 804 | 5.1 | 3.9 | 5127 | 11690 | 0 | 30 | 0 | same |
+| leader killed, 30 s (ready after 5.9 s) | 1 | 7978 | 7066 | 24.8 | 283 | 494 | 904 | 6.4 | 4.0 | 5186 | 12529 | 0 | 90 | 679 | 414 |
+| leader killed, 30 s (ready after 3.2 s) | 1 | 8005 | 7083 | 8.9 | 22.9 | 32.1 | 696 | 4.9 | 3.4 | 5201 | 12562 | 0 | 60 | 614 | 75 |
+
+Single runs on another machine had suggested 560 to 650 µs and a ceiling near 21,600 accepts/s. Neither showed here.
+Load 2 was worse than at `8ed9850`, so we suspected a regression, and ran both builds at loads 1.25 and 2 below. That one pair shows none.
+
+## `4eda9f7`: a hot shard, other shapes, and more runs of the above
+As above. The rows from `peak-random-node` to `peak-rewrites` shared one cluster.
+
+| run | load | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | swarm cores | node MB | disk MB | needless | gap ms | failed tries | CPU wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| peak, 30 s | 1 | 8000 | 7057 | 8.2 | 16.4 | 20.4 | 684 | 4.8 | 3.3 | 5119 | 12486 | 0 | 30 | 0 | 0.7 |
+| hot-peak, 60 s, all groups | 1 | 8064 | 7137 | 8.9 | 47.7 | 191 | 760 | 5.4 | 3.4 | 5295 | 14106 | 0 | 30 | 0 | 1.4 |
+| peak, 30 s | 1 | 8003 | 7167 | 8.7 | 17.0 | 21.2 | 709 | 5.1 | 3.5 | 5127 | 12522 | 0 | 30 | 0 | 1.3 |
+| hot-peak, 60 s, all groups | 1 | 8068 | 7177 | 9.2 | 1007 | 1467 | 778 | 5.6 | 3.5 | 5273 | 13994 | 0 | 70 | 0 | 2.3 |
+| old | 1.25 | 10022 | 9032 | 8.9 | 19.2 | 25.8 | 862 | 7.8 | 4.7 | 5119 | 12107 | 0 | 30 | 0 | 3.8 |
+| old | 2 | 15694 | 14081 | 24.8 | 503 | 626 | 765 | 10.8 | 6.6 | 5139 | 14375 | 0 | 30 | 0 | same |
+| new | 1.25 | 9996 | 8925 | 10.0 | 18.8 | 22.9 | 688 | 6.1 | 4.0 | 5114 | 12090 | 0 | 20 | 0 | 3.3 |
+| new | 2 | 16037 | 14578 | 20.4 | 228 | 332 | 721 | 10.5 | 6.8 | 5150 | 13922 | 0 | 30 | 0 | same |
+| scope session | 1 | 7990 | 7174 | 8.5 | 17.0 | 21.2 | 743 | 5.3 | 3.5 | 5143 | 11791 | 0 | 20 | 0 | 0.7 |
+| peak-random-node | 1 | 8003 | 7062 | 10.0 | 18.8 | 23.9 | 695 | 4.9 | 3.6 | 5130 | 11676 | 0 | 10 | 0 | 36 |
+| peak-new-connections | 1 | 7987 | 7213 | 20.4 | 54.8 | 150 | 1136 | 8.2 | 13.9 | 5117 | 12548 | 0 | 30 | 0 | same |
+| peak-popular | 1 | 8003 | 7155 | 8.9 | 20.0 | 24.3 | 769 | 5.5 | 3.6 | 5298 | 13439 | 0 | 20 | 0 | same |
+| peak-wide-reads | 1 | 118 | 76 | 4.9 | 7.7 | 1180 | 58885 | 4.5 | 3.3 | 5285 | 13559 | 0 | 190 | 0 | same |
+| peak-rewrites | 1 | 7862 | 6960 | 8.5 | 50.6 | 242 | 1012 | 7.0 | 3.3 | 5327 | 20065 | 0 | 110 | 0 | same |
+| 12 nodes | 1 | 7985 | 7120 | 13.2 | 24.8 | 47.7 | 1353 | 9.6 | 3.8 | 2741 | 11760 | 0 | 20 | 0 | 2.6 |
+| 24 nodes | 1 | 7988 | 7163 | 32.1 | 136 | 301 | 1502 | 10.8 | 4.0 | 1817 | 11162 | 1 | 50 | 0 | 1.2 |
+| leader killed, 30 s (ready after 2.7 s) | 1 | 7998 | 7204 | 8.9 | 18.8 | 24.8 | 724 | 5.2 | 3.6 | 5202 | 12561 | 1 | 70 | 524 | 1.1 |
+| 6 cores | 1 | 7994 | 7128 | 11.2 | 22.5 | 26.9 | 626 | 4.5 | 3.8 | 5127 | 11721 | 0 | 20 | 0 | 0.3 |
+| new | 1.25 | 10007 | 9117 | 11.5 | 20.0 | 23.9 | 712 | 6.5 | 4.3 | 5133 | 12116 | 0 | 10 | 0 | 21 |
+
+In `hot-peak` the other agents had 7,127 and 7,167 accepts/s, at 46 / 86 and 987 / 1,252 ms. The hot writers had 10.3 and 10.0, at 6.5 and 6.6 attempts each.
+We cut the runs of `peak` to 30 s to save time, which was a mistake: the pair cannot tell whether the hot shard or the longer run made the others wait.
