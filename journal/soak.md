@@ -11,6 +11,7 @@ All runs here shared their machine with other work.
 | `ea774c1`, 8 cores | 4 GiB | Pruning began at 2 minutes. By 6, two nodes were at 4.9 GiB, sessions were at twice their budget, and there had been three elections. Stopped at 10 |
 | tidying apart from checkpoints, and a cache that gives way; 9 cores | 4 GiB | Memory held, with no election. But from 6 minutes the nodes had no CPU to spare, and sessions crept to 390 MiB of 256. Stopped at 9 |
 | `d14abd2`, 12 cores | 5.5 GiB, the default | Passed every row; see [the figures](../docs/faults.md#pruning) |
+| `4eda9f7`, fixed names, 11 cores | 5.5 GiB | Passed every row. For its last minutes the simulation ran on all cores at the lowest priority, and its p99 of reads was then 470 to 930 ms |
 
 The third run had more memory and more cores than the others, so it does not show that 4 GiB would now do.
 
