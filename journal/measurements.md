@@ -244,3 +244,13 @@ As above. The rows from `peak-random-node` to `peak-rewrites` shared one cluster
 
 In `hot-peak` the other agents had 7,127 and 7,167 accepts/s, at 46 / 86 and 987 / 1,252 ms. The hot writers had 10.3 and 10.0, at 6.5 and 6.6 attempts each.
 We cut the runs of `peak` to 30 s to save time, which was a mistake: the pair cannot tell whether the hot shard or the longer run made the others wait.
+
+## `e387b33`: on the development machine, while it was idle
+60 s after 8 s, alternating, not checked. The peak costs about a fifth less here than `4eda9f7` did on the machine above.
+
+| run | accepts/s | µs per accept | cores | p99 read | p99 commit |
+|---|---|---|---|---|---|
+| `peak` | 7139 | 581 | 4.15 | 14.0 | 17.7 |
+| `hot-peak`, the other agents | 7104 | 634 | 4.51 | 14.8 | 19.2 |
+| `peak` | 7133 | 624 | 4.45 | 16.7 | 23.9 |
+| `hot-peak`, the other agents | 7053 | 572 | 4.04 | 13.7 | 18.1 |
