@@ -59,24 +59,10 @@ func TestDeadlinesAndBrokenConnectionsAreErrors(t *testing.T) {
 }
 
 func TestAProbeSeesBytesThatAreYetToBeRead(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
+	client, server := pair(t)
 	if socket.Readable(client) {
 		t.Error("nothing has been sent")
 	}
-	server, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer server.Close()
 	_, _ = server.Write([]byte("ab"))
 	if _, err := client.Read(make([]byte, 1)); err != nil || !socket.Readable(client) || socket.HangUpProbe(client)() {
 		t.Errorf("one byte is left, and the connection is open: %v", err)
