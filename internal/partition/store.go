@@ -100,7 +100,9 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.TargetFileSizes[0] = 16 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 8 << 20
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return pebbledb.Open(env.In(DatabaseDir), options)
 }

@@ -44,6 +44,8 @@ func (e Env) In(name string) Env {
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.Logger = markersLast{env.FS}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	// Where deleting a file discards its blocks, many at once hold up every sync on the disk.
+	options.TargetByteDeletionRate, options.FreeSpaceThresholdBytes = 16<<20, 1<<30
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
 			env.Fatal(Classify(err))

@@ -66,7 +66,7 @@ func Open(env pebbledb.Env, cacheBytes int) (*Log, error) {
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 1 << 10, LBaseMaxBytes: 64 << 30,
 	}
 	options.Levels[0].BlockSize = 64 << 10
-	options.TargetFileSizes[0] = int64(cacheBytes)
+	options.TargetFileSizes[0] = 2 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebbledb.Open(env, options)
 	if err != nil {
