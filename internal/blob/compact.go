@@ -12,12 +12,18 @@ const (
 	minStepBytes = 128 << 10
 	maxStepBytes = 8 << 20
 
-	maxSpares = 2
+	maxSpares = 3
 )
 
-// wasteful reports whether the sealed segments are over a third garbage. One
-// of them then is too, so compacting the sparsest always gains. It requires s.mu.
-func (s *Store) wasteful() bool { return 2*s.sealedBytes > 3*s.sealedLiveBytes }
+// wasteful reports whether the sealed segments are over a third garbage. One of them
+// then is too, so compacting the sparsest always gains. A sequential store waits until
+// one is all garbage. It requires s.mu.
+func (s *Store) wasteful() bool {
+	if s.opts.Sequential {
+		return s.emptySegments > 0
+	}
+	return 2*s.sealedBytes > 3*s.sealedLiveBytes
+}
 
 // wakeCompactor requires s.mu.
 func (s *Store) wakeCompactor() {
@@ -154,7 +160,7 @@ func (s *Store) retire(seg *segment) error {
 	}
 	s.mu.Lock()
 	delete(s.segments, seg.number)
-	s.sealedBytes -= seg.fileBytes
+	s.sealedBytes, s.emptySegments = s.sealedBytes-seg.fileBytes, s.emptySegments-1
 	// An oversized file would make its next segment look sparse even when full.
 	reuse := len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
 	if reuse {

@@ -1,4 +1,5 @@
-// Package blob keeps the whole bodies that gateways stage on this node.
+// Package blob keeps byte strings that never change: the whole bodies that gateways
+// stage on this node and, in a store of their own, the records of the Raft log.
 //
 // It promises that a blob whose Put succeeded survives a power loss, and that
 // Get never returns bytes other than those that were put. Damage to a file
@@ -30,7 +31,7 @@ import (
 var (
 	ErrNotFound = errors.New("blob: not found")
 	ErrBusy     = errors.New("blob: too many puts are waiting for the disk")
-	ErrTooLarge = errors.New("blob: larger than a shard may be")
+	ErrTooLarge = errors.New("blob: too large")
 	ErrClosed   = errors.New("blob: the store is closed")
 )
 
@@ -66,8 +67,11 @@ type Options struct {
 	// runs on one of the store's goroutines, so it must not wait for Close.
 	Fatal func(error)
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
-	// The store takes 1.5 times its live bytes and up to four segments more.
+	// The store takes 1.5 times its live bytes and up to five segments more.
 	SegmentBytes int64
+	// Sequential suits a log, whose one writer waits for each Put, and which deletes
+	// its oldest blobs first. A sync is then never put off, and a blob never moved.
+	Sequential bool
 }
 
 // A location is where a blob's record is. It holds no pointer, so the garbage
@@ -98,6 +102,7 @@ type Store struct {
 
 	// The sums of fileBytes and liveBytes over the sealed segments.
 	sealedBytes, sealedLiveBytes int64
+	emptySegments                int // that are sealed
 
 	err         error // why the store has stopped
 	writable    sync.Cond
@@ -167,7 +172,7 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 	switch {
 	case s.err != nil:
 		return false, s.err
-	case len(data) > readgate.MaxShardBytes:
+	case len(data) > maxWaitingBytes:
 		return false, ErrTooLarge
 	case stored:
 		return false, nil
@@ -319,7 +324,9 @@ func (s *Store) drop(id ID) {
 	seg := s.segments[at.segment]
 	seg.liveBytes -= at.recordBytes()
 	if seg.sealed {
-		s.sealedLiveBytes -= at.recordBytes()
+		if s.sealedLiveBytes -= at.recordBytes(); seg.liveBytes == 0 {
+			s.emptySegments++
+		}
 		s.wakeCompactor()
 	}
 }
@@ -328,6 +335,8 @@ func (s *Store) drop(id ID) {
 func (s *Store) markSealed(seg *segment) {
 	seg.sealed = true
 	s.sealedBytes += seg.fileBytes
-	s.sealedLiveBytes += seg.liveBytes
+	if s.sealedLiveBytes += seg.liveBytes; seg.liveBytes == 0 {
+		s.emptySegments++
+	}
 	s.wakeCompactor()
 }

@@ -84,7 +84,7 @@ func TestPutGetDelete(t *testing.T) {
 	for n, data := range bodies {
 		check(t, <-start(s, testID(n), data))
 	}
-	if err := <-start(s, testID(9), make([]byte, readgate.MaxShardBytes+1)); !errors.Is(err, ErrTooLarge) {
+	if err := <-start(s, testID(9), make([]byte, maxWaitingBytes+1)); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("an oversized blob: %v", err)
 	}
 	check(t, s.Close())

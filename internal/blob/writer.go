@@ -73,7 +73,7 @@ func (w *writer) await() bool {
 	for len(w.queue) == 0 && w.err == nil {
 		w.writable.Wait()
 	}
-	queued, hurry := len(w.queue) > 0, w.leftOver || w.err != nil
+	queued, hurry := len(w.queue) > 0, w.leftOver || w.opts.Sequential || w.err != nil
 	w.mu.Unlock()
 	if hurry {
 		return queued

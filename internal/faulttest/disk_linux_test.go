@@ -153,7 +153,7 @@ func halve(content []byte) []byte { return content[:len(content)/2] }
 func TestACorruptedFile(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{
-		"log/*.log", "log/*.sst", "log/MANIFEST-*", "partitions/*.sst", "partitions/MANIFEST-*", "*/OPTIONS-*",
+		"raft/*.segment", "raft/*.index", "partitions/*.sst", "partitions/MANIFEST-*", "*/OPTIONS-*",
 		"blobs/*.segment", "blobs/*.index", "node.json",
 	} {
 		t.Run(strings.NewReplacer("/", " ", "*", "").Replace(pattern), func(t *testing.T) {

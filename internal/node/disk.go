@@ -20,8 +20,8 @@ import (
 )
 
 // diskFormat is the version of everything in a node's directory. Format 2 added
-// ledgers to the log, so a directory in format 1 needs only a new label.
-const diskFormat = 2
+// ledgers to the log, and format 3 moved the log out of Pebble; see openLog.
+const diskFormat = 3
 
 // What a node's directory holds, besides the stores.
 const (
@@ -30,7 +30,9 @@ const (
 	damageFile = "DAMAGED"
 	// setAsideDir keeps the last damaged stores, in case they are the only copy.
 	setAsideDir = "damaged"
-	logDir      = "log"
+	logDir      = "raft"
+	// oldLogDir is the log in formats 1 and 2. It counts for as long as it is there.
+	oldLogDir = "log"
 )
 
 // A label says whose directory this is.
@@ -92,13 +94,35 @@ func claim(files vfs.FS, dir string, want label) error {
 		return nil
 	case got != got.summed():
 		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
-	case got == label{Format: 1, Cluster: want.Cluster, Node: want.Node}.summed():
+	case got.Format < want.Format && got.Cluster == want.Cluster && got.Node == want.Node:
 		return want.write(files, dir)
 	case got.Format > want.Format:
 		return fmt.Errorf("%s is in format %d, and this version of Readgate reads formats up to %d", dir, got.Format, want.Format)
 	default:
 		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
 	}
+}
+
+// openLog opens the log in a node's directory, having upgraded it if need be.
+func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
+	old, copied := env.In(oldLogDir), env.In(oldLogDir+".copied").Dir
+	if _, err := env.FS.Stat(old.Dir); err == nil {
+		if err := raftlog.Upgrade(old, env.In(logDir), cacheBytes); err != nil {
+			return nil, err
+		}
+		if err := env.FS.Rename(old.Dir, copied); err != nil {
+			return nil, err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := syncDir(env.FS, env.Dir); err != nil {
+		return nil, err
+	}
+	if err := env.FS.RemoveAll(copied); err != nil {
+		return nil, err
+	}
+	return raftlog.Open(env.In(logDir), cacheBytes)
 }
 
 // writeFile makes a file durably, whole or not at all, and its directory if need be.
@@ -134,7 +158,7 @@ func setAside(files vfs.FS, dir string) error {
 	if err = errors.Join(err, files.RemoveAll(aside), files.MkdirAll(aside, 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logDir, partition.DatabaseDir, damageFile, labelFile} {
+	for _, name := range []string{logDir, oldLogDir, partition.DatabaseDir, damageFile, labelFile} {
 		if slices.Contains(names, name) {
 			err = errors.Join(err, files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, name)))
 		}

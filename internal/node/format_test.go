@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"path"
 	"testing"
 
@@ -35,10 +36,13 @@ func (s *stage) load(archive string) error {
 			return err
 		}
 	}
+	for i, disk := range s.Disks { // which makes all of it durable
+		s.Disks[i] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	}
 	return nil
 }
 
-// The archive has the disks of three nodes at commit 6b01f96, which lost power after this:
+// The archives have the disks of three nodes, at commits 6b01f96 and a1e11cc, which lost power after this:
 //
 //	owner put plan LONG + put notes 1 key=k
 //	owner append plan .2
@@ -47,25 +51,32 @@ func (s *stage) load(archive string) error {
 //	sleep 1m
 //	owner put notes 2
 //	late get notes
-func TestDisksInFormat1OpenWhole(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		s.Crash(s.all()...)
-		if err := s.load("testdata/format1.zip"); err != nil {
-			s.t.Fatal(err)
-		}
-		s.restart(s.all()...)
-		s.Run(`stale reads      => notes:v1
-			fresh reads         => plan:v2
-			late reads          => notes:v3
-			stale put other x   => stale_read notes:v1>v3
-			owner put other x key=k => key_reused
-			auditor get notes   => v3 2
-			fresh put other x   => accepted v4
-			fresh append plan .3 => unread_target plan
-			fresh get plan      => v2 LONG.2
-			fresh append plan .3 => accepted v5`)
-		for _, i := range s.all() {
-			s.on(i, "auditor get plan => v5 LONG.2.3")
-		}
-	})
+func TestDisksInOlderFormatsOpenWhole(t *testing.T) {
+	for archive, write := range map[string]string{
+		"format1.zip": "fresh append plan .3 => unread_target plan \n fresh get plan => v2 LONG.2 \n", // it had no ledgers
+		"format2.zip": "",
+	} {
+		t.Run(archive, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.Crash(s.all()...)
+				if err := s.load("testdata/" + archive); err != nil {
+					s.t.Fatal(err)
+				}
+				s.restart(s.all()...)
+				s.Run(`stale reads => notes:v1
+					fresh reads             => plan:v2
+					late reads              => notes:v3
+					stale put other x       => stale_read notes:v1>v3
+					owner put other x key=k => key_reused
+					auditor get notes       => v3 2
+					fresh put other x       => accepted v4`)
+				s.Run(write + "fresh append plan .3 => accepted v5")
+				s.Crash(s.all()...)
+				s.restart(s.all()...)
+				for _, i := range s.all() {
+					s.on(i, "auditor get plan => v5 LONG.2.3")
+				}
+			})
+		})
+	}
 }

@@ -100,7 +100,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		failed: make(chan error, 1), broken: broken, closing: make(chan struct{}),
 	}
 	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopped: n.closing}
-	if n.log, err = raftlog.Open(env.In(logDir), int(cfg.percent(logPercent))); err != nil {
+	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
 	n.peer = consensus.NewPeer(consensus.Config{

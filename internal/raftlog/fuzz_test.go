@@ -3,7 +3,6 @@ package raftlog
 import (
 	"testing"
 
-	"readgate/internal/cluster"
 	"readgate/internal/wire"
 	"readgate/internal/wire/wiretest"
 )
@@ -19,7 +18,7 @@ type loadedMeta struct{ meta }
 
 func (m *loadedMeta) Fields(c *wire.Codec) {
 	if c.Reading() {
-		m.peers = map[cluster.NodeID]Mark{}
+		m.meta = newMeta()
 	}
 	m.meta.Fields(c)
 }

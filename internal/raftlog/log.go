@@ -1,46 +1,37 @@
-// Package raftlog keeps a member's Raft log in Pebble, and its tail in memory.
+// Package raftlog keeps a member's Raft log on disk, and its tail in memory.
 //
 // An append is visible at once and durable later; its caller is told when. So a
 // slow disk delays this member's acknowledgements, and nothing else that it does.
+//
+// An entry lives for seconds, so it is written once, into a file that is used again.
 package raftlog
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"readgate/internal/cluster"
 	"readgate/internal/pebbledb"
-	"readgate/internal/wire"
 )
-
-// Keys in the database.
-var (
-	metaKey     = []byte{'m'}
-	snapshotKey = []byte{'s'}
-)
-
-func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
 
 // A slot is what is always in memory about an entry.
 type slot struct {
-	term  uint64
-	bytes int
-	entry *pb.Entry // nil once it is on disk only
+	term   uint64
+	bytes  int
+	entry  *pb.Entry // nil once it is on disk only
+	record uint64    // that has it, once it is on disk
 }
 
 // A Log implements raft.Storage. It is safe for concurrent use.
 type Log struct {
 	env        pebbledb.Env
-	db         *pebble.DB
+	records    *records
 	cacheBytes int
-	wake       chan struct{}
 	stopped    chan struct{}
 
 	mu       sync.Mutex
@@ -48,95 +39,45 @@ type Log struct {
 	slots    []slot
 	meta     meta
 	synced   Mark   // as far as the disk is known to be
-	written  uint64 // entries up to here are in the database
+	written  uint64 // entries up to here are on disk
 	evicted  uint64 // entries up to here are not in memory
 	bytes    int64  // of all entries
 	cached   int    // bytes of those in memory
 	queue    []write
+	writable sync.Cond
 	writing  bool
 	closed   bool
 }
 
 // Open opens the log, or makes an empty one. It keeps about cacheBytes of the
 // newest entries in memory.
-func Open(env pebbledb.Env, cacheBytes int) (*Log, error) {
-	options := &pebble.Options{
-		MemTableSize: uint64(cacheBytes), MemTableStopWritesThreshold: 4, CacheSize: 1 << 20,
-		// Entries soon leave, so a compaction rewrites little. Only then is their space freed.
-		L0CompactionThreshold: 8, L0StopWritesThreshold: 1 << 10, LBaseMaxBytes: 64 << 30,
-	}
-	options.Levels[0].BlockSize = 64 << 10
-	options.TargetFileSizes[0] = 2 << 20
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebbledb.Open(env, options)
-	if err != nil {
+func Open(env pebbledb.Env, cacheBytes int) (l *Log, err error) {
+	l = &Log{env: env, cacheBytes: cacheBytes, meta: newMeta(), stopped: make(chan struct{})}
+	if l.records, err = openRecords(env, segmentBytes(cacheBytes)); err != nil {
 		return nil, err
 	}
-	l := &Log{
-		env: env, db: db, cacheBytes: cacheBytes, snapshot: pb.EnsureSnapshot(nil),
-		wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+	if l.snapshot, l.slots, err = l.records.load(&l.meta); err != nil {
+		return nil, errors.Join(fmt.Errorf("load %s: %w", env.Dir, err), l.records.close())
 	}
-	if err := l.load(); err != nil {
-		_ = db.Close() // the first error is the one to report
-		return nil, fmt.Errorf("load %s: %w", env.Dir, err)
+	for _, s := range l.slots {
+		l.bytes += int64(s.bytes)
 	}
+	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.mark, l.last(), l.last()
 	go l.writeLoop()
 	return l, nil
 }
 
-func (l *Log) load() error {
-	l.meta.peers = map[cluster.NodeID]Mark{}
-	stored, found, err := pebbledb.Get(l.db, metaKey)
-	if err != nil || !found {
-		return err
-	}
-	if err := wire.Unmarshal(stored, &l.meta); err != nil {
-		return pebbledb.Damaged(err)
-	}
-	if stored, _, err = pebbledb.Get(l.db, snapshotKey); err != nil {
-		return err
-	}
-	if err := proto.Unmarshal(stored, l.snapshot); err != nil {
-		return pebbledb.Damaged(err)
-	}
-	l.snapshot = pb.EnsureSnapshot(l.snapshot)
-	entries := 0
-	err = l.scan(l.first(), l.meta.last+1, func(e *pb.Entry) bool {
-		l.slots = append(l.slots, slot{term: e.GetTerm(), bytes: len(e.GetData())})
-		l.bytes += int64(len(e.GetData()))
-		entries++
-		return true
-	})
-	if err == nil && l.last() != l.meta.last {
-		err = pebbledb.Damaged(fmt.Errorf("the log has %d entries from %d, and should end at %d", entries, l.first(), l.meta.last))
-	}
-	l.synced, l.written, l.evicted = l.meta.mark, l.last(), l.last()
-	return err
-}
+// segmentBytes gives a small node small files.
+func segmentBytes(cacheBytes int) int64 { return int64(min(cacheBytes, 32<<20)) }
 
-// scan reads consecutive entries from the database, up to the first gap.
-func (l *Log) scan(from, to uint64, visit func(*pb.Entry) bool) error {
-	var bad error
-	err := pebbledb.Scan(l.db, entryKey(from), entryKey(to), func(_, value []byte) bool {
-		e := new(pb.Entry)
-		bad = proto.Unmarshal(value, e)
-		from++
-		return bad == nil && e.GetIndex() == from-1 && visit(e)
-	})
-	if bad != nil {
-		return pebbledb.Damaged(bad)
-	}
-	return err
-}
-
-// Close finishes the queued writes and closes the database.
+// Close finishes the queued writes and closes the files.
 func (l *Log) Close() error {
 	l.mu.Lock()
 	l.closed = true
-	l.enqueue(write{sync: true})
+	l.enqueue(write{})
 	l.mu.Unlock()
 	<-l.stopped
-	return l.db.Close()
+	return l.records.close()
 }
 
 func (l *Log) first() uint64 { return l.snapshot.GetMetadata().GetIndex() + 1 }
@@ -146,10 +87,10 @@ func (l *Log) last() uint64  { return l.first() + uint64(len(l.slots)) - 1 }
 // from any goroutine, once this and all earlier appends are durable.
 func (l *Log) Append(snapshot *pb.Snapshot, entries []*pb.Entry, state *pb.HardState, done func()) {
 	l.mu.Lock()
-	w := write{entries: entries, done: done, sync: len(entries) > 0}
+	w := write{entries: entries, done: done, lazy: len(entries) == 0}
 	if !raft.IsEmptySnap(snapshot) {
 		l.drop(0, len(l.slots))
-		l.snapshot, w.snapshot, w.sync = snapshot, snapshot, true
+		l.snapshot, w.snapshot, w.lazy = snapshot, snapshot, false
 		l.written, l.evicted = l.last(), l.last()
 	}
 	if len(entries) > 0 {
@@ -158,16 +99,16 @@ func (l *Log) Append(snapshot *pb.Snapshot, entries []*pb.Entry, state *pb.HardS
 		l.written, l.evicted = min(l.written, kept), min(l.evicted, kept)
 	}
 	for _, e := range entries {
-		l.slots = append(l.slots, slot{e.GetTerm(), len(e.GetData()), e})
+		l.slots = append(l.slots, slot{term: e.GetTerm(), bytes: len(e.GetData()), entry: e})
 		l.bytes += int64(len(e.GetData()))
 		l.cached += len(e.GetData())
 	}
 	if !raft.IsEmptyHardState(state) {
-		w.sync = w.sync || state.GetTerm() != l.meta.term || state.GetVote() != l.meta.vote
+		w.lazy = w.lazy && state.GetTerm() == l.meta.term && state.GetVote() == l.meta.vote
 		l.meta.term, l.meta.vote, l.meta.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	// A new commit index alone can wait for the next write.
-	idle := !w.sync && !l.writing && len(l.queue) == 0
+	idle := w.lazy && !l.writing && len(l.queue) == 0
 	if !idle {
 		l.enqueue(w)
 	}
@@ -201,7 +142,7 @@ func (l *Log) Discard() bool {
 	l.drop(0, len(l.slots))
 	l.snapshot, l.written, l.evicted = pb.EnsureSnapshot(nil), 0, 0
 	l.meta.seat, l.meta.former, l.meta.commit = 0, nil, 0
-	l.enqueue(write{discard: true, sync: true})
+	l.enqueue(write{})
 	return true
 }
 
@@ -242,40 +183,59 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 		return true
 	}
 	for lo < hi && (size <= maxBytes || len(entries) == 0) {
-		onDisk, err := l.fromMemory(lo, hi, add)
-		if err != nil || onDisk == 0 {
+		number, count, err := l.fromMemory(lo, hi, add)
+		if err != nil || count == 0 {
 			return entries, err
 		}
 		// Entries that have left memory are committed, so only Compact can change them.
-		before := len(entries)
-		if err := l.scan(lo, min(hi, onDisk+1), add); err != nil {
-			l.env.Fatal(err)
+		record, err := l.records.read(number)
+		if err != nil {
+			if l.has(lo) {
+				l.env.Fatal(err)
+			}
 			return nil, raft.ErrCompacted
 		}
-		if lo += uint64(len(entries) - before); len(entries) == 0 {
-			return nil, raft.ErrCompacted
+		found := make([]*pb.Entry, count)
+		for _, e := range record.GetEntries() {
+			if i := e.GetIndex() - lo; i < count {
+				found[i] = e
+			}
+		}
+		for i := 0; i < len(found) && add(found[i]); i++ {
+			lo++
 		}
 	}
 	return entries, nil
 }
 
-// fromMemory passes entries to add. If the first is not in memory it passes
-// none, and returns the index of the last that is not.
-func (l *Log) fromMemory(lo, hi uint64, add func(*pb.Entry) bool) (onDisk uint64, err error) {
+func (l *Log) has(index uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.first() <= index && index <= l.last()
+}
+
+// fromMemory passes entries to add. If the first is not in memory it passes none,
+// and returns its record, and how many entries in a row are to be had from there.
+func (l *Log) fromMemory(lo, hi uint64, add func(*pb.Entry) bool) (record, count uint64, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case lo < l.first():
-		return 0, raft.ErrCompacted
+		return 0, 0, raft.ErrCompacted
 	case hi > l.last()+1:
-		return 0, raft.ErrUnavailable
-	case lo <= l.evicted:
-		return l.evicted, nil
+		return 0, 0, raft.ErrUnavailable
 	}
-	for lo < hi && add(l.slots[lo-l.first()].entry) {
-		lo++
+	slots := l.slots[lo-l.first() : hi-l.first()]
+	for _, s := range slots {
+		if s.entry != nil || s.record != slots[0].record {
+			break
+		}
+		count++
 	}
-	return 0, nil
+	for i := 0; count == 0 && i < len(slots) && add(slots[i].entry); {
+		i++
+	}
+	return slots[0].record, count, nil
 }
 
 // Term implements raft.Storage.

@@ -1,8 +1,10 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"slices"
@@ -12,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -45,8 +46,8 @@ func appendDurably(l *Log, entries []*pb.Entry, state *pb.HardState) {
 	<-done
 }
 
-func entry(index, term uint64, bytes int) *pb.Entry {
-	return &pb.Entry{Index: &index, Term: &term, Data: fmt.Appendf(make([]byte, bytes), "%d.%d", index, term)}
+func entry(index, term uint64, size int) *pb.Entry {
+	return &pb.Entry{Index: &index, Term: &term, Data: fmt.Appendf(make([]byte, size), "%d.%d", index, term)}
 }
 
 func snapshotAt(index, term uint64) *pb.Snapshot {
@@ -248,8 +249,17 @@ func TestSeatMarksAndContactsSurviveACrash(t *testing.T) {
 func TestLogWithAHoleIsDamaged(t *testing.T) {
 	disk := vfs.NewMem()
 	l := mustOpen(t, disk)
-	appendDurably(l, []*pb.Entry{entry(1, 1, 0), entry(2, 1, 0), entry(3, 1, 0)}, nil)
-	if err := errors.Join(l.db.Delete(entryKey(2), pebble.Sync), l.Close()); err != nil {
+	for index := range uint64(3) {
+		appendDurably(l, []*pb.Entry{entry(index+1, 1, 0)}, nil)
+	}
+	names, listErr := disk.List("/log")
+	segment, err := disk.OpenReadWrite("/log/"+slices.Max(names), vfs.WriteCategoryUnspecified)
+	if err := errors.Join(listErr, err, l.Close()); err != nil {
+		t.Fatal(err)
+	}
+	contents, readErr := io.ReadAll(segment)
+	_, err = segment.WriteAt([]byte("?"), int64(bytes.Index(contents, []byte("2.1"))))
+	if err := errors.Join(readErr, err, segment.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := Open(env(disk), cacheBytes); !errors.Is(err, pebbledb.ErrDamaged) {
@@ -268,12 +278,12 @@ func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
 		}
 		l.Compact(snapshotAt(5, 1))
 		synctest.Wait()
-		before, mark := l.db.Metrics().Total().TablesSize, l.Standing().Mark
+		before, mark := l.records.blobs.DiskBytes(), l.Standing().Mark
 		if !l.Discard() || l.Discard() {
 			t.Error("it should discard once")
 		}
 		time.Sleep(time.Minute)
-		if left := l.db.Metrics().Total().TablesSize; left > cacheBytes || l.Bytes() != 0 {
+		if left := l.records.blobs.DiskBytes(); left > 5*cacheBytes || l.Bytes() != 0 {
 			t.Errorf("%d of %d bytes are left on disk, and %d in the log", left, before, l.Bytes())
 		}
 

@@ -47,7 +47,7 @@ func (s *Standing) Fields(c *wire.Codec) {
 	wire.Int(c, &s.LastIndex)
 }
 
-// meta is rewritten with every batch, so it always agrees with the entries.
+// meta is rewritten with every record, so it always agrees with the entries.
 type meta struct {
 	seat               cluster.Seat
 	former             []cluster.Seat // whose promises the disk also keeps
@@ -57,6 +57,8 @@ type meta struct {
 	peers              map[cluster.NodeID]Mark
 	contacts           []string
 }
+
+func newMeta() meta { return meta{peers: map[cluster.NodeID]Mark{}} }
 
 func (m *meta) Fields(c *wire.Codec) {
 	wire.Int(c, &m.seat)

@@ -24,7 +24,7 @@ func (l *Log) TakeSeat(seat cluster.Seat, epoch uint64, former []cluster.Seat) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.meta.seat, l.meta.former, l.meta.mark = seat, former, Mark{Epoch: epoch}
-	l.enqueue(write{sync: true})
+	l.enqueue(write{})
 }
 
 // Seats returns the seats whose promises the log keeps, the present one last.
@@ -65,7 +65,7 @@ func (l *Log) Overtake(mark Mark) {
 	defer l.mu.Unlock()
 	if l.meta.mark.Before(mark) {
 		l.meta.mark = mark
-		l.enqueue(write{sync: true})
+		l.enqueue(write{})
 	}
 }
 
@@ -91,7 +91,7 @@ func (l *Log) SetContacts(addresses []string) {
 	defer l.mu.Unlock()
 	if !slices.Equal(addresses, l.meta.contacts) {
 		l.meta.contacts = addresses
-		l.enqueue(write{sync: true})
+		l.enqueue(write{})
 	}
 }
 

@@ -1,120 +1,112 @@
 package raftlog
 
 import (
-	"context"
-	"errors"
-	"math"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/wire"
 )
 
+// maxRecordBytes is the size past which no more writes join a record. Reading one
+// entry back takes its whole record.
+const maxRecordBytes = 1 << 20
+
 // A write is a change that has been made in memory and awaits the disk.
 type write struct {
-	discard  bool // of the snapshot and all entries
 	snapshot *pb.Snapshot
 	entries  []*pb.Entry
-	sync     bool
 	done     func()
+	// A lazy write has nothing that must be stored, and only keeps its place in line.
+	lazy bool
+
+	// These are as they stand after it.
+	meta               []byte
+	mark               Mark
+	base, last, commit uint64
 }
 
+// enqueue requires l.mu.
 func (l *Log) enqueue(w write) {
-	l.queue = append(l.queue, w)
-	select {
-	case l.wake <- struct{}{}:
-	default:
+	if !w.lazy {
+		l.meta.mark.Syncs++
+		l.meta.last = l.last()
+		w.meta, w.mark = wire.Marshal(&l.meta), l.meta.mark
 	}
+	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
+	l.queue = append(l.queue, w)
+	l.writable.Signal()
 }
 
-// writeLoop writes all that is queued as one batch, with one sync, over and over.
+// writeLoop stores the queue, as much at a time as it can, until the log is closed.
 func (l *Log) writeLoop() {
 	defer close(l.stopped)
-	for range l.wake {
-		l.mu.Lock()
-		writes, closed, sync := l.queue, l.closed, false
-		for _, w := range writes {
-			sync = sync || w.sync
-		}
-		if sync {
-			l.meta.mark.Syncs++
-		}
-		l.queue, l.writing, l.meta.last = nil, true, l.last()
-		stored, mark, commit := wire.Marshal(&l.meta), l.meta.mark, l.meta.commit
-		l.mu.Unlock()
-
-		if err := l.commit(writes, stored, sync); err != nil {
+	for writes := l.take(); len(writes) > 0; writes = l.take() {
+		if err := l.store(writes); err != nil {
 			l.env.Fatal(err)
 			return // and acknowledge nothing, ever
 		}
-		l.mu.Lock()
-		if sync {
-			l.synced = mark
-		}
-		l.evict(commit)
-		l.mu.Unlock()
 		for _, w := range writes {
 			if w.done != nil {
 				w.done()
 			}
 		}
-		l.mu.Lock()
-		l.writing = false
-		l.mu.Unlock()
-		if closed {
-			return
-		}
 	}
 }
 
-func (l *Log) commit(writes []write, meta []byte, sync bool) error {
-	batch := l.db.NewBatch()
-	err := batch.Set(metaKey, meta, nil)
-	discarded := false
-	for _, w := range writes {
-		if w.discard {
-			discarded = true
-			err = errors.Join(err, batch.Delete(snapshotKey, nil), batch.DeleteRange(entryKey(0), entryKey(math.MaxUint64), nil))
-		}
-		if w.snapshot != nil {
-			err = errors.Join(err, set(batch, snapshotKey, w.snapshot),
-				batch.DeleteRange(entryKey(0), entryKey(w.snapshot.GetMetadata().GetIndex()+1), nil))
-		}
-		for _, e := range w.entries {
-			err = errors.Join(err, set(batch, entryKey(e.GetIndex()), e))
+// take waits for the next writes. It returns none once the log is closed.
+func (l *Log) take() []write {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.writing = false; len(l.queue) == 0 && !l.closed; {
+		l.writable.Wait()
+	}
+	n := 0
+	for bytes := 0; n < len(l.queue) && bytes < maxRecordBytes; n++ {
+		for _, e := range l.queue[n].entries {
+			bytes += len(e.GetData())
 		}
 	}
-	if err == nil {
-		err = batch.Commit(&pebble.WriteOptions{Sync: sync})
+	writes := l.queue[:n]
+	if l.writing, l.queue = true, l.queue[n:]; len(l.queue) == 0 {
+		l.queue = nil // or it would keep their entries in memory
 	}
-	if err == nil && discarded {
-		l.reclaim()
-	}
-	return errors.Join(err, batch.Close())
+	return writes
 }
 
-// reclaim frees the tables of a discarded log, which no later write would push out.
-func (l *Log) reclaim() {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
-	defer cancel()
-	_ = l.db.Compact(ctx, entryKey(0), entryKey(math.MaxUint64), false) // a failure of the disk has been reported
-}
-
-// set encodes m straight into the batch.
-func set(batch *pebble.Batch, key []byte, m proto.Message) error {
-	op := batch.SetDeferred(len(key), proto.Size(m))
-	copy(op.Key, key)
-	if _, err := (proto.MarshalOptions{}).MarshalAppend(op.Value[:0], m); err != nil {
-		return err
+// store makes one record of some writes, with one sync.
+func (l *Log) store(writes []write) (err error) {
+	var last *write
+	var number uint64
+	record := new(pb.Message)
+	for i := range writes {
+		if w := &writes[i]; !w.lazy {
+			last, record.Context, record.Index = w, w.meta, &w.base
+			if record.Entries = append(record.Entries, w.entries...); w.snapshot != nil {
+				record.Snapshot = w.snapshot
+			}
+		}
 	}
-	return op.Finish()
+	if last != nil {
+		if number, err = l.records.append(record, last.last); err != nil {
+			return err
+		}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last != nil {
+		l.synced = last.mark
+	}
+	for _, e := range record.Entries {
+		if i := e.GetIndex() - l.first(); i < uint64(len(l.slots)) && l.slots[i].entry == e {
+			l.slots[i].record = number
+		}
+	}
+	l.evict(writes[len(writes)-1].commit)
+	return nil
 }
 
-// evict notes that the committed entries up to an index are in the database,
-// and lets the oldest leave memory.
+// evict notes that the committed entries up to an index are on disk, and lets the
+// oldest leave memory.
 func (l *Log) evict(written uint64) {
 	l.written = max(l.written, written)
 	for l.cached > l.cacheBytes && l.evicted < l.written {

@@ -9,10 +9,10 @@ var plants = map[string][]edit{
 		after(sessionPackage, "version readgate.Position, read *event.Read) {\n", "if at%16 == 0 { return }\n"),
 	},
 	"skipped-log-sync": {
-		{raftlogPackage, "pebble.WriteOptions{Sync: sync}", "pebble.WriteOptions{}"},
+		skipSync("w.opts.Sequential"),
 	},
 	"skipped-blob-sync": {
-		{"readgate/internal/blob", "if err := seg.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\n\tw.mu.Lock()", "w.mu.Lock()"},
+		skipSync("!w.opts.Sequential"),
 	},
 	"early-retirement": { // a fetch replaces reads that no commit has been judged by
 		{sessionPackage, "old.decided != 0 && old.decided <= r.began && ", ""},
@@ -58,4 +58,10 @@ var plants = map[string][]edit{
 	"ignored-withdrawal": {
 		{sessionPackage, "s.advance(h, at)\n\tif kind != event.KindDelivered {", "if kind == event.KindWithdrawn {\nreturn\n}\ns.advance(h, at)\nif kind != event.KindDelivered {"},
 	},
+}
+
+// skipSync has the blob stores that meet a condition acknowledge what they have not synced.
+func skipSync(condition string) edit {
+	const sync = "if err := seg.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\n\tw.mu.Lock()"
+	return edit{"readgate/internal/blob", sync, "if " + condition + " {} else " + sync}
 }

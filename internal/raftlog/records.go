@@ -1,0 +1,136 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"readgate/internal/blob"
+	"readgate/internal/pebbledb"
+	"readgate/internal/wire"
+)
+
+// records is the log on disk: blobs that are numbered from 1. Each is written only
+// once the one before is durable, so a crash can lose only the last, and a gap is damage.
+//
+// A record is a pb.Message. Its Context is the meta and its Index the snapshot's, as
+// they stand after it. It has the entries that were appended since the record before,
+// and the snapshot if that has changed. Of two entries with one index, the later counts.
+type records struct {
+	blobs *blob.Store
+	lock  io.Closer
+
+	// Whoever appends owns these.
+	kept     []kept // oldest first
+	last     uint64
+	snapshot uint64 // the record that has it
+	buf      []byte
+}
+
+// kept is a record, and the highest index of an entry in it.
+type kept struct{ number, reaches uint64 }
+
+func recordID(number uint64) blob.ID { return blob.ID{Nonce: number} }
+
+func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
+	if err := env.FS.MkdirAll(env.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	r = new(records)
+	if r.lock, err = env.FS.Lock(env.FS.PathJoin(env.Dir, "LOCK")); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", env.Dir, err)
+	}
+	r.blobs, err = blob.Open(blob.Options{FS: env.FS, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
+	if err != nil {
+		return nil, errors.Join(err, r.lock.Close())
+	}
+	return r, nil
+}
+
+func (r *records) close() error { return errors.Join(r.blobs.Close(), r.lock.Close()) }
+
+// read may be called from any goroutine.
+func (r *records) read(number uint64) (*pb.Message, error) {
+	record := new(pb.Message)
+	encoded, err := r.blobs.Get(recordID(number))
+	if errors.Is(err, blob.ErrNotFound) || err == nil && proto.Unmarshal(encoded, record) != nil {
+		err = pebbledb.Damaged(fmt.Errorf("the log lacks record %d", number))
+	}
+	return record, err
+}
+
+// load returns what the last record stands for, reading back as far as that takes.
+func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error) {
+	ids := r.blobs.IDs()
+	for _, id := range ids {
+		r.last = max(r.last, id.Nonce)
+	}
+	var base uint64
+	found := map[uint64]slot{}
+	for number, whole := r.last, r.last == 0; !whole; number-- {
+		record, err := r.read(number)
+		if err != nil {
+			return nil, nil, err
+		}
+		if number == r.last {
+			if base = record.GetIndex(); wire.Unmarshal(record.GetContext(), m) != nil || m.last < base {
+				return nil, nil, pebbledb.Damaged(fmt.Errorf("record %d of the log makes no sense", number))
+			}
+		}
+		if snapshot == nil && record.Snapshot != nil && base > 0 {
+			snapshot, r.snapshot = record.Snapshot, number
+		}
+		for _, e := range slices.Backward(record.GetEntries()) {
+			if _, later := found[e.GetIndex()]; !later && base < e.GetIndex() && e.GetIndex() <= m.last {
+				found[e.GetIndex()] = slot{term: e.GetTerm(), bytes: len(e.GetData()), record: number}
+			}
+		}
+		r.kept = append(r.kept, kept{number, reach(record)})
+		whole = uint64(len(found)) == m.last-base && (snapshot != nil || base == 0)
+	}
+	slices.Reverse(r.kept)
+	for _, id := range ids {
+		if id.Nonce < r.kept[0].number { // its deletion was not durable
+			r.blobs.Delete(id)
+		}
+	}
+	for index := base + 1; index <= m.last; index++ {
+		slots = append(slots, found[index])
+	}
+	return pb.EnsureSnapshot(snapshot), slots, nil
+}
+
+func reach(record *pb.Message) (index uint64) {
+	for _, e := range record.GetEntries() {
+		index = max(index, e.GetIndex())
+	}
+	return index
+}
+
+// append makes a record durable, and deletes those that it leaves with no use.
+// The log then ends at lastIndex.
+func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
+	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
+		return 0, err
+	}
+	durable := make(chan error, 1)
+	r.blobs.Put(recordID(r.last+1), r.buf, func(err error) { durable <- err })
+	if err := <-durable; err != nil {
+		return 0, err
+	}
+	r.last++
+	r.kept = append(r.kept, kept{r.last, reach(record)})
+	base := record.GetIndex()
+	if record.Snapshot != nil || base == 0 {
+		r.snapshot = r.last
+	}
+	for r.kept[0].number < r.snapshot && (r.kept[0].reaches <= base || lastIndex == base) {
+		r.blobs.Delete(recordID(r.kept[0].number))
+		r.kept = r.kept[1:]
+	}
+	return r.last, nil
+}
