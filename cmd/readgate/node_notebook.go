@@ -12,7 +12,7 @@ import (
 
 // openNotebook maps a file in a node's directory, so that a note costs no system call.
 // It stays mapped until the process ends.
-func openNotebook(dir string) (consensus.Notebook, error) {
+func openNotebook(dir string) ([]byte, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

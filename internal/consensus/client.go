@@ -37,6 +37,8 @@ type Answer struct {
 	sequencer.Result
 	// Barrier covers every answer given before the operation reached the leader.
 	Barrier readgate.Position
+	// Resent is set if an earlier result may have been lost, and so the operation placed twice.
+	Resent bool
 }
 
 // A Client submits one node's operations to the leader, in batches and in order.
@@ -67,8 +69,8 @@ type sent struct {
 	counts  []int  // of each one's operations
 }
 
-// NewClient registers the client's handlers and starts it. The notebook may be nil.
-func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook Notebook) *Client {
+// NewClient registers the client's handlers and starts it.
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook *Notebook) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		ledger: newLedger(self, endpoint, directory, notebook), id: rand.Uint64(),
@@ -102,7 +104,7 @@ func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() b
 	defer w.Reset()
 	w.Add(op).unwanted = unwanted
 	err := c.await(ctx, w, false)
-	return Answer{w.Result(0), w.barrier}, err
+	return w.Answer(0), err
 }
 
 // SubmitAll is Submit for a batch. Its caller has left a pause to gather it, so it is sent at once.
@@ -301,6 +303,9 @@ func (c *Client) requeue(n int) {
 	var again []*Ops
 	for _, s := range c.sent[:n] {
 		again = append(again, slices.DeleteFunc(s.waiters, func(w *Ops) bool { return w == nil })...)
+	}
+	for _, w := range again {
+		w.resent = true
 	}
 	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
 	signal(c.wake)

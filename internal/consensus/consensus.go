@@ -46,6 +46,7 @@ type Config struct {
 	// Seeds are addresses at which to look for the cluster.
 	Seeds     []string
 	Log       *raftlog.Log
+	Notebook  *Notebook
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Logger    *slog.Logger
@@ -134,7 +135,7 @@ func NewPeer(cfg Config) *Peer {
 			}
 		})
 	})
-	rpc.OnNotice(p.RPC, rpc.Ledger, func(_ string, m *page) { p.post(func() { p.onLedgers(m.ledgers) }) })
+	rpc.OnNotice(p.RPC, rpc.Ledger, p.onLedgers)
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
 	})

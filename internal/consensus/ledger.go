@@ -30,21 +30,19 @@ type ledger struct {
 	rpc       *rpc.Endpoint
 	directory *cluster.Directory
 	next      atomic.Uint64 // ticket
-	earlier   event.Ledgers // from the notebook
+	notebook  *Notebook
 
-	mu       sync.Mutex
-	own      event.Ledger
-	notebook Notebook
-	notes    int
-	told     chan struct{} // set while a caller is about to send own; closed once it has left
+	mu   sync.Mutex
+	own  event.Ledger
+	told chan struct{} // set while a caller is about to send own; closed once it has left
 
 	// The client's goroutine owns these.
 	lastTold time.Time
 	lastTerm uint64
 }
 
-func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook Notebook) *ledger {
-	l := &ledger{self: self, rpc: endpoint, directory: directory, notebook: notebook, earlier: notebook.read()}
+func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook *Notebook) *ledger {
+	l := &ledger{self: self, rpc: endpoint, directory: directory, notebook: notebook}
 	l.own.First = event.Ticket(1 + rand.Uint64()/2)
 	l.next.Store(uint64(l.own.First))
 	return l
@@ -63,6 +61,15 @@ func (l *ledger) Account(ticket event.Ticket) {
 // Announce sends the ledger, and returns once it would outlive the process.
 func (l *ledger) Announce() {
 	l.mu.Lock()
+	l.notebook.noteOwn(l.own)
+	l.mu.Unlock()
+	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
+}
+
+// AnnounceTogether is Announce for reads that have a goroutine each. Their verdicts
+// arrive together, so they can share one message.
+func (l *ledger) AnnounceTogether() {
+	l.mu.Lock()
 	told, first := l.told, l.told == nil
 	if first {
 		told = make(chan struct{})
@@ -74,19 +81,18 @@ func (l *ledger) Announce() {
 		return
 	}
 	defer close(told)
-	runtime.Gosched() // the other reads of the same batch join in
+	runtime.Gosched() // the others join in
 	l.mu.Lock()
-	l.told, l.notes = nil, l.notes+1
-	l.notebook.write(l.notes, append([]event.Ledger{l.own}, l.earlier...))
+	l.told = nil
 	l.mu.Unlock()
-	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
+	l.Announce()
 }
 
 // retell sends all ledgers if the leader is new, or may have missed them.
 func (l *ledger) retell(leader cluster.Leader) {
 	if leader.Term != l.lastTerm || time.Since(l.lastTold) >= retellEvery {
 		l.lastTold, l.lastTerm = time.Now(), leader.Term
-		l.tell(l.earlier)
+		l.tell(l.notebook.earlier)
 	}
 }
 
@@ -110,13 +116,19 @@ func (l *ledger) tell(others []event.Ledger) (addresses []string) {
 	return addresses
 }
 
-// onLedgers gives a gateway's ledgers to the sequencer, or keeps them for when this node leads.
-func (p *Peer) onLedgers(ledgers []event.Ledger) {
-	for _, l := range ledgers {
-		if o := p.office(); o != nil {
-			o.sequencer.Hear(l)
-		} else {
-			p.heard.Add(l)
-		}
+// onLedgers notes another node's ledger at once, as this one may be killed next. It then
+// gives all of them to the sequencer, or keeps them for when this node leads.
+func (p *Peer) onLedgers(from string, m *page) {
+	if from != p.Self.Address && len(m.ledgers) > 0 && m.ledgers[0].Len() > 0 {
+		p.Notebook.noteHeard(m.ledgers[0])
 	}
+	p.post(func() {
+		for _, l := range m.ledgers {
+			if o := p.office(); o != nil {
+				o.sequencer.Hear(l)
+			} else {
+				p.heard.Add(l)
+			}
+		}
+	})
 }

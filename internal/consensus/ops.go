@@ -23,6 +23,7 @@ type Ops struct {
 
 	results []sequencer.Result
 	barrier readgate.Position
+	resent  bool
 	err     error
 }
 
@@ -33,12 +34,12 @@ func (o *Ops) Add(op *sequencer.Op) *Ops {
 	return o
 }
 
-// Result returns the result of the operation that was added after i others.
-func (o *Ops) Result(i int) sequencer.Result {
+// Answer returns the answer to the operation that was added after i others.
+func (o *Ops) Answer(i int) Answer {
 	if o.err != nil {
-		return sequencer.Result{}
+		return Answer{}
 	}
-	return o.results[i]
+	return Answer{o.results[i], o.barrier, o.resent}
 }
 
 // Reset readies o for other operations.

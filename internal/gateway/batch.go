@@ -56,7 +56,7 @@ func (b *Batch) Record(ctx context.Context) {
 	err := b.g.Sequencer.SubmitAll(ctx, &b.ops)
 	began := time.Now()
 	for i, r := range b.readings {
-		if r.note(b.ops.Result(i), err); r.placed() && !r.AtHand() && time.Since(began) < buildPatience {
+		if r.note(b.ops.Answer(i), err); r.placed() && !r.AtHand() && time.Since(began) < buildPatience {
 			r.doc = b.g.bodies.versionHere(r.shard, r.result.Version)
 		}
 	}
@@ -68,10 +68,11 @@ func (b *Batch) Record(ctx context.Context) {
 
 // Announce does for several finished reads what Gateway.Announce does for one.
 func (b *Batch) Announce(readings []*Reading) {
+	fetched := false
 	for _, r := range readings {
-		if r.fetch {
-			b.g.Sequencer.Account(r.read.Ticket)
-		}
+		fetched = b.g.account(r.Receipt) || fetched
 	}
-	b.g.Sequencer.Announce()
+	if fetched {
+		b.g.Sequencer.Announce()
+	}
 }

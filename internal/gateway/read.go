@@ -25,8 +25,11 @@ type Reading struct {
 
 	// These are from its last round of Raft, if it has had one.
 	tried  bool
+	guess  readgate.Position
 	result sequencer.Result
 	err    error
+	// doubtful is set if it may have an earlier record, of another version, whose result was lost.
+	doubtful bool
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
@@ -47,8 +50,13 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
 	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
-	if r.replaces, r.fetch = fetch, fetch && !subject.Listing; r.fetch {
-		r.read.Ticket = g.Sequencer.NewFetch()
+	r.replaces, r.fetch = fetch, fetch && !subject.Listing
+	r.takeTicket()
+}
+
+func (r *Reading) takeTicket() {
+	if r.fetch {
+		r.read.Ticket = r.g.Sequencer.NewFetch()
 	} else {
 		r.read.Ticket = newTicket()
 	}
@@ -76,17 +84,17 @@ func (r *Reading) Body() delta.Body { return r.doc.body }
 func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch != nil && r.err == nil && !r.AtHand() {
 		<-r.prefetch.done
-		if !r.placed() {
+		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
 		}
 	}
 	for !r.AtHand() {
-		if r.placed() {
+		if r.recall(ctx); r.placed() {
 			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, partition.ErrGone) {
 				r.err = err
 				continue
 			}
-			// It has been overwritten and dropped already: read the next.
+			r.startAgain() // that version has been overwritten and dropped already
 		}
 		if r.err != nil {
 			return r.err
@@ -102,7 +110,33 @@ func (r *Reading) run(ctx context.Context) (err error) {
 }
 
 func (r *Reading) placed() bool {
-	return r.tried && r.err == nil && r.result.Status == sequencer.Placed
+	return r.tried && r.err == nil && r.result.Status == sequencer.Placed && !r.doubtful
+}
+
+// recall settles any doubt by asking the session for the read's first record. That is
+// the one that counts, and a commit may have been judged by it, so it is the one to answer.
+func (r *Reading) recall(ctx context.Context) {
+	if !r.doubtful || r.err != nil || r.result.Status != sequencer.Placed {
+		return
+	}
+	view, err := r.g.Partitions.View(ctx, partition.ViewRequest{Session: r.session, AtLeast: r.result.Position})
+	if r.doubtful, r.err = false, err; err != nil {
+		return
+	}
+	for _, first := range view.Reads {
+		if first.Ticket == r.read.Ticket {
+			r.result.Version, r.result.Position = first.Version, first.AsOf
+		}
+	}
+}
+
+// startAgain takes back the read's record, so that it can have another.
+func (r *Reading) startAgain() {
+	if r.read.Ticket != 0 {
+		r.g.retract(r.Receipt, event.KindWithdrawn)
+		r.recorded = false
+		r.takeTicket()
+	}
 }
 
 // AtHand reports whether the read is recorded and has its content, so that Finish will not wait.
@@ -113,16 +147,19 @@ func (r *Reading) AtHand() bool {
 // record puts a read in the log.
 func (r *Reading) record(ctx context.Context, guess *partition.Head) {
 	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
-	r.note(answer.Result, err)
+	r.note(answer, err)
 }
 
-func (r *Reading) note(result sequencer.Result, err error) {
+func (r *Reading) note(answer consensus.Answer, err error) {
 	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
-	r.tried, r.result, r.err = true, result, err
-	r.replaceable, r.decided = result.Replaceable, result.Decided
-	if result.Status == sequencer.Shed {
+	r.tried, r.result, r.err = true, answer.Result, err
+	r.replaceable, r.decided = answer.Replaceable, answer.Decided
+	if answer.Status == sequencer.Shed {
 		r.err = errShed
 	}
+	// A version that stood before the read began, and still does, is that of any record in between.
+	unchanged := answer.Status == sequencer.Placed && answer.Version == r.guess && !r.read.Subject.Listing
+	r.doubtful = r.doubtful || answer.Resent && !unchanged && r.read.Ticket != 0
 }
 
 // A readOp is room to make a read's operation in.
@@ -138,7 +175,7 @@ type readOp struct {
 func (o *readOp) of(r *Reading, guess *partition.Head) *sequencer.Op {
 	if o.op = (sequencer.Op{}); guess != nil {
 		o.check = sequencer.Read{Check: sequencer.Check{Subject: r.shard, AsOf: guess.AsOf}, Version: guess.Version}
-		o.op.Read = &o.check
+		o.op.Read, r.guess = &o.check, guess.Version
 	}
 	if r.read.Ticket != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
@@ -182,6 +219,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	var r Reading
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
 	r.record(ctx, nil)
+	r.recall(ctx)
 	if err = r.err; err == nil {
 		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, r.result.Position)
 	}

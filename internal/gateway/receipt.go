@@ -22,10 +22,17 @@ type Receipt struct {
 // client. Only then does a fetch let its session write. It returns once the sequencer
 // would hear of that even if this node were killed, so the answer can be completed.
 func (g *Gateway) Announce(receipt Receipt) {
+	if g.account(receipt) {
+		g.Sequencer.AnnounceTogether()
+	}
+}
+
+// account puts a read in the ledger if it is a fetch, and reports whether it is.
+func (g *Gateway) account(receipt Receipt) bool {
 	if receipt.fetch {
 		g.Sequencer.Account(receipt.read.Ticket)
-		g.Sequencer.Announce()
 	}
+	return receipt.fetch
 }
 
 // Settle says whether the answer to a read reached its client. Only then does
@@ -47,8 +54,8 @@ func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 		g.Sequencer.Retract(receipt.op(kind), receipt.read.Ticket)
 	case receipt.recorded:
 		g.Sequencer.Post(receipt.op(kind))
-	case receipt.fetch:
-		g.Sequencer.Account(receipt.read.Ticket) // which leaves no gap in the ledger
+	default:
+		g.account(receipt) // which leaves no gap in the ledger
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/cluster"
-	"readgate/internal/consensus"
 	"readgate/internal/placement"
 	"readgate/internal/transport"
 )
@@ -33,7 +32,7 @@ type Config struct {
 
 	FS       vfs.FS
 	Dir      string
-	Notebook consensus.Notebook // or nil
+	Notebook []byte // memory for a consensus.Notebook, or nil
 	Network  transport.Network
 	Logger   *slog.Logger
 

@@ -56,12 +56,29 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 	})
 }
 
+// notebooks outlive the crashes of three nodes.
+type notebooks [3][consensus.NotebookBytes]byte
+
+func (n *notebooks) keep(cfg *node.Config) { cfg.Notebook = n[cfg.ID][:] }
+
+func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAndItsGatewayStaysAway(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: new(notebooks).keep}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		gateway, a, b := s.roles()
+		s.on(gateway, "agent get plan answer=lost => v1 1")
+		mend := s.lose(rpc.Raft, anyNode, anyNode)
+		time.Sleep(2 * hop) // the ledger arrives, and cannot be logged
+		s.Crash(s.all()...)
+		mend()
+		s.Restart(a)
+		s.Restart(b)
+		time.Sleep(10 * time.Second)
+		s.on(b, "agent put plan 2 => accepted v2")
+	})
+}
+
 func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledUntold(t *testing.T) {
-	notebooks := make([]byte, 3*consensus.NotebookBytes)
-	keep := func(cfg *node.Config) {
-		cfg.Notebook = notebooks[int(cfg.ID)*consensus.NotebookBytes:][:consensus.NotebookBytes]
-	}
-	play(t, nodetest.Options{Nodes: 3, Configure: keep}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3, Configure: new(notebooks).keep}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
 		_, gateway, _ := s.roles()
 		mend := s.lose(rpc.Ledger, gateway, anyNode)

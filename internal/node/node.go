@@ -103,12 +103,13 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
+	notebook := consensus.OpenNotebook(cfg.Notebook)
 	n.peer = consensus.NewPeer(consensus.Config{
-		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
+		Self: n.self, Seeds: cfg.Seeds, Log: n.log, Notebook: notebook, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
 		Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
-	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, cfg.Notebook)
+	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, notebook)
 	n.store, err = partition.Open(partition.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: partition.Budgets{

@@ -74,13 +74,27 @@ func TestReadRecordedWhileCommitIsInFlightIsNotRetired(t *testing.T) {
 	})
 }
 
+// A commit that overlaps the read is judged by its first record, so that is what it answers.
 func TestReadRecordedTwiceCountsOnlyAsAnswered(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		leader, a, _ := s.roles()
 		s.Run("owner put plan 1 => accepted v1")
 		mend := s.lose(rpc.Verdicts, leader, a)
 		read := s.begin(a, "agent get plan")
-		s.on(leader, "agent reads => plan:v1", "owner put plan 2 => accepted v2")
+		s.on(leader, "agent reads => plan:v1", "owner put plan 2 => accepted v2", "agent put out x => stale_read plan:v1>v2")
+		mend()
+		s.expect(read, "v1 1")
+		s.on(a, "agent reads => plan:v1", "agent get plan => v2 2", "agent reads => plan:v2", "agent put plan 3 => accepted v3")
+	})
+}
+
+func TestReadSentTwiceAndRecordedOnceAnswersThatRecord(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		mend := s.lose(rpc.Submission, a, leader)
+		read := s.begin(a, "agent get plan")
+		s.on(leader, "owner put plan 2 => accepted v2")
 		mend()
 		s.expect(read, "v2 2")
 		s.on(a, "agent reads => plan:v2", "agent put plan 3 => accepted v3")

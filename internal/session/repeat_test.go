@@ -8,14 +8,13 @@ import (
 	"readgate/internal/session"
 )
 
-// Its gateway may die before it settles the read.
-func TestAReadRecordedTwiceCountsOnlyAsItWasAnswered(t *testing.T) {
+func TestAReadRecordedTwiceCountsOnlyAsFirstRecorded(t *testing.T) {
 	var s session.State
 	header := &event.Header{MaxReads: 10}
 	read := &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, Ticket: 1}, Fetch: true}
 	s.Read(header, 2, 1, read)
 	s.Read(header, 4, 3, read)
-	if view, _ := s.View(4); len(view.Reads) != 1 || view.Reads[0].Version != 3 {
-		t.Errorf("the reads that count are %+v, want only version 3", view.Reads)
+	if view, _ := s.View(4); len(view.Reads) != 1 || view.Reads[0].Version != 1 {
+		t.Errorf("the reads that count are %+v, want only version 1", view.Reads)
 	}
 }

@@ -223,9 +223,9 @@ func (s *State) insert(r record) {
 	if from == to {
 		s.subjects++
 	}
-	// A read that is recorded again was not answered from its earlier record.
-	if i := slices.IndexFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }); i >= 0 && r.ticket != 0 {
-		s.records, to = slices.Delete(s.records, from+i, from+i+1), to-1
+	// A read is submitted again if its result is lost, and then answered from its first record.
+	if r.ticket != 0 && slices.ContainsFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
+		return
 	}
 	s.records = slices.Insert(s.records, to, r)
 	if to-from >= maxPerSubject {

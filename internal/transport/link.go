@@ -168,20 +168,22 @@ func (l *link) run() {
 	}
 }
 
-// gather lets more frames join the next write: those of senders that are about to run,
-// and on a paced lane all that come until the gap since the last write has passed.
+// gather lets more frames join the next write, unless it is urgent: those of senders that are
+// about to run, and on a paced lane all that come until the gap since the last write has passed.
 func (l *link) gather(wrote time.Time) {
 	left := time.Duration(l.net.gap.Load()) - time.Since(wrote)
 	l.mu.Lock()
-	urgent := l.flushed != nil
+	urgent := l.flushed != nil || l.to.lane == Control
 	l.mu.Unlock()
-	if l.to.lane != Query || left <= 0 || urgent {
+	switch {
+	case urgent:
+	case l.to.lane != Query || left <= 0:
 		runtime.Gosched()
-		return
-	}
-	select {
-	case <-l.wake: // with frames in the queue, only flush signals
-	case <-time.After(left):
+	default:
+		select {
+		case <-l.wake: // with frames in the queue, only flush signals
+		case <-time.After(left):
+		}
 	}
 }
 
