@@ -26,7 +26,7 @@ func (r *Receipt) Fields(c *wire.Codec) {
 }
 
 // A Read says that a session is about to be shown a subject. A gateway that
-// retries may record it twice; the receipt keeps the last.
+// retries may record it twice; the first counts.
 type Read struct {
 	Receipt
 	// Fetch is set for a GET or a listing's first page, and not for a HEAD or a

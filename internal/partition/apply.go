@@ -100,14 +100,13 @@ func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluste
 type scratch struct {
 	read     event.Read
 	decision event.Decision
-	revision Revision
+	revision event.Revision
 }
 
 func (r *replica) apply(h *event.Header, e *event.Event) {
 	switch b := &r.scratch; e.Kind {
 	case event.KindRevision:
-		if r.decode(e.Body, &b.revision.Revision) {
-			b.revision.WallMillis = h.WallMillis
+		if r.decode(e.Body, &b.revision) {
 			r.revise(h, e, &b.revision)
 		}
 	case event.KindTouch:
@@ -160,7 +159,7 @@ func (r *replica) applyToSession(h *event.Header, e *event.Event) {
 	}
 }
 
-func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
+func (r *replica) revise(h *event.Header, e *event.Event, rev *event.Revision) {
 	r.store.lastWrites.of(e.Owner).Store(uint64(e.Position))
 	old := r.head(e.Owner)
 	now := old
@@ -175,12 +174,12 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *Revision) {
 	}
 	if rev.Form == event.Staged {
 		now.staged, now.blob, now.bytes = true, rev.Blob, int64(rev.Bytes)
-		if !r.store.blobs.Has(rev.Blob) {
+		if r.store.orphans.clear(rev.Blob); !r.store.blobs.Has(rev.Blob) {
 			r.miss(missingBlob{rev.Blob, e.Position, time.Now()})
 		}
 	}
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
-	stored := now.extend(e.Position, rev)
+	stored := now.extend(e.Position, h.WallMillis, e.Body)
 	r.linkBytes += now.linkBytes() - old.linkBytes()
 	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
 	r.set(r.revisionKey(e.Owner, e.Position), stored)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"readgate"
@@ -87,10 +88,11 @@ type link struct {
 	from, to int32 // in cached; equal if it is not there
 }
 
-// extend adds a revision to the chain, and returns its encoding.
-func (ch *chain) extend(version readgate.Position, rev *Revision) []byte {
-	from := len(ch.cached)
-	ch.cached = append(ch.cached, wire.Marshal(rev)...)
+// extend adds an encoded event.Revision to the chain, and returns it as an encoded Revision.
+func (ch *chain) extend(version readgate.Position, wallMillis int64, revision []byte) []byte {
+	from, c := len(ch.cached), wire.Writer(slices.Grow(ch.cached, binary.MaxVarintLen64+len(revision)))
+	wire.Int(&c, &wallMillis)
+	ch.cached = append(c.Buffer(), revision...)
 	ch.links = append(ch.links, link{version, int32(from), int32(len(ch.cached))})
 	return ch.cached[from:]
 }

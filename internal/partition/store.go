@@ -125,6 +125,7 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{Config: cfg, stop: func() {}, lastWrites: newLastWrites(cfg.MemoryBytes)}
+	s.orphans.suspects = map[blob.ID]struct{}{}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
 		return nil, err

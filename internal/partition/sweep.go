@@ -19,18 +19,28 @@ const (
 	sweepBlobs   = 4000 // in each pass
 )
 
-// orphans lists the blobs that perhaps no revision names. Each blob is on it once
-// after it is stored, and again whenever revisions have gone wholesale.
+// orphans lists the blobs that perhaps no revision names. Each blob is on it from when
+// it is stored until one does, and again whenever revisions have gone wholesale.
 type orphans struct {
-	mu    sync.Mutex
-	queue []blob.ID
-	all   bool // every blob is to be queued
+	mu       sync.Mutex
+	suspects map[blob.ID]struct{}
+	queue    []blob.ID // the suspects, and some that have been cleared
+	// Once all is set every blob is queued, and those, the first unchecked, count as suspects.
+	all       bool
+	unchecked int
 }
 
-func (o *orphans) suspect(ids ...blob.ID) {
+func (o *orphans) suspect(id blob.ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.queue = append(o.queue, ids...)
+	o.queue, o.suspects[id] = append(o.queue, id), struct{}{}
+}
+
+// clear spares the sweep a search of the database for a blob that a revision names.
+func (o *orphans) clear(id blob.ID) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.suspects, id)
 }
 
 func (o *orphans) suspectAll() {
@@ -40,19 +50,22 @@ func (o *orphans) suspectAll() {
 }
 
 // take returns some blobs that were born before a log time.
-func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) []blob.ID {
+func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) (taken []blob.ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.all && (len(o.queue) == 0 || o.queue[0].Born >= bornBefore) {
 		o.all, o.queue = false, blobs.IDs()
+		clear(o.suspects)
 		slices.SortFunc(o.queue, func(a, b blob.ID) int { return int(a.Born - b.Born) })
+		o.unchecked = len(o.queue)
 	}
-	n := 0
-	for n < min(len(o.queue), sweepBlobs) && o.queue[n].Born < bornBefore {
-		n++
+	for n := 0; n < sweepBlobs && len(o.queue) > 0 && o.queue[0].Born < bornBefore; n++ {
+		if _, suspected := o.suspects[o.queue[0]]; suspected || o.unchecked > 0 {
+			taken = append(taken, o.queue[0])
+		}
+		delete(o.suspects, o.queue[0])
+		o.queue, o.unchecked = o.queue[1:], max(0, o.unchecked-1)
 	}
-	taken := o.queue[:n:n]
-	o.queue = o.queue[n:]
 	return taken
 }
 
