@@ -73,11 +73,8 @@ func newBodies(partitions *partition.Store, budgetBytes int64) *bodies {
 
 // version returns a given version of a shard, or partition.ErrGone.
 func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
-	if version == 0 {
-		return new(document), nil
-	}
-	have := b.cached(shard)
-	if have != nil && have.Version == version {
+	have, done := b.nearest(shard, version)
+	if done {
 		return have, nil
 	}
 	// When a shard that everyone reads changes, one of them fetches it.
@@ -101,14 +98,20 @@ func (b *bodies) cached(shard readgate.ID) *document {
 	return doc
 }
 
+// nearest returns the version of a shard that is at hand, if any, and whether it is the one wanted.
+func (b *bodies) nearest(shard readgate.ID, wanted readgate.Position) (have *document, done bool) {
+	if wanted == 0 {
+		return new(document), true
+	}
+	have = b.cached(shard)
+	return have, have.versionOrNone() == wanted
+}
+
 // versionHere is version without another node's help. It returns nil if that is not enough.
 func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *document {
-	have := b.cached(shard)
-	if have != nil && have.Version == version {
+	have, done := b.nearest(shard, version)
+	if done {
 		return have
-	}
-	if version == 0 {
-		return new(document)
 	}
 	parts, err := b.partitions.LocalContent(partition.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version})
 	if err != nil {

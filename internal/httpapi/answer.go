@@ -88,7 +88,7 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 // answer may stall, that waits until only its last byte is left.
 func (x *exchange) complete(head []byte, body delta.Body) {
 	if x.caller.Unsettled() && !x.batched {
-		if content, _ := body.Flat(); len(content) > 0 && x.conn.mayStall(len(content)) { // only a batch sends pieces
+		if content, _ := body.Flat(); len(content) > 0 && socket.MayStall(x.conn.socket, len(content)) { // only a batch sends pieces
 			x.transmit(head, delta.Whole(content[:len(content)-1]))
 			head, body = nil, delta.Whole(content[len(content)-1:])
 		}

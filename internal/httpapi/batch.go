@@ -44,8 +44,8 @@ type fetch struct {
 
 func newBatch(s *Server) *batch {
 	b := &batch{server: s, x: newExchange(s), fetches: make([]fetch, 0, maxBatch)}
-	if g, ok := s.cfg.Gateway.(*gateway.Gateway); ok {
-		b.reads = g.NewBatch()
+	if s.batcher != nil {
+		b.reads = s.batcher.NewBatch()
 	}
 	return b
 }
@@ -124,7 +124,7 @@ func (b *batch) announce() {
 		if f.reading.AtHand() {
 			f.finish()
 		}
-		if !f.finished || f.conn.mayStall(f.reading.Body().Len()) || f.conn.hungUp() {
+		if !f.finished || socket.MayStall(f.conn.socket, f.reading.Body().Len()) || f.conn.hungUp() {
 			b.detach(f)
 		} else {
 			b.readings = append(b.readings, &f.reading)
@@ -154,20 +154,24 @@ func (b *batch) answer() {
 	}
 }
 
-// detach gives a fetch a goroutine of its own, for whatever steps it has left.
+// detach gives a fetch a goroutine of its own.
 func (b *batch) detach(f *fetch) {
-	s, own := b.server, *f
+	own := *f
 	*f, own.batched = fetch{}, false
-	go func() {
-		x := s.exchanges.Get().(*exchange)
-		defer s.exchanges.Put(x)
-		if x.request = &own.request; own.unsent != nil {
-			x.transmit(own.unsent, delta.Body{})
-		} else {
-			x.answerFetch(&own)
-		}
-		x.leave(&own)
-	}()
+	b.server.workers.run(&own)
+}
+
+// serve takes a detached fetch through the steps that it has left.
+func (f *fetch) serve() {
+	s := f.conn.server
+	x := s.exchanges.Get().(*exchange)
+	defer s.exchanges.Put(x)
+	if x.request = &f.request; f.unsent != nil {
+		x.transmit(f.unsent, delta.Body{})
+	} else {
+		x.answerFetch(f)
+	}
+	x.leave(f)
 }
 
 func (f *fetch) finish() {
@@ -194,11 +198,8 @@ func (x *exchange) leave(f *fetch) {
 	x.request = &f.request
 	c, keep := f.conn, x.conclude()
 	f.clear()
-	if x.request = &x.own; keep && c.rest() {
-		c.paced.Park(c)
-	} else {
-		c.end()
-	}
+	x.request = &x.own
+	c.park(keep)
 }
 
 func (f *fetch) clear() {

@@ -73,8 +73,8 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
 
 // start sees to a new connection, and does not wait.
 func (c *conn) start() {
-	if c.paced != nil && c.rest() {
-		c.paced.Park(c)
+	if c.paced != nil {
+		c.park(true)
 		return
 	}
 	go func() {
@@ -90,15 +90,24 @@ func (c *conn) start() {
 func (c *conn) serve() {
 	for {
 		x := c.server.exchanges.Get().(*exchange)
-		keep := x.serve(c) && c.rest()
-		if c.server.exchanges.Put(x); keep && c.paced != nil {
-			c.paced.Park(c)
+		keep := x.serve(c)
+		if c.server.exchanges.Put(x); c.paced != nil {
+			c.park(keep)
 			return
 		}
-		if !keep || c.receive() != nil {
+		if !keep || !c.rest() || c.receive() != nil {
 			c.end()
 			return
 		}
+	}
+}
+
+// park leaves a paced connection to wait for its next request, if it may have one, and else ends it.
+func (c *conn) park(keep bool) {
+	if keep && c.rest() {
+		c.paced.Park(c)
+	} else {
+		c.end()
 	}
 }
 
@@ -172,11 +181,6 @@ func (c *conn) send(parts [][]byte) error {
 		return c.corked.send(c.stream, parts)
 	}
 	return socket.WriteAll(c.stream, parts)
-}
-
-// mayStall reports whether a write of some size could have to wait for the client.
-func (c *conn) mayStall(bytes int) bool {
-	return bytes > socket.MaxUnsentBytes || socket.Stalled(c.socket)
 }
 
 // linger lets a refused client finish sending. Closing with its bytes unread

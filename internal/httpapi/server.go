@@ -91,6 +91,7 @@ func (c *Config) FitTo(memoryBytes int64) {
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
 	cfg       Config
+	batcher   *gateway.Gateway // cfg.Gateway, if it can take reads in batches
 	tokens    *access.Store
 	anyone    *access.Grant // of a request that needs no token
 	admin     *http.ServeMux
@@ -136,6 +137,7 @@ func New(cfg Config) *Server {
 		bodyBytes: budget{limit: int64(cmp.Or(cfg.MaxBodyBytes, DefaultMaxBodyBytes))},
 		conns:     make(map[*conn]struct{}),
 	}
+	s.batcher, _ = cfg.Gateway.(*gateway.Gateway)
 	s.exchanges.New = func() any { return newExchange(s) }
 	s.batches.New = func() any { return newBatch(s) }
 	s.streams, s.drain = context.WithCancel(context.Background())
@@ -181,10 +183,10 @@ func (s *Server) Serve(ln net.Listener) error {
 // pause returns how long requests may wait to be read together: as long as they
 // would then have waited to be sent to the sequencer.
 func (s *Server) pause() time.Duration {
-	if g, ok := s.cfg.Gateway.(*gateway.Gateway); ok {
-		return g.Sequencer.Pause()
+	if s.batcher == nil {
+		return 0
 	}
-	return 0
+	return s.batcher.Sequencer.Pause()
 }
 
 func (s *Server) admit(c *conn) bool {

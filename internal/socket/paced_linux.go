@@ -42,13 +42,22 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 type pacedListener struct {
 	descriptor
 	addr net.Addr
+	busy bool // it has accepted a connection since it last waited
 }
 
 func (l *pacedListener) Addr() net.Addr { return l.addr }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
 	c := &pacedConn{local: l.addr}
-	if err := l.do(&l.in, func(fd int) syscall.Errno { return l.accept(fd, c) }); err != nil {
+	accept := func(fd int) syscall.Errno { return l.accept(fd, c) }
+	err := l.try(&l.in, accept)
+	if errors.Is(err, ErrWouldWait) {
+		if l.busy { // those connections have waited for one poll already, and mostly have a request by now
+			l.poller.hurry()
+		}
+		err = l.do(&l.in, accept)
+	}
+	if l.busy = err == nil; err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -57,9 +66,8 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if err == nil {
-		// These fail only if the next read will too. A multipath listener would not pass them on.
+		// This fails only if the next read will too. A multipath listener would not pass it on.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
 		c.in.exhausted = true // anything that has come already makes an event
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
 	}
@@ -71,6 +79,8 @@ type pacedConn struct {
 	descriptor
 	local net.Addr
 	peer  unix.Sockaddr
+	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
+	unsentAtMost int
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -96,6 +106,9 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 }
 
 func (c *pacedConn) send(parts [][]byte) error {
+	for _, part := range parts {
+		c.unsentAtMost += len(part)
+	}
 	return c.do(&c.out, func(fd int) syscall.Errno { return writeAll(uintptr(fd), parts) })
 }
 
@@ -107,11 +120,15 @@ func (c *pacedConn) hasHungUp() bool {
 	return c.hungUp.Load()
 }
 
-func (c *pacedConn) stalled() bool {
+func (c *pacedConn) stalled(bytes int) bool {
+	if c.unsentAtMost+bytes <= MaxUnsentBytes {
+		return false
+	}
 	var unsentBytes int32
 	_ = c.Control(func(fd uintptr) { // if it is closed, the next write fails
 		_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&unsentBytes)))
 	})
+	c.unsentAtMost = int(unsentBytes)
 	return unsentBytes > 0
 }
 

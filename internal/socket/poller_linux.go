@@ -98,6 +98,14 @@ func (p *poller) beat(mayPause bool) bool {
 	return p.pausing
 }
 
+// hurry polls, and hands over what is ready without waiting for the next beat.
+func (p *poller) hurry() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.poll()
+	p.handOver()
+}
+
 // refresh polls, unless that has been done within maxAge.
 func (p *poller) refresh(maxAge time.Duration) {
 	if time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {

@@ -21,12 +21,11 @@ func HangUpProbe(c net.Conn) (hungUp func() bool) {
 // Readable reports whether a read of c would return at once. It may be called from any goroutine.
 func Readable(c net.Conn) bool { return pending(c, unix.POLLIN) }
 
-// Stalled reports whether c is known to have bytes that the other side has yet to make room for.
-func Stalled(c net.Conn) bool {
-	if paced, ok := c.(interface{ stalled() bool }); ok {
-		return paced.stalled()
-	}
-	return false
+// MayStall reports whether a write of some size could have to wait for the other side:
+// it is large, or is known to follow bytes that are still unsent. It is for c's writer.
+func MayStall(c net.Conn, bytes int) bool {
+	paced, ok := c.(interface{ stalled(bytes int) bool })
+	return bytes > MaxUnsentBytes || ok && paced.stalled(bytes)
 }
 
 type controller interface {

@@ -11,16 +11,10 @@ import (
 // the other side has shown any interest in them.
 const MaxUnsentBytes = 64 << 10
 
-// LimitUnsent holds c to MaxUnsentBytes. A paced connection is held to it already.
+// LimitUnsent holds c to MaxUnsentBytes, if it is a socket.
 func LimitUnsent(c net.Conn) {
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
-		return
-	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		// These fail only if the next write will too.
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
-		})
-	}
+	// These fail only if the next write will too.
+	_ = control(c, func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
+	})
 }
