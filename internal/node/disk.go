@@ -20,7 +20,7 @@ import (
 )
 
 // diskFormat is the version of everything in a node's directory. Format 2 added
-// ledgers to the log, and format 3 moved the log out of Pebble; see openLog.
+// ledgers to the log, and format 3 moved the log out of Pebble; see upgradeLog.
 const diskFormat = 3
 
 // What a node's directory holds, besides the stores.
@@ -103,26 +103,46 @@ func claim(files vfs.FS, dir string, want label) error {
 	}
 }
 
-// openLog opens the log in a node's directory, having upgraded it if need be.
+// openLog opens the log in a node's directory.
 func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
+	if err := upgradeLog(env, cacheBytes); err != nil {
+		return nil, err
+	}
+	log, err := raftlog.Open(env.In(logDir), cacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	if damaged := env.In(setAsideDir).In(logDir); len(log.Remembered()) == 0 && exists(env.FS, damaged.Dir) {
+		if err := log.Salvage(damaged); err != nil {
+			env.Logger.Warn("cannot read the log that was set aside", "error", err)
+		}
+	}
+	return log, nil
+}
+
+// upgradeLog replaces a log in an older format. A crash leaves one or the other.
+func upgradeLog(env pebbledb.Env, cacheBytes int) error {
 	old, copied := env.In(oldLogDir), env.In(oldLogDir+".copied").Dir
-	if _, err := env.FS.Stat(old.Dir); err == nil {
-		if err := raftlog.Upgrade(old, env.In(logDir), cacheBytes); err != nil {
-			return nil, err
+	_, err := env.FS.Stat(old.Dir)
+	if err == nil {
+		if err = raftlog.Upgrade(old, env.In(logDir), cacheBytes); err == nil {
+			err = env.FS.Rename(old.Dir, copied)
 		}
-		if err := env.FS.Rename(old.Dir, copied); err != nil {
-			return nil, err
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
-	if err := syncDir(env.FS, env.Dir); err != nil {
-		return nil, err
+	if err == nil {
+		err = syncDir(env.FS, env.Dir)
 	}
-	if err := env.FS.RemoveAll(copied); err != nil {
-		return nil, err
+	if err != nil {
+		return err
 	}
-	return raftlog.Open(env.In(logDir), cacheBytes)
+	return env.FS.RemoveAll(copied)
+}
+
+func exists(files vfs.FS, path string) bool {
+	_, err := files.Stat(path)
+	return err == nil
 }
 
 // writeFile makes a file durably, whole or not at all, and its directory if need be.

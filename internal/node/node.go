@@ -90,7 +90,7 @@ func open(cfg Config) (*Node, error) {
 }
 
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
-	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg, path) {
+	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg.FS, path) {
 		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
 	}
 	n = &Node{
@@ -128,11 +128,6 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Turns: turns.NewClient(n.endpoint, n.directory), NoTurns: cfg.NoTurns,
 	})
 	return n, nil
-}
-
-func exists(cfg Config, path string) bool {
-	_, err := cfg.FS.Stat(path)
-	return err == nil
 }
 
 // fail cuts the node off at once, so that nothing it does next is heard of.

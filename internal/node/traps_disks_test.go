@@ -299,3 +299,26 @@ func TestOldDisksOnEveryFormerVoterWaitForALaterOne(t *testing.T) {
 		s.on(leader, "auditor get plan => unavailable")
 	})
 }
+
+// Every disk is faulty, so the commit is lost. But that must not go unnoticed.
+func TestDamagedNodeStillKnowsOldDisks(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, b := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		oldA, oldB := s.copyOfDisk(a), s.copyOfDisk(b)
+		s.Run("sleep 1s \n owner put plan 2 => accepted v2 \n sleep 1s")
+		s.Crash(s.all()...)
+		s.Disks[a], s.Disks[b] = oldA, oldB
+		label, err := s.Disks[leader].Create("/data/node.json", vfs.WriteCategoryUnspecified)
+		if err != nil || label.Close() != nil {
+			s.t.Fatal("cannot damage the label:", err)
+		}
+		for _, i := range s.all() {
+			s.Restart(i)
+		}
+		s.Run("sleep 10s")
+		for _, i := range s.all() {
+			s.on(i, "auditor get plan => unavailable")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -102,6 +103,19 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 		slots = append(slots, found[index])
 	}
 	return pb.EnsureSnapshot(snapshot), slots, nil
+}
+
+// lastMeta returns the meta of the last record that is intact, whatever else is not.
+func (r *records) lastMeta() meta {
+	ids := r.blobs.IDs()
+	slices.SortFunc(ids, func(a, b blob.ID) int { return cmp.Compare(b.Nonce, a.Nonce) })
+	for _, id := range ids {
+		m := newMeta()
+		if record, err := r.read(id.Nonce); err == nil && wire.Unmarshal(record.GetContext(), &m) == nil {
+			return m
+		}
+	}
+	return newMeta()
 }
 
 func reach(record *pb.Message) (index uint64) {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"readgate/internal/cluster"
+	"readgate/internal/pebbledb"
 )
 
 // Standing returns how far the log has come.
@@ -76,6 +77,19 @@ func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
 	if l.meta.peers[peer].Before(mark) {
 		l.meta.peers[peer] = mark
 	}
+}
+
+// Salvage remembers what a log that was given up as damaged knew of its peers' disks.
+// This node may be the only one that can tell them that theirs are old.
+func (l *Log) Salvage(damaged pebbledb.Env) error {
+	r, err := openRecords(damaged, segmentBytes(l.cacheBytes))
+	if err != nil {
+		return err
+	}
+	for peer, mark := range r.lastMeta().peers {
+		l.Remember(peer, mark)
+	}
+	return r.close()
 }
 
 // Remembered returns the furthest that each peer's disk has been.

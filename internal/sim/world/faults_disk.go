@@ -120,14 +120,6 @@ func (h *host) rewind() {
 
 // disaster takes the data of all hosts but the leader, which is outside the promises.
 func (w *world) disaster() {
-	for _, h := range w.hosts {
-		if h.tainted { // it may be the leader, whose disk is to be the one that is sound
-			h.powerOff()
-			h.wipe()
-			h.start()
-			w.heal()
-		}
-	}
 	w.reach("fault: most disks lost")
 	leader := w.hosts[0].status().Leader
 	for _, h := range w.hosts {
