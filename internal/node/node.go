@@ -41,7 +41,8 @@ type Node struct {
 	failing  atomic.Bool
 	failed   chan error
 	broken   chan error // is also told, unless the fault is the files'
-	closing  chan struct{}
+	// Close closes these, at its start and at its end.
+	stopping, stopped chan struct{}
 }
 
 // Start opens the node's directory and starts it. It does not wait for the
@@ -97,9 +98,9 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		cfg:       cfg,
 		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(), endpoint: rpc.New(cfg.Address, cfg.Network),
-		failed: make(chan error, 1), broken: broken, closing: make(chan struct{}),
+		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopped: n.closing}
+	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopping: n.stopping, Stopped: n.stopped}
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
@@ -206,15 +207,15 @@ func (n *Node) HandOver(ctx context.Context) error {
 // Close stops the node and closes its network. No request may be in progress.
 // Like Start, it gives up on a disk that fails meanwhile.
 func (n *Node) Close() error {
-	if n.failing.Load() {
-		close(n.closing) // which frees the goroutines that met the failure
+	if close(n.stopping); n.failing.Load() {
+		close(n.stopped) // which frees the goroutines that met the failure
 		return n.stop()
 	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- n.stop() }()
 	select {
 	case err := <-stopped:
-		close(n.closing)
+		close(n.stopped)
 		return err
 	case err := <-n.broken:
 		return err

@@ -51,6 +51,9 @@ func (r *replica) postpone(h *event.Header, e *event.Event) {
 	if b.bytes() > min(maxBacklogBytes, r.store.MemoryBytes/backlogShare/cluster.MaxPartitions) {
 		r.catchUpAll()
 	}
+	if e.Kind == event.KindDecision {
+		r.known.add(decisionOf(e.Owner))
+	}
 	newest, from := &b.newest[bucketOf(e.Owner)], uint32(len(b.bodies))
 	b.bodies = append(b.bodies, e.Body...)
 	b.entries = append(b.entries, deferred{
@@ -78,6 +81,13 @@ func (r *replica) catchUp(bucket uint8) {
 			&event.Header{Stamp: cluster.Stamp{Time: d.time}, Barrier: d.barrier, MaxReads: d.maxReads, Restored: d.restored},
 			&event.Event{Kind: d.kind, Owner: d.owner, Position: d.position, Version: d.version, Body: b.bodies[d.from:d.to]},
 		)
+	}
+}
+
+// catchUpGently applies the backlog a bucket at a time, and lets others have the lock in between.
+func (r *replica) catchUpGently() {
+	for bucket := range len(r.backlog.newest) {
+		_ = r.with(func() { r.catchUp(uint8(bucket)) }) // a failure of the disk has been reported
 	}
 }
 

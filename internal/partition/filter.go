@@ -35,6 +35,12 @@ func (f *filter) mayHave(id readgate.ID) bool {
 	return !f.complete || *word&mask == mask
 }
 
+// decisionOf returns what stands in a filter for a session's having had a decision.
+func decisionOf(session readgate.ID) readgate.ID {
+	binary.LittleEndian.PutUint32(session[4:], ^binary.LittleEndian.Uint32(session[4:]))
+	return session
+}
+
 // fillFilter completes a replica's filter, unless that has been done. The replica
 // serves meanwhile. It reads one snapshot, so no ID can slip from one table to another.
 func (s *Store) fillFilter(r *replica) error {

@@ -57,6 +57,7 @@ func (s *Store) keep(ctx context.Context) {
 
 // checkpoint returns the index that the replica's checkpoint reaches, or 0 if it has gone.
 func (s *Store) checkpoint(r *replica) uint64 {
+	r.catchUpGently()
 	s.applying.Lock()
 	defer s.applying.Unlock()
 	index, _ := r.checkpoint() // a failure of the disk has been reported

@@ -55,7 +55,7 @@ type replica struct {
 	nameLog    nameLog
 	dirtyHeads map[readgate.ID]struct{}
 	missing    map[readgate.ID]missingBlob // by shard
-	known      filter                      // of the sessions and keys that it has
+	known      filter                      // of the sessions and keys that it has, and of decisions in this life
 	err        error                       // the first failure of the disk; the node is stopping
 }
 

@@ -58,7 +58,9 @@ func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readg
 	if r == nil || r.position.Load() < uint64(decided) || r.lock() != nil {
 		return false
 	}
-	alone := r.session(session, false).Alone(receipt)
+	// A session that is not on disk, and has had no decision, need not be looked at.
+	isNew := !r.known.mayHave(session) && !r.known.mayHave(decisionOf(session))
+	alone := isNew || r.session(session, false).Alone(receipt)
 	return r.unlock() == nil && alone
 }
 

@@ -32,6 +32,8 @@ type Env struct {
 	// goroutine that meets one calls Fatal and then blocks until Stopped closes.
 	Fatal   func(error)
 	Stopped <-chan struct{}
+	// Once Stopping closes, housekeeping no longer spares the disk.
+	Stopping <-chan struct{}
 }
 
 // In returns the environment for a subdirectory.
@@ -42,10 +44,8 @@ func (e Env) In(name string) Env {
 
 // Open opens the database in env.Dir, creating it if need be.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = markersLast{env.FS}, logger{env}
+	options.FS, options.Logger = gentle{markersLast{env.FS}, env.Stopping}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
-	// Where deleting a file discards its blocks, many at once hold up every sync on the disk.
-	options.TargetByteDeletionRate, options.FreeSpaceThresholdBytes = 16<<20, 1<<30
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
 			env.Fatal(Classify(err))

@@ -18,6 +18,8 @@ import (
 const (
 	// maxPerSubject bounds the records of one subject.
 	maxPerSubject = 8
+	// usualRecords is the room that a new session starts with.
+	usualRecords = 8
 	// keepEnded is how long, in log time, a view can still be taken from before a
 	// record ended. A gateway asks within a round trip or two.
 	keepEnded = time.Second
@@ -226,6 +228,9 @@ func (s *State) insert(r record) {
 	// A read is submitted again if its result is lost, and then answered from its first record.
 	if r.ticket != 0 && slices.ContainsFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
 		return
+	}
+	if s.records == nil {
+		s.records = make([]record, 0, usualRecords)
 	}
 	s.records = slices.Insert(s.records, to, r)
 	if to-from >= maxPerSubject {
