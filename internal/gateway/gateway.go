@@ -37,7 +37,8 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	bodies *bodies
+	bodies    *bodies
+	lastSteps lastSteps
 }
 
 // New returns a gateway.
