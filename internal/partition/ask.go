@@ -3,8 +3,6 @@ package partition
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"readgate"
@@ -22,10 +20,7 @@ const (
 )
 
 const (
-	// hedgeAfter is how long one replica has before the next is asked too, so a
-	// stalled one costs this much until the leader reports it silent.
-	hedgeAfter = 30 * time.Millisecond
-	// roundPatience is how long all of them have before they are asked afresh.
+	// roundPatience is how long all replicas have before they are asked afresh.
 	roundPatience = 500 * time.Millisecond
 	retryAfter    = 5 * time.Millisecond
 )
@@ -41,7 +36,7 @@ func (s *Store) replica(ctx context.Context, partition int, atLeast readgate.Pos
 		return nil, ErrBehind
 	}
 	if r.position.Load() < uint64(atLeast) {
-		if s.applied.Await(ctx, uint64(atLeast), hedgeAfter); r.position.Load() < uint64(atLeast) {
+		if s.applied.Await(ctx, uint64(atLeast), minHedge); r.position.Load() < uint64(atLeast) {
 			return nil, ErrBehind
 		}
 	}
@@ -120,6 +115,7 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 	sources := s.sources(partition, true)
 	replies, calls := make(chan rpc.Reply, len(sources)), make([]uint64, 0, len(sources))
 	defer func() { s.RPC.Forget(calls...) }()
+	began, hedgeAfter := time.Now(), s.peers.hedgeAfter()
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
 	failure, asked := error(ErrNotHere), time.Time{}
@@ -132,6 +128,11 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 		case reply := <-replies:
 			err := reply.Into(answer)
 			if err == nil {
+				if reply.From == sources[0] {
+					s.peers.answered(time.Since(began))
+				} else {
+					s.peers.failed(sources[0])
+				}
 				return nil
 			}
 			if failed++; !errors.Is(failure, ErrGone) {
@@ -147,26 +148,6 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 		}
 	}
 	return failure
-}
-
-// sources returns the addresses of a partition's other replicas that the leader
-// is hearing from. They are in random order, or, if steady, in one that depends only
-// on the nodes. Placement puts many partitions on the same nodes, so each node then
-// asks few others, and its calls share packets.
-func (s *Store) sources(partition int, steady bool) []string {
-	m := s.Directory.Map()
-	replicas := slices.Sorted(slices.Values(m.Partitions[partition].Replicas))
-	first := int(s.Self.ID)
-	if !steady {
-		first = rand.IntN(len(replicas))
-	}
-	addresses := make([]string, 0, len(replicas))
-	for i := range replicas {
-		if id := replicas[(first+i)%len(replicas)]; id != s.Self.ID && !slices.Contains(s.Peer.Silent(), id) {
-			addresses = append(addresses, m.Node(id).Address)
-		}
-	}
-	return addresses
 }
 
 func (s *Store) serveQueries() {

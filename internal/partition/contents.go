@@ -9,12 +9,8 @@ import (
 	"readgate/internal/wire"
 )
 
-const (
-	// contentsPatience is how long a stalled node can hold up the reads that wait for Contents.
-	contentsPatience = 2 * hedgeAfter
-	// maxContentsBytes is the size past which an answer leaves out the remaining shards.
-	maxContentsBytes = 1 << 20
-)
+// maxContentsBytes is the size past which an answer leaves out the remaining shards.
+const maxContentsBytes = 1 << 20
 
 // Source returns the node to ask about a shard, unless this one has a replica or none is up.
 func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
@@ -33,7 +29,9 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 // and its result is nil for each request that the node could not answer at once.
 func (s *Store) Contents(ctx context.Context, source string, requests []ContentRequest) []*Content {
 	var answer contents
-	if s.RPC.Call(ctx, contentsPatience, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
+	patience := 2 * s.peers.hedgeAfter() // for which a stalled node can hold up the reads
+	if s.RPC.Call(ctx, patience, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
+		s.peers.failed(source)
 		return make([]*Content, len(requests))
 	}
 	for _, t := range answer {

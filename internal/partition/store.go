@@ -76,6 +76,7 @@ type Store struct {
 	appliedBytes atomic.Int64
 
 	lastWrites lastWrites
+	peers      peers
 
 	copies  copies
 	orphans orphans
