@@ -42,6 +42,11 @@ type replica struct {
 	// keySearch numbers the last search for old outcomes. Store.tidyAll owns it.
 	keySearch int64
 
+	// recalled is set once its revisions have been read into memory. Store.recallAll owns it.
+	recalled bool
+	// readers counts those that are using the database without mu.
+	readers sync.WaitGroup
+
 	mu sync.Mutex
 	// Store.applying, and not mu, guards at.index and at.stamp.
 	at         checkpoint
@@ -306,19 +311,41 @@ func (r *replica) evict() {
 
 // revision reads one version of a shard whose head is h, and reports whether it is kept.
 func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
+	return r.cachedRevision(h, version, into) || r.get(r.revisionKey(shard, version), into)
+}
+
+func (r *replica) cachedRevision(h *head, version readgate.Position, into *Revision) bool {
 	for _, l := range slices.Backward(h.links) {
 		if l.version == version && l.from < l.to {
 			return r.decode(h.cached[l.from:l.to], into)
 		}
 	}
-	return r.get(r.revisionKey(shard, version), into)
+	return false
+}
+
+// storedRevision reads a version that is not with its head. The caller does not hold mu.
+//
+// Just after a start that is every version, and each may take the disk. Under mu they would
+// hold up the log for all partitions. A revision never changes, so the database can be
+// read without it; only one that is not found there may be waiting for a checkpoint.
+func (r *replica) storedRevision(shard readgate.ID, version readgate.Position, into *Revision) (kept bool, err error) {
+	if err := r.with(func() { r.readers.Add(1) }); err != nil {
+		return false, err
+	}
+	key := r.revisionKey(shard, version)
+	value, kept, err := pebbledb.Get(r.store.db, key)
+	if r.readers.Done(); kept && err == nil && wire.Unmarshal(value, into) == nil {
+		return true, nil
+	}
+	err = r.with(func() { kept = r.get(key, into) }) // which also reports any failure
+	return kept && err == nil, err
 }
 
 // close makes the replica unusable.
 func (r *replica) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.batch != nil {
+	if r.readers.Wait(); r.batch != nil {
 		r.check(errors.Join(r.batch.Close(), r.fresh.Close()))
 	}
 	r.batch, r.sessions, r.heads, r.backlog = nil, nil, nil, backlog{}

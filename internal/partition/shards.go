@@ -151,22 +151,36 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 
 func (q *contentQuery) answer(r *replica) (*Content, error) {
 	t, rev, found := new(Content), new(Revision), true
+	var version readgate.Position
+	// walk goes back to the version that the gateway has or to the start of the chain,
+	// for as long as read finds the next.
+	walk := func(read func() bool) {
+		for ; version != q.Have && version != 0 && !t.Whole; version = rev.Base {
+			if found = read(); !found {
+				return
+			}
+			if version == t.Version {
+				t.Revision, t.Revision.Data = *rev, nil
+			}
+			if t.Whole = rev.Form != event.Delta; !t.Whole {
+				t.Deltas = append(t.Deltas, rev.Data)
+			}
+		}
+	}
 	err := r.with(func() {
 		h := r.head(q.Shard)
 		if t.Version, t.AsOf = q.Want, q.Want; q.Want == 0 || q.Want == h.version {
 			t.Version, t.AsOf = h.version, r.asOf(h.version)
 		}
-		// Walk back to the version that the gateway has, or to the start of the chain.
-		for version := t.Version; version != q.Have && version != 0; version = rev.Base {
-			if found = r.revision(q.Shard, &h, version, rev); version == t.Version {
-				t.Revision, t.Revision.Data = *rev, nil
-			}
-			if t.Whole = rev.Form != event.Delta; t.Whole || !found {
-				break
-			}
-			t.Deltas = append(t.Deltas, rev.Data)
-		}
+		version = t.Version
+		walk(func() bool { return r.cachedRevision(&h, version, rev) })
 	})
+	if err == nil && !found {
+		walk(func() (kept bool) {
+			kept, err = r.storedRevision(q.Shard, version, rev)
+			return kept
+		})
+	}
 	slices.Reverse(t.Deltas)
 	switch {
 	case err != nil:

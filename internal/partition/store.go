@@ -159,7 +159,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) Start() {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	for _, work := range []func(context.Context){s.follow, s.keep, s.tidyAll, s.place, s.repair, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.tidyAll, s.recallAll, s.place, s.repair, s.sweep} {
 		s.workers.Go(func() { work(ctx) })
 	}
 }
