@@ -19,6 +19,9 @@ const (
 	// the same however little it carries; see paceAfter.
 	pacePerOp, pacePerCommit         = 100 * time.Microsecond, 500 * time.Microsecond
 	minPace, maxPaceOfReads, maxPace = time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond
+	// A leader that has served no agent for agentsGoneAfter has the cores for more rounds.
+	// Gateways keep their pace, so they send no more than before.
+	paceWithoutAgents, agentsGoneAfter = 2 * time.Millisecond, time.Second
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 
@@ -46,6 +49,7 @@ type office struct {
 	flying       []flight
 	proposed     time.Time
 	pace         time.Duration
+	servedAgent  time.Time    // when it last ordered a read from its own gateway
 	op           sequencer.Op // reused
 }
 
@@ -93,14 +97,17 @@ func (o *office) admit(s *submission) {
 // propose orders the waiting operations into a batch, if one is due. If one
 // will be due by the clock alone, it returns how long until then.
 func (o *office) propose() time.Duration {
-	since, status := time.Since(o.proposed), o.raft.BasicStatus()
+	since, pace, status := time.Since(o.proposed), o.pace, o.raft.BasicStatus()
+	if o.proposed.Sub(o.servedAgent) > agentsGoneAfter {
+		pace = min(pace, paceWithoutAgents)
+	}
 	switch {
 	case len(o.waiting) == 0 && o.next == nil && !o.sequencer.HasNews() && since < idleBatchEvery,
 		len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return 0
-	case since < o.pace && o.waitingBytes < maxBatchBytes:
-		return o.pace - since
+	case since < pace && o.waitingBytes < maxBatchBytes:
+		return pace - since
 	}
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
@@ -155,6 +162,8 @@ func (o *office) order() (answers []answer, ops, commits int) {
 			}
 			if o.op.Commit != nil {
 				commits++
+			} else if o.op.Read != nil && s.from == o.Self.Address {
+				o.servedAgent = o.proposed
 			}
 			result := sequencer.Result{Status: sequencer.Shed}
 			if !shed || o.op.Read == nil && o.op.Commit == nil {
