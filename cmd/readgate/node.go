@@ -122,7 +122,7 @@ func (t *tuning) resolveMemory(nodes int) error {
 }
 
 func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
-	memory.Enforce(int64(o.memoryBytes))
+	heap := memory.Enforce(int64(o.memoryBytes))
 	if o.procs > 0 {
 		runtime.GOMAXPROCS(o.procs)
 	} else {
@@ -151,6 +151,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
 	go memory.Yield(ctx, n.Gateway().Cache())
+	go heap.Claim(ctx, n.DataBytes)
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)

@@ -2,4 +2,6 @@
 
 package memory
 
-func preferHugePages(int64) {}
+func preferHugePages(int64) Heap { return Heap{} }
+
+func populate(_, _ uintptr) bool { return false }

@@ -46,12 +46,13 @@ func Usable(budgetBytes int64) int64 { return budgetBytes - min(budgetBytes/2, a
 
 // Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
 // An eighth is held back for what Pebble allocates outside Go's heap.
-func Enforce(budgetBytes int64) {
-	preferHugePages(budgetBytes)
+func Enforce(budgetBytes int64) Heap {
+	heap := preferHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit((budgetBytes - fixedBytes) / 8 * 7)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	return heap
 }
