@@ -13,6 +13,8 @@ const (
 	maxStepBytes = 8 << 20
 
 	maxSpares = 3
+	// SlackSegments are the spares, the active segment, and one that is being emptied.
+	SlackSegments = maxSpares + 2
 )
 
 // wasteful reports whether the sealed segments are over a third garbage. One of them

@@ -67,7 +67,7 @@ type Options struct {
 	// runs on one of the store's goroutines, so it must not wait for Close.
 	Fatal func(error)
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
-	// The store takes 1.5 times its live bytes and up to five segments more.
+	// The store takes 1.5 times its live bytes and up to SlackSegments more.
 	SegmentBytes int64
 	// Sequential suits a log, whose one writer waits for each Put, and which deletes
 	// its oldest blobs first. A sync is then never put off, and a blob never moved.

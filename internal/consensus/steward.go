@@ -193,7 +193,7 @@ func (o *office) cutIndex() uint64 {
 			}
 		}
 	}
-	if o.Log.Bytes() > o.LogBytes {
+	if o.Log.DiskBytes() > o.LogBytes {
 		return byMajority
 	}
 	return byAll

@@ -141,9 +141,13 @@ func (c *trial) corrupt(node int, pattern string, damage func([]byte) []byte) {
 	}
 }
 
+// garble changes eight bytes, and the first after each that is no padding.
 func garble(content []byte) []byte {
 	for at := len(content) / 16; at < len(content); at += len(content)/8 + 1 {
 		content[at] ^= 0x55
+		if next := slices.IndexFunc(content[at+1:], func(b byte) bool { return b != 0 }); next >= 0 {
+			content[at+1+next] ^= 0x55
+		}
 	}
 	return content
 }
@@ -178,6 +182,25 @@ func TestACorruptedFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMissingFileOfTheLog(t *testing.T) {
+	onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
+		victim := c.victims(true)[0]
+		for _, fromEnd := range []int{1, 2} {
+			for range 2 { // each life begins a segment
+				c.kill(victim)
+				c.start(victim)
+				c.recovers()
+			}
+			c.kill(victim)
+			paths, err := filepath.Glob(filepath.Join(c.nodes[victim].Dir, "raft/*.segment"))
+			must(c.t, err)
+			must(c.t, os.Remove(paths[max(0, len(paths)-fromEnd)]))
+			c.start(victim)
+			c.recovers()
+		}
+	})
 }
 
 func TestWritesFail(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 )
 
 // diskFormat is the version of everything in a node's directory. Format 2 added
-// ledgers to the log, and format 3 moved the log out of Pebble; see upgradeLog.
+// ledgers to the log, and format 3 moved the log out of Pebble; see upgrade.
 const diskFormat = 3
 
 // What a node's directory holds, besides the stores.
@@ -31,8 +31,7 @@ const (
 	// setAsideDir keeps the last damaged stores, in case they are the only copy.
 	setAsideDir = "damaged"
 	logDir      = "raft"
-	// oldLogDir is the log in formats 1 and 2. It counts for as long as it is there.
-	oldLogDir = "log"
+	oldLogDir   = "log" // in formats 1 and 2
 )
 
 // A label says whose directory this is.
@@ -64,7 +63,7 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	if _, err := files.Stat(files.PathJoin(dir, labelFile)); err == nil {
 		return fmt.Errorf("%s already belongs to a node", dir)
 	}
-	if err := claim(files, dir, labelOf(clusterID, id)); err != nil {
+	if err := labelOf(clusterID, id).write(files, dir); err != nil {
 		return err
 	}
 	env := pebbledb.Env{FS: files, Dir: dir, Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
@@ -76,8 +75,10 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	return errors.Join(log.Close(), partition.Found(env, id, genesis))
 }
 
-// claim labels a directory that has no label, and refuses one that has another.
-func claim(files vfs.FS, dir string, want label) error {
+// claim labels a directory that has no label, upgrades one in an older format, and
+// refuses one that is another's.
+func claim(env pebbledb.Env, want label) error {
+	files, dir := env.FS, env.Dir
 	path := files.PathJoin(dir, labelFile)
 	f, err := files.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -95,7 +96,7 @@ func claim(files vfs.FS, dir string, want label) error {
 	case got != got.summed():
 		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
 	case got.Format < want.Format && got.Cluster == want.Cluster && got.Node == want.Node:
-		return want.write(files, dir)
+		return upgrade(env, want)
 	case got.Format > want.Format:
 		return fmt.Errorf("%s is in format %d, and this version of Readgate reads formats up to %d", dir, got.Format, want.Format)
 	default:
@@ -105,9 +106,6 @@ func claim(files vfs.FS, dir string, want label) error {
 
 // openLog opens the log in a node's directory.
 func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
-	if err := upgradeLog(env, cacheBytes); err != nil {
-		return nil, err
-	}
 	log, err := raftlog.Open(env.In(logDir), cacheBytes)
 	if err != nil {
 		return nil, err
@@ -120,12 +118,13 @@ func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
 	return log, nil
 }
 
-// upgradeLog replaces a log in an older format. A crash leaves one or the other.
-func upgradeLog(env pebbledb.Env, cacheBytes int) error {
+// upgrade brings a directory to the present format, and may be cut short at any step.
+// The old log counts for as long as it has its name, and the label comes last.
+func upgrade(env pebbledb.Env, to label) error {
 	old, copied := env.In(oldLogDir), env.In(oldLogDir+".copied").Dir
 	_, err := env.FS.Stat(old.Dir)
 	if err == nil {
-		if err = raftlog.Upgrade(old, env.In(logDir), cacheBytes); err == nil {
+		if err = raftlog.Upgrade(old, env.In(logDir)); err == nil {
 			err = env.FS.Rename(old.Dir, copied)
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -134,10 +133,13 @@ func upgradeLog(env pebbledb.Env, cacheBytes int) error {
 	if err == nil {
 		err = syncDir(env.FS, env.Dir)
 	}
+	if err == nil {
+		err = errors.Join(env.FS.RemoveAll(copied), syncDir(env.FS, env.Dir))
+	}
 	if err != nil {
 		return err
 	}
-	return env.FS.RemoveAll(copied)
+	return to.write(env.FS, env.Dir)
 }
 
 func exists(files vfs.FS, path string) bool {
@@ -178,7 +180,7 @@ func setAside(files vfs.FS, dir string) error {
 	if err = errors.Join(err, files.RemoveAll(aside), files.MkdirAll(aside, 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logDir, oldLogDir, partition.DatabaseDir, damageFile, labelFile} {
+	for _, name := range []string{logDir, partition.DatabaseDir, damageFile, labelFile} {
 		if slices.Contains(names, name) {
 			err = errors.Join(err, files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, name)))
 		}

@@ -70,9 +70,6 @@ func Start(cfg Config) (*Node, error) {
 // open gives up on a disk that fails, where Pebble would wait for it or for
 // Close. The process should then exit, as after Failed.
 func open(cfg Config) (*Node, error) {
-	if err := claim(cfg.FS, cfg.Dir, labelOf(cfg.ClusterID, cfg.ID)); err != nil {
-		return nil, err
-	}
 	var opened struct {
 		node *Node
 		err  error
@@ -91,9 +88,6 @@ func open(cfg Config) (*Node, error) {
 }
 
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
-	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg.FS, path) {
-		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
-	}
 	n = &Node{
 		cfg:       cfg,
 		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
@@ -101,6 +95,12 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopping: n.stopping, Stopped: n.stopped}
+	if err := claim(env, labelOf(cfg.ClusterID, cfg.ID)); err != nil {
+		return nil, err
+	}
+	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg.FS, path) {
+		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
+	}
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func (n *Node) Status() Status {
 	u := n.store.Usage()
 	s := Status{
 		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position,
-		Usage: Usage{u.Partitions, u.Applied, n.log.Bytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
+		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
 	}
 	if leader, alive := n.directory.Leader(); alive {
 		s.Leader, s.Term = leader.Node, leader.Term

@@ -31,7 +31,8 @@ func diskWithOldLog(t *testing.T) *vfs.MemFS {
 		content, readErr := fs.ReadFile(z, "0/data/log/"+f.Name())
 		err = errors.Join(err, readErr, writeFile(disk, "/data/log", f.Name(), content))
 	}
-	if err = errors.Join(err, syncDir(disk, "/")); err != nil {
+	old := label{Format: 2, Cluster: "test"}.summed()
+	if err = errors.Join(err, old.write(disk, "/data"), syncDir(disk, "/")); err != nil {
 		t.Fatal(err)
 	}
 	return disk
@@ -41,6 +42,9 @@ func diskWithOldLog(t *testing.T) *vfs.MemFS {
 func logOn(t *testing.T, disk vfs.FS) string {
 	t.Helper()
 	env := pebbledb.Env{FS: disk, Dir: "/data", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
+	if err := claim(env, labelOf("test", 0)); err != nil {
+		t.Fatal(err)
+	}
 	log, err := openLog(env, 64<<10)
 	if err != nil {
 		t.Fatal(err)
@@ -79,11 +83,23 @@ func TestUpgradeOutlivesAPowerLossBeforeEachDiskOperation(t *testing.T) {
 		if logOn(t, disk) != want {
 			t.Fatalf("power loss %d of %d left another log", i, len(left))
 		}
-		if names, _ := disk.List("/data"); len(names) != 1 {
+		if names, _ := disk.List("/data"); len(names) != len([]string{labelFile, logDir}) {
 			t.Fatalf("power loss %d left %v", i, names)
 		}
 		if logOn(t, disk.CrashClone(vfs.CrashCloneCfg{})) != want {
 			t.Fatalf("a second power loss after number %d left another log", i)
 		}
+	}
+}
+
+// An operator may keep the node's output there.
+func TestADirectoryNamedLikeTheOldLogIsLeftAlone(t *testing.T) {
+	disk := diskWithOldLog(t)
+	want := logOn(t, disk)
+	if err := writeFile(disk, "/data/log", "stderr.txt", []byte("hello")); err != nil {
+		t.Fatal(err)
+	}
+	if logOn(t, disk) != want || !exists(disk, "/data/log/stderr.txt") {
+		t.Error("the Raft log has changed, or the operator's file is gone")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"readgate/internal/blob"
 	"readgate/internal/pebbledb"
 )
 
@@ -156,7 +157,13 @@ func (l *Log) drop(from, to int) {
 	l.slots = slices.Delete(l.slots, from, to)
 }
 
-// Bytes returns the size of the log.
+// DiskBytes is Bytes, or more if the entries are so small that padding takes most of
+// the files. It leaves out the files that are kept for reuse.
+func (l *Log) DiskBytes() int64 {
+	return max(l.Bytes(), l.records.blobs.DiskBytes()-blob.SlackSegments*segmentBytes(l.cacheBytes))
+}
+
+// Bytes returns the size of the log's entries.
 func (l *Log) Bytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

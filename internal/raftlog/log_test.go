@@ -295,3 +295,14 @@ func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
 		}
 	})
 }
+
+func TestDiskBytesCountsThePaddingOfSmallEntries(t *testing.T) {
+	l := mustOpen(t, vfs.NewMem())
+	defer l.Close()
+	for index := range uint64(2000) {
+		appendDurably(l, []*pb.Entry{entry(index+1, 1, 100)}, nil)
+	}
+	if disk := l.records.blobs.DiskBytes(); disk > l.DiskBytes()+5*cacheBytes {
+		t.Errorf("a log of %d bytes takes %d on disk", l.DiskBytes(), disk)
+	}
+}

@@ -22,8 +22,8 @@ var (
 
 // Upgrade makes a log from one in an older format, which it leaves as it is. What it
 // has made counts only if it succeeds, and it may be run again.
-func Upgrade(old, env pebbledb.Env, cacheBytes int) error {
-	db, err := pebbledb.Open(old, new(pebble.Options))
+func Upgrade(old, env pebbledb.Env) error {
+	db, err := pebbledb.Open(old, &pebble.Options{ErrorIfNotExists: true})
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func Upgrade(old, env pebbledb.Env, cacheBytes int) error {
 	if err := env.FS.RemoveAll(env.Dir); err != nil {
 		return err
 	}
-	r, err := openRecords(env, segmentBytes(cacheBytes))
+	r, err := openRecords(env, maxRecordBytes)
 	if err != nil {
 		return err
 	}
