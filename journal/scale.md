@@ -6,7 +6,7 @@ per core; one run on close to 1,000 machines. **All three were missed.** No prom
 
 Every figure here is from a single short run, on shared hosts. Two runs of one binary gave a read p99 of 86 and 166 ms, so
 only large differences mean anything. Waits are read p50 / p99 and commit p50 / p99, in ms. "Cores" are the server
-processes' and then the whole machines', tunnel included. Unless marked, the build is `5361fe1` with `60a74d0`. The [second round](#second-round-fewer-calls) is at the end.
+processes' and then the whole machines', tunnel included. Unless marked, the build is `5361fe1` with `60a74d0`. The [second](#second-round-fewer-calls) and [third](#third-round-why-a-restart-hurt) rounds are at the end.
 
 ## Getting machines
 
@@ -64,6 +64,25 @@ nodes: at 24 a link carries a lookup every 5 ms or so. The guess that BBR's paci
 Sizes between 6 and 12 were not tried. The 12 and the 24 ran side by side on different machines. From 24 on the agents were on about 75 one-core machines, unless marked. These
 made the tail: at 3 × the p99 of a read ranged from 262 ms to 10 s by the agents' machine, and was lowest on the two with four cores.
 But four times as many did not raise the rate. The run in which the leader loses power was meant to have over 400; it had 68, as the rest were not ready in time.
+
+### Faults on twelve
+
+Twelve servers at the peak, in one run of 138 seconds. Its 9.1 million requests were checked: no violation, none given up.
+Before the first fault, each second's p99 was 42 to 99 ms for reads and 85 to 257 ms for commits.
+
+| fault | the worst second's p99, read / commit | notes |
+|---|---|---|
+| the leader loses power, and returns | 430 / 664 ms | no errors |
+| a gateway is cut off for 8 s | 5.4 / 5.6 s | its own agents wait out their 5 s timeout, and then move |
+| a member cannot send for 5 s; then another cannot receive | 346 / 567 ms | no errors |
+| a disk is held to 20 operations a second | 211 / 578 ms | no errors |
+| six clocks jump an hour, some forward and some back | 242 / 447 ms | no errors |
+| a gateway is destroyed | 5.1 / 5.2 s | as when cut off. Its partitions were rebuilt on the others, with p99 at 2 to 4 s |
+| all lose power | | accepts resume about 3 s after the processes start, at a third to two thirds of the rate while caches fill |
+| a new host takes the lost one's number (a second run, also checked) | 590 / 794 ms | it had its share within 25 s |
+
+The targets under faults, 100 and 250 ms, were missed. On 49 servers at three times the peak, the leader's loss of power stopped
+accepts for 270 ms, and no request failed.
 
 ### A check that failed
 
@@ -151,5 +170,89 @@ Cold caches are the weakness. After all six restarted, the slowest agents were 1
 later on the same data, was 15 s behind after 40 s, so the prefetch neither causes nor cures that. The script stopped that run's servers before its agents had finished;
 only its timeline counts. An earlier run was lost to a start time that had passed. The floor's CPU lacks one server, whose power loss had ended the script's file server.
 
-The run with faults is in [sizing](../docs/sizing.md#faults-on-six). It was the first on separate machines with [ledgers](fetches.md), and had no `unread_target`.
+The run with faults, below, was the first on separate machines with [ledgers](fetches.md), and had no `unread_target`.
 Clocks drifted by up to 16 ms in seven minutes, so they were set just before it, declared good to 15 ms, and found within 7.5 ms after.
+
+### Faults on six
+
+One run of 160 seconds at the peak, begun in that state. Its 11.4 million requests were checked: **no violation**, none given up,
+and no `unread_target`. Of 141,184 rejections, 102 were needless. It made 7,576 attempts/s of 8,000, and the longest gap in accepts was 280 ms.
+
+| second | fault | failed tries | how far behind the slowest agents then were |
+|---|---|---|---|
+| 19 | the leader loses power, and starts again 5 s later | 882 | 8 s |
+| 54 | a node is cut off from all for 8 s | 833 | 10 s |
+| 82 | another cannot send to the other nodes for 8 s | 1,666 | 16 s |
+| 109 | a node is destroyed, and 6 s later a new host takes its number | 833 | 34 s at the end, and growing |
+
+The new host had its share of partitions when the run was over, but took no agents, who did not know its address.
+The targets under faults, 100 and 250 ms, were **missed** by far.
+
+## Third round: why a restart hurt
+
+Nobody knew why six servers fell behind after a restart. This time the build had a histogram for each step, written every second, and each machine
+recorded its CPU, page faults, disk and pings to the others. Knobs could change every 3 s within one run. The probes were never committed.
+These six machines were worse than the last six: the build that had given 22 / 45 gave 43 / 1,619, with the floor at 1.9 / 5.2 and, minutes later, 3.2 / 16.
+
+### The machines were full
+
+A server showed 2.9 of 4 cores busy while its host counted 95%. A ping to such a machine took 7 to 15 ms, and 2 ms between two good ones.
+Whichever was full set the p99 through its own agents, and if it led, everybody's rate: saturated, the cluster made 7,100 attempts/s
+with the worst machine leading (`a1e11cc`) and 9,200 with a better one (and the log in segment files). A restart elects any member,
+which is one reason why a cluster could be slower afterwards and stay so.
+
+No single cost explains it. With the cluster saturated, at 6,891 attempts/s, each of these was tried in turn, five times for 2 s. The noise is about 3%.
+
+| change | attempts/s |
+|---|---|
+| 16 batches in flight, not 4 | 7,000 |
+| gateways poll and write half as often | 7,227; with 16 in flight, 7,069. Made adaptive on the later build, 9,224 against 9,619 |
+| the leader's pace at 12 ms | 6,828 |
+| no ledgers (unsafe) | 7,275 |
+| no syncs (unsafe) | 7,715 |
+| no prefetch of shards that are cached | 6,865 |
+| no barrier for a commit (unsafe) | 7,086 |
+
+Wrong guesses: BBR's pacing (pings were as slow as TCP); the disk holding up the network (the floor was no slower beside a loop of syncs);
+the tunnel wanting a core (2 or 3 cores for Go, or a lower priority, made waits longer); and bursts of answers (spread out at 150 to 250 MB/s,
+they took a third more packets, and waits were no shorter). Bodies of 300 bytes still gave 25 / 83.
+
+### What a restart added
+
+| cause | evidence, from the first 12 s of load | change |
+|---|---|---|
+| First touches of memory | Touching 4.8 GB took 9 to 17 s. Clearing pages was the top entry of the machine's profile, and timers ran 20 to 36 ms late at p99 | `ca0f270` touches the heap in the background, by the size of the data |
+| A lookup in Pebble for each delta of each cold read, under the replica's lock | 19% of a node's CPU. Applying the log waited behind it for up to 1 s, and every query to that node with it | `874e831` reads without the lock, and loads all chains in one pass |
+| Calls given up at 30 and 60 ms, and made again | 12 to 30 MB/s arrived too late at most nodes; afterwards 0.5 to 4 | `351c747` hedges at three times the usual wait, and asks a slow peer and the leader last |
+
+On nine servers, read p99 over those 12 s was 2,013 ms with only the lock and the hedging changed; 313 with the heap touched first;
+4,908 without huge pages; and 2,992 with `GOGC=100`. The first two changes alone could not be told from the noise (1,974 and 1,496 ms, against 13,211 and 2,657).
+
+Six servers, killed and restarted before each run of 25 s, the builds in turn. The same machine led in the first two pairs; in the third, each had another.
+
+| build | attempts/s | µs an accept | read p50 / p99 | commit p50 / p99 | read p99 in the last second |
+|---|---|---|---|---|---|
+| `70f12f8` | 5,855 | 1,610 | 3,647 / 8,891 | 3,948 / 9,250 | 10,213 |
+| `ca0f270` | 8,071 | 992 | 47 / 1,252 | 145 / 1,496 | 513 |
+| `70f12f8` | 6,343 | 1,579 | 3,794 / 9,069 | 4,107 / 9,435 | 10,625 |
+| `ca0f270` | 8,050 | 944 | 24 / 202 | 35 / 397 | 54 |
+| `70f12f8` | 5,965 | 1,497 | 3,948 / 7,895 | 4,273 / 8,214 | 8,891 |
+| `ca0f270` | 8,050 | 981 | 32 / 367 | 51 / 578 | 447 |
+
+The load began about 12 s after the nodes were ready, which the new build uses. **A load that is there from the first second was not compared.**
+On nine servers the same test gave a read p99 of 778, 389 and 284 ms with the changes (the first two without asking a slow peer last), and 4,107 and 10,838 without.
+Readiness does not wait for the heap: after a power cut that would add 15 s to the outage.
+
+### When warm
+
+| change | result |
+|---|---|
+| A commit's view waits only for its session's last step, not the end of the log (`6ddca3b`) | Saturated, 9,619 attempts/s against 8,998, and 8,848 without sparing the leader either; variants of the first ranged from 8,861 to 9,661. At the peak on nine, 5.4 against 5.9 ms a view. **Small, and near the noise** |
+| A leader without agents leaves 2 ms between batches (`5b98e88`) | With the gateways at that pace too, a batch of reads took 9.5 ms against 13.8, for 6% more CPU. The leader alone was timed only in a spoilt run (14.6 and 10.7 against 14.5), so **its share of that is not proved** |
+| No agents on the members | On nine, a round of Raft took 3 to 4 ms, against 9 to 15 on six. This is the largest gain, and it is advice, not code |
+
+Not built: passing the lead to the member with the best machine, and gateways that hold no partitions. Seven and eight servers were not tried.
+A collection on the leader still shows in every gateway's p99 for that second.
+
+Some runs were spoilt by the scripts: in two, agents' machines missed the start, and in one of those and the next a server had failed to restart.
+One of them first showed the stalls under the lock. The 1,496 ms above is from the other, which had 10 of the 11 machines.
