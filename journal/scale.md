@@ -192,13 +192,13 @@ The targets under faults, 100 and 250 ms, were **missed** by far.
 
 Nobody knew why six servers fell behind after a restart. This time the build had a histogram for each step, written every second, and each machine
 recorded its CPU, page faults, disk and pings to the others. Knobs could change every 3 s within one run. The probes were never committed.
-These six machines were worse than the last six: the build that had given 22 / 45 gave 43 / 1,619, with the floor at 1.9 / 5.2 and, minutes later, 3.2 / 16.
+These six machines were worse than the last six: where `40de593` had given 22 / 45 when warm, `a1e11cc` gave 43 / 1,619, with the floor at 1.9 / 5.2 and, minutes later, 3.2 / 16.
 
 ### The machines were full
 
 A server showed 2.9 of 4 cores busy while its host counted 95%. A ping to such a machine took 7 to 15 ms, and 2 ms between two good ones.
 Whichever was full set the p99 through its own agents, and if it led, everybody's rate: saturated, the cluster made 7,100 attempts/s
-with the worst machine leading (`a1e11cc`) and 9,200 with a better one (and the log in segment files). A restart elects any member,
+with the worst machine leading (`a825106`) and 8,850 with a better one (and the log in segment files). A restart elects any member,
 which is one reason why a cluster could be slower afterwards and stay so.
 
 No single cost explains it. With the cluster saturated, at 6,891 attempts/s, each of these was tried in turn, five times for 2 s. The noise is about 3%.
@@ -248,7 +248,7 @@ Readiness does not wait for the heap: after a power cut that would add 15 s to t
 | change | result |
 |---|---|
 | A commit's view waits only for its session's last step, not the end of the log (`6ddca3b`) | Saturated, 9,619 attempts/s against 8,998, and 8,848 without sparing the leader either; variants of the first ranged from 8,861 to 9,661. At the peak on nine, 5.4 against 5.9 ms a view. **Small, and near the noise** |
-| A leader without agents leaves 2 ms between batches (`5b98e88`) | With the gateways at that pace too, a batch of reads took 9.5 ms against 13.8, for 6% more CPU. The leader alone was timed only in a spoilt run (14.6 and 10.7 against 14.5), so **its share of that is not proved** |
+| A leader without agents leaves 2 ms between batches (`5b98e88`) | With the gateways at that pace too, a batch of reads took 9.5 ms against 13.8, for 6% more CPU. The leader alone was timed only in a spoilt run (14.6 ms, and 10.7 with fewer prefetches, against 14.5), so **its share of that is not proved** |
 | No agents on the members | On nine, a round of Raft took 3 to 4 ms, against 9 to 15 on six. This is the largest gain, and it is advice, not code |
 
 Not built: passing the lead to the member with the best machine, and gateways that hold no partitions. Seven and eight servers were not tried.
