@@ -37,7 +37,10 @@ just like bytes that were written and then lost, which no design can see, so cho
 
 The independent check at `4eda9f7` measured both sides under faults. None of 1,224 GETs that got a 503 allowed a write. Five of 15,728 that lost their
 connection did, each as its node was killed. And 21 of 184,963 that got a 200 did not: every node was killed just after the answer, and the gateway came back
-on an empty or older disk. Members could note the ledgers that they hear as well, which would narrow that last case but not close it. That was not built.
+on an empty or older disk. Nodes now note the ledgers that they hear as well, as they read them from the socket. That leaves the moment until the peer does so, and the loss of power.
+
+We considered closing that side by waiting for the peer's acknowledgement. But the time from the word to the last write would grow from microseconds to a round trip, and with it
+the share of lost GETs that allow a write. That trades a needless rejection for a wrong accept, so it was not built.
 
 ## Found on the way
 
@@ -58,3 +61,17 @@ An independent review of the first version (`ea774c1`) showed that the claim abo
 
 The test for the diff then failed for another reason: the kernel took 770 KB of a stalled answer. The limit on unsent bytes had been
 moved to the listener, and Go's listeners are multipath ones, which do not pass it on. It is set on each connection again.
+
+## A read that is recorded twice
+
+If a read's result is lost its gateway submits it again, and the shard may have been written in between. At first the second record took the place of the first. Seed 4106
+at `e387b33` had a commit of the same session in between: it was rejected for the first record's version, which the GET then never returned.
+
+| design | why not |
+|---|---|
+| a rejection waits for the fetches that it rests on to be announced | The second record may come half a second later, or after an election |
+| the sequencer remembers each ticket's version | Every follower would have to, for every read |
+| **the first record stands, and the gateway answers that** | chosen |
+
+The gateway asks the session for the record only if it did submit again and the version is not the one that it guessed. It is safe whatever happens, as the first version is the older.
+An older node would apply such a log differently, and unsafely, which is why the wire format changed.

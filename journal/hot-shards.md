@@ -181,3 +181,11 @@ The worst ratio is 1.37. Nothing was changed for this target.
 - On servers short of CPU turns grow longer, and attempts pass eight (8.2 above).
 - `hot-mixed` has the least margin: the model gives 7.4 attempts with 2 ms a hop, and a near variant gave 8.5 with 4 ms.
 - When all think for 20 s, holds still save little: 123 attempts an accept.
+
+## The other agents' waits, settled
+
+Beside the peak, the others' p99 had once been 46 / 86 and 987 / 1,252 ms. The hot shard was innocent: those runs were twice as long as their controls, and long runs
+met [the log's compactions](log-storage.md). With those gone, three pairs of equal length gave 17.7 / 21.2, 16.7 / 20.4 and 16.7 / 20.4 ms with it, against 16.7 / 20.4, 16.1 / 20.0 and 16.4 / 20.4.
+
+An older check ran two clusters at once on the same cores, each with a tenth of the peak and one with the hot shard too. In six pairs of 25 s the others kept 98.6 to 101% of their
+accepts, and their p99 was 0.9 to 1.3 times as long for reads and 0.8 to 1.4 for commits. On the development machine, two pairs of 60 s gave 15 / 19 and 14 / 18 against 14 / 18 and 17 / 24.

@@ -254,3 +254,14 @@ We cut the runs of `peak` to 30 s to save time, which was a mistake: the pair ca
 | `hot-peak`, the other agents | 7104 | 634 | 4.51 | 14.8 | 19.2 |
 | `peak` | 7133 | 624 | 4.45 | 16.7 | 23.9 |
 | `hot-peak`, the other agents | 7053 | 572 | 4.04 | 13.7 | 18.1 |
+
+## `70f12f8`: the log in segments, against `a1e11cc`
+Alternating, after 8 s of warm-up. No violation, no needless rejection, and no busy host. `hot-peak` is the other agents'.
+
+| run | build | accepts/s | p99 read | p99 commit | µs per accept | node MB | disk MB |
+|---|---|---|---|---|---|---|---|
+| `peak`, 60 s | old | 7182, 7156, 7178 | 20.8, 54.8, 39.1 | 25.8, 180, 68.1 | 805, 807, 709 | 5326, 5274, 5285 | 13853, 13929, 14003 |
+| | new | 7105, 7082, 7170 | 16.7, 16.1, 16.4 | 20.4, 20.0, 20.4 | 765, 739, 736 | 5056, 5066, 5037 | 12615, 12633, 12678 |
+| scope `session`, 40 s | old | 7068, 7130, 7141 | 24.8, 17.4, 46.8 | 32.1, 21.2, 78.3 | 792, 762, 747 | 5160, 5150, 5158 | 13316, 13298, 13640 |
+| | new | 7127, 7106, 7025 | 19.6, 16.1, 16.7 | 23.4, 20.0, 20.8 | 876, 751, 784 | 5071, 5036, 5044 | 12395, 12519, 12429 |
+| `hot-peak`, 60 s | new | 7135, 7123, 7171 | 17.7, 16.7, 16.7 | 21.2, 20.4, 20.4 | 805, 778, 768 | 5042, 5072, 5033 | 12573, 12647, 12762 |

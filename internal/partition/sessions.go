@@ -54,8 +54,8 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 // Alone reports whether this node can tell at once that a session had nothing of
 // a read's subject at its last decision, which was no later than a position.
 func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) bool {
-	r := s.live.Load()[s.Directory.Map().PartitionOf(session)]
-	if r == nil || r.position.Load() < uint64(decided) || r.lock() != nil {
+	r := s.local(session, decided)
+	if r == nil || r.lock() != nil {
 		return false
 	}
 	// A session that is not on disk, and has had no decision, need not be looked at.

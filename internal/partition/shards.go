@@ -30,7 +30,7 @@ func (h *Head) Fields(c *wire.Codec) {
 
 // LocalHead returns a shard's version, if this node has an up-to-date replica of it.
 func (s *Store) LocalHead(shard readgate.ID) (h Head, ok bool) {
-	r := s.live.Load()[s.Directory.Map().PartitionOf(shard)]
+	r := s.local(shard, 0)
 	if r == nil || s.lagging() || r.lock() != nil {
 		return Head{}, false
 	}
@@ -130,8 +130,8 @@ func (s *Store) Content(ctx context.Context, request ContentRequest) (*Content, 
 
 // LocalContent is Content from this node's replica, if that can answer at once.
 func (s *Store) LocalContent(request ContentRequest) (*Content, error) {
-	r := s.live.Load()[s.Directory.Map().PartitionOf(request.Shard)]
-	if r == nil || r.position.Load() < uint64(max(request.Want, request.AtLeast)) {
+	r := s.local(request.Shard, max(request.Want, request.AtLeast))
+	if r == nil {
 		return nil, ErrBehind
 	}
 	return (&contentQuery{ContentRequest: request}).answer(r)

@@ -190,6 +190,14 @@ func (s *Store) replicas() (live []*replica) {
 	return live
 }
 
+// local returns this node's replica of an ID's partition, if it has one that has applied a position.
+func (s *Store) local(id readgate.ID, atLeast readgate.Position) *replica {
+	if r := s.live.Load()[s.Directory.Map().PartitionOf(id)]; r != nil && r.position.Load() >= uint64(atLeast) {
+		return r
+	}
+	return nil
+}
+
 func (s *Store) publish(r *replica) {
 	s.membership.Lock()
 	defer s.membership.Unlock()
