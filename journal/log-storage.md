@@ -51,8 +51,9 @@ Since each record has all that the node knows of its peers' disks, a damaged log
 
 ## The other database
 
-The partitions' keys are hashes, so a compaction rewrites much of the database: 22 MB/s for three nodes in scope `session`, in bursts. A compaction now
-rests three times as long as it works, and deletions leave 5 ms for each MB. After that no bunch of slow batches in 160 s began with a slow sync.
+The partitions' keys are hashes, so a compaction rewrites much of the database: 22 MB/s for three nodes in scope `session`, in bursts. Deletions now leave 5 ms for each MB,
+and compactions are paced. At first one rested three times as long as it worked (`70f12f8`), and no bunch of slow batches in 160 s began with a slow sync.
+But that slows compaction most when CPU is short, and [a half-hour run](soak.md#pacing-that-fed-itself) fell behind. The pace is now a fixed 64 MiB a second.
 
 ## What is left
 

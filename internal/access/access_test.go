@@ -38,7 +38,7 @@ func (c *cluster) Read(_ context.Context, r gateway.ReadRequest) (readgate.Docum
 	return c.doc, gateway.Receipt{}, nil
 }
 
-func (c *cluster) Announce(gateway.Receipt)     {}
+func (c *cluster) Announce(...gateway.Receipt)  {}
 func (c *cluster) Settle(gateway.Receipt, bool) {}
 
 func (c *cluster) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, nil }

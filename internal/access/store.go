@@ -32,7 +32,7 @@ var ErrUnknownToken = errors.New("no such token")
 // Shards is the part of the gateway that keeps the table.
 type Shards interface {
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
-	Announce(gateway.Receipt)
+	Announce(...gateway.Receipt)
 	Settle(r gateway.Receipt, delivered bool)
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)

@@ -46,9 +46,7 @@ func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
 // Announce tells the gateway that the answer is about to be completed. Only then
 // may the agent write what it has fetched.
 func (c *Caller) Announce() {
-	for _, r := range c.receipts {
-		c.Gateway.Announce(r)
-	}
+	c.Gateway.Announce(c.receipts...)
 }
 
 // Settle tells the gateway whether the agent was given what it has read. Only

@@ -61,15 +61,6 @@ func (l *ledger) Account(ticket event.Ticket) {
 // Announce sends the ledger, and returns once it would outlive the process.
 func (l *ledger) Announce() {
 	l.mu.Lock()
-	l.notebook.noteOwn(l.own)
-	l.mu.Unlock()
-	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
-}
-
-// AnnounceTogether is Announce for reads that have a goroutine each. Their verdicts
-// arrive together, so they can share one message.
-func (l *ledger) AnnounceTogether() {
-	l.mu.Lock()
 	told, first := l.told, l.told == nil
 	if first {
 		told = make(chan struct{})
@@ -81,11 +72,12 @@ func (l *ledger) AnnounceTogether() {
 		return
 	}
 	defer close(told)
-	runtime.Gosched() // the others join in
+	runtime.Gosched() // the reads whose verdicts came with this one join in
 	l.mu.Lock()
 	l.told = nil
+	l.notebook.noteOwn(l.own)
 	l.mu.Unlock()
-	l.Announce()
+	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
 }
 
 // retell sends all ledgers if the leader is new, or may have missed them.

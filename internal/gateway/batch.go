@@ -65,14 +65,3 @@ func (b *Batch) Record(ctx context.Context) {
 	b.readings, b.prefetches = b.readings[:0], b.prefetches[:0]
 	b.ops.Reset()
 }
-
-// Announce does for several finished reads what Gateway.Announce does for one.
-func (b *Batch) Announce(readings []*Reading) {
-	fetched := false
-	for _, r := range readings {
-		fetched = b.g.account(r.Receipt) || fetched
-	}
-	if fetched {
-		b.g.Sequencer.Announce()
-	}
-}

@@ -18,21 +18,20 @@ type Receipt struct {
 	decided     readgate.Position
 }
 
-// Announce says that nothing but the network can now keep a read's answer from its
-// client. Only then does a fetch let its session write. It returns once the sequencer
-// would hear of that even if this node were killed, so the answer can be completed.
-func (g *Gateway) Announce(receipt Receipt) {
-	if g.account(receipt) {
-		g.Sequencer.AnnounceTogether()
+// Announce says that nothing but the network can now keep some reads' answers from their
+// clients. Only then does a fetch let its session write. It returns once the sequencer
+// would hear of that even if this node were killed, so the answers can be completed.
+func (g *Gateway) Announce(receipts ...Receipt) {
+	fetched := false
+	for i := range receipts {
+		if r := &receipts[i]; r.fetch {
+			g.Sequencer.Account(r.read.Ticket)
+			fetched = true
+		}
 	}
-}
-
-// account puts a read in the ledger if it is a fetch, and reports whether it is.
-func (g *Gateway) account(receipt Receipt) bool {
-	if receipt.fetch {
-		g.Sequencer.Account(receipt.read.Ticket)
+	if fetched {
+		g.Sequencer.Announce()
 	}
-	return receipt.fetch
 }
 
 // Settle says whether the answer to a read reached its client. Only then does
@@ -54,8 +53,8 @@ func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 		g.Sequencer.Retract(receipt.op(kind), receipt.read.Ticket)
 	case receipt.recorded:
 		g.Sequencer.Post(receipt.op(kind))
-	default:
-		g.account(receipt) // which leaves no gap in the ledger
+	case receipt.fetch:
+		g.Sequencer.Account(receipt.read.Ticket) // which leaves no gap in the ledger
 	}
 }
 

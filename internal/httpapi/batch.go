@@ -29,7 +29,7 @@ type batch struct {
 
 	reads    *gateway.Batch // nil if the gateway has none
 	fetches  []fetch
-	readings []*gateway.Reading
+	receipts []gateway.Receipt
 }
 
 // A fetch is a GET in a batch.
@@ -127,11 +127,12 @@ func (b *batch) announce() {
 		if !f.finished || socket.MayStall(f.conn.socket, f.reading.Body().Len()) || f.conn.hungUp() {
 			b.detach(f)
 		} else {
-			b.readings = append(b.readings, &f.reading)
+			b.receipts = append(b.receipts, f.reading.Receipt)
 		}
 	}
-	b.reads.Announce(b.readings)
-	b.readings = b.readings[:0]
+	b.server.batcher.Announce(b.receipts...)
+	clear(b.receipts)
+	b.receipts = b.receipts[:0]
 }
 
 func (b *batch) answer() {

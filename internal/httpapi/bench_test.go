@@ -23,7 +23,7 @@ func (g instant) Read(context.Context, gateway.ReadRequest) (readgate.Document, 
 	return readgate.Document{Version: 7, Exists: true, Content: g.content}, gateway.Receipt{}, nil
 }
 
-func (instant) Announce(gateway.Receipt)     {}
+func (instant) Announce(...gateway.Receipt)  {}
 func (instant) Settle(gateway.Receipt, bool) {}
 
 func (instant) Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error) {

@@ -51,7 +51,7 @@ func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
 
-func (s *stub) Announce(gateway.Receipt)                 { s.announced.Add(1) }
+func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }
 
 func (s *stub) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {

@@ -7,10 +7,9 @@ import (
 )
 
 const (
-	// A compaction rests after each stretch of its output, restFactor times as long as that took.
+	// A compaction takes at least compactPace for each stretch of its output: 64 MiB a second.
 	stretchBytes = 1 << 20
-	restFactor   = 3
-	maxRest      = 50 * time.Millisecond
+	compactPace  = time.Second / 64
 	// deletePace is the time left after a deletion, for each stretch of the file.
 	deletePace = 5 * time.Millisecond
 )
@@ -60,7 +59,7 @@ type gentleFile struct {
 
 func (f *gentleFile) Write(p []byte) (int, error) {
 	if f.bytes += len(p); f.bytes >= stretchBytes {
-		f.fs.rest(min(restFactor*time.Since(f.began), maxRest))
+		f.fs.rest(compactPace - time.Since(f.began))
 		f.began, f.bytes = time.Now(), 0
 	}
 	return f.File.Write(p)

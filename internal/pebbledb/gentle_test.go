@@ -38,8 +38,8 @@ func TestOnlyCompactionsRest(t *testing.T) {
 			category   vfs.DiskWriteCategory
 			work, rest time.Duration
 		}{
-			{"pebble-compaction", time.Millisecond, restFactor * time.Millisecond},
-			{"pebble-compaction", time.Second, maxRest},
+			{"pebble-compaction", time.Millisecond, compactPace - time.Millisecond},
+			{"pebble-compaction", time.Second, 0},
 			{"pebble-memtable-flush", time.Millisecond, 0},
 			{"pebble-wal", time.Millisecond, 0},
 		} {
