@@ -247,7 +247,7 @@ Readiness does not wait for the heap: after a power cut that would add 15 s to t
 
 | change | result |
 |---|---|
-| A commit's view waits only for its session's last step, not the end of the log (`6ddca3b`) | Saturated, 9,619 attempts/s against 8,998, and 8,848 without sparing the leader either; variants of the first ranged from 8,861 to 9,661. At the peak on nine, 5.4 against 5.9 ms a view. **Small, and near the noise** |
+| A commit's view waits only for its session's last step, not the end of the log (`6ddca3b`) | Saturated, 9,619 attempts/s against 8,998, and 8,848 without sparing the leader either; variants of the first ranged from 8,861 to 9,661. At the peak on nine, 5.4 against 5.9 ms a view. **Small, and near the noise.** Taken out again: the view could then be from before a restore had marked its key as spent, which a test caught |
 | A leader without agents leaves 2 ms between batches (`5b98e88`) | With the gateways at that pace too, a batch of reads took 9.5 ms against 13.8, for 6% more CPU. The leader alone was timed only in a spoilt run (14.6 ms, and 10.7 with fewer prefetches, against 14.5), so **its share of that is not proved** |
 | No agents on the members | On nine, a round of Raft took 3 to 4 ms, against 9 to 15 on six. This is the largest gain, and it is advice, not code |
 

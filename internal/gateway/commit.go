@@ -87,7 +87,6 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			return readgate.Outcome{}, err
 		}
 		if answer.Status == sequencer.Placed && !judgement.deferred {
-			c.lastSteps.note(c.session, answer.Position)
 			return c.finish(judgement, answer.Position)
 		}
 		if err := c.catchUp(ctx, answer); err != nil {
@@ -108,8 +107,9 @@ func (c *commit) begin(ctx context.Context) error {
 	if !c.Partitions.HoldsAll() || c.retractable() {
 		c.beforeWaiting()
 	}
-	c.began = c.Directory.Stamp().Time
-	return c.firstLook(ctx)
+	now := c.Directory.Stamp()
+	c.began = now.Time
+	return c.firstLook(ctx, now.Position)
 }
 
 // retractable reports whether the client can call the commit off by hanging up,

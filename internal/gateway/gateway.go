@@ -37,8 +37,7 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	bodies    *bodies
-	lastSteps lastSteps
+	bodies *bodies
 }
 
 // New returns a gateway.

@@ -156,8 +156,6 @@ func (r *Reading) note(answer consensus.Answer, err error) {
 	r.replaceable, r.decided = answer.Replaceable, answer.Decided
 	if answer.Status == sequencer.Shed {
 		r.err = errShed
-	} else if err == nil {
-		r.g.lastSteps.note(r.session, answer.Position)
 	}
 	// A version that stood before the read began, and still does, is that of any record in between.
 	unchanged := answer.Status == sequencer.Placed && answer.Version == r.guess && !r.read.Subject.Listing

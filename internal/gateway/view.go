@@ -2,33 +2,17 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"readgate"
 	"readgate/internal/partition"
 )
 
-// lastSteps has, for each of many buckets of sessions, the position of the last read
-// or commit that this gateway put in the log for one of them.
-//
-// A replica that has applied that position mostly knows all that the session has done.
-// It is as old as the agent's thinking, so unlike the end of the log it is there
-// without a wait. If the session has used another gateway since, the sequencer notices.
-type lastSteps [1 << 16]atomic.Uint64
-
-func (l *lastSteps) of(session readgate.ID) *atomic.Uint64 {
-	return &l[binary.LittleEndian.Uint16(session[8:])]
-}
-
-func (l *lastSteps) note(session readgate.ID, at readgate.Position) { l.of(session).Store(uint64(at)) }
-
 // firstLook takes the session's latest reads, unless that was so slow that they
 // are known to be from after the commit's arrival.
-func (c *commit) firstLook(ctx context.Context) error {
-	if err := c.look(ctx, readgate.Position(c.lastSteps.of(c.session).Load())); err != nil {
+func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
+	if err := c.look(ctx, atLeast); err != nil {
 		return err
 	}
 	if at := c.arrival.earliest(c.view.At); at < c.view.At {
@@ -64,7 +48,7 @@ func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, befor
 	for start := time.Now(); err == nil && view.Unsettled && view.Outcome == nil && time.Since(start) < settleWait; {
 		beforeWaiting()
 		if err = pause(ctx); err == nil {
-			request.Fenced, request.At, request.AtLeast = true, view.At, max(view.KeyAt, g.Directory.Stamp().Position)
+			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt
 			view, err = g.Partitions.View(ctx, request)
 		}
 	}

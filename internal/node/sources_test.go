@@ -41,22 +41,3 @@ func TestReplicaThatDoesNotAnswerIsAskedLast(t *testing.T) {
 		}
 	})
 }
-
-func TestCommitAfterThinkingDoesNotWaitForTheFeed(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
-		const agents = 16 // so that some have their sessions on nodes that need the feed
-		for i := range agents {
-			s.on(4, fmt.Sprintf("agent%d get note%[1]d => v0 absent", i))
-		}
-		time.Sleep(100 * time.Millisecond)
-		defer s.lose(rpc.Feed, anyNode, anyNode)()
-		for i := range agents {
-			s.on(4, "other get plan => v0 absent")
-			began := time.Now()
-			s.on(4, fmt.Sprintf("agent%d put note%[1]d draft => accepted v%d", i, i+1))
-			if took := time.Since(began); took >= hedge {
-				s.t.Errorf("commit %d took %v", i, took)
-			}
-		}
-	})
-}
