@@ -26,7 +26,7 @@ var probes = []probe{
 	{"blob staged again", gatewayPackage, "case sequencer.Restage:\n"},
 	{"read older than the window", sequencerPackage, "if r.AsOf < s.writes.horizon {\n"},
 	{"fetch not yet in a ledger", gatewayPackage, "case sequencer.Unheard:\n"},
-	{"read shed", gatewayPackage, "result.Status == sequencer.Shed {\n"},
+	{"read shed", gatewayPackage, "answer.Status == sequencer.Shed {\n"},
 	{"partition copied", partitionPackage, "copied, feed := r.at.index, s.Peer.Feed()\n"},
 	{"replica behind the cut", partitionPackage, "case errors.Is(err, consensus.ErrCut):\n"},
 	{"blob repaired", partitionPackage, "stored := make(chan error, 1)\n"},
