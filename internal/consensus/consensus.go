@@ -178,6 +178,11 @@ func (p *Peer) post(f func()) {
 
 func (p *Peer) run(ctx context.Context) {
 	defer close(p.stopped)
+	defer func() {
+		if p.Log.Unreadable() { // Raft then panics, and would hide why the node is stopping
+			_ = recover()
+		}
+	}()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
 	due := time.NewTimer(time.Hour) // when the leader may propose its next batch

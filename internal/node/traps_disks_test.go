@@ -14,6 +14,7 @@ import (
 
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/pebbledb"
 	"readgate/internal/rpc"
 )
 
@@ -320,5 +321,28 @@ func TestDamagedNodeStillKnowsOldDisks(t *testing.T) {
 		for _, i := range s.all() {
 			s.on(i, "auditor get plan => unavailable")
 		}
+	})
+}
+
+func TestLogThatIsDamagedAfterItWasLoadedStopsTheNode(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(s.all()...)
+		s.Restart(0) // alone, so it has yet to apply its log
+		names, err := s.Disks[0].List("/data/raft")
+		for _, name := range names {
+			f, openErr := s.Disks[0].OpenReadWrite("/data/raft/"+name, vfs.WriteCategoryUnspecified)
+			_, writeErr := f.WriteAt(make([]byte, 1<<20), 0)
+			err = errors.Join(err, openErr, writeErr, f.Close())
+		}
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		s.Restart(1)
+		s.Restart(2)
+		if err := <-s.Nodes[0].Failed(); !errors.Is(err, pebbledb.ErrDamaged) {
+			s.t.Errorf("it stopped with %v", err)
+		}
+		s.on(1, "auditor get plan => v1 1")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -34,6 +35,7 @@ type Log struct {
 	records    *records
 	cacheBytes int
 	stopped    chan struct{}
+	unreadable atomic.Bool
 
 	mu       sync.Mutex
 	snapshot *pb.Snapshot // of the state just before slots[0]
@@ -198,6 +200,7 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 		record, err := l.records.read(number)
 		if err != nil {
 			if l.has(lo) {
+				l.unreadable.Store(true)
 				l.env.Fatal(err)
 			}
 			return nil, raft.ErrCompacted
@@ -214,6 +217,9 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	return entries, nil
 }
+
+// Unreadable reports whether an entry could not be read back, which has stopped the node.
+func (l *Log) Unreadable() bool { return l.unreadable.Load() }
 
 func (l *Log) has(index uint64) bool {
 	l.mu.Lock()
