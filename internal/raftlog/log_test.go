@@ -306,3 +306,21 @@ func TestDiskBytesCountsThePaddingOfSmallEntries(t *testing.T) {
 		t.Errorf("a log of %d bytes takes %d on disk", l.DiskBytes(), disk)
 	}
 }
+
+func TestLogWithoutItsNewestFileIsDamaged(t *testing.T) {
+	disk := vfs.NewMem()
+	for index := range uint64(2) { // each life begins a segment
+		l := mustOpen(t, disk)
+		appendDurably(l, []*pb.Entry{entry(index+1, 1, 0)}, nil)
+		if err := l.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	names, err := disk.List("/log")
+	if err := errors.Join(err, disk.Remove("/log/"+slices.Max(names))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(env(disk), cacheBytes); !errors.Is(err, pebbledb.ErrDamaged) {
+		t.Fatal(err)
+	}
+}

@@ -22,6 +22,7 @@ import (
 // they stand after it. It has the entries that were appended since the record before,
 // and the snapshot if that has changed. Of two entries with one index, the later counts.
 type records struct {
+	env   pebbledb.Env
 	blobs *blob.Store
 	lock  io.Closer
 
@@ -29,6 +30,7 @@ type records struct {
 	kept     []kept // oldest first
 	last     uint64
 	snapshot uint64 // the record that has it
+	segment  uint64 // of the last that was appended in this life
 	buf      []byte
 }
 
@@ -41,7 +43,7 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	if err := env.FS.MkdirAll(env.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	r = new(records)
+	r = &records{env: env}
 	if r.lock, err = env.FS.Lock(env.FS.PathJoin(env.Dir, "LOCK")); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", env.Dir, err)
 	}
@@ -69,6 +71,9 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 	ids := r.blobs.IDs()
 	for _, id := range ids {
 		r.last = max(r.last, id.Nonce)
+	}
+	if err := checkMarker(r.env, r.last); err != nil {
+		return nil, nil, err
 	}
 	var base uint64
 	found := map[uint64]slot{}
@@ -137,6 +142,11 @@ func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, e
 		return 0, err
 	}
 	r.last++
+	if segment := r.blobs.Segment(recordID(r.last)); segment != r.segment {
+		if r.segment, err = segment, mark(r.env, r.last); err != nil {
+			return 0, err
+		}
+	}
 	r.kept = append(r.kept, kept{r.last, reach(record)})
 	base := record.GetIndex()
 	if record.Snapshot != nil || base == 0 {

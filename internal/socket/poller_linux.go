@@ -65,11 +65,14 @@ func (p *poller) run() {
 	var pause time.Duration
 	waiting := false
 	armGate := func(fd uintptr) (done bool) {
+		wanted := uint32(unix.EPOLLONESHOT)
 		if waiting = !waiting; waiting {
-			_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
-		} else {
+			// Go has just forgotten any earlier event of the gate's, and while the gate
+			// still holds that one, arming it raises no other.
 			readyNow(int(fd), make([]unix.EpollEvent, 1))
+			wanted |= unix.EPOLLIN
 		}
+		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: wanted})
 		return !waiting
 	}
 	setAlarm := func(fd uintptr) (done bool) {
