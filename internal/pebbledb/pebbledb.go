@@ -32,7 +32,7 @@ type Env struct {
 	// goroutine that meets one calls Fatal and then blocks until Stopped closes.
 	Fatal   func(error)
 	Stopped <-chan struct{}
-	// Once Stopping closes, housekeeping no longer spares the disk.
+	// Once Stopping closes, deletions no longer spare the disk.
 	Stopping <-chan struct{}
 }
 
