@@ -235,13 +235,6 @@ func (s *Store) Has(id ID) bool {
 	return ok
 }
 
-// Segment returns the number of the file that has a blob, or 0.
-func (s *Store) Segment(id ID) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.blobs[id].segment
-}
-
 // Delete forgets a blob, even one whose Put has not been answered yet.
 func (s *Store) Delete(id ID) {
 	s.mu.Lock()

@@ -22,7 +22,6 @@ import (
 // they stand after it. It has the entries that were appended since the record before,
 // and the snapshot if that has changed. Of two entries with one index, the later counts.
 type records struct {
-	env   pebbledb.Env
 	blobs *blob.Store
 	lock  io.Closer
 
@@ -30,7 +29,7 @@ type records struct {
 	kept     []kept // oldest first
 	last     uint64
 	snapshot uint64 // the record that has it
-	segment  uint64 // of the last that was appended in this life
+	tally    tally
 	buf      []byte
 }
 
@@ -43,18 +42,23 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	if err := env.FS.MkdirAll(env.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	r = &records{env: env}
+	r = new(records)
 	if r.lock, err = env.FS.Lock(env.FS.PathJoin(env.Dir, "LOCK")); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", env.Dir, err)
 	}
+	if r.tally, err = openTally(env); err != nil {
+		return nil, errors.Join(err, r.lock.Close())
+	}
 	r.blobs, err = blob.Open(blob.Options{FS: env.FS, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
 	if err != nil {
-		return nil, errors.Join(err, r.lock.Close())
+		return nil, errors.Join(err, r.tally.file.Close(), r.lock.Close())
 	}
 	return r, nil
 }
 
-func (r *records) close() error { return errors.Join(r.blobs.Close(), r.lock.Close()) }
+func (r *records) close() error {
+	return errors.Join(r.blobs.Close(), r.tally.file.Close(), r.lock.Close())
+}
 
 // read may be called from any goroutine.
 func (r *records) read(number uint64) (*pb.Message, error) {
@@ -72,7 +76,7 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 	for _, id := range ids {
 		r.last = max(r.last, id.Nonce)
 	}
-	if err := checkMarker(r.env, r.last); err != nil {
+	if err := r.tally.check(r.last); err != nil {
 		return nil, nil, err
 	}
 	var base uint64
@@ -142,10 +146,8 @@ func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, e
 		return 0, err
 	}
 	r.last++
-	if segment := r.blobs.Segment(recordID(r.last)); segment != r.segment {
-		if r.segment, err = segment, mark(r.env, r.last); err != nil {
-			return 0, err
-		}
+	if err := r.tally.set(r.last); err != nil {
+		return 0, err
 	}
 	r.kept = append(r.kept, kept{r.last, reach(record)})
 	base := record.GetIndex()
