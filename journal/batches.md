@@ -55,3 +55,26 @@ The cause of the p99 of 578 ms was not found; other work shared the disk.
 
 Polling on the leader's beat, so that a read waits once and not twice. On paper it lowers the longest wait by 2 ms and leaves the mean alone.
 Mapping blob segments into memory, in place of the cache of bodies: segments are reused, so it needs the references counted after all.
+
+## Later attempts
+
+All on a slow host, where runs of the same code differ by 4%. The measure is the servers' CPU over the swarm's, whose work is fixed; two runs each.
+
+| attempt | ratio | kept |
+|---|---|---|
+| as it was then | 1.79, 1.90 | |
+| bodies sent every 6 ms, and synced every 12 | 1.94, 1.89, and 10 ms more on a commit's p99 | no |
+| 8 ms between batches, bodies sent every 4 ms and synced every 12 | 2.00, 1.99 | no |
+| three cores for each node | 1.81, 2.14, with reads at 29 to 30 ms | no |
+| each node pinned to four cores of its own | 2.03, 2.02 | no |
+| all confined to six cores | 1.63, 1.36 | it is the operator's choice |
+
+So the cost of a round no longer dominates, and idle cores are dear to wake. The first two were switches in a scratch build, and were not committed.
+
+Announcing a batch yielded the core twice, which we took for the cause of slow announcements during a collection. Without the yields (`aa9a672`) the ledger and the transport took 13.2 and 13.9% of
+the CPU. With the one that lets batches share a message they took 11.0 and 10.8%, and no longer to answer. With all of them back they took less still, but both runs had a long tail.
+
+## A lost wake-up
+
+An independent check found one request on a quiet node that got no answer until another connection arrived: 13 in 552,240. Go forgets a descriptor's readiness when a wait on it begins,
+and arming an epoll item that is already on the ready list raises no new event. The poller now empties its gate before it arms it: none in 891,544, against 11 in 487,824 beside it. The race is too narrow for a quick test.

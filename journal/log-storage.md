@@ -51,9 +51,15 @@ Since each record has all that the node knows of its peers' disks, a damaged log
 
 ## The other database
 
-The partitions' keys are hashes, so a compaction rewrites much of the database: 22 MB/s for three nodes in scope `session`, in bursts. Deletions now leave 5 ms for each MB,
-and compactions are paced. At first one rested three times as long as it worked (`70f12f8`), and no bunch of slow batches in 160 s began with a slow sync.
-But that slows compaction most when CPU is short, and [a half-hour run](soak.md#pacing-that-fed-itself) fell behind. The pace is now a fixed 64 MiB a second.
+The partitions' keys are hashes, so a compaction rewrites much of the database: 22 MB/s for three nodes in scope `session`, in bursts. Deletions now leave 5 ms for each MB.
+We paced the compactions' writes too, and that was a wrong guess: [two half-hour runs failed](soak.md#pacing-that-fed-itself), and without it runs of 70 s on the quiet machine waited no longer.
+
+## A log that has lost its end
+
+Only the last record can be torn, so a log that simply ends early looked sound. An independent check deleted one node's newest segment while a second node was behind and the leader down.
+The two elected a leader, and 139 acknowledged commits were lost. A file named after the newest segment's first record (`4f517fd`) caught that, but the next check truncated the segment, and zeroed its tail,
+with the same result. Now the number of each record is written to a small file after its sync, and never synced itself. That can only be behind, so it condemns no sound log.
+It does not help if the power was lost too, and then the log is an old disk like any other.
 
 ## What is left
 

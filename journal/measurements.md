@@ -265,3 +265,29 @@ Alternating, after 8 s of warm-up. No violation, no needless rejection, and no b
 | scope `session`, 40 s | old | 7068, 7130, 7141 | 24.8, 17.4, 46.8 | 32.1, 21.2, 78.3 | 792, 762, 747 | 5160, 5150, 5158 | 13316, 13298, 13640 |
 | | new | 7127, 7106, 7025 | 19.6, 16.1, 16.7 | 23.4, 20.0, 20.8 | 876, 751, 784 | 5071, 5036, 5044 | 12395, 12519, 12429 |
 | `hot-peak`, 60 s | new | 7135, 7123, 7171 | 17.7, 16.7, 16.7 | 21.2, 20.4, 20.4 | 805, 778, 768 | 5042, 5072, 5033 | 12573, 12647, 12762 |
+
+## `2d12f1f`, against `a1e11cc`
+After 6 s of warm-up; rows with both builds alternated. No violation, no request given up, and no busy host.
+
+| run | build | accepts/s | p99 read | p99 commit | µs per accept | gap ms |
+|---|---|---|---|---|---|---|
+| load 1.5, 20 s | old | 10982, 10824, 10744 | 61.7, 22.0, 18.8 | 176, 36.1, 24.3 | 788, 653, 632 | 30, 20, 20 |
+| | new | 10761, 10611, 10824 | 21.2, 19.2, 21.2 | 32.7, 25.3, 32.7 | 658, 665, 660 | 20, 10, 10 |
+| 6 cores, 25 s | old | 7109, 7209, 7187 | 24.8, 23.9, 24.3 | 29.7, 27.9, 29.1 | 664, 641, 621 | 20, 10, 20 |
+| | new | 7224, 7187, 7124 | 20.0, 23.4, 20.8 | 23.4, 27.9, 24.8 | 590, 644, 631 | 10, 20, 20 |
+| leader killed, 28 s | new | 7179, 7142, 7172 | 17.7, 17.7, 17.0 | 24.8, 23.9, 25.3 | 715, 686, 668 | 90, 40, 60 |
+| load 3, 10 s | new | 18201 | 3575 | 3720 | 621 | 20 |
+| 12 nodes, 15 s | new | 7082 | 110 | 283 | 1459 | 40 |
+| `peak-new-connections`, 15 s | new | 7089 | 22.5 | 25.8 | 1035 | 20 |
+| `peak-rewrites`, 15 s | new | 7175 | 17.7 | 28.5 | 857 | 10 |
+| `peak-many-shards` of 2 to 6 KB, 20 s | new | 7896 | 19.2 | 22.5 | 789 | 10 |
+
+Twelve nodes waited far longer than at `4eda9f7` (25 / 48 ms). It is one run, and was not followed up. The shards of `peak-many-shards` were smaller than in the run that took 294 / 523.
+
+## `034d2dc`: compactions at their own pace, against `4f517fd`
+Scope `session`, alternating. The runs without pacing were made longer, to meet more compactions.
+
+| build | accepts/s | p99 read | p99 commit | p99.9 commit | µs per accept |
+|---|---|---|---|---|---|
+| paced, 40 s | 7148, 7187, 7159 | 21.2, 16.4, 16.4 | 28.5, 20.0, 20.4 | 95, 29, 29 | 863, 713, 733 |
+| not paced, 70 s | 7120, 7178, 7136 | 17.7, 16.7, 16.4 | 22.5, 20.4, 20.0 | 65, 29, 27 | 771, 741, 713 |

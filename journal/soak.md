@@ -48,6 +48,18 @@ and each bunch was one node's mark phase, but only when the governor of cores ha
 Go gives the collector a quarter of the cores. Of four that is one. Of three it is a quarter of each, taken in slices, and whatever is queued on that core waits.
 The governor now stops at four. The other bunches were slow syncs just after all three nodes had flushed at once, so rounds now differ in length; that was not measured alone.
 
+## Pacing that fed itself
+
+Three more runs with a new session for each task, after [the log left Pebble](log-storage.md), on the development machine. Its host was slow throughout: the short peak cost 800 to 900 µs where it had cost 600.
+
+| how the partitions' database was paced | what happened |
+|---|---|
+| deletions, by Pebble (`7c73187`), 6.5 minutes | Its rate follows the last five minutes, so dead tables piled up: 5 GB for under 1 GB of data |
+| compactions rest three times as long as they work (`70f12f8`) | **Failed.** The database grew by 185 bytes an attempt, of 128 allowed. In the last two minutes the nodes fell 8 s behind. We did not get a profile; most likely a slow compaction left more to read, and a busy node rested longer |
+| compactions at 64 MiB/s (`7448c61`) | **Failed** one row: 142 bytes an attempt. A compaction holds its input and its output, and one was nearly always running. p99 was 90 / 278 ms, at 1,298 µs |
+
+So only deletions are paced now. A sweep that searched the database for every superseded blob (5% of the CPU from the second minute on) is also gone.
+
 ## What is left
 
 The steady cost is well above that of a short run: 1,150 µs an accept on a busy machine, where a 25 s run on a quiet one had 624. In its profile, compaction was 8%,
