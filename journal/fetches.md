@@ -39,6 +39,10 @@ The independent check at `4eda9f7` measured both sides under faults. None of 1,2
 connection did, each as its node was killed. And 21 of 184,963 that got a 200 did not: every node was killed just after the answer, and the gateway came back
 on an empty or older disk. Nodes now note the ledgers that they hear as well, as they read them from the socket. That leaves the moment until the peer does so, and the loss of power.
 
+Measured on an overloaded machine, 4 of 72,467 GETs that got a 200 then allowed no write, all after every node was killed; a test aimed at that case failed 0 times in 80.
+None of 239 that got a 503 allowed one, and 113 of 13,623 that lost their connection did, all at kills. That share has risen, probably since more of the words now survive.
+The independent check counts the first kind as a failure, and met one in two of its last three runs. Neither record was kept; two more, in runs made to trace them, came as the gateway was killed with the leader.
+
 We considered closing that side by waiting for the peer's acknowledgement. But the time from the word to the last write would grow from microseconds to a round trip, and with it
 the share of lost GETs that allow a write. That trades a needless rejection for a wrong accept, so it was not built.
 

@@ -59,7 +59,7 @@ We paced the compactions' writes too, and that was a wrong guess: [two half-hour
 Only the last record can be torn, so a log that simply ends early looked sound. An independent check deleted one node's newest segment while a second node was behind and the leader down.
 The two elected a leader, and 139 acknowledged commits were lost. A file named after the newest segment's first record (`4f517fd`) caught that, but the next check truncated the segment, and zeroed its tail,
 with the same result. Now the number of each record is written to a small file after its sync, and never synced itself. That can only be behind, so it condemns no sound log.
-It does not help if the power was lost too, and then the log is an old disk like any other.
+The same steps then lost nothing. It does not help if the power was lost too, or if that file is emptied as well, as a third check showed. The log is then an old disk like any other.
 
 ## What is left
 

@@ -95,6 +95,8 @@ A seed takes 1.3 to 2.3 s of CPU (four measured). Each row ran on the source as 
 | 10,000 at `e387b33` | 1 | 2 | 3775: the test gave two of three nodes old disks when the third's log was corrupt, and commits were lost unnoticed. With all three disks faulty that is beyond the promises, so the test now mends corrupt disks first. That change was later taken back, once a damaged log could give up what it knew. 4106, [fixed later](fetches.md#a-read-that-is-recorded-twice): a GET that overlapped a commit of its session was recorded twice, and the commit was rejected for the first record's version. It is safe, but the rejection names a version that nobody saw |
 | 4,567 at `0e0004a` | 1, 2001, 4001, 6001, 8001 | 6 | Raft panicked on a record that was damaged after the log had been loaded (4). The simulator's own pause lost what had woken a goroutine, if the collector ran just then (2) |
 | 10,000 at `2d12f1f` | 1 | 0 | |
+| 10,000 at `4f517fd` | 10001 | 0 | |
+| 10,000 at `60e6b95` | 20001 | 0 | |
 
 An independent review judged three changes to checks to be weaker than what they replaced: the excuse for a failed fetch, the
 prediction of an append after a 410, and slow thinkers in a rolling restart. All three were restored, and a second review found each stricter than before,

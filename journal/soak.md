@@ -54,7 +54,7 @@ Three more runs with a new session for each task, after [the log left Pebble](lo
 
 | how the partitions' database was paced | what happened |
 |---|---|
-| deletions, by Pebble (`7c73187`), 6.5 minutes | Its rate follows the last five minutes, so dead tables piled up: 5 GB for under 1 GB of data |
+| deletions, by Pebble (`7c73187`), 6.5 minutes | Its rate follows the last five minutes, so dead tables piled up: 5 GB for about 1 GB of data |
 | compactions rest three times as long as they work (`70f12f8`) | **Failed.** The database grew by 185 bytes an attempt, of 128 allowed. In the last two minutes the nodes fell 8 s behind. We did not get a profile; most likely a slow compaction left more to read, and a busy node rested longer |
 | compactions at 64 MiB/s (`7448c61`) | **Failed** one row: 142 bytes an attempt. A compaction holds its input and its output, and one was nearly always running. p99 was 90 / 278 ms, at 1,298 µs |
 
