@@ -57,7 +57,7 @@ Four more runs with a new session for each task, after [the log left Pebble](log
 | deletions, by Pebble (`7c73187`), 6.5 minutes | Its rate follows the last five minutes, so dead tables piled up: 5 GB for about 1 GB of data |
 | compactions rest three times as long as they work (`70f12f8`) | **Failed.** The database grew by 185 bytes an attempt, of 128 allowed. In the last two minutes the nodes fell 8 s behind. We did not get a profile; most likely a slow compaction left more to read, and a busy node rested longer |
 | compactions at 64 MiB/s (`7448c61`) | **Failed** one row: 142 bytes an attempt. A compaction holds its input and its output, and one was nearly always running. p99 was 90 / 278 ms, at 1,298 µs |
-| not at all (`034d2dc`) | p99 was 3.2 / 3.4 s, at 1,445 µs: the nodes ran at the edge of their 12 cores. The swarm took 3.8 cores, against 2.9 and 3.5 in the two runs before |
+| not at all (`034d2dc`) | Passed every row, with 118 bytes an attempt. But p99 was 3.2 / 3.4 s, at 1,445 µs: the nodes ran at the edge of their 12 cores. The swarm took 3.8 cores, against 2.9 and 3.5 in the two runs before |
 
 At `d14abd2` the same run had cost 1,150 µs, at 49 / 148 ms. The host explains some of the difference, but the two builds were not alternated, so a regression is not ruled out.
 Only deletions are paced now. A sweep that searched the database for every superseded blob (5% of the CPU from the second minute on) is also gone.
