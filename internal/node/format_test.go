@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +43,12 @@ func (s *stage) load(archive string) error {
 	return nil
 }
 
-// The archives have the disks of three nodes, at commits 6b01f96 and a1e11cc, which lost power after this:
+func (s *stage) hasSetAside(node int) bool {
+	_, err := s.Disks[node].Stat("/data/damaged")
+	return err == nil
+}
+
+// The archives have the disks of three nodes, at commits 6b01f96, a1e11cc and a4e9af4, which lost power after this:
 //
 //	owner put plan LONG + put notes 1 key=k
 //	owner append plan .2
@@ -51,10 +57,13 @@ func (s *stage) load(archive string) error {
 //	sleep 1m
 //	owner put notes 2
 //	late get notes
-func TestDisksInOlderFormatsOpenWhole(t *testing.T) {
+//
+// In format3.zip node 2 was only killed, so it alone has a number in its log's tally.
+func TestDisksInEveryFormatOpenWhole(t *testing.T) {
 	for archive, write := range map[string]string{
 		"format1.zip": "fresh append plan .3 => unread_target plan \n fresh get plan => v2 LONG.2 \n", // it had no ledgers
 		"format2.zip": "",
+		"format3.zip": "",
 	} {
 		t.Run(archive, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
@@ -63,6 +72,9 @@ func TestDisksInOlderFormatsOpenWhole(t *testing.T) {
 					s.t.Fatal(err)
 				}
 				s.restart(s.all()...)
+				if i := slices.IndexFunc(s.all(), s.hasSetAside); i >= 0 {
+					s.t.Fatalf("node %d took its files for damaged", i)
+				}
 				s.Run(`stale reads => notes:v1
 					fresh reads             => plan:v2
 					late reads              => notes:v3
