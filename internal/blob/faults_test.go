@@ -159,6 +159,85 @@ func TestWhatOpenFindsUnsyncedSurvivesALaterPowerLoss(t *testing.T) {
 	audit(t, fs.CrashClone(vfs.CrashCloneCfg{}), 0, map[ID]bool{testID(1): true})
 }
 
+// A cachedFile fails as Linux does: what a failed sync should have stored can still be
+// read, and is never stored unless it is written again.
+type cachedFile struct {
+	vfs.File
+	*device
+	offset int64
+}
+
+// A device is what lies under the one file that is opened through it.
+type device struct {
+	vfs.FS
+	failing bool
+	dirty   []func()
+	stored  []byte
+}
+
+func (d *device) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, opts...)
+	return &cachedFile{File: f, device: d}, err
+}
+
+func (f *cachedFile) Stat() (vfs.FileInfo, error) { return f.File.Stat() }
+
+func (f *cachedFile) Write(p []byte) (int, error) {
+	n, err := f.WriteAt(p, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *cachedFile) WriteAt(p []byte, offset int64) (int, error) {
+	written := bytes.Clone(p)
+	f.dirty = append(f.dirty, func() { copy(f.stored[offset:], written) })
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *cachedFile) SyncData() error {
+	dirty := f.dirty
+	if f.dirty = nil; f.failing {
+		return errorfs.ErrInjected
+	}
+	for _, store := range dirty {
+		store()
+	}
+	return nil
+}
+
+func TestWhatOpenFindsAfterAFailedSyncReachesTheDevice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blobs = 4000 // more than one group
+		disk := &device{FS: vfs.NewMem(), stored: make([]byte, defaultSegmentBytes)}
+		s, err := Open(Options{FS: disk, Dir: testDir})
+		check(t, err)
+		put(t, s, 0, blobs)
+		// The writer waits in this answer until the largest possible group is queued.
+		queued := make(chan struct{})
+		s.Put(testID(blobs), body(testID(blobs)), func(error) { <-queued })
+		time.Sleep(time.Minute)
+		for n := blobs + 1; n < 2*blobs; n++ {
+			start(s, testID(n), body(testID(n)))
+		}
+		disk.failing = true
+		close(queued)
+		check(t, s.Close())
+
+		disk.failing = false
+		s = open(t, disk, 0)
+		owed := map[ID]bool{}
+		for _, id := range s.IDs() {
+			owed[id] = true
+		}
+		if len(owed) <= blobs+1 {
+			t.Fatal("the failed group was not found")
+		}
+		check(t, s.Close())
+		damage(t, disk.FS, files(t, disk, segmentSuffix)[0], func([]byte) []byte { return disk.stored })
+		audit(t, disk.FS, 0, owed)
+	})
+}
+
 // damage changes a file's contents. It does so in place, for open handles to
 // see, unless they shrink.
 func damage(t *testing.T, fs vfs.FS, path string, change func([]byte) []byte) {

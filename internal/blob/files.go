@@ -119,7 +119,7 @@ func (d directory) open() (names []name, err error) {
 }
 
 // recover opens a segment from an earlier run and lists its records.
-func (d directory) recover(n name) (_ *segment, entries []entry, err error) {
+func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, err error) {
 	f, err := d.fs.OpenReadWrite(d.file(n, segmentSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, nil, err
@@ -136,24 +136,34 @@ func (d directory) recover(n name) (_ *segment, entries []entry, err error) {
 	seg := &segment{name: n, file: f, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
 	if errors.Is(err, errDamaged) {
-		entries, err = d.rebuildIndex(seg)
+		entries, err = d.rebuildIndex(seg, newest)
 	}
 	return seg, slices.DeleteFunc(entries, func(e entry) bool { return e.end() > seg.fileBytes }), err
 }
 
-func (d directory) rebuildIndex(seg *segment) (entries []entry, err error) {
-	// If only the process died, the file may end in records that were never
-	// synced. They must be before Has or a repeated Put vouches for them.
-	if err := seg.file.SyncData(); err != nil {
-		return nil, err
-	}
+func (d directory) rebuildIndex(seg *segment, newest bool) (entries []entry, err error) {
 	contents, err := readAll(seg.file)
 	if err != nil {
 		return nil, err
 	}
-	entries = scan(contents, seg.salt)
+	if entries = scan(contents, seg.salt); newest && len(entries) > 0 {
+		if err := seg.secureEnd(contents, entries[len(entries)-1].extent); err != nil {
+			return nil, err
+		}
+	}
 	seg.indexBytes, err = d.writeIndex(seg.name, entries)
 	return entries, err
+}
+
+// secureEnd makes the last group durable, before Has or a repeated Put vouches for it.
+// Its process may have died before the sync, or because the sync failed. Syncing again
+// is then not enough: Linux still serves such pages, but counts them as written.
+func (s *segment) secureEnd(contents []byte, last extent) error {
+	from := max(0, int64(last.offset)-maxGroupBytes-maxGroupPaddingBytes)
+	if _, err := s.file.WriteAt(contents[from:last.end()], from); err != nil {
+		return err
+	}
+	return s.file.SyncData()
 }
 
 // create starts a segment, in the file of spare unless that is nil.

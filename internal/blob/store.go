@@ -139,8 +139,8 @@ func (s *Store) load() (last uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range names {
-		seg, entries, err := s.dir.recover(name)
+	for i, name := range names {
+		seg, entries, err := s.dir.recover(name, i == len(names)-1)
 		if err != nil {
 			return 0, err
 		}

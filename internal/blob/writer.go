@@ -18,7 +18,9 @@ const (
 	// disk works on one while the writer encodes the next.
 	flushBytes = 512 << 10
 
-	pageBytes = 4096
+	// Each part is padded to a whole page.
+	pageBytes            = 4096
+	maxGroupPaddingBytes = maxGroupBytes / flushBytes * pageBytes
 )
 
 // A write is a record that waits to be appended: a put, or the compactor's copy.
