@@ -17,19 +17,19 @@ const (
 	SlackSegments = maxSpares + 2
 )
 
-// wasteful reports whether the sealed segments are over a third garbage. One of them
-// then is too, so compacting the sparsest always gains. A sequential store waits until
-// one is all garbage. It requires s.mu.
-func (s *Store) wasteful() bool {
+// due reports whether to compact seg, supposing that it is the sparsest. That is once the
+// sealed segments are over a third garbage: seg then is too, so compacting it always
+// gains. A sequential store waits until seg is all garbage. It requires s.mu.
+func (s *Store) due(seg *segment) bool {
 	if s.opts.Sequential {
-		return s.emptySegments > 0
+		return seg.liveBytes == 0
 	}
 	return 2*s.sealedBytes > 3*s.sealedLiveBytes
 }
 
-// wakeCompactor requires s.mu.
-func (s *Store) wakeCompactor() {
-	if s.wasteful() {
+// wakeCompactor follows a change to a sealed segment. It requires s.mu.
+func (s *Store) wakeCompactor(changed *segment) {
+	if s.due(changed) {
 		s.compactable.Signal()
 	}
 }
@@ -52,15 +52,20 @@ func (s *Store) compact() error {
 }
 
 // awaitSparsest returns the next segment to compact, or nil if the store has stopped.
-func (s *Store) awaitSparsest() (sparsest *segment) {
+func (s *Store) awaitSparsest() *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.err == nil && !s.wasteful() {
+	for s.err == nil {
+		if seg := s.sparsest(); seg != nil && s.due(seg) {
+			return seg
+		}
 		s.compactable.Wait()
 	}
-	if s.err != nil {
-		return nil
-	}
+	return nil
+}
+
+// sparsest returns nil if no segment is sealed. It requires s.mu.
+func (s *Store) sparsest() (sparsest *segment) {
 	for _, seg := range s.segments {
 		if seg.sealed && (sparsest == nil || seg.density() < sparsest.density()) {
 			sparsest = seg
@@ -162,7 +167,7 @@ func (s *Store) retire(seg *segment) error {
 	}
 	s.mu.Lock()
 	delete(s.segments, seg.number)
-	s.sealedBytes, s.emptySegments = s.sealedBytes-seg.fileBytes, s.emptySegments-1
+	s.sealedBytes -= seg.fileBytes
 	// An oversized file would make its next segment look sparse even when full.
 	reuse := len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
 	if reuse {

@@ -102,7 +102,6 @@ type Store struct {
 
 	// The sums of fileBytes and liveBytes over the sealed segments.
 	sealedBytes, sealedLiveBytes int64
-	emptySegments                int // that are sealed
 
 	err         error // why the store has stopped
 	writable    sync.Cond
@@ -324,10 +323,8 @@ func (s *Store) drop(id ID) {
 	seg := s.segments[at.segment]
 	seg.liveBytes -= at.recordBytes()
 	if seg.sealed {
-		if s.sealedLiveBytes -= at.recordBytes(); seg.liveBytes == 0 {
-			s.emptySegments++
-		}
-		s.wakeCompactor()
+		s.sealedLiveBytes -= at.recordBytes()
+		s.wakeCompactor(seg)
 	}
 }
 
@@ -335,8 +332,6 @@ func (s *Store) drop(id ID) {
 func (s *Store) markSealed(seg *segment) {
 	seg.sealed = true
 	s.sealedBytes += seg.fileBytes
-	if s.sealedLiveBytes += seg.liveBytes; seg.liveBytes == 0 {
-		s.emptySegments++
-	}
-	s.wakeCompactor()
+	s.sealedLiveBytes += seg.liveBytes
+	s.wakeCompactor(seg)
 }
