@@ -182,74 +182,66 @@ func (l *Log) Backlogged() bool {
 
 // Entries implements raft.Storage.
 func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
-	var entries []*pb.Entry
-	var size uint64
-	add := func(e *pb.Entry) bool {
-		if size += uint64(len(e.GetData())); size > maxBytes && len(entries) > 0 {
-			return false
-		}
-		entries = append(entries, e)
-		return true
+	slots, err := l.span(lo, hi, maxBytes)
+	if err != nil {
+		return nil, err
 	}
-	for lo < hi && (size <= maxBytes || len(entries) == 0) {
-		number, count, err := l.fromMemory(lo, hi, add)
-		if err != nil || count == 0 {
-			return entries, err
+	entries := make([]*pb.Entry, len(slots))
+	for i, s := range slots {
+		if s.entry != nil {
+			entries[i] = s.entry
 		}
-		// Entries that have left memory are committed, so only Compact can change them.
-		record, err := l.records.read(number)
+		if entries[i] != nil { // or it came with an earlier one's record
+			continue
+		}
+		record, err := l.readBack(lo+uint64(i), s.record)
 		if err != nil {
-			if l.has(lo) {
-				l.unreadable.Store(true)
-				l.env.Fatal(err)
-			}
-			return nil, raft.ErrCompacted
+			return nil, err
 		}
-		found := make([]*pb.Entry, count)
 		for _, e := range record.GetEntries() {
-			if i := e.GetIndex() - lo; i < count {
-				found[i] = e
+			if j := e.GetIndex() - lo; j < uint64(len(slots)) && slots[j].record == s.record {
+				entries[j] = e
 			}
-		}
-		for i := 0; i < len(found) && add(found[i]); i++ {
-			lo++
 		}
 	}
 	return entries, nil
 }
 
-// Unreadable reports whether an entry could not be read back, which has stopped the node.
-func (l *Log) Unreadable() bool { return l.unreadable.Load() }
-
-func (l *Log) has(index uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.first() <= index && index <= l.last()
-}
-
-// fromMemory passes entries to add. If the first is not in memory it passes none,
-// and returns its record, and how many entries in a row are to be had from there.
-func (l *Log) fromMemory(lo, hi uint64, add func(*pb.Entry) bool) (record, count uint64, err error) {
+// span returns a copy of the slots from lo up to hi: the first, and as many more as fit in maxBytes.
+func (l *Log) span(lo, hi, maxBytes uint64) ([]slot, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case lo < l.first():
-		return 0, 0, raft.ErrCompacted
+		return nil, raft.ErrCompacted
 	case hi > l.last()+1:
-		return 0, 0, raft.ErrUnavailable
+		return nil, raft.ErrUnavailable
 	}
-	slots := l.slots[lo-l.first() : hi-l.first()]
-	for _, s := range slots {
-		if s.entry != nil || s.record != slots[0].record {
-			break
+	slots, bytes := l.slots[lo-l.first():hi-l.first()], uint64(0)
+	for i, s := range slots {
+		if bytes += uint64(s.bytes); bytes > maxBytes && i > 0 {
+			return slices.Clone(slots[:i]), nil
 		}
-		count++
 	}
-	for i := 0; count == 0 && i < len(slots) && add(slots[i].entry); {
-		i++
-	}
-	return slots[0].record, count, nil
+	return slices.Clone(slots), nil
 }
+
+// readBack reads the record that had an entry a moment ago. If that fails although
+// the log still has the entry there, it stops the node.
+func (l *Log) readBack(index, number uint64) (*pb.Message, error) {
+	record, err := l.records.read(number)
+	if err == nil {
+		return record, nil
+	}
+	if now, gone := l.span(index, index+1, 0); gone == nil && now[0].record == number {
+		l.unreadable.Store(true)
+		l.env.Fatal(err)
+	}
+	return nil, raft.ErrCompacted
+}
+
+// Unreadable reports whether an entry could not be read back, which has stopped the node.
+func (l *Log) Unreadable() bool { return l.unreadable.Load() }
 
 // Term implements raft.Storage.
 func (l *Log) Term(index uint64) (uint64, error) {
