@@ -229,7 +229,7 @@ func (l *Log) span(lo, hi, maxBytes uint64) ([]slot, error) {
 // readBack reads the record that had an entry a moment ago. If that fails although
 // the log still has the entry there, it stops the node.
 func (l *Log) readBack(index, number uint64) (*pb.Message, error) {
-	record, err := l.records.read(number)
+	record, err := readRecord(l.records.blobs, number)
 	if err == nil {
 		return record, nil
 	}

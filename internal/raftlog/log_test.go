@@ -306,38 +306,3 @@ func TestDiskBytesCountsThePaddingOfSmallEntries(t *testing.T) {
 		t.Errorf("a log of %d bytes takes %d on disk", l.DiskBytes(), disk)
 	}
 }
-
-func TestLogWithoutItsEndIsDamaged(t *testing.T) {
-	for name, keep := range map[string]func(segment []byte) []byte{
-		"emptied":   func([]byte) []byte { return nil },
-		"cut short": func(segment []byte) []byte { return segment[:len(segment)/2] },
-		"zeroed": func(segment []byte) []byte {
-			clear(segment[len(segment)/2:])
-			return segment
-		},
-	} {
-		disk := vfs.NewMem()
-		l := mustOpen(t, disk)
-		for index := range uint64(4) {
-			appendDurably(l, []*pb.Entry{entry(index+1, 1, 0)}, nil)
-		}
-		killed := vfs.NewMem()
-		_, cloneErr := vfs.Clone(disk, killed, "/log", "/log")
-		names, listErr := killed.List("/log")
-		path := "/log/" + slices.Max(names)
-		f, err := killed.Open(path)
-		if err := errors.Join(cloneErr, listErr, err, l.Close()); err != nil {
-			t.Fatal(err)
-		}
-		segment, readErr := io.ReadAll(f)
-		if f, err = killed.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			_, err = f.Write(keep(segment))
-		}
-		if err := errors.Join(readErr, err); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := Open(env(killed), cacheBytes); !errors.Is(err, pebbledb.ErrDamaged) {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}

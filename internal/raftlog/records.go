@@ -38,20 +38,35 @@ type kept struct{ number, reaches uint64 }
 
 func recordID(number uint64) blob.ID { return blob.ID{Nonce: number} }
 
-func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
+// lockDir makes the log's directory if need be, and keeps other processes out of it.
+func lockDir(env pebbledb.Env) (io.Closer, error) {
 	if err := env.FS.MkdirAll(env.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	r = new(records)
-	if r.lock, err = env.FS.Lock(env.FS.PathJoin(env.Dir, "LOCK")); err != nil {
+	lock, err := env.FS.Lock(env.FS.PathJoin(env.Dir, "LOCK"))
+	if err != nil {
 		return nil, fmt.Errorf("lock %s: %w", env.Dir, err)
 	}
-	if r.tally, err = openTally(env); err != nil {
+	return lock, nil
+}
+
+func openBlobs(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
+	return blob.Open(blob.Options{FS: env.FS, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
+}
+
+func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
+	r = new(records)
+	if r.lock, err = lockDir(env); err != nil {
+		return nil, err
+	}
+	if r.blobs, err = openBlobs(env, segmentBytes); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}
-	r.blobs, err = blob.Open(blob.Options{FS: env.FS, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
-	if err != nil {
-		return nil, errors.Join(err, r.tally.file.Close(), r.lock.Close())
+	for _, id := range r.blobs.IDs() {
+		r.last = max(r.last, id.Nonce)
+	}
+	if r.tally, err = openTally(env, r.last); err != nil {
+		return nil, errors.Join(err, r.blobs.Close(), r.lock.Close())
 	}
 	return r, nil
 }
@@ -60,10 +75,9 @@ func (r *records) close() error {
 	return errors.Join(r.blobs.Close(), r.tally.file.Close(), r.lock.Close())
 }
 
-// read may be called from any goroutine.
-func (r *records) read(number uint64) (*pb.Message, error) {
+func readRecord(blobs *blob.Store, number uint64) (*pb.Message, error) {
 	record := new(pb.Message)
-	encoded, err := r.blobs.Get(recordID(number))
+	encoded, err := blobs.Get(recordID(number))
 	if errors.Is(err, blob.ErrNotFound) || err == nil && proto.Unmarshal(encoded, record) != nil {
 		err = pebbledb.Damaged(fmt.Errorf("the log lacks record %d", number))
 	}
@@ -72,17 +86,10 @@ func (r *records) read(number uint64) (*pb.Message, error) {
 
 // load returns what the last record stands for, reading back as far as that takes.
 func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error) {
-	ids := r.blobs.IDs()
-	for _, id := range ids {
-		r.last = max(r.last, id.Nonce)
-	}
-	if err := r.tally.check(r.last); err != nil {
-		return nil, nil, err
-	}
 	var base uint64
 	found := map[uint64]slot{}
 	for number, whole := r.last, r.last == 0; !whole; number-- {
-		record, err := r.read(number)
+		record, err := readRecord(r.blobs, number)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -103,7 +110,7 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 		whole = uint64(len(found)) == m.last-base && (snapshot != nil || base == 0)
 	}
 	slices.Reverse(r.kept)
-	for _, id := range ids {
+	for _, id := range r.blobs.IDs() {
 		if id.Nonce < r.kept[0].number { // its deletion was not durable
 			r.blobs.Delete(id)
 		}
@@ -115,12 +122,12 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 }
 
 // lastMeta returns the meta of the last record that is intact, whatever else is not.
-func (r *records) lastMeta() meta {
-	ids := r.blobs.IDs()
+func lastMeta(blobs *blob.Store) meta {
+	ids := blobs.IDs()
 	slices.SortFunc(ids, func(a, b blob.ID) int { return cmp.Compare(b.Nonce, a.Nonce) })
 	for _, id := range ids {
 		m := newMeta()
-		if record, err := r.read(id.Nonce); err == nil && wire.Unmarshal(record.GetContext(), &m) == nil {
+		if record, err := readRecord(blobs, id.Nonce); err == nil && wire.Unmarshal(record.GetContext(), &m) == nil {
 			return m
 		}
 	}

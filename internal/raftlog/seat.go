@@ -82,14 +82,14 @@ func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
 // Salvage remembers what a log that was given up as damaged knew of its peers' disks.
 // This node may be the only one that can tell them that theirs are old.
 func (l *Log) Salvage(damaged pebbledb.Env) error {
-	r, err := openRecords(damaged, segmentBytes(l.cacheBytes))
+	blobs, err := openBlobs(damaged, segmentBytes(l.cacheBytes))
 	if err != nil {
 		return err
 	}
-	for peer, mark := range r.lastMeta().peers {
+	for peer, mark := range lastMeta(blobs).peers {
 		l.Remember(peer, mark)
 	}
-	return r.close()
+	return blobs.Close()
 }
 
 // Remembered returns the furthest that each peer's disk has been.

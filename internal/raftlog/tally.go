@@ -3,7 +3,9 @@ package raftlog
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,16 +15,33 @@ import (
 // A tally is a file with the number of the last record, and that number's complement.
 // Without it a log whose end has been cut off would pass for one whose last write was torn.
 //
-// It is written once the record is durable, and never synced. So it may be behind,
-// or unreadable, and then says nothing; but it is never ahead.
+// It is written once the record is durable, and synced only when the log opens. So a loss
+// of power may leave it behind, but never ahead. Nor can that remove it, since it is made
+// before the first record; or garble it, since it lies within one sector.
 type tally struct {
 	file vfs.File
-	buf  [16]byte
+	buf  [tallyBytes]byte
 }
 
-func openTally(env pebbledb.Env) (tally, error) {
-	file, err := env.FS.OpenReadWrite(env.FS.PathJoin(env.Dir, "tally"), vfs.WriteCategoryUnspecified)
-	return tally{file: file}, err
+const tallyBytes = 16
+
+// openTally checks a log whose last record has the given number, and then durably notes
+// that number. If the log fails the check nothing changes, so it will fail again.
+func openTally(env pebbledb.Env, last uint64) (t tally, err error) {
+	path := env.FS.PathJoin(env.Dir, "tally")
+	if _, err := env.FS.Stat(path); errors.Is(err, fs.ErrNotExist) && last > 0 {
+		return t, pebbledb.Damaged(err)
+	}
+	if t.file, err = env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return t, err
+	}
+	if err = t.check(last); err == nil {
+		err = errors.Join(t.set(last), t.file.Sync(), syncDir(env))
+	}
+	if err != nil {
+		return t, errors.Join(fmt.Errorf("%s: %w", path, err), t.file.Close())
+	}
+	return t, nil
 }
 
 func (t *tally) set(number uint64) error {
@@ -32,14 +51,28 @@ func (t *tally) set(number uint64) error {
 	return err
 }
 
-// check fails if the log is known to have gone beyond its last record.
+// check fails if the log has gone beyond its last record, or may have.
 func (t *tally) check(last uint64) error {
-	n, err := t.file.ReadAt(t.buf[:], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+	var found [tallyBytes]byte
+	if _, err := t.file.ReadAt(found[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if number := binary.BigEndian.Uint64(t.buf[:]); n == len(t.buf) && number == ^binary.BigEndian.Uint64(t.buf[8:]) && number > last {
-		return pebbledb.Damaged(errors.New("the end of the log is missing"))
+	switch number := binary.BigEndian.Uint64(found[:]); {
+	case found == [tallyBytes]byte{}:
+		// It is new, or was never synced: disk format 3 allows that beside any records.
+		return nil
+	case number != ^binary.BigEndian.Uint64(found[8:]):
+		return pebbledb.Damaged(errors.New("it is garbled"))
+	case number > last:
+		return pebbledb.Damaged(fmt.Errorf("the log ends at record %d, and had reached %d", last, number))
 	}
 	return nil
+}
+
+func syncDir(env pebbledb.Env) error {
+	dir, err := env.FS.OpenDir(env.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
