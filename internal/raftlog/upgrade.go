@@ -21,14 +21,14 @@ var (
 )
 
 // Upgrade makes a log from one in an older format, which it leaves as it is. What it
-// has made counts only if it succeeds, and it may be run again.
+// has made counts only if it succeeds, though Salvage may read it. It may be run again.
 func Upgrade(old, env pebbledb.Env) error {
 	db, err := pebbledb.Open(old, &pebble.Options{ErrorIfNotExists: true})
 	if err != nil {
 		return err
 	}
 	defer db.Close()
-	if err := env.FS.RemoveAll(env.Dir); err != nil {
+	if err := remove(env); err != nil {
 		return err
 	}
 	r, err := openRecords(env, maxRecordBytes)
@@ -38,9 +38,22 @@ func Upgrade(old, env pebbledb.Env) error {
 	return errors.Join(copyOld(db, r), r.close())
 }
 
+// remove deletes a log, unless it is open.
+func remove(env pebbledb.Env) error {
+	lock, err := lockDir(env)
+	if err != nil {
+		return err
+	}
+	return errors.Join(env.FS.RemoveAll(env.Dir), lock.Close())
+}
+
 func copyOld(db *pebble.DB, r *records) error {
 	stored, found, err := pebbledb.Get(db, oldMetaKey)
 	if err != nil || !found {
+		return err
+	}
+	// The meta goes first and alone, for Salvage to find if the rest is damaged.
+	if _, err := r.append(&pb.Message{Context: stored}, 0); err != nil {
 		return err
 	}
 	encoded, _, err := pebbledb.Get(db, oldSnapshotKey)
