@@ -10,13 +10,14 @@ import (
 
 	"readgate/bench/internal/rig"
 	"readgate/internal/swarm"
+	"readgate/internal/wait"
 )
 
 // killLeader kills the sequencer's leader a quarter into the measured time and
 // starts it again at the half, so that a run sees the loss, the absence and the catching up.
 func (c *comparison) killLeader(ctx context.Context, cl *cluster, start time.Time) error {
-	if err := sleep(ctx, time.Until(start.Add(c.warmup+c.duration/4))); err != nil {
-		return err
+	if !wait.For(ctx, time.Until(start.Add(c.warmup+c.duration/4))) {
+		return ctx.Err()
 	}
 	var status struct{ Leader int }
 	if err := rig.GetJSON(ctx, cl.Nodes[0].URL+"/v1/cluster", &status); err != nil {
@@ -29,8 +30,8 @@ func (c *comparison) killLeader(ctx context.Context, cl *cluster, start time.Tim
 	if err := syscall.Kill(leader.PID, syscall.SIGKILL); err != nil {
 		return err
 	}
-	if err := sleep(ctx, c.duration/4); err != nil {
-		return err
+	if !wait.For(ctx, c.duration/4) {
+		return ctx.Err()
 	}
 	if err := c.restart(ctx, cl, leader.Command); err != nil {
 		return err
@@ -39,8 +40,8 @@ func (c *comparison) killLeader(ctx context.Context, cl *cluster, start time.Tim
 	ctx, cancel := context.WithTimeout(ctx, c.duration)
 	defer cancel()
 	for !ready(ctx, leader) {
-		if err := sleep(ctx, 100*time.Millisecond); err != nil {
-			return fmt.Errorf("waiting for the killed leader to catch up: %w", err)
+		if !wait.For(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("waiting for the killed leader to catch up: %w", ctx.Err())
 		}
 	}
 	log.Printf("the killed leader was ready %.1f s after its restart", time.Since(restarted).Seconds())
@@ -71,13 +72,4 @@ func (c *comparison) restart(ctx context.Context, cl *cluster, argv []string) er
 func ready(ctx context.Context, node swarm.Member) bool {
 	_, err := rig.Get(ctx, node.URL+"/readyz")
 	return err == nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }
