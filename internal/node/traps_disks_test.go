@@ -74,6 +74,27 @@ func TestForgetfulDiskCompletesNoMajority(t *testing.T) {
 	}
 }
 
+// As above, but the disk goes back only to a point that the absent node never heard of.
+func TestLogWithoutItsEndAndItsTallyCompletesNoMajority(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, forgetful, absent := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Crash(absent)
+		shorter := s.copyOfDisk(forgetful)
+		s.Run("owner put plan 2 => accepted v2")
+		s.Crash(leader, forgetful)
+		if err := shorter.Remove("/data/raft/tally"); err != nil {
+			s.t.Fatal(err)
+		}
+		s.Disks[forgetful] = shorter
+		s.Restart(forgetful)
+		s.Restart(absent)
+		s.Run("sleep 10s \n auditor get plan => unavailable \n auditor get plan => unavailable")
+		s.restart(leader)
+		s.Run("auditor get plan => v2 2")
+	})
+}
+
 func TestOwnDiskCountsWhenAPeerIsDead(t *testing.T) {
 	playOn(t, []int{3}, nil, func(s *stage) {
 		leader, a, _ := s.roles()
