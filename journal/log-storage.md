@@ -59,7 +59,25 @@ We paced the compactions' writes too, and that was a wrong guess: [two half-hour
 Only the last record can be torn, so a log that simply ends early looked sound. An independent check deleted one node's newest segment while a second node was behind and the leader down.
 The two elected a leader, and 139 acknowledged commits were lost. A file named after the newest segment's first record (`4f517fd`) caught that, but the next check truncated the segment, and zeroed its tail,
 with the same result. Now the number of each record is written to a small file after its sync, and never synced itself. That can only be behind, so it condemns no sound log.
-The same steps then lost nothing. It does not help if the power was lost too, or if that file is emptied as well, as a third check showed. The log is then an old disk like any other.
+The same steps then lost nothing. A third check emptied that file as well, and the log passed for whole again.
+
+So we asked which states of that file, the tally, a loss of power can leave. Those cannot count as damage, or a cluster that lost power everywhere would set every log aside.
+
+| the tally | can a loss of power leave it so? | it counts as |
+|---|---|---|
+| missing, beside records | No: it is made, and its directory synced, before the first record. | damage |
+| garbled, or cut within its number | No, if a disk writes one sector whole. | damage |
+| behind | Yes. A start now brings it up to date and syncs it. | sound |
+| empty, or zeros | Not any more, but `a4e9af4` never synced it. Two nodes in `format3.zip` have it so. | sound |
+
+In the last two rows a log that has also lost its end is an old disk like any other. To close the last, the records would have to say that their tally
+has been synced, which adds to the format. The one before would take a second sync for every record.
+
+## A sync that failed
+
+A node exits when a sync fails, and its next start synced the newest segment before trusting what it found there. That is not enough on Linux, which can go on serving
+the pages that it failed to write, and reports the failure once. A test with such a file system showed blobs that a start had vouched for and the device did not have.
+A start now writes the last 4 MiB of records in that segment again, if it has no index, and then syncs. Wiping them when the sync fails was the other way, but the process may not live to do it.
 
 ## What is left
 
