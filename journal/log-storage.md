@@ -68,10 +68,10 @@ So we asked which states of that file, the tally, a loss of power can leave. Tho
 | missing, beside records | No: it is made, and its directory synced, before the first record. | damage |
 | garbled, or cut within its number | No, if a disk writes one sector whole. | damage |
 | behind | Yes. A start now brings it up to date and syncs it. | sound |
-| empty, or zeros | Not any more, but `a4e9af4` never synced it. Two nodes in `format3.zip` have it so. | sound |
+| empty, or zeros | Not any more, but `a4e9af4` never synced it. Two nodes in `format3.zip` have it so. | damage, if the last record says that the tally was synced |
 
-In the last two rows a log that has also lost its end is an old disk like any other. To close the last, the records would have to say that their tally
-has been synced, which adds to the format. The one before would take a second sync for every record.
+Records say so in a field that older builds ignore. A log that is behind on its tally and has also lost its end is an old disk like any other:
+to notice that would take a second sync for every record.
 
 ## A sync that failed
 

@@ -21,6 +21,7 @@ import (
 // A record is a pb.Message. Its Context is the meta and its Index the snapshot's, as
 // they stand after it. It has the entries that were appended since the record before,
 // and the snapshot if that has changed. Of two entries with one index, the later counts.
+// Its Reject says to reject the log if its tally is blank. Older records lack that.
 type records struct {
 	blobs *blob.Store
 	lock  io.Closer
@@ -65,7 +66,11 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	for _, id := range r.blobs.IDs() {
 		r.last = max(r.last, id.Nonce)
 	}
-	if r.tally, err = openTally(env, r.last); err != nil {
+	newest, err := readRecord(r.blobs, r.last)
+	if err == nil || errors.Is(err, pebbledb.ErrDamaged) { // which load reports, if there should be one
+		r.tally, err = openTally(env, r.last, newest.GetReject())
+	}
+	if err != nil {
 		return nil, errors.Join(err, r.blobs.Close(), r.lock.Close())
 	}
 	return r, nil
@@ -144,6 +149,7 @@ func reach(record *pb.Message) (index uint64) {
 // append makes a record durable, and deletes those that it leaves with no use.
 // The log then ends at lastIndex.
 func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
+	record.Reject = new(true)
 	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
 		return 0, err
 	}

@@ -27,7 +27,7 @@ const tallyBytes = 16
 
 // openTally checks a log whose last record has the given number, and then durably notes
 // that number. If the log fails the check nothing changes, so it will fail again.
-func openTally(env pebbledb.Env, last uint64) (t tally, err error) {
+func openTally(env pebbledb.Env, last uint64, wasSynced bool) (t tally, err error) {
 	path := env.FS.PathJoin(env.Dir, "tally")
 	if _, err := env.FS.Stat(path); errors.Is(err, fs.ErrNotExist) && last > 0 {
 		return t, pebbledb.Damaged(err)
@@ -35,7 +35,7 @@ func openTally(env pebbledb.Env, last uint64) (t tally, err error) {
 	if t.file, err = env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
 		return t, err
 	}
-	if err = t.check(last); err == nil {
+	if err = t.check(last, wasSynced); err == nil {
 		err = errors.Join(t.set(last), t.file.Sync(), syncDir(env))
 	}
 	if err != nil {
@@ -52,14 +52,13 @@ func (t *tally) set(number uint64) error {
 }
 
 // check fails if the log has gone beyond its last record, or may have.
-func (t *tally) check(last uint64) error {
+func (t *tally) check(last uint64, wasSynced bool) error {
 	var found [tallyBytes]byte
 	if _, err := t.file.ReadAt(found[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	switch number := binary.BigEndian.Uint64(found[:]); {
-	case found == [tallyBytes]byte{}:
-		// It is new, or was never synced: disk format 3 allows that beside any records.
+	case found == [tallyBytes]byte{} && !wasSynced:
 		return nil
 	case number != ^binary.BigEndian.Uint64(found[8:]):
 		return pebbledb.Damaged(errors.New("it is garbled"))

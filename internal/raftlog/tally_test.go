@@ -82,6 +82,8 @@ func TestLogWithoutItsEndIsDamaged(t *testing.T) {
 func TestLogWithoutItsEndAndItsTallyIsDamaged(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
 		"removed":   nil,
+		"emptied":   func([]byte) []byte { return nil },
+		"zeroed":    func(tally []byte) []byte { clear(tally); return tally },
 		"cut short": halve,
 		"garbled":   func(tally []byte) []byte { tally[7]--; return tally },
 	} {
@@ -95,19 +97,6 @@ func TestLogWithoutItsEndAndItsTallyIsDamaged(t *testing.T) {
 			}
 			expectDamage(t, disk)
 		})
-	}
-}
-
-// A loss of power could leave either, when the tally was never synced.
-func TestLogWithABlankTallyOpensWhole(t *testing.T) {
-	running := runningLog(t)
-	want := contentsOnDisk(t, kill(running))
-	for _, size := range []int{0, tallyBytes} {
-		disk := kill(running)
-		rewrite(t, disk, tallyPath, func([]byte) []byte { return make([]byte, size) })
-		if got := contentsOnDisk(t, disk); got != want {
-			t.Errorf("with %d zeros it has %s, not %s", size, got, want)
-		}
 	}
 }
 
