@@ -59,7 +59,7 @@ const (
 	KindBroken                    // a Receipt, of a session: some of the answer may have arrived
 	KindWithdrawn                 // a Receipt, of a session: nothing was revealed
 	KindDecision                  // a Decision, of a session
-	KindPrune                     // a Prune, of a session
+	KindPrune                     // a Prune, of a partition
 	KindRevision                  // a Revision, of a shard
 	KindTouch                     // a Touch, of a folder
 	KindSpent                     // a Spent, of a partition

@@ -101,7 +101,7 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	c.Strings(&o.Shards)
 }
 
-// A Prune drops a session's reads, unless it has been active since Idle.
+// A Prune drops the reads of all of a partition's sessions that have had no event after Idle.
 type Prune struct{ Idle readgate.Position }
 
 // Fields implements wire.Message.

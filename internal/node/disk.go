@@ -20,8 +20,8 @@ import (
 )
 
 // diskFormat is the version of everything in a node's directory. Format 2 added
-// ledgers to the log, and format 3 moved the log out of Pebble; see upgrade.
-const diskFormat = 3
+// ledgers to the log, format 3 moved the log out of Pebble, and format 4 added partitions' cutoffs.
+const diskFormat = 4
 
 // What a node's directory holds, besides the stores.
 const (
@@ -96,7 +96,12 @@ func claim(env pebbledb.Env, want label) error {
 	case got != got.summed():
 		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
 	case got.Format < want.Format && got.Cluster == want.Cluster && got.Node == want.Node:
-		return upgrade(env, want)
+		if got.Format < 3 {
+			if err := moveLog(env); err != nil {
+				return err
+			}
+		}
+		return want.write(files, dir) // last, so that an upgrade may be cut short at any step
 	case got.Format > want.Format:
 		return fmt.Errorf("%s is in format %d, and this version of Readgate reads formats up to %d", dir, got.Format, want.Format)
 	default:
@@ -118,9 +123,8 @@ func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
 	return log, nil
 }
 
-// upgrade brings a directory to the present format, and may be cut short at any step.
-// The old log counts for as long as it has its name, and the label comes last.
-func upgrade(env pebbledb.Env, to label) error {
+// moveLog takes the log out of Pebble. The old one counts for as long as it has its name.
+func moveLog(env pebbledb.Env) error {
 	old, copied := env.In(oldLogDir), env.In(oldLogDir+".copied").Dir
 	_, err := env.FS.Stat(old.Dir)
 	if err == nil {
@@ -136,10 +140,7 @@ func upgrade(env pebbledb.Env, to label) error {
 	if err == nil {
 		err = errors.Join(env.FS.RemoveAll(copied), syncDir(env.FS, env.Dir))
 	}
-	if err != nil {
-		return err
-	}
-	return to.write(env.FS, env.Dir)
+	return err
 }
 
 func exists(files vfs.FS, path string) bool {

@@ -96,11 +96,12 @@ func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluste
 	return stamp
 }
 
-// scratch is room to decode the most frequent events in.
+// scratch is room to decode the most frequent events in, and to encode a record in.
 type scratch struct {
 	read     event.Read
 	decision event.Decision
 	revision event.Revision
+	value    wire.Codec
 }
 
 func (r *replica) apply(h *event.Header, e *event.Event) {
@@ -114,7 +115,9 @@ func (r *replica) apply(h *event.Header, e *event.Event) {
 	case event.KindLedger: // it is for the sequencer
 	case event.KindSpent:
 		r.spend(e)
-	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindDecision, event.KindPrune:
+	case event.KindPrune:
+		r.prune(h, e)
+	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindDecision:
 		r.postpone(h, e)
 	default:
 		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
@@ -145,15 +148,7 @@ func (r *replica) applyToSession(h *event.Header, e *event.Event) {
 			s.Decide(h, e.Position, d)
 			held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
 			r.known.add(d.Key)
-			r.set(r.key(outcomes, d.Key[:]...), wire.Marshal(&held))
-		}
-	case event.KindPrune:
-		// An empty session is forgotten outright, once no commit or reset from
-		// before its last reset can still arrive.
-		var p event.Prune
-		if r.decode(e.Body, &p) && s.Prune(&p) && s.Empty() && h.Time-s.Active().Time > event.Lifetime {
-			r.unstore(e.Owner, s, 0)
-			delete(r.sessions, e.Owner)
+			r.put(outcomes, d.Key, &held)
 		}
 	default:
 	}

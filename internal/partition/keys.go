@@ -20,6 +20,7 @@ const (
 	checkpoints table = 'c' // → checkpoint. A partition is on disk if and only if this is.
 	sessions    table = 's' // session ID → session.State
 	prunedNames table = 'p' // session ID → session.State, with no reads
+	cutoffs     table = 'i' // → cluster.Stamp; see prune.go
 	outcomes    table = 'o' // key ID → heldOutcome
 	expiredKeys table = 'x' // key ID → nothing
 	heads       table = 'h' // shard ID → head

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/blob"
 	"readgate/internal/cluster"
 	"readgate/internal/pebbledb"
-	"readgate/internal/session"
 	"readgate/internal/wire"
 )
 
@@ -39,8 +38,9 @@ type replica struct {
 
 	// untidy is set by a checkpoint, which has all that the last tidying changed.
 	untidy atomic.Bool
-	// keySearch numbers the last search for old outcomes. Store.tidyAll owns it.
+	// Store.tidyAll owns these. keySearch numbers the last search for old outcomes.
 	keySearch int64
+	shrinking shrinking
 
 	// recalled is set once its revisions have been read into memory. Store.recallAll owns it.
 	recalled bool
@@ -49,26 +49,21 @@ type replica struct {
 
 	mu sync.Mutex
 	// Store.applying, and not mu, guards at.index and at.stamp.
-	at         checkpoint
-	batch      *pebble.Batch // nil once the replica has been dropped
-	backlog    backlog
-	scratch    scratch
-	fresh      *pebble.Batch // later writes, which are indexed only if something reads
-	sessions   map[readgate.ID]*cachedSession
-	heads      map[readgate.ID]head
-	linkBytes  int // in heads
-	nameLog    nameLog
-	dirtyHeads map[readgate.ID]struct{}
-	missing    map[readgate.ID]missingBlob // by shard
-	known      filter                      // of the sessions and keys that it has, and of decisions in this life
-	err        error                       // the first failure of the disk; the node is stopping
-}
-
-type cachedSession struct {
-	session.State
-	dirty       bool
-	storedIn    table // 0 if it is not on disk
-	storedBytes int
+	at           checkpoint
+	checkpointed int           // times, in this life
+	cutoff       cluster.Stamp // see prune.go
+	batch        *pebble.Batch // nil once the replica has been dropped
+	backlog      backlog
+	scratch      scratch
+	fresh        *pebble.Batch // later writes, which are indexed only if something reads
+	sessions     map[readgate.ID]*cachedSession
+	heads        map[readgate.ID]head
+	linkBytes    int // in heads
+	nameLog      nameLog
+	dirtyHeads   map[readgate.ID]struct{}
+	missing      map[readgate.ID]missingBlob // by shard
+	known        filter                      // of the sessions and keys that it has, and of decisions in this life
+	err          error                       // the first failure of the disk; the node is stopping
 }
 
 // A missingBlob starts a shard's current chain, and is not on this node yet.
@@ -89,6 +84,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		return nil, r.err
 	}
 	r.reach(r.at.stamp)
+	r.get(r.key(cutoffs), &r.cutoff)
 	r.nameLog.floor = r.at.stamp.Position
 	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
@@ -175,35 +171,17 @@ func (r *replica) reader() pebble.Reader {
 func (r *replica) set(key, value []byte) { r.check(r.fresh.Set(key, value, nil)) }
 func (r *replica) delete(key []byte)     { r.check(r.fresh.Delete(key, nil)) }
 
+// put sets the record of an ID, and returns its size.
+func (r *replica) put(t table, id readgate.ID, m wire.Message) (bytes int) {
+	c := &r.scratch.value
+	*c = wire.Writer(c.Buffer()[:0])
+	m.Fields(c)
+	r.set(r.key(t, id[:]...), c.Buffer())
+	return len(c.Buffer())
+}
+
 func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
 	r.check(pebbledb.Scan(from, lower, upper, visit))
-}
-
-// session returns a session's state, with all its events applied, and so its keys' outcomes stored.
-func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
-	r.catchUp(bucketOf(id))
-	return r.loadSession(id, restored)
-}
-
-func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
-	if s, ok := r.sessions[id]; ok {
-		return s
-	}
-	s := new(cachedSession)
-	for _, t := range []table{sessions, prunedNames} {
-		if !r.known.mayHave(id) {
-			break
-		}
-		value, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
-		if r.check(err) && found && r.decode(value, s) {
-			s.storedIn, s.storedBytes = t, len(value)
-			break
-		}
-	}
-	if s.storedIn == 0 && restored {
-		s.State = session.Lost()
-	}
-	return s
 }
 
 func (r *replica) head(shard readgate.ID) head {
@@ -216,49 +194,20 @@ func (r *replica) head(shard readgate.ID) head {
 	return h
 }
 
-// sessionOverheadBytes is what a session costs on disk besides its value.
-const sessionOverheadBytes = 32
-
-// unstore takes a session's record off the disk's books, and deletes it unless
-// it is about to be overwritten.
-func (r *replica) unstore(id readgate.ID, s *cachedSession, next table) {
-	if s.storedIn == sessions {
-		r.at.sessionBytes -= int64(s.storedBytes + sessionOverheadBytes)
-	}
-	if s.storedIn != 0 && s.storedIn != next {
-		r.delete(r.key(s.storedIn, id[:]...))
-	}
-	s.storedIn = next
-}
-
 // checkpoint hands all that the replica has applied to the database, as one
 // batch, and returns the log index that it reaches. It is durable at the next
 // flush. The caller holds Store.applying, so no batch of events is half applied.
 func (r *replica) checkpoint() (index uint64, err error) {
 	err = r.with(func() {
 		r.catchUpAll()
-		var value []byte
 		for id, s := range r.sessions {
-			if !s.dirty {
-				continue
+			if s.dirty {
+				r.saveSession(id, s)
 			}
-			t := sessions
-			if s.Pruned() {
-				t = prunedNames
-			}
-			if s.storedIn == 0 {
-				r.known.add(id)
-			}
-			r.unstore(id, s, t)
-			value = wire.Append(value[:0], s)
-			if s.dirty, s.storedBytes = false, len(value); t == sessions {
-				r.at.sessionBytes += int64(len(value) + sessionOverheadBytes)
-			}
-			r.set(r.key(t, id[:]...), value)
 		}
 		for id := range r.dirtyHeads {
 			h := r.heads[id]
-			r.set(r.key(heads, id[:]...), wire.Append(value[:0], &h))
+			r.put(heads, id, &h)
 		}
 		clear(r.dirtyHeads)
 		r.set(r.key(checkpoints), wire.Marshal(&r.at))
@@ -268,6 +217,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.batch.Reset()
 			r.fresh.Reset()
 			index = r.at.index
+			r.checkpointed++
 			r.evict()
 			r.untidy.Store(true)
 			r.nameLog.trim(r.at.stamp.Time)

@@ -1,110 +1,86 @@
 package partition
 
 import (
-	"context"
-
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/rpc"
+	"readgate/internal/pebbledb"
 	"readgate/internal/session"
-	"readgate/internal/wire"
 )
 
-// A View is what a commit needs to know of its session and its key.
-type View struct {
-	session.View
-	// At is the position as of which the reads count.
-	At readgate.Position
-
-	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
-	// either Expired or was unused as of KeyAt.
-	Outcome *event.Outcome
-	Decided readgate.Position
-	Expired bool
-	KeyAt   readgate.Position
+// A cachedSession is a session's state in memory, and what the database has of it.
+type cachedSession struct {
+	session.State
+	dirty bool
+	onDisk
 }
 
-// Fields implements wire.Message.
-func (v *View) Fields(c *wire.Codec) {
-	v.View.Fields(c)
-	wire.Int(c, &v.At)
-	wire.Optional(c, &v.Outcome)
-	wire.Int(c, &v.Decided)
-	c.Bool(&v.Expired)
-	wire.Int(c, &v.KeyAt)
+type onDisk struct {
+	table      table // 0 if there is no record
+	valueBytes int
 }
 
-// A ViewRequest says whose view to take, and when.
-type ViewRequest struct {
-	Session, Key readgate.ID
-	// AtLeast is a position that the replica must have applied.
-	AtLeast readgate.Position
-	// If Fenced, the reads are those of position At, which is not after AtLeast.
-	// Otherwise they are the replica's latest.
-	Fenced bool
-	At     readgate.Position
-}
+// sessionOverheadBytes is what a session costs on disk besides its value.
+const sessionOverheadBytes = 32
 
-// View returns a session's reads and a key's outcome. It fails with ErrGone if
-// the fence is too far back.
-func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
-	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
-}
-
-// Alone reports whether this node can tell at once that a session had nothing of
-// a read's subject at its last decision, which was no later than a position.
-func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) bool {
-	r := s.local(session, decided)
-	if r == nil || r.lock() != nil {
-		return false
+// cost returns what a record takes of the budget for sessions. A pruned name takes nothing.
+func (d onDisk) cost() int64 {
+	if d.table != sessions {
+		return 0
 	}
-	// A session that is not on disk, and has had no decision, need not be looked at.
-	isNew := !r.known.mayHave(session) && !r.known.mayHave(decisionOf(session))
-	alone := isNew || r.session(session, false).Alone(receipt)
-	return r.unlock() == nil && alone
+	return int64(d.valueBytes + sessionOverheadBytes)
 }
 
-type viewQuery struct {
-	target
-	ViewRequest
+// session returns a session's state, with all its events applied, and so its keys' outcomes stored.
+func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
+	r.catchUp(bucketOf(id))
+	return r.loadSession(id, restored)
 }
 
-func (q *viewQuery) Fields(c *wire.Codec) {
-	q.target.Fields(c)
-	c.Array(q.Session[:])
-	c.Array(q.Key[:])
-	c.Bool(&q.Fenced)
-	wire.Int(c, &q.At)
-}
-
-func (q *viewQuery) answer(r *replica) (*View, error) {
-	m := r.store.Directory.Map()
-	if m == nil {
-		return nil, ErrBehind
+// loadSession returns a session as the cutoff leaves it. Whoever changes it must cache it as dirty.
+func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
+	s, found := r.sessions[id]
+	if !found {
+		s = new(cachedSession)
+		found = r.known.mayHave(id) && (r.readSession(sessions, id, s) || r.readSession(prunedNames, id, s))
 	}
-	v, kept := new(View), false
-	err := r.with(func() {
-		v.KeyAt = readgate.Position(r.position.Load())
-		if v.At = v.KeyAt; q.Fenced {
-			v.At = q.At
-		}
-		v.View, kept = r.session(q.Session, m.Settings.Restored).View(v.At)
-		if !r.known.mayHave(q.Key) {
-			return
-		}
-		if held := new(heldOutcome); r.get(r.key(outcomes, q.Key[:]...), held) {
-			v.Outcome, v.Decided = new(event.Outcome), held.Position
-			r.decode(held.outcome, v.Outcome)
-		} else {
-			v.Expired = r.get(r.key(expiredKeys, q.Key[:]...), &rpc.None{})
-		}
-	})
-	switch {
-	case err != nil || kept || v.Outcome != nil || v.Expired:
-		return v, err
-	case q.Fenced:
-		return nil, ErrGone
-	default:
-		return nil, ErrBehind // it is in the middle of a batch
+	if found && s.Prune(r.cutoff) {
+		s, found = &cachedSession{onDisk: s.onDisk}, false
+	}
+	if !found && restored {
+		s.State = session.Lost()
+	}
+	return s
+}
+
+func (r *replica) readSession(t table, id readgate.ID, into *cachedSession) bool {
+	value, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
+	if found = r.check(err) && found && r.decode(value, into); found {
+		into.onDisk = onDisk{t, len(value)}
+	}
+	return found
+}
+
+// saveSession puts a session in the batch, as the cutoff leaves it.
+func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
+	if s.Prune(r.cutoff) {
+		r.unstore(id, s, 0)
+		delete(r.sessions, id)
+		return
+	}
+	t := sessions
+	if s.Pruned() {
+		t = prunedNames
+	}
+	if s.table == 0 {
+		r.known.add(id)
+	}
+	r.unstore(id, s, t)
+	s.dirty, s.onDisk = false, onDisk{t, r.put(t, id, s)}
+	r.at.sessionBytes += s.cost()
+}
+
+// unstore takes a session's record off the books, and deletes it unless it is about to be overwritten.
+func (r *replica) unstore(id readgate.ID, s *cachedSession, next table) {
+	if r.at.sessionBytes -= s.cost(); s.table != 0 && s.table != next {
+		r.delete(r.key(s.table, id[:]...))
 	}
 }

@@ -68,10 +68,15 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 
 // Spend marks keys of one partition as expired, through the log.
 func (s *Store) Spend(ctx context.Context, partition int, keys []readgate.ID) error {
+	_, err := s.Sequencer.Submit(ctx, opFor(partition, event.KindSpent, &event.Spent{Keys: keys}), nil)
+	return err
+}
+
+// opFor returns an operation whose one event is for a whole partition.
+func opFor(partition int, kind event.Kind, body wire.Message) *sequencer.Op {
 	var owner readgate.ID
 	binary.BigEndian.PutUint16(owner[:], uint16(partition)) // see Map.PartitionOf
-	_, err := s.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindSpent, owner, &event.Spent{Keys: keys})}}, nil)
-	return err
+	return &sequencer.Op{Events: []event.Event{event.New(kind, owner, body)}}
 }
 
 func (r *replica) spend(e *event.Event) {

@@ -13,17 +13,12 @@ import (
 	"readgate/internal/cluster"
 	"readgate/internal/event"
 	"readgate/internal/pebbledb"
-	"readgate/internal/sequencer"
-	"readgate/internal/session"
 	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
-const (
-	// minHistoryAge lets a gateway fetch the version that it has just recorded.
-	minHistoryAge = 2 * time.Second
-	maxPrunes     = 20_000 // from one partition in one round
-)
+// minHistoryAge lets a gateway fetch the version that it has just recorded.
+const minHistoryAge = 2 * time.Second
 
 // tidyAll tidies each replica after each of its checkpoints, until ctx ends. That can
 // take long, and checkpoints must not wait for it: they are what frees memory.
@@ -41,18 +36,15 @@ func (s *Store) tidyAll(ctx context.Context) {
 // tidy brings a replica back within its budgets. It reads the database without the
 // replica's lock, and leaves its changes in the batch for the next checkpoint.
 func (s *Store) tidy(r *replica) {
-	var sessionBytes, historyBytes int64
-	if r.with(func() { sessionBytes, historyBytes = r.at.sessionBytes, r.at.historyBytes }) != nil {
+	var historyBytes int64
+	if r.with(func() { historyBytes = r.at.historyBytes }) != nil {
 		return
 	}
 	now := time.Duration(r.logTime.Load())
-	err := cmp.Or(s.fillFilter(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now))
-	if budget := s.share(s.SessionBytes); err == nil && sessionBytes > budget && s.prunes(r) {
-		err = s.pruneSessions(r, sessionBytes-budget*9/10)
-	}
+	err := cmp.Or(s.fillFilter(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
 	// Partitions take turns, so that the work is spread over the time between searches.
 	retention := max(s.KeyRetention, 2*event.Lifetime)
-	every := retention / 8
+	every := retention / 4
 	if search := int64((now + every*time.Duration(r.number)/cluster.MaxPartitions) / every); err == nil && search != r.keySearch && now > retention {
 		r.keySearch, err = search, s.expireKeys(r, now-retention)
 	}
@@ -118,44 +110,6 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 		}
 	})
 	return nil
-}
-
-// prunes reports whether this node is the one to choose a partition's sessions to prune.
-func (s *Store) prunes(r *replica) bool {
-	m := s.Directory.Map()
-	if m == nil {
-		return false
-	}
-	for _, id := range m.Partitions[r.number].Replicas {
-		if !slices.Contains(s.Peer.Silent(), id) {
-			return id == s.Self.ID
-		}
-	}
-	return false
-}
-
-// pruneSessions asks the sequencer to prune the longest idle sessions, until
-// excess bytes are gone. It goes through the log so that all replicas agree.
-func (s *Store) pruneSessions(r *replica, excess int64) error {
-	type candidate struct {
-		id    readgate.ID
-		idle  readgate.Position
-		bytes int
-	}
-	var candidates []candidate
-	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(key, value []byte) bool {
-		candidates = append(candidates, candidate{readgate.ID(key[2:]), session.ActiveOf(value).Position, len(value)})
-		return true
-	})
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.idle, b.idle) })
-	for _, c := range candidates[:min(len(candidates), maxPrunes)] {
-		if excess <= 0 {
-			break
-		}
-		excess -= int64(c.bytes + sessionOverheadBytes)
-		s.Sequencer.Post(&sequencer.Op{Events: []event.Event{event.New(event.KindPrune, c.id, &event.Prune{Idle: c.idle})}})
-	}
-	return err
 }
 
 // expireKeys shrinks the outcomes decided before a log time to fingerprints.

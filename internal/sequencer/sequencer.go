@@ -30,7 +30,9 @@ type Sequencer struct {
 	// read to be replaced. They only save gateways work: see Result.Replaceable.
 	decided, emptied *Window
 	// failed has each session's last read whose answer did not arrive.
-	failed   *Window
+	failed *Window
+	// pruned has each partition's last prune in this term.
+	pruned   [cluster.MaxPartitions]readgate.Position
 	position readgate.Position
 	// news is what ledgers has that the log does not.
 	ledgers, news event.Ledgers
@@ -139,7 +141,7 @@ func (s *Sequencer) check(c *Commit) Result {
 	}
 	// The view must hold all that the session was told before the commit arrived.
 	// It must also show every failed fetch, since ledgers account for those too.
-	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.activity.proves(c.Session)
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
 	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
 		return Result{Status: Behind}
 	}
@@ -168,6 +170,11 @@ func (s *Sequencer) check(c *Commit) Result {
 	return Result{}
 }
 
+// undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
+func (s *Sequencer) undisturbed(session Check) bool {
+	return s.activity.proves(session) && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
+}
+
 func (s *Sequencer) place(op *Op, version readgate.Position) {
 	s.position++
 	if c := op.Commit; c != nil {
@@ -190,6 +197,8 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 			// waits for it where it matters.
 		case event.KindBroken, event.KindWithdrawn:
 			s.failed.Write(e.Owner, s.position)
+		case event.KindPrune:
+			s.pruned[e.Partition] = s.position
 		default:
 			s.activity.Write(e.Owner, s.position)
 		}

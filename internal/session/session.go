@@ -172,16 +172,18 @@ func (s *State) wrote(at readgate.Position, shards []string, validated func(*rec
 	}
 }
 
-// Prune drops the session's reads if it has been idle since p.Idle, and reports
-// whether it was. An empty session has nothing to lose, and stays usable.
-func (s *State) Prune(p *event.Prune) bool {
-	if s.active.Position != p.Idle {
+// Prune drops the session's reads if it has had no event after a cutoff's position.
+//
+// An empty session has nothing to lose, and stays usable. Prune reports whether it can be
+// forgotten outright: at the cutoff's time, no request from before its last reset can still arrive.
+func (s *State) Prune(cutoff cluster.Stamp) (forget bool) {
+	if s.active.Position > cutoff.Position {
 		return false
 	}
 	if !s.Empty() {
 		s.prune()
 	}
-	return true
+	return s.Empty() && cutoff.Time-s.active.Time > event.Lifetime
 }
 
 func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }

@@ -83,11 +83,11 @@ func TestOldResetSparesTheNextMemory(t *testing.T) {
 func TestPruneTakesOnlyIdleSessionsWithReads(t *testing.T) {
 	a := newAgent()
 	a.read("plan", 0)
-	idle := a.now
-	if a.read("spec", 0); a.Prune(&event.Prune{Idle: idle}) || a.Pruned() {
+	idle := a.Active()
+	if a.read("spec", 0); a.Prune(idle) || a.Pruned() {
 		t.Fatal("it has been active since it was chosen")
 	}
-	if !a.Prune(&event.Prune{Idle: a.now}) || !a.Pruned() {
+	if a.Prune(a.Active()) || !a.Pruned() {
 		t.Fatal("it was idle")
 	}
 	if a.read("plan", 0); !a.view().Pruned {
@@ -98,8 +98,12 @@ func TestPruneTakesOnlyIdleSessionsWithReads(t *testing.T) {
 	if _, ok := a.View(before); ok {
 		t.Fatal("a commit from before the reset would see no reads, and not be refused")
 	}
-	if !a.Prune(&event.Prune{Idle: a.now}) || a.Pruned() {
-		t.Fatal("an empty session has nothing to lose")
+	cutoff := a.Active()
+	if a.Prune(cutoff) || a.Pruned() {
+		t.Fatal("an empty session has nothing to lose, and must remember its reset for a while")
+	}
+	if cutoff.Time += event.Lifetime + 1; !a.Prune(cutoff) || a.Pruned() {
+		t.Fatal("it can be forgotten by now")
 	}
 }
 

@@ -32,7 +32,7 @@ var probes = []probe{
 	{"blob repaired", partitionPackage, "stored := make(chan error, 1)\n"},
 	{"blob swept", partitionPackage, "&& !m.Partitions[partition].Holds(s.Self.ID):\n"},
 	{"history trimmed", partitionPackage, "keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes\n"},
-	{"session forgotten", partitionPackage, "r.unstore(e.Owner, s, 0)\n"},
+	{"session forgotten", partitionPackage, "r.unstore(id, s, 0)\n"},
 	{"session pruned", sessionPackage, "func (s *State) prune() {"},
 	{"records merged", sessionPackage, "func mergeOldest(records []record) []record {\n"},
 	{"log cut", raftlogPackage, "l.drop(0, int(index+1-l.first()))\n"},
