@@ -10,8 +10,6 @@ package cores
 import (
 	"context"
 	"runtime"
-	"runtime/metrics"
-	"syscall"
 	"time"
 )
 
@@ -19,9 +17,12 @@ const (
 	sampleEvery = 100 * time.Millisecond
 	// calmSamples in a row must show a core to be spare before it is given up.
 	calmSamples = 10
+	// With one core, every request would wait behind a checkpoint or a compaction.
+	minCores = 2
 	// The garbage collector takes a quarter of the cores. With fewer than four that is
 	// no whole one, so it takes turns on each, and holds up whatever is queued there.
-	minCores = 4
+	// Go changes the number only between collections, so it is raised just before one.
+	collectorCores = 4
 	// Cores are added above busyShare of their time, and not cut back to more than calmShare.
 	busyShare, calmShare = 0.8, 0.6
 	// A goroutine that waits longWait for a core is delayed. That also shows a
@@ -40,13 +41,18 @@ func Govern(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		now, before := measure(), g.cores
-		used := float64(now.cpu-last.cpu) / float64(now.at.Sub(last.at))
-		delayed := float64(now.delayed-last.delayed) / float64(max(1, now.scheduled-last.scheduled))
-		if last = now; g.observe(used, delayed) != before {
-			runtime.GOMAXPROCS(g.cores)
-		}
+		now := measure()
+		runtime.GOMAXPROCS(g.observe(now.since(last)))
+		last = now
 	}
+}
+
+// A sample is what the process did between two readings.
+type sample struct {
+	used    float64 // cores
+	delayed float64 // the share of goroutines that were
+	// collected is set if a garbage collection ended, and collecting if one is running or about to.
+	collected, collecting bool
 }
 
 type governor struct {
@@ -56,38 +62,26 @@ type governor struct {
 }
 
 // observe takes one sample, and returns the cores to use.
-func (g *governor) observe(used, delayed float64) int {
+func (g *governor) observe(s sample) int {
 	switch {
-	case used > busyShare*float64(g.cores) || delayed > delayedShare:
-		g.cores, g.calm, g.peak = min(g.limit, g.cores+(g.cores+1)/2), 0, 0
-	case used > calmShare*float64(g.cores-1):
+	case s.delayed > delayedShare:
+		g.grow()
+	case s.collected, s.collecting: // that takes every idle core, so their use says nothing of the load
+	case s.used > busyShare*float64(g.cores):
+		g.grow()
+	case s.used > calmShare*float64(g.cores-1):
 		g.calm, g.peak = 0, 0
 	default:
-		if g.calm, g.peak = g.calm+1, max(g.peak, used); g.calm == calmSamples {
-			g.cores, g.calm, g.peak = min(g.cores, max(minCores, int(g.peak/calmShare)+1)), 0, 0
+		if g.calm, g.peak = g.calm+1, max(g.peak, s.used); g.calm == calmSamples {
+			g.set(min(g.cores, max(minCores, int(g.peak/calmShare)+1)))
 		}
+	}
+	if s.collecting {
+		return max(g.cores, min(g.limit, collectorCores))
 	}
 	return g.cores
 }
 
-// A reading is the process's totals so far.
-type reading struct {
-	at                 time.Time
-	cpu                time.Duration
-	scheduled, delayed uint64
-}
+func (g *governor) grow() { g.set(min(g.limit, g.cores+(g.cores+1)/2)) }
 
-func measure() reading {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
-	r := reading{at: time.Now(), cpu: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	metrics.Read(sample)
-	waits := sample[0].Value.Float64Histogram()
-	for i, count := range waits.Counts {
-		if r.scheduled += count; waits.Buckets[i] >= longWait.Seconds() {
-			r.delayed += count
-		}
-	}
-	return r
-}
+func (g *governor) set(cores int) { g.cores, g.calm, g.peak = cores, 0, 0 }

@@ -1,37 +1,53 @@
 package cores
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-func steady(g *governor, used, delayed float64, samples int) int {
+func steady(g *governor, s sample, samples int) (cores int) {
 	for range samples {
-		g.observe(used, delayed)
+		cores = g.observe(s)
 	}
-	return g.cores
+	return cores
 }
 
 func TestCoresFollowTheLoad(t *testing.T) {
 	g := &governor{cores: 32, limit: 32}
 	for _, step := range []struct {
-		why           string
-		used, delayed float64
+		why string
+		sample
 		samples, want int
 	}{
-		{"a moment's calm changes nothing", 2.5, 0, calmSamples - 1, 32},
-		{"a second's does", 2.5, 0, 1, 5},
-		{"a steady load keeps its cores", 2.5, 0, 100, 5},
-		{"a rise is met in one sample", 4.9, 0, 1, 8},
-		{"waiting goroutines count though the process gets little time", 0.5, 0.5, 1, 12},
-		{"the limit holds", 100, 1, 100, 32},
-		{"an idle node keeps four", 0, 0, 100, minCores},
+		{"a moment's calm changes nothing", sample{used: 2.5}, calmSamples - 1, 32},
+		{"a second's does", sample{used: 2.5}, 1, 5},
+		{"a steady load keeps its cores", sample{used: 2.5}, 100, 5},
+		{"a rise is met in one sample", sample{used: 4.9}, 1, 8},
+		{"waiting goroutines count though the process gets little time", sample{used: 0.5, delayed: 0.5}, 1, 12},
+		{"the limit holds", sample{used: 100, delayed: 1}, 100, 32},
+		{"an idle node keeps two", sample{}, 100, minCores},
+		{"a collection gets four", sample{used: 4, collecting: true}, 5, collectorCores},
+		{"which go back at its end", sample{used: 4, collected: true}, 1, minCores},
+		{"one that never ends gets more if goroutines wait", sample{used: 4, delayed: 0.5, collecting: true}, 3, 8},
 	} {
-		if got := steady(g, step.used, step.delayed, step.samples); got != step.want {
+		if got := steady(g, step.sample, step.samples); got != step.want {
 			t.Fatalf("%s: %d cores, want %d", step.why, got, step.want)
 		}
 	}
 }
 
 func TestOneCoreStaysOne(t *testing.T) {
-	if got := steady(&governor{cores: 1, limit: 1}, 0, 0, 100); got != 1 {
+	if got := steady(&governor{cores: 1, limit: 1}, sample{collecting: true}, 100); got != 1 {
 		t.Fatalf("%d cores", got)
+	}
+}
+
+func TestACollectionIsExpectedSoonerTheFasterTheHeapGrows(t *testing.T) {
+	const mib = 1 << 20
+	for grown, want := range map[int64]bool{0: false, 10 * mib: false, 50 * mib: true} {
+		now := reading{at: time.Now(), allocatedBytes: grown, liveBytes: 1000 * mib, heapBytes: 1800 * mib, goalBytes: 2000 * mib}
+		if got := now.since(reading{}).collecting; got != want {
+			t.Errorf("200 MiB short of the goal, after %d bytes in one sample: %v", grown, got)
+		}
 	}
 }
