@@ -96,8 +96,11 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 		if err == nil {
 			return answer, nil
 		}
-		answer = new(A)
-		remote := s.askPeers(ctx, kind, q, q.where().partition, PA(answer))
+		var behind []string
+		if answer = new(A); errors.Is(err, ErrBehind) {
+			behind = append(behind, s.Self.Address)
+		}
+		remote := s.askPeers(ctx, kind, q, q.where().partition, behind, PA(answer))
 		switch {
 		case remote == nil:
 			return answer, nil
@@ -109,39 +112,40 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 	}
 }
 
-// askPeers asks each of a partition's other replicas at most once: the next as
-// soon as the last has failed or is slow.
-func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, answer wire.Message) error {
+// askPeers asks a partition's other replicas: the next as soon as the last has failed
+// or is slow. While any has yet to reply, those that were behind are asked again.
+func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, behind []string, answer wire.Message) error {
 	sources := s.sources(partition, true)
-	replies, calls := make(chan rpc.Reply, len(sources)), make([]uint64, 0, len(sources))
+	replies, calls := make(chan rpc.Reply, len(sources)+len(behind)), make([]uint64, 0, len(sources))
 	defer func() { s.RPC.Forget(calls...) }()
 	began, hedgeAfter := time.Now(), s.peers.hedgeAfter()
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
 	failure, asked := error(ErrNotHere), time.Time{}
-	for failed := 0; failed < len(sources); {
-		if len(calls) < len(sources) {
-			calls, asked = append(calls, s.RPC.Go(sources[len(calls)], kind, q, replies)), time.Now()
+	for unasked, failed := sources, 0; len(unasked) > 0 || failed < len(calls); {
+		if len(unasked) > 0 {
+			calls, unasked, asked = append(calls, s.RPC.Go(unasked[0], kind, q, replies)), unasked[1:], time.Now()
 		}
 		timer.Reset(hedgeAfter)
 		select {
 		case reply := <-replies:
 			err := reply.Into(answer)
 			if err == nil {
-				if reply.From == sources[0] {
-					s.peers.answered(time.Since(began))
-				} else {
-					s.peers.failed(sources[0])
-				}
+				s.peers.answered(sources[0], reply.From, time.Since(began))
 				return nil
+			}
+			if errors.Is(err, ErrBehind) {
+				behind = append(behind, reply.From)
 			}
 			if failed++; !errors.Is(failure, ErrGone) {
 				failure = err
 			}
 		case <-timer.C:
-			// One that was behind may have caught up, while the last has fallen silent.
-			if len(calls) == len(sources) && (time.Since(asked) >= roundPatience || len(s.sources(partition, true)) < len(sources)) {
-				return failure
+			if len(unasked) == 0 && (time.Since(asked) >= roundPatience || len(s.sources(partition, true)) != len(sources)) {
+				return failure // a call may have been lost, or a peer has fallen silent or come back
+			}
+			for ; len(behind) > 0; behind = behind[1:] {
+				calls = append(calls, s.RPC.Go(behind[0], kind, q, replies))
 			}
 		case <-ctx.Done():
 			return ctx.Err()

@@ -27,7 +27,12 @@ type grudge struct {
 	since   time.Time
 }
 
-func (p *peers) answered(took time.Duration) {
+// answered notes who answered a query, and who was asked first.
+func (p *peers) answered(first, from string, took time.Duration) {
+	if from != first {
+		p.failed(first)
+		return
+	}
 	p.callNanos.Add((int64(min(took, maxHedge)) - p.callNanos.Load()) / 64)
 }
 
