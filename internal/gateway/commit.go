@@ -51,9 +51,9 @@ type commit struct {
 
 	// fetches are the claims on ledgers that the last judgement makes, and unheard
 	// the tickets that have been given up on.
-	fetches      []sequencer.Fetch
-	unheard      []event.Ticket
-	unheardSince time.Time
+	fetches    []sequencer.Fetch
+	unheard    []event.Ticket
+	forLedgers patience
 }
 
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {

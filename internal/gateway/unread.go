@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"time"
 
 	"readgate/internal/event"
 	"readgate/internal/sequencer"
@@ -45,10 +44,10 @@ func fetchesAmong(reads []session.Counted, except []event.Ticket) (settled bool,
 // awaitLedgers gives some fetches' gateways a little longer to account for them,
 // and then counts them as failed.
 func (c *commit) awaitLedgers(ctx context.Context, fetches []int) error {
-	if c.unheardSince.IsZero() {
-		c.unheardSince = time.Now()
+	if c.forLedgers == (patience{}) {
+		c.forLedgers = c.newPatience()
 	}
-	if time.Since(c.unheardSince) < settleWait {
+	if c.lasts(c.forLedgers) {
 		return pause(ctx)
 	}
 	for _, i := range fetches {

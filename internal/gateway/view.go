@@ -42,10 +42,23 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 // runs out only if that fetch's gateway has died or its client is very slow.
 const settleWait = 250 * time.Millisecond
 
+// A patience is the start of a settleWait.
+type patience struct {
+	began   time.Time
+	logTime time.Duration
+}
+
+func (g *Gateway) newPatience() patience { return patience{time.Now(), g.Directory.Stamp().Time} }
+
+// lasts goes by log time too, which stands still while no leader could have brought the word.
+func (g *Gateway) lasts(p patience) bool {
+	return time.Since(p.began) < settleWait || g.Directory.Stamp().Time-p.logTime < settleWait
+}
+
 // view returns a session's reads, once it is known which of them were replaced.
 func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, beforeWaiting func()) (*partition.View, error) {
 	view, err := g.Partitions.View(ctx, request)
-	for start := time.Now(); err == nil && view.Unsettled && view.Outcome == nil && time.Since(start) < settleWait; {
+	for p := g.newPatience(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
 		beforeWaiting()
 		if err = pause(ctx); err == nil {
 			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt

@@ -129,6 +129,20 @@ func TestQuickRetryWaitsForWordOfTheReplacement(t *testing.T) {
 	})
 }
 
+func TestWordOfTheReplacementIsAwaitedThroughAnElection(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		leader, a, b := s.roles()
+		s.Run(`owner put plan 1 => accepted v1
+			agent get plan    => v1 1
+			owner put plan 2  => accepted v2
+			agent put plan x  => stale_read plan:v1>v2`)
+		s.on(a, "agent get plan => v2 2")
+		s.Net.Pause(nodetest.Address(leader))
+		s.on(b, "agent put plan x => accepted v3")
+		s.Net.Resume(nodetest.Address(leader))
+	})
+}
+
 func TestLosingWordOfTheReplacementIsSafe(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		_, a, _ := s.roles()
