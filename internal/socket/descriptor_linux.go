@@ -143,6 +143,17 @@ func (d *descriptor) Park(owner any) {
 // SetImpatient implements Conn.
 func (d *descriptor) SetImpatient(impatient bool) { d.impatient = impatient }
 
+// Control calls f with the socket, unless that has been closed.
+func (d *descriptor) Control(f func(fd uintptr)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.fd < 0 {
+		return net.ErrClosed
+	}
+	f(uintptr(d.fd))
+	return nil
+}
+
 // Close frees any reader and writer.
 func (d *descriptor) Close() error {
 	d.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -43,6 +44,9 @@ type pacedListener struct {
 	descriptor
 	addr net.Addr
 	busy bool // it has accepted a connection since it last waited
+
+	closing sync.Mutex
+	last    []net.Conn // that Close found waiting
 }
 
 func (l *pacedListener) Addr() net.Addr { return l.addr }
@@ -57,10 +61,31 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		}
 		err = l.do(&l.in, accept)
 	}
-	if l.busy = err == nil; err != nil {
+	if l.busy = err == nil; err == nil {
+		return c, nil
+	}
+	l.closing.Lock()
+	defer l.closing.Unlock()
+	if len(l.last) == 0 {
 		return nil, err
 	}
-	return c, nil
+	next := l.last[0]
+	l.last = l.last[1:]
+	return next, nil
+}
+
+// Close leaves Accept the connections that have come since the last poll. The kernel would reset them.
+func (l *pacedListener) Close() error {
+	l.closing.Lock()
+	defer l.closing.Unlock()
+	for found := true; found; {
+		c := &pacedConn{local: l.addr}
+		found = false
+		if _ = l.Control(func(fd uintptr) { found = l.accept(int(fd), c) == 0 }); found {
+			l.last = append(l.last, c)
+		}
+	}
+	return l.descriptor.Close()
 }
 
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
@@ -130,17 +155,6 @@ func (c *pacedConn) stalled(bytes int) bool {
 	})
 	c.unsentAtMost = int(unsentBytes)
 	return unsentBytes > 0
-}
-
-// Control calls f with the socket, unless that has been closed.
-func (c *pacedConn) Control(f func(fd uintptr)) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.fd < 0 {
-		return net.ErrClosed
-	}
-	f(uintptr(c.fd))
-	return nil
 }
 
 func (c *pacedConn) CloseWrite() (err error) {

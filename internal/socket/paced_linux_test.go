@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"readgate/internal/socket"
 )
 
@@ -39,6 +41,30 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestClosedListenerStillYieldsTheConnectionsThatHadCome(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	client, err := net.Dial("tcp", plain.Addr().String())
+	must(t, err)
+	_, err = client.Write([]byte("request"))
+	raw, rawErr := plain.(*net.TCPListener).SyscallConn()
+	must(t, errors.Join(err, rawErr, client.Close()))
+	must(t, raw.Control(func(fd uintptr) {
+		for n := 0; n <= 0; { // until the kernel has the connection
+			n, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, -1)
+		}
+	}))
+	ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return 0 }})
+	must(t, err)
+	must(t, ln.Close())
+	c, err := ln.Accept()
+	must(t, err)
+	defer c.Close()
+	if got, err := io.ReadAll(c); err != nil || string(got) != "request" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 
