@@ -2,9 +2,11 @@ package swarm
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 )
@@ -75,21 +77,28 @@ func (m *meter) sample() Usage {
 	if len(m.pids)+len(m.commands) == 0 {
 		return Usage{}
 	}
-	all, _ := procfs.AllProcs()
-	cpuSeconds, rssBytes := map[int]float64{}, 0
+	all, err := procfs.AllProcs()
+	if err != nil {
+		return m.usage
+	}
+	usage, cpuSeconds, rssBytes := m.usage, map[int]float64{}, 0
 	for _, proc := range all {
 		stat, err := proc.Stat()
+		if errors.Is(err, syscall.EMFILE) {
+			return m.usage // or the next sample would count the process's whole life
+		}
 		if err != nil || !m.follows(proc, stat.PPID) {
 			continue
 		}
 		if cpuSeconds[proc.PID] = stat.CPUTime(); m.cpuSeconds != nil {
-			m.usage.CPUSeconds += stat.CPUTime() - m.cpuSeconds[proc.PID]
+			usage.CPUSeconds += stat.CPUTime() - m.cpuSeconds[proc.PID]
 		}
 		rssBytes += stat.ResidentMemory()
-		m.usage.LargestRSSBytes = max(m.usage.LargestRSSBytes, stat.ResidentMemory())
+		usage.LargestRSSBytes = max(usage.LargestRSSBytes, stat.ResidentMemory())
 	}
-	m.cpuSeconds, m.usage.RSSBytes = cpuSeconds, max(m.usage.RSSBytes, rssBytes)
-	return m.usage
+	usage.RSSBytes = max(usage.RSSBytes, rssBytes)
+	m.cpuSeconds, m.usage = cpuSeconds, usage
+	return usage
 }
 
 func (m *meter) follows(proc procfs.Proc, parent int) bool {
