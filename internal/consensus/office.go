@@ -15,13 +15,6 @@ import (
 )
 
 const (
-	// Under load the leader leaves time between batches, since a round of Raft costs
-	// the same however little it carries; see paceAfter.
-	pacePerOp, pacePerCommit         = 100 * time.Microsecond, 500 * time.Microsecond
-	minPace, maxPaceOfReads, maxPace = time.Millisecond, 2 * time.Millisecond, 6 * time.Millisecond
-	// A leader that has served no agent for agentsGoneAfter has the cores for more rounds.
-	// Gateways keep their pace, so they send no more than before.
-	paceWithoutAgents, agentsGoneAfter = 2 * time.Millisecond, time.Second
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
 
@@ -123,7 +116,7 @@ func (o *office) propose() time.Duration {
 	}
 	o.sequencer.Open(header, o.current)
 	answers, ops, commits := o.order()
-	o.proposed, o.pace = time.Now(), paceAfter(ops, commits)
+	o.proposed, o.pace = time.Now(), paceAfter(ops, commits, len(o.current.Nodes), since)
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
@@ -139,23 +132,14 @@ func (o *office) propose() time.Duration {
 	return 0
 }
 
-// paceAfter returns the time to leave after a batch. A lone agent, whose batch has
-// one operation and perhaps a receipt, does not wait at all. Reads with few commits
-// among them come from agents that make hundreds in a row, and wait for each.
-func paceAfter(ops, commits int) time.Duration {
-	if ops <= 2 {
-		return 0
-	}
-	return max(minPace, min(maxPaceOfReads, time.Duration(ops)*pacePerOp), min(maxPace, time.Duration(commits)*pacePerCommit))
-}
-
 // order puts waiting submissions through the sequencer until the batch is full.
 func (o *office) order() (answers []answer, ops, commits int) {
+	const usualOpBytes = 64
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken := 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
 		s := o.waiting[taken]
-		v := verdicts{stream: s.stream}
+		v := verdicts{stream: s.stream, results: make([]sequencer.Result, 0, len(s.ops)/usualOpBytes+1)}
 		for c := wire.Reader(s.ops); len(c.Buffer()) > 0; ops++ {
 			if o.op.Fields(&c); c.Buffer() == nil {
 				break // malformed: the client sees too few results
