@@ -89,7 +89,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 		}
 	}
 	for !r.AtHand() {
-		if r.recall(ctx); r.placed() {
+		if r.resolveDoubt(ctx); r.placed() {
 			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, partition.ErrGone) {
 				r.err = err
 				continue
@@ -113,9 +113,9 @@ func (r *Reading) placed() bool {
 	return r.tried && r.err == nil && r.result.Status == sequencer.Placed && !r.doubtful
 }
 
-// recall settles any doubt by asking the session for the read's first record. That is
+// resolveDoubt asks the session, if need be, for the read's first record. That is
 // the one that counts, and a commit may have been judged by it, so it is the one to answer.
-func (r *Reading) recall(ctx context.Context) {
+func (r *Reading) resolveDoubt(ctx context.Context) {
 	if !r.doubtful || r.err != nil || r.result.Status != sequencer.Placed {
 		return
 	}
@@ -219,7 +219,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	var r Reading
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
 	r.record(ctx, nil)
-	r.recall(ctx)
+	r.resolveDoubt(ctx)
 	if err = r.err; err == nil {
 		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, r.result.Position)
 	}

@@ -175,15 +175,16 @@ func syncDir(files vfs.FS, dir string) error {
 
 // setAside moves the databases out of the way, so that the node starts as if on an
 // empty disk. Blobs stay: each has its own checksum, and is not trusted without it.
+// If it is cut short and runs again, it keeps what it has moved already.
 func setAside(files vfs.FS, dir string) error {
 	aside := files.PathJoin(dir, setAsideDir)
 	names, err := files.List(dir)
-	if err = errors.Join(err, files.RemoveAll(aside), files.MkdirAll(aside, 0o700)); err != nil {
+	if err = errors.Join(err, files.MkdirAll(aside, 0o700)); err != nil {
 		return err
 	}
 	for _, name := range []string{logDir, partition.DatabaseDir, damageFile, labelFile} {
-		if slices.Contains(names, name) {
-			err = errors.Join(err, files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, name)))
+		if to := files.PathJoin(aside, name); slices.Contains(names, name) {
+			err = errors.Join(err, files.RemoveAll(to), files.Rename(files.PathJoin(dir, name), to))
 		}
 	}
 	return errors.Join(err, syncDir(files, aside), syncDir(files, dir))

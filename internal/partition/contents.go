@@ -14,11 +14,10 @@ const maxContentsBytes = 1 << 20
 
 // Source returns the node to ask about a shard, unless this one has a replica or none is up.
 func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
-	partition := s.Directory.Map().PartitionOf(shard)
-	if s.live.Load()[partition] != nil {
+	if s.local(shard, 0) != nil {
 		return "", false
 	}
-	sources := s.sources(partition, true)
+	sources := s.sources(s.Directory.Map().PartitionOf(shard), true)
 	if len(sources) == 0 {
 		return "", false
 	}

@@ -103,3 +103,16 @@ func TestADirectoryNamedLikeTheOldLogIsLeftAlone(t *testing.T) {
 		t.Error("the Raft log has changed, or the operator's file is gone")
 	}
 }
+
+func TestSettingAsideAgainKeepsWhatWasMovedBeforeACrash(t *testing.T) {
+	disk := vfs.NewMem()
+	err := errors.Join(
+		writeFile(disk, "/data/damaged/raft", "moved", nil), writeFile(disk, "/data/damaged/partitions", "earlier", nil),
+		writeFile(disk, "/data/partitions", "next", nil), setAside(disk, "/data"),
+	)
+	for path, want := range map[string]bool{"raft/moved": true, "partitions/next": true, "partitions/earlier": false} {
+		if exists(disk, "/data/damaged/"+path) != want || err != nil {
+			t.Errorf("%s should be there: %v; error: %v", path, want, err)
+		}
+	}
+}
