@@ -101,9 +101,8 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = 8 << 20
-	}
+	// Tables are small while the database is, and large enough later for all to stay open.
+	copy(options.TargetFileSizes[:], []int64{8 << 20, 8 << 20, 32 << 20, 128 << 20, 256 << 20, 256 << 20, 256 << 20})
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return pebbledb.Open(env.In(DatabaseDir), options)
 }
