@@ -58,7 +58,11 @@ func (s *Store) tidySessions(r *replica) error {
 	case r.shrinking.More:
 		return s.shrink(r, cutoff, checkpointed)
 	case used > budget && s.prunes(r):
-		return s.proposeCutoff(r, 1-float64(budget*prunedToPercent/100)/float64(used))
+		idle, err := s.chooseCutoff(r, 1-float64(budget*prunedToPercent/100)/float64(used))
+		if idle != 0 {
+			s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: idle}))
+		}
+		return err
 	}
 	return nil
 }
@@ -77,9 +81,9 @@ func (s *Store) prunes(r *replica) bool {
 	return false
 }
 
-// proposeCutoff has about a fraction of the sessions' bytes pruned, longest idle first.
+// chooseCutoff returns a position that prunes about a fraction of the sessions' bytes, or 0.
 // IDs are hashes, so the first few are a fair sample.
-func (s *Store) proposeCutoff(r *replica, fraction float64) error {
+func (s *Store) chooseCutoff(r *replica, fraction float64) (readgate.Position, error) {
 	type sampled struct {
 		active readgate.Position
 		bytes  float64
@@ -92,14 +96,15 @@ func (s *Store) proposeCutoff(r *replica, fraction float64) error {
 		return len(sample) < sampleSessions
 	})
 	if err != nil || sample == nil {
-		return err
+		return 0, err
 	}
 	slices.SortFunc(sample, func(a, b sampled) int { return cmp.Compare(a.active, b.active) })
+	// One large session can outweigh the rest of a sample, so the fraction bounds their number too.
+	sample = sample[:min(len(sample), int(fraction*float64(len(sample)))+1)]
 	for ; len(sample) > 1 && excess > sample[0].bytes; sample = sample[1:] {
 		excess -= sample[0].bytes
 	}
-	s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: sample[0].active}))
-	return nil
+	return sample[0].active, nil
 }
 
 // shrink takes the next step of a pass. It reads without the lock, so it gives up

@@ -188,3 +188,22 @@ func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 		t.Error("it did not shrink the session")
 	}
 }
+
+// A session with thousands of reads outweighs the rest of a sample, though it is little of the partition.
+func TestALargeSessionInTheSampleCostsNoOthersTheirReads(t *testing.T) {
+	const small = 20_000
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	h := event.Header{MaxReads: 10_000}
+	for h.Position = 1; h.Position <= small; h.Position++ {
+		s.happen(&h, event.New(event.KindRead, readgate.SessionID(fmt.Sprint(h.Position)), readOf("a", h.Position)))
+	}
+	for large := (readgate.ID{2: 1}); h.Position <= small+8000; h.Position++ {
+		s.happen(&h, event.New(event.KindRead, large, readOf(fmt.Sprintf("services/billing/internal/invoices/%d.go", h.Position), h.Position)))
+	}
+	s.save()
+	idle, err := s.chooseCutoff(s.replica(), 0.2)
+	if s.must(err); idle > small/2 {
+		t.Errorf("to free a fifth, it prunes %d of %d small sessions", min(idle, small), small)
+	}
+}
