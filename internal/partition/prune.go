@@ -30,10 +30,20 @@ const (
 // prune applies a cutoff.
 func (r *replica) prune(h *event.Header, e *event.Event) {
 	var p event.Prune
-	if r.decode(e.Body, &p) {
+	switch {
+	case !r.decode(e.Body, &p):
+	case e.Owner == ownerOf(r.number):
 		r.catchUpAll() // these events came first, and may show a session not to be idle
 		r.cutoff = cluster.Stamp{Position: max(r.cutoff.Position, p.Idle), Time: h.Time}
 		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
+	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
+		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
+			s.dirty, r.sessions[e.Owner] = true, s
+			if s.Prune(cluster.Stamp{Position: p.Idle, Time: h.Time}) {
+				r.unstore(e.Owner, s, 0)
+				delete(r.sessions, e.Owner)
+			}
+		}
 	}
 }
 

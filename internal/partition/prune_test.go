@@ -189,6 +189,26 @@ func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 	}
 }
 
+// Up to format 3 an event pruned one session. A replica that applied it before the upgrade
+// must agree with one that replays it after, although its neighbours' events may have been dropped.
+func TestAnOldLogsPruneTakesOnlyItsSession(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	spared, named := readgate.SessionID("spared"), readgate.SessionID("named")
+	h := event.Header{MaxReads: 100}
+	for _, e := range []event.Event{
+		event.New(event.KindRead, spared, readOf("a", 1)),
+		event.New(event.KindRead, named, readOf("a", 2)),
+		event.New(event.KindPrune, named, &event.Prune{Idle: 2}),
+	} {
+		h.Position++
+		s.happen(&h, e)
+	}
+	if s.view(spared, false).Pruned || !s.view(named, false).Pruned {
+		t.Errorf("spared: %+v, named: %+v", s.view(spared, false), s.view(named, false))
+	}
+}
+
 // A session with thousands of reads outweighs the rest of a sample, though it is little of the partition.
 func TestALargeSessionInTheSampleCostsNoOthersTheirReads(t *testing.T) {
 	const small = 20_000

@@ -74,9 +74,13 @@ func (s *Store) Spend(ctx context.Context, partition int, keys []readgate.ID) er
 
 // opFor returns an operation whose one event is for a whole partition.
 func opFor(partition int, kind event.Kind, body wire.Message) *sequencer.Op {
-	var owner readgate.ID
-	binary.BigEndian.PutUint16(owner[:], uint16(partition)) // see Map.PartitionOf
-	return &sequencer.Op{Events: []event.Event{event.New(kind, owner, body)}}
+	return &sequencer.Op{Events: []event.Event{event.New(kind, ownerOf(partition), body)}}
+}
+
+// ownerOf returns the ID that stands for a whole partition; see Map.PartitionOf.
+func ownerOf(partition int) (owner readgate.ID) {
+	binary.BigEndian.PutUint16(owner[:], uint16(partition))
+	return owner
 }
 
 func (r *replica) spend(e *event.Event) {
