@@ -17,6 +17,8 @@ const (
 	sampleEvery = 100 * time.Millisecond
 	// calmSamples in a row must show a core to be spare before it is given up.
 	calmSamples = 10
+	// busySamples in a row show a shortage even if there were collections in all of them.
+	busySamples = 10
 	// With one core, every request would wait behind a checkpoint or a compaction.
 	minCores = 2
 	// The garbage collector takes a quarter of the cores. With fewer than four that is
@@ -57,17 +59,20 @@ type sample struct {
 
 type governor struct {
 	cores, limit int
-	calm         int     // samples in a row
-	peak         float64 // the most cores used in them
+	calm, busy   int     // samples in a row
+	peak         float64 // the most cores used in the calm ones
 }
 
 // observe takes one sample, and returns the cores to use.
 func (g *governor) observe(s sample) int {
+	if g.busy++; s.used <= busyShare*float64(g.cores) {
+		g.busy = 0
+	}
 	switch {
-	case s.delayed > delayedShare:
+	case s.delayed > delayedShare, g.busy == busySamples:
 		g.grow()
 	case s.collected, s.collecting: // that takes every idle core, so their use says nothing of the load
-	case s.used > busyShare*float64(g.cores):
+	case g.busy > 0:
 		g.grow()
 	case s.used > calmShare*float64(g.cores-1):
 		g.calm, g.peak = 0, 0
@@ -84,4 +89,4 @@ func (g *governor) observe(s sample) int {
 
 func (g *governor) grow() { g.set(min(g.limit, g.cores+(g.cores+1)/2)) }
 
-func (g *governor) set(cores int) { g.cores, g.calm, g.peak = cores, 0, 0 }
+func (g *governor) set(cores int) { g.cores, g.calm, g.busy, g.peak = cores, 0, 0, 0 }

@@ -36,6 +36,18 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}
 }
 
+// A heap that fills its room within a few samples is always near a collection.
+func TestFrequentCollectionsDoNotHideAShortage(t *testing.T) {
+	g := &governor{cores: minCores, limit: 8}
+	cores := minCores
+	for range 5 * calmSamples {
+		cores = g.observe(sample{used: float64(cores), collecting: true})
+	}
+	if cores != g.limit {
+		t.Fatalf("after five seconds with every core busy it has %d of %d", cores, g.limit)
+	}
+}
+
 func TestOneCoreStaysOne(t *testing.T) {
 	if got := steady(&governor{cores: 1, limit: 1}, sample{collecting: true}, 100); got != 1 {
 		t.Fatalf("%d cores", got)
