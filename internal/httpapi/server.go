@@ -147,14 +147,15 @@ func New(cfg Config) *Server {
 
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(ln net.Listener) error {
-	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.pause, Ready: s.serveReady})
-	if err != nil {
-		return err
-	}
 	s.mu.Lock()
 	if s.draining.Load() {
 		s.mu.Unlock()
-		return ln.Close()
+		return ln.Close() // before it is paced, or its connections would be kept for an Accept
+	}
+	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.pause, Ready: s.serveReady})
+	if err != nil {
+		s.mu.Unlock()
+		return err
 	}
 	s.listeners = append(s.listeners, ln)
 	s.serving.Add(1)

@@ -361,3 +361,17 @@ func answerOn(t *testing.T, c net.Conn) answer {
 	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
 	return answerOf(t, resp, err)
 }
+
+func TestServeAfterShutdownLeavesNoClientWaiting(t *testing.T) {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	equal(t, "Listen", err, nil)
+	conn, err := net.Dial("tcp", ln.Addr().String())
+	equal(t, "Dial", err, nil)
+	defer conn.Close()
+	server := httpapi.New(httpapi.Config{Gateway: newStub()})
+	equal(t, "Shutdown", server.Shutdown(t.Context()), nil)
+	equal(t, "Serve", server.Serve(ln), nil)
+	equal(t, "SetDeadline", conn.SetDeadline(time.Now().Add(2*time.Second)), nil)
+	_, err = conn.Read(make([]byte, 1))
+	equal(t, "timed out", err.(net.Error).Timeout(), false)
+}
