@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -66,8 +65,6 @@ func (c *Caller) checkWrite(w *readgate.Write) *Problem {
 		return Problemf(BadRequest, `The edits of %q are empty: give at least one {"old": text, "new": text}.`, w.Shard)
 	case len(w.Edits) > MaxEdits:
 		return Problemf(readgate.TooLarge, "%q has more than %d edits: send its whole content instead.", w.Shard, MaxEdits)
-	case slices.ContainsFunc(w.Edits, func(r readgate.Replacement) bool { return r.Old == "" }):
-		return Problemf(readgate.EditMismatch, `An edit of %q has an empty "old": quote a passage that occurs exactly once, or append instead.`, w.Shard)
 	}
 	return nil
 }

@@ -85,7 +85,9 @@ func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *
 		old := []byte(e.Old)
 		at := bytes.Index(content, old)
 		switch {
-		case at < 0 || len(old) == 0:
+		case len(old) == 0:
+			return nil, mismatch(i, "is empty, and so marks no place")
+		case at < 0:
 			return nil, mismatch(i, "does not occur")
 		case bytes.Contains(content[at+1:], old): // overlaps count
 			return nil, mismatch(i, "occurs more than once")

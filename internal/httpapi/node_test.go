@@ -65,6 +65,18 @@ func TestTwoAgentsCollideAndOneRecovers(t *testing.T) {
 	equal(t, "replayed", s.do("PUT", bob+"plan", "spend 17", "Idempotency-Key: 2").ok().header.Get("Idempotent-Replayed"), "true")
 }
 
+func TestEmptyOldTextYieldsToTheErrorsAboveIt(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	const edit = `{"writes": [{"shard": "a", "edits": [{"old": "", "new": "x"}]}]}`
+	s.do("PUT", "/s/ann/v1/shards/a", "", "Idempotency-Key: k").ok()
+	s.do("POST", "/s/ann/v1/commits", edit).want(422, readgate.EditMismatch)
+	s.do("POST", "/s/ann/v1/commits", edit, "Idempotency-Key: k").want(422, readgate.KeyReused)
+	s.do("POST", "/s/bob/v1/commits", edit).want(409, api.UnreadTarget)
+	s.do("GET", "/s/bob/v1/shards/a", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/a", "2").ok()
+	s.do("POST", "/s/bob/v1/commits", edit).want(409, api.StaleRead)
+}
+
 func TestDiffShowsNoVersionThatTheSessionDoesNotHold(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	old := s.do("PUT", "/s/ann/v1/shards/a", "withdrawn\n").ok().version()
