@@ -190,6 +190,8 @@ func TestHTTP10(t *testing.T) {
 	equal(t, "Connection", w.answer().ok().header.Get("Connection"), "keep-alive")
 	w.say("GET /s/a/v1/shards/a HTTP/1.0\r\n\r\n")
 	equal(t, "closes", w.answer().ok().closes, true)
+	s.dial("PUT /s/a/v1/shards/a HTTP/1.0\r\n\r\ntext").answer().want(400, api.BadRequest)
+	s.dial("PUT /s/a/v1/shards/a HTTP/1.0\r\nContent-Length: 0\r\n\r\n").answer().ok()
 }
 
 func TestConditionalReads(t *testing.T) {
