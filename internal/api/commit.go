@@ -17,13 +17,23 @@ func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write
 	}
 	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: c.Session, Scope: c.Scope, Key: key, Writes: writes, HungUp: c.HungUp})
 	if err != nil {
-		return 0, ProblemOf(err)
+		return 0, c.unanswered(err)
 	}
 	c.Outcome = outcome
 	if outcome.Verdict != readgate.Accepted {
 		return 0, c.rejection(outcome)
 	}
 	return outcome.Position, nil
+}
+
+// unanswered explains the error of a commit or a reset. A client that has closed
+// only its sending side passes for gone, but can still read why retrying fails.
+func (c *Caller) unanswered(err error) *Problem {
+	p := ProblemOf(err)
+	if p.Code == readgate.Unavailable && c.HungUp != nil && c.HungUp() {
+		return Problemf(readgate.Unavailable, "You closed your side of the connection, which counts as hanging up: send the same request again, and keep the connection open until it is answered.")
+	}
+	return p
 }
 
 func (c *Caller) checkCommit(key string, writes []readgate.Write) *Problem {

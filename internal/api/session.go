@@ -65,7 +65,7 @@ func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Probl
 	}
 	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{Session: c.Session, Key: key, HungUp: c.HungUp})
 	if err != nil {
-		return false, ProblemOf(err)
+		return false, c.unanswered(err)
 	}
 	return replayed, nil
 }
