@@ -98,6 +98,9 @@ func TestScanNamesWhatCannotBeAShard(t *testing.T) {
 	tree, err := transfer.Scan(t.Context(), dir, "", []string{".g*"})
 	must(t, err)
 	equal(t, "shards and skips", fmt.Sprint(tree.Shards, len(tree.Skips)), "1 3")
+	if _, err := transfer.Scan(t.Context(), dir, "", []string{".git/"}); err == nil {
+		t.Error("took a pattern that can match nothing")
+	}
 	if _, err := transfer.Scan(t.Context(), filepath.Join(dir, "absent"), "", nil); err == nil {
 		t.Error("scanned a directory that is not there")
 	}

@@ -47,6 +47,9 @@ func Scan(ctx context.Context, dir, prefix string, exclude []string) (*Tree, err
 		if _, err := path.Match(pattern, ""); err != nil {
 			return nil, fmt.Errorf("%q: %w", pattern, err)
 		}
+		if strings.Contains(pattern, "/") {
+			return nil, fmt.Errorf("%q would exclude nothing: a pattern matches the last name in a path, so give it without a slash", pattern)
+		}
 	}
 	t := &Tree{dir: dir, prefix: prefix}
 	return t, t.scan(ctx, "", exclude)
