@@ -42,7 +42,8 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 // runs out only if that fetch's gateway has died or its client is very slow.
 const settleWait = 250 * time.Millisecond
 
-// A patience is the start of a settleWait.
+// A patience lasts until settleWait has passed on this node's clock, and in log time too.
+// That stands still while there is no leader to bring the word.
 type patience struct {
 	began   time.Time
 	logTime time.Duration
@@ -50,7 +51,6 @@ type patience struct {
 
 func (g *Gateway) newPatience() patience { return patience{time.Now(), g.Directory.Stamp().Time} }
 
-// lasts goes by log time too, which stands still while no leader could have brought the word.
 func (g *Gateway) lasts(p patience) bool {
 	return time.Since(p.began) < settleWait || g.Directory.Stamp().Time-p.logTime < settleWait
 }

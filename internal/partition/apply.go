@@ -145,9 +145,12 @@ func (r *replica) applyToSession(h *event.Header, e *event.Event) {
 		}
 	case event.KindDecision:
 		if d := &b.decision; r.decode(e.Body, d) {
+			if d.Effect == event.Reset {
+				r.unmark(e.Owner, s)
+			}
 			s.Decide(h, e.Position, d)
 			held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
-			r.known.add(d.Key)
+			r.stored.add(d.Key)
 			r.put(outcomes, d.Key, &held)
 		}
 	default:

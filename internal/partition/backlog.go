@@ -52,7 +52,7 @@ func (r *replica) postpone(h *event.Header, e *event.Event) {
 		r.catchUpAll()
 	}
 	if e.Kind == event.KindDecision {
-		r.known.add(decisionOf(e.Owner))
+		r.stored.add(decisionOf(e.Owner))
 	}
 	newest, from := &b.newest[bucketOf(e.Owner)], uint32(len(b.bodies))
 	b.bodies = append(b.bodies, e.Body...)

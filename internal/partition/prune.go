@@ -38,11 +38,8 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
 	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
 		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
+			s.Prune(p.Idle)
 			s.dirty, r.sessions[e.Owner] = true, s
-			if s.Prune(cluster.Stamp{Position: p.Idle, Time: h.Time}) {
-				r.unstore(e.Owner, s, 0)
-				delete(r.sessions, e.Owner)
-			}
 		}
 	}
 }
@@ -101,7 +98,7 @@ func (s *Store) chooseCutoff(r *replica, fraction float64) (readgate.Position, e
 	var sample []sampled
 	var excess float64
 	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
-		bytes := float64(onDisk{sessions, len(value)}.cost())
+		bytes := float64(recordBytes(len(value)))
 		sample, excess = append(sample, sampled{session.ActiveOf(value).Position, bytes}), excess+fraction*bytes
 		return len(sample) < sampleSessions
 	})
@@ -149,11 +146,14 @@ type idleSession struct {
 func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []idleSession, end PageEnd, err error) {
 	var bad error
 	err = pebbledb.Scan(s.db, r.key(sessions, r.shrinking.Next[:]...), r.key(sessions+1), func(key, value []byte) bool {
-		if end = (PageEnd{len(idle) == maxShrunk, readgate.ID(key[2:])}); !end.More && session.ActiveOf(value).Position <= cutoff.Position {
-			idle = append(idle, idleSession{end.Next, cachedSession{onDisk: onDisk{sessions, len(value)}}})
+		id := readgate.ID(key[2:])
+		if len(idle) == maxShrunk {
+			end = PageEnd{More: true, Next: id}
+		} else if session.ActiveOf(value).Position <= cutoff.Position {
+			idle = append(idle, idleSession{id, cachedSession{storedBytes: recordBytes(len(value))}})
 			stored := &idle[len(idle)-1].State
 			bad = wire.Unmarshal(value, stored)
-			stored.Prune(cutoff) // which frees its reads
+			stored.Prune(cutoff.Position) // which frees its reads
 		}
 		return bad == nil && !end.More
 	})

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -15,6 +16,7 @@ import (
 	"readgate/internal/pebbledb"
 	"readgate/internal/rpc"
 	"readgate/internal/session"
+	"readgate/internal/wire"
 )
 
 // A loneStore has one partition, no peers and no background work.
@@ -31,7 +33,7 @@ func newLoneStore(t rapid.TB) *loneStore {
 	cfg := Config{
 		Env:       pebbledb.Env{FS: vfs.NewMem(), Dir: "/", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }},
 		Directory: cluster.NewDirectory(), RPC: rpc.New("", nil),
-		Budgets: Budgets{MemoryBytes: 8 << 20, DatabaseBytes: 4 << 20, SessionBytes: 1 << 30},
+		Budgets: Budgets{MemoryBytes: 48 << 10, DatabaseBytes: 4 << 20, SessionBytes: 1 << 30},
 	}
 	cfg.Directory.Learn(cluster.Stamp{}, genesis)
 	s := &loneStore{&Store{Config: cfg}, t}
@@ -63,21 +65,26 @@ func (s *loneStore) happen(h *event.Header, e event.Event) {
 // save takes a checkpoint, and then tidies.
 func (s *loneStore) save() {
 	s.checkpoint(s.replica())
-	s.must(s.fillFilter(s.replica()))
+	s.must(s.tidyFilters(s.replica()))
 	s.must(s.tidySessions(s.replica()))
 }
 
-func (s *loneStore) view(id readgate.ID, restored bool) (v session.View) {
-	r := s.replica()
-	s.must(r.with(func() { v, _ = r.session(id, restored).View(r.at.stamp.Position) }))
-	return v
+func (s *loneStore) view(id readgate.ID, restored bool) session.View {
+	m := s.Directory.Map().Clone()
+	m.Epoch, m.Settings.Restored = m.Epoch+1, restored
+	s.Directory.Learn(cluster.Stamp{}, m)
+	v, err := (&viewQuery{ViewRequest: ViewRequest{Key: readgate.ID{1}, Session: id}}).answer(s.replica())
+	if s.must(err); len(v.Reads) == 0 {
+		v.Reads = []session.Counted{}
+	}
+	return v.View
 }
 
 // stored adds up the table of sessions.
 func (s *loneStore) stored() (records int, bytes int64) {
 	r := s.replica()
 	s.must(pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
-		records, bytes = records+1, bytes+onDisk{sessions, len(value)}.cost()
+		records, bytes = records+1, bytes+recordBytes(len(value))
 		return true
 	}))
 	return records, bytes
@@ -127,7 +134,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 				h.Position, cutoff = h.Position+1, max(cutoff, idle)
 				s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: idle}))
 				for id, state := range model {
-					if state.Prune(cluster.Stamp{Position: cutoff, Time: h.Time}) {
+					if state.Prune(cutoff); state.Empty() && state.Forgettable(cluster.Stamp{Position: cutoff, Time: h.Time}) {
 						delete(model, id)
 					}
 				}
@@ -152,6 +159,30 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 	})
 }
 
+func TestAFingerprintOutlastsNewReadsUntilAReset(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	id, h := readgate.SessionID("agent"), event.Header{MaxReads: 100}
+	next := func(kind event.Kind, owner readgate.ID, body wire.Message) {
+		h.Position, h.Time = h.Position+1, h.Time+2*event.Lifetime
+		s.happen(&h, event.New(kind, owner, body))
+		s.save()
+	}
+	next(event.KindRead, id, readOf("a", 1))
+	next(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1})
+	next(event.KindRead, id, readOf("b", 3))
+	if v := s.view(id, false); !v.Pruned || len(v.Reads) != 0 || s.replica().session(id, false).Pruned() {
+		t.Fatalf("only the fingerprint should show it to be pruned: %+v", v)
+	}
+	next(event.KindDecision, id, &event.Decision{Effect: event.Reset, View: 3})
+	if _, err := (&viewQuery{ViewRequest: ViewRequest{Key: readgate.ID{1}, Session: id, Fenced: true, At: 3}}).answer(s.replica()); !errors.Is(err, ErrGone) {
+		t.Errorf("a commit from before the reset would be judged by only some of its reads: %v", err)
+	}
+	if s.view(id, false).Pruned {
+		t.Error("it is still pruned")
+	}
+}
+
 func TestPrunedSessionsAreShrunkAFewAtATime(t *testing.T) {
 	const pruned = 2*maxShrunk + 1
 	s := newLoneStore(t)
@@ -161,6 +192,7 @@ func TestPrunedSessionsAreShrunkAFewAtATime(t *testing.T) {
 		s.happen(&h, event.New(event.KindRead, readgate.SessionID(fmt.Sprint(h.Position)), readOf("a", h.Position)))
 	}
 	s.save()
+	h.Time += 2 * event.Lifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: pruned}))
 	for _, want := range []int{2*maxShrunk + 2, maxShrunk + 2, 2, 1, 1} {
 		s.save()
@@ -179,7 +211,7 @@ func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 	r, h := s.replica(), event.Header{Stamp: cluster.Stamp{Position: 1}, MaxReads: 100}
 	s.happen(&h, event.New(event.KindRead, readgate.SessionID("agent"), readOf("a", 1)))
 	s.save()
-	h.Position++
+	h.Position, h.Time = 2, 2*event.Lifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
 	if s.must(s.shrink(r, r.cutoff, r.checkpointed-1)); s.Usage().SessionBytes == 0 {
 		t.Error("it wrote what it had read before the last checkpoint")

@@ -62,7 +62,8 @@ type replica struct {
 	nameLog      nameLog
 	dirtyHeads   map[readgate.ID]struct{}
 	missing      map[readgate.ID]missingBlob // by shard
-	known        filter                      // of the sessions and keys that it has, and of decisions in this life
+	stored       filter                      // of the sessions and outcomes that it has, and of sessions' decisions since
+	fingerprints filter                      // of pruned names and expired keys; in time it fills up, and stops helping
 	err          error                       // the first failure of the disk; the node is stopping
 }
 
@@ -86,7 +87,8 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.reach(r.at.stamp)
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.nameLog.floor = r.at.stamp.Position
-	r.known = newFilter(s.MemoryBytes / filterShare / cluster.MaxPartitions)
+	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
+	r.stored, r.fingerprints = newFilter(filterBytes), newFilter(filterBytes)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.MemoryBytes / headShare / cluster.MaxPartitions / 2)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {

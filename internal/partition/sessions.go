@@ -6,27 +6,26 @@ import (
 	"readgate/internal/session"
 )
 
-// A cachedSession is a session's state in memory, and what the database has of it.
+// A session is pruned if its state says so, or if its name has a fingerprint.
+//
+// A fingerprint is all that is left of a pruned session a while later. There is no bound on
+// their number, so only a view or a reset looks for one. Other events are applied to a new
+// state without looking, and that state does not count until a reset removes the fingerprint.
+
+// A cachedSession is a session's state in memory.
 type cachedSession struct {
 	session.State
 	dirty bool
-	onDisk
+	// unmarked is set once its name is known to have no fingerprint.
+	unmarked bool
+	// storedBytes is what its record takes of the budget, or 0 if it has none.
+	storedBytes int64
 }
 
-type onDisk struct {
-	table      table // 0 if there is no record
-	valueBytes int
-}
-
-// sessionOverheadBytes is what a session costs on disk besides its value.
-const sessionOverheadBytes = 32
-
-// cost returns what a record takes of the budget for sessions. A pruned name takes nothing.
-func (d onDisk) cost() int64 {
-	if d.table != sessions {
-		return 0
-	}
-	return int64(d.valueBytes + sessionOverheadBytes)
+// recordBytes returns what a session's record costs on disk.
+func recordBytes(valueBytes int) int64 {
+	const overheadBytes = 32
+	return int64(valueBytes + overheadBytes)
 }
 
 // session returns a session's state, with all its events applied, and so its keys' outcomes stored.
@@ -40,10 +39,10 @@ func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
 	s, found := r.sessions[id]
 	if !found {
 		s = new(cachedSession)
-		found = r.known.mayHave(id) && (r.readSession(sessions, id, s) || r.readSession(prunedNames, id, s))
+		found = r.stored.mayHave(id) && r.readSession(id, s)
 	}
-	if found && s.Prune(r.cutoff) {
-		s, found = &cachedSession{onDisk: s.onDisk}, false
+	if s.Prune(r.cutoff.Position); found && s.Empty() && s.Forgettable(r.cutoff) {
+		s, found = &cachedSession{storedBytes: s.storedBytes}, false
 	}
 	if !found && restored {
 		s.State = session.Lost()
@@ -51,36 +50,54 @@ func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
 	return s
 }
 
-func (r *replica) readSession(t table, id readgate.ID, into *cachedSession) bool {
-	value, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
+func (r *replica) readSession(id readgate.ID, into *cachedSession) bool {
+	value, found, err := pebbledb.Get(r.reader(), r.key(sessions, id[:]...))
 	if found = r.check(err) && found && r.decode(value, into); found {
-		into.onDisk = onDisk{t, len(value)}
+		into.storedBytes = recordBytes(len(value))
 	}
 	return found
 }
 
 // saveSession puts a session in the batch, as the cutoff leaves it.
 func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
-	if s.Prune(r.cutoff) {
-		r.unstore(id, s, 0)
+	r.at.sessionBytes -= s.storedBytes
+	if s.Prune(r.cutoff.Position); s.Forgettable(r.cutoff) {
+		if r.delete(r.key(sessions, id[:]...)); s.Pruned() {
+			r.setFingerprint(prunedNames, id)
+		}
 		delete(r.sessions, id)
 		return
 	}
-	t := sessions
-	if s.Pruned() {
-		t = prunedNames
+	if s.storedBytes == 0 {
+		r.stored.add(id)
 	}
-	if s.table == 0 {
-		r.known.add(id)
-	}
-	r.unstore(id, s, t)
-	s.dirty, s.onDisk = false, onDisk{t, r.put(t, id, s)}
-	r.at.sessionBytes += s.cost()
+	s.dirty, s.storedBytes = false, recordBytes(r.put(sessions, id, s))
+	r.at.sessionBytes += s.storedBytes
 }
 
-// unstore takes a session's record off the books, and deletes it unless it is about to be overwritten.
-func (r *replica) unstore(id readgate.ID, s *cachedSession, next table) {
-	if r.at.sessionBytes -= s.cost(); s.table != 0 && s.table != next {
-		r.delete(r.key(s.table, id[:]...))
+// marked reports whether a session's name has a fingerprint.
+func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
+	s.unmarked = s.unmarked || !r.hasFingerprint(prunedNames, id)
+	return !s.unmarked
+}
+
+// unmark readies a session for a reset, by moving any fingerprint into its state.
+func (r *replica) unmark(id readgate.ID, s *cachedSession) {
+	if r.marked(id, s) {
+		r.delete(r.key(prunedNames, id[:]...))
+		s.State, s.unmarked = session.Lost(), true
 	}
+}
+
+func (r *replica) setFingerprint(t table, id readgate.ID) {
+	r.fingerprints.add(id)
+	r.set(r.key(t, id[:]...), nil)
+}
+
+func (r *replica) hasFingerprint(t table, id readgate.ID) bool {
+	if !r.fingerprints.mayHave(id) {
+		return false
+	}
+	_, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
+	return r.check(err) && found
 }

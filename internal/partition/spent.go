@@ -87,8 +87,7 @@ func (r *replica) spend(e *event.Event) {
 	var spent event.Spent
 	if r.decode(e.Body, &spent) {
 		for _, key := range spent.Keys {
-			r.known.add(key)
-			r.set(r.key(expiredKeys, key[:]...), nil)
+			r.setFingerprint(expiredKeys, key)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (s *Store) tidy(r *replica) {
 		return
 	}
 	now := time.Duration(r.logTime.Load())
-	err := cmp.Or(s.fillFilter(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
+	err := cmp.Or(s.tidyFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
 	// Partitions take turns, so that the work is spread over the time between searches.
 	retention := max(s.KeyRetention, 2*event.Lifetime)
 	every := retention / 4
@@ -131,7 +131,7 @@ func (s *Store) expireKeys(r *replica, before time.Duration) error {
 		_ = r.with(func() { // a replica that has gone needs no tidying
 			for _, e := range chunk {
 				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
-					r.set(r.key(expiredKeys, e.key[:]...), nil)
+					r.setFingerprint(expiredKeys, e.key)
 				}
 			}
 		})

@@ -59,7 +59,7 @@ func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readg
 		return false
 	}
 	// A session that is not on disk, and has had no decision, need not be looked at.
-	isNew := !r.known.mayHave(session) && !r.known.mayHave(decisionOf(session))
+	isNew := !r.stored.mayHave(session) && !r.stored.mayHave(decisionOf(session))
 	alone := isNew || r.session(session, false).Alone(receipt)
 	return r.unlock() == nil && alone
 }
@@ -88,15 +88,16 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
-		v.View, kept = r.session(q.Session, m.Settings.Restored).View(v.At)
-		if !r.known.mayHave(q.Key) {
-			return
+		if s := r.session(q.Session, m.Settings.Restored); r.marked(q.Session, s) {
+			v.Pruned, kept = true, true
+		} else {
+			v.View, kept = s.View(v.At)
 		}
-		if held := new(heldOutcome); r.get(r.key(outcomes, q.Key[:]...), held) {
+		if held := new(heldOutcome); r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
 		} else {
-			v.Expired = r.get(r.key(expiredKeys, q.Key[:]...), &rpc.None{})
+			v.Expired = r.hasFingerprint(expiredKeys, q.Key)
 		}
 	})
 	switch {

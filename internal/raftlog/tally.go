@@ -61,7 +61,7 @@ func (t *tally) check(last uint64, wasSynced bool) error {
 	case found == [tallyBytes]byte{} && !wasSynced:
 		return nil
 	case number != ^binary.BigEndian.Uint64(found[8:]):
-		return pebbledb.Damaged(errors.New("it is garbled"))
+		return pebbledb.Damaged(errors.New("it is blank or garbled"))
 	case number > last:
 		return pebbledb.Damaged(fmt.Errorf("the log ends at record %d, and had reached %d", last, number))
 	}

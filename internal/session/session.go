@@ -172,18 +172,18 @@ func (s *State) wrote(at readgate.Position, shards []string, validated func(*rec
 	}
 }
 
-// Prune drops the session's reads if it has had no event after a cutoff's position.
-//
-// An empty session has nothing to lose, and stays usable. Prune reports whether it can be
-// forgotten outright: at the cutoff's time, no request from before its last reset can still arrive.
-func (s *State) Prune(cutoff cluster.Stamp) (forget bool) {
-	if s.active.Position > cutoff.Position {
-		return false
-	}
-	if !s.Empty() {
+// Prune drops the session's reads if it has had no event after a position.
+// An empty session has nothing to lose, and stays usable.
+func (s *State) Prune(idle readgate.Position) {
+	if s.active.Position <= idle && !s.Empty() {
 		s.prune()
 	}
-	return s.Empty() && cutoff.Time-s.active.Time > event.Lifetime
+}
+
+// Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
+// It was idle, and by the cutoff's time no request from before its last reset could still arrive.
+func (s *State) Forgettable(cutoff cluster.Stamp) bool {
+	return s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
 }
 
 func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }

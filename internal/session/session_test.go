@@ -83,11 +83,12 @@ func TestOldResetSparesTheNextMemory(t *testing.T) {
 func TestPruneTakesOnlyIdleSessionsWithReads(t *testing.T) {
 	a := newAgent()
 	a.read("plan", 0)
-	idle := a.Active()
-	if a.read("spec", 0); a.Prune(idle) || a.Pruned() {
+	idle := a.now
+	a.read("spec", 0)
+	if a.Prune(idle); a.Pruned() {
 		t.Fatal("it has been active since it was chosen")
 	}
-	if a.Prune(a.Active()) || !a.Pruned() {
+	if a.Prune(a.now); !a.Pruned() {
 		t.Fatal("it was idle")
 	}
 	if a.read("plan", 0); !a.view().Pruned {
@@ -99,10 +100,10 @@ func TestPruneTakesOnlyIdleSessionsWithReads(t *testing.T) {
 		t.Fatal("a commit from before the reset would see no reads, and not be refused")
 	}
 	cutoff := a.Active()
-	if a.Prune(cutoff) || a.Pruned() {
+	if a.Prune(a.now); a.Pruned() || a.Forgettable(cutoff) {
 		t.Fatal("an empty session has nothing to lose, and must remember its reset for a while")
 	}
-	if cutoff.Time += event.Lifetime + 1; !a.Prune(cutoff) || a.Pruned() {
+	if cutoff.Time += event.Lifetime + 1; !a.Forgettable(cutoff) {
 		t.Fatal("it can be forgotten by now")
 	}
 }

@@ -26,6 +26,9 @@ var plants = map[string][]edit{
 	"silent-prune": {
 		{sessionPackage, "= nil, 0, nil, true }", "= nil, 0, nil, false }"},
 	},
+	"ignored-fingerprint": { // a pruned session passes for new
+		{partitionPackage, "m.Settings.Restored); r.marked(q.Session, s) {", "m.Settings.Restored); false {"},
+	},
 	"trusting-window": { // what the window has forgotten passes
 		{sequencerPackage, "return w.horizon <= c.AsOf", "return true"},
 	},

@@ -74,17 +74,16 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	return next, nil
 }
 
-// Close leaves Accept the connections that have come since the last poll. The kernel would reset them.
+// Close takes the connections that have come since the last poll, which the kernel
+// would reset. Call Accept until it fails, to have them.
 func (l *pacedListener) Close() error {
 	l.closing.Lock()
 	defer l.closing.Unlock()
-	for found := true; found; {
-		c := &pacedConn{local: l.addr}
-		found = false
-		if _ = l.Control(func(fd uintptr) { found = l.accept(int(fd), c) == 0 }); found {
+	_ = l.Control(func(fd uintptr) { // if it is closed already, so says the next line
+		for c := (&pacedConn{local: l.addr}); l.accept(int(fd), c) == 0; c = (&pacedConn{local: l.addr}) {
 			l.last = append(l.last, c)
 		}
-	}
+	})
 	return l.descriptor.Close()
 }
 
