@@ -19,6 +19,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/cluster"
@@ -80,8 +81,9 @@ type Peer struct {
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
-	heard     event.Ledgers // since it last led
-	retiring  bool          // it is shutting down and will not stand for election
+	twins     rate.Sometimes // for the log
+	heard     event.Ledgers  // since it last led
+	retiring  bool           // it is shutting down and will not stand for election
 	ticks     int
 }
 
@@ -116,7 +118,7 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages),
-		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{},
+		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready = make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))

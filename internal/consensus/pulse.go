@@ -116,6 +116,9 @@ type sighting struct {
 // that was given its ID would otherwise draw off the messages meant for it.
 func (p *Peer) sight(id cluster.NodeID, address string, seat cluster.Seat) bool {
 	if last := p.addresses[id]; last.address != address && time.Since(last.at) < placement.LiveWithin {
+		p.twins.Do(func() {
+			p.Logger.Warn("ignoring a second host with a live node's number", "node", id, "at", address, "live", last.address)
+		})
 		return false
 	}
 	p.addresses[id] = sighting{address, seat, time.Now()}

@@ -132,7 +132,7 @@ func (x *exchange) unreadable(err error) *api.Problem {
 	x.last = true
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return api.Problemf(api.TooSlow, "The request stopped arriving and nothing was done: send it again without pausing, with a Content-Length that matches its body.")
+		return api.Problemf(api.TooSlow, "The request stopped arriving and nothing was done: send it again without pausing, with CRLF after each header and after the last, and a Content-Length that matches its body.")
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 		return api.Problemf(api.BadRequest, "The request ended early and nothing was done: send it again whole.")
 	}

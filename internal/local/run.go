@@ -88,6 +88,7 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 	for _, n := range c.Nodes {
 		fmt.Fprintf(out, "node %d  %s\n", n.ID, n.URL)
 	}
+	fmt.Fprintf(out, "replicas  %d, of which %d may fail\n", c.Replicas, (c.Replicas-1)/2)
 	fmt.Fprintf(out, "dashboard  %s/dashboard\n", c.Nodes[0].URL)
 	fmt.Fprintf(out, "Ready. Data, logs and %s are in %s. Ctrl-C stops the cluster.\n", clusterFile, c.Dir)
 	for {
