@@ -57,9 +57,9 @@ func TestOneCoreStaysOne(t *testing.T) {
 func TestACollectionIsExpectedSoonerTheFasterTheHeapGrows(t *testing.T) {
 	const mib = 1 << 20
 	for grown, want := range map[int64]bool{0: false, 10 * mib: false, 50 * mib: true} {
-		now := reading{at: time.Now(), allocatedBytes: grown, liveBytes: 1000 * mib, heapBytes: 1800 * mib, goalBytes: 2000 * mib}
+		now := reading{at: time.Now(), allocatedBytes: grown, liveBytes: 1000 * mib, heapBytes: 1670 * mib, goalBytes: 2000 * mib}
 		if got := now.since(reading{}).collecting; got != want {
-			t.Errorf("200 MiB short of the goal, after %d bytes in one sample: %v", grown, got)
+			t.Errorf("330 MiB short of the goal, after %d bytes in one sample: %v", grown, got)
 		}
 	}
 }

@@ -41,9 +41,8 @@ func measure() reading {
 
 // since returns what has happened after an earlier reading.
 func (r reading) since(last reading) sample {
-	// Go begins a collection early enough to end it at the goal.
-	const samplesAhead, roomShare = 4, 16
-	margin := samplesAhead*(r.allocatedBytes-last.allocatedBytes) + (r.goalBytes-r.liveBytes)/roomShare
+	// Go may begin a collection once 70% of the room for garbage is used.
+	margin := (r.goalBytes-r.liveBytes)*3/10 + r.allocatedBytes - last.allocatedBytes
 	return sample{
 		used:       float64(r.cpu-last.cpu) / float64(r.at.Sub(last.at)),
 		delayed:    float64(r.delayed-last.delayed) / float64(max(1, r.scheduled-last.scheduled)),
