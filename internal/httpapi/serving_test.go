@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -373,5 +374,5 @@ func TestServeAfterShutdownLeavesNoClientWaiting(t *testing.T) {
 	equal(t, "Serve", server.Serve(ln), nil)
 	equal(t, "SetDeadline", conn.SetDeadline(time.Now().Add(2*time.Second)), nil)
 	_, err = conn.Read(make([]byte, 1))
-	equal(t, "timed out", err.(net.Error).Timeout(), false)
+	equal(t, "timed out", errors.Is(err, os.ErrDeadlineExceeded), false)
 }
