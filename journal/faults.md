@@ -66,3 +66,12 @@ The limits on requests in flight ignored the budget. One run each, 512 MiB a nod
 ## A paused leader on 6 nodes
 It left a gap in accepts of 610 to 690 ms, where the election takes 300 to 350. I blamed the feed, which turned out to
 hedge, and then the woken leader's list of silent nodes. That was a bug (a9b3e14), but not this one. See [elections](elections.md).
+
+## Found by an independent check of `a4e9af4`
+It recorded 1.7 million requests under 173 faults, and found no wrong answer. It failed one promise, and showed two gaps in the docs.
+
+| what it saw | cause | change |
+|---|---|---|
+| With followers of four nodes paused in turn, commits on healthy nodes waited 550 ms, in 9 of 82 faults | One replica said that it was behind, the other was silent, and the query waited out its patience for the silent one | One that was behind is asked again. The worst wait in 44 such faults was then 96 ms |
+| A GET answered just before the leader stalled did not replace the older read | The commit gave up on its receipt after 250 ms, and the election took 300 | The wait also goes by log time |
+| 3 requests were reset in 24 restarts with a long `--drain` | Connections that had come since the last poll were in the listener's queue as it closed | It takes them first. None was reset in 24 |

@@ -291,3 +291,21 @@ Scope `session`, alternating. The runs without pacing were made longer, to meet 
 |---|---|---|---|---|---|
 | paced, 40 s | 7148, 7187, 7159 | 21.2, 16.4, 16.4 | 28.5, 20.0, 20.4 | 95, 29, 29 | 863, 713, 733 |
 | not paced, 70 s | 7120, 7178, 7136 | 17.7, 16.7, 16.4 | 22.5, 20.4, 20.0 | 65, 29, 27 | 771, 741, 713 |
+
+## `e07b84c`, against `a4e9af4`
+Alternating, in scope `commit`. No violation, and no needless rejection. The first old run met a busy host.
+
+| run | build | accepts/s | p99 read | p99 commit | µs per accept |
+|---|---|---|---|---|---|
+| load 1, 20 s | old | 7027, 7185, 7137 | 17.0, 16.1, 16.1 | 22.5, 19.6, 20.0 | 772, 687, 689 |
+| | new | 7192, 7083, 7209 | 17.4, 15.7, 19.6 | 21.6, 20.0, 23.4 | 766, 662, 744 |
+| load 2, 20 s | old | 13304, 14164, 14237 | 2313, 503, 397 | 2454, 638, 524 | 823, 744, 729 |
+| | new | 14651, 14575, 14279 | 156, 48.7, 664 | 262, 134, 794 | 733, 708, 756 |
+| load 2.5, 12 s | new | 16848 | 2605 | 2710 | 674 |
+| 12 nodes, 10 s | old | 7233, 6806, 7137 | 163, 19.2, 19.2 | 332, 39.9, 39.9 | 1451, 1383, 1344 |
+| | new | 7117, 7085, 7158 | 20.8, 17.7, 18.1 | 42.4, 38.4, 36.9 | 1305, 1286, 1232 |
+| load 1, 10 s | Valkey | 629 | 13211 | 14020 | 4185 |
+| | PostgreSQL | 3081 | 7151 | 7588 | 2200 |
+
+The development machine, of the same make, was at times far quicker that day: the peak took 434 µs, load 2 held at 15 / 20 ms, and it kept up with 26,300 accepts/s at 401 µs.
+Those are single runs, and the alternatives were not run beside them. `peak-idle` could not be run there, for want of descriptors.

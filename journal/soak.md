@@ -46,7 +46,7 @@ and each bunch was one node's mark phase, but only when the governor of cores ha
 | five | 74 to 123 | 13.7 / 18.1 | 643 |
 
 Go gives the collector a quarter of the cores. Of four that is one. Of three it is a quarter of each, taken in slices, and whatever is queued on that core waits.
-The governor now stops at four. The other bunches were slow syncs just after all three nodes had flushed at once, so rounds now differ in length; that was not measured alone.
+The governor now [has four](cores.md) whenever a collection may run. The other bunches were slow syncs just after all three nodes had flushed at once, so rounds now differ in length; that was not measured alone.
 
 ## Pacing that fed itself
 

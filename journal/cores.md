@@ -1,0 +1,43 @@
+# How many cores a node uses
+
+## The problem
+
+Twelve nodes on one machine took twice the CPU of three. Their profile had 27% in Go's scheduler and its monitor thread, and they switched threads 118,000 times a second.
+Each node needed 0.6 cores and had four, the least that the governor gave, because a collection on fewer [holds up requests](soak.md#the-tail).
+Every hand-over between goroutines woke a thread.
+
+## Options
+
+Single runs of the peak on 12 nodes, on the development machine.
+
+| cores for each node | µs an accept | switches/s | p99 read / commit, ms |
+|---|---|---|---|
+| four or more (`a4e9af4`'s governor) | 1,044, 924 | 118,000, 124,000 | 13 / 30, 11 / 29 |
+| one | 706 | 58,000 | 20 / 47 |
+| two | 793 | 94,000 | 12 / 29 |
+| **two, and four around a collection** | 852, 877, 876 | 94,000 to 97,000 | 12 / 29 |
+| that, polling and writing queries every 5 ms | 801 | 83,000 | 15 / 45 |
+| that, with 1 ms of slack on timers | 832 | 75,000 | 12 / 29 |
+| that, with blobs synced every 12 ms | 853 | 92,000 | 11 / 30 |
+
+One core is cheapest, but a flush or a checkpoint then takes it for 10 ms at a time. More slack would also delay taking a core back from a sync, which matters with two.
+The last three rows were switches in a scratch build, and were not committed.
+
+## What it gained
+
+[On the quiet machine](measurements.md#e07b84c-against-a4e9af4) twelve nodes take 8% less. Three take the same as before, since each needs 1.6 cores there and gets three or four.
+On the development machine, in an hour when the peak cost 480 to 530 µs, three nodes ran on two cores each and took 403 and 408. An hour later, at 660, there was no difference.
+With 1.5 ms added to every sync, six nodes took 697 µs against 778 on four cores, and 3 to 4 ms more at p99. It has not run on separate machines.
+
+## Wrong guesses
+
+- **"A collection starts at about 95% of its room."** With a margin of a sixteenth it had twice begun already, and the call to add cores then waited 350 ms for its end.
+  Go may start at 70%, so that is when they are added now.
+- **"Use during a collection says nothing."** A heap that refills in half a second is always near one, and stayed on four cores. Ten busy samples in a row now count anyway.
+- **"Profile-guided optimisation is free speed."** In four runs side by side it took 459, 457, 484 and 579 µs, against 425, 473, 511 and 519. It adds 25 s to a build, and was not kept.
+
+## The pace at high load
+
+At three times the peak the scheduler was 4% of the CPU, so rounds were cheap, but a read waited two of them. The leader now leaves only the time that each node needs to gather 200 operations.
+With 16,250 agents at 3.25 times the peak, p99 went from 33 / 160 ms to 22 / 83, at 429 and 411 µs; at 2.5 times, from 18 / 51 to 16 / 38. Each is one run.
+In another run at 3.25 the node's own histogram had 99.3% of commits within 25 ms. The rest of that wait is the swarm's timetable, which at that load leaves 43 ms for eight reads in a row.
