@@ -19,7 +19,7 @@ type table byte
 const (
 	checkpoints table = 'c' // → checkpoint. A partition is on disk if and only if this is.
 	sessions    table = 's' // session ID → session.State
-	prunedNames table = 'p' // session ID → nothing that is read
+	prunedNames table = 'p' // session ID → nothing; before format 4, session.State
 	cutoffs     table = 'i' // → cluster.Stamp; see prune.go
 	outcomes    table = 'o' // key ID → heldOutcome
 	expiredKeys table = 'x' // key ID → nothing

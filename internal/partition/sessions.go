@@ -84,8 +84,13 @@ func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
 // unmark readies a session for a reset, by moving any fingerprint into its state.
 func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	if r.marked(id, s) {
-		r.delete(r.key(prunedNames, id[:]...))
 		s.State, s.unmarked = session.Lost(), true
+		key := r.key(prunedNames, id[:]...)
+		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.
+		if old, _, err := pebbledb.Get(r.reader(), key); r.check(err) && len(old) > 0 {
+			r.decode(old, &s.State)
+		}
+		r.delete(key)
 	}
 }
 
