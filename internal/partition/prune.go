@@ -38,7 +38,9 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
 	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
 		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
-			s.Prune(p.Idle)
+			if s.Prune(p.Idle); s.Empty() && s.Forgettable(cluster.Stamp{Position: p.Idle, Time: h.Time}) {
+				s.State = session.State{}
+			}
 			s.dirty, r.sessions[e.Owner] = true, s
 		}
 	}

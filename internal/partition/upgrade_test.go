@@ -28,3 +28,22 @@ func TestAnOldPrunedNameStillRefusesALateReset(t *testing.T) {
 		t.Errorf("it may commit without its reads of a and b: %+v", v)
 	}
 }
+
+// Up to format 3 a prune forgot an empty session, which in quarantine then counts as pruned.
+func TestAnOldLogsPruneForgetsAnEmptySession(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	id, h := readgate.SessionID("agent"), event.Header{MaxReads: 100, Restored: true}
+	h.Position = 1
+	s.happen(&h, event.New(event.KindDecision, id, &event.Decision{Effect: event.Reset}))
+	s.save()
+	h.Position, h.Time = 2, 2*event.Lifetime
+	s.happen(&h, event.New(event.KindPrune, id, &event.Prune{Idle: 1}))
+	if !s.view(id, true).Pruned {
+		t.Error("a replica that applied this before the upgrade says that it is pruned")
+	}
+	s.save()
+	if records, _ := s.stored(); records != 0 || s.Usage().SessionBytes != 0 {
+		t.Errorf("%d records and %d bytes are left", records, s.Usage().SessionBytes)
+	}
+}

@@ -181,9 +181,9 @@ func (s *State) Prune(idle readgate.Position) {
 }
 
 // Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
-// It was idle, and by the cutoff's time no request from before its last reset could still arrive.
+// It was idle, and by the cutoff's time no request from before its last reset could still arrive; or it has had no event.
 func (s *State) Forgettable(cutoff cluster.Stamp) bool {
-	return s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
+	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
 }
 
 func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }
