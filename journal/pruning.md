@@ -45,7 +45,8 @@ Pebble's `Get` never uses the filters of its last level, so each would be a read
 | **look for a fingerprint only when it matters** | chosen |
 
 A read of a pruned name is applied to a new state, as if the name were new. That is harmless, since a view looks for the fingerprint first. A reset must look too:
-otherwise a commit from before it would be judged by those few reads. A pruned state stays whole for 30 s, as it may have to refuse a late reset.
-What is left is two lookups for each commit, on one replica, each on its request's own goroutine. The live records are bounded, so their filter is renewed and keeps working.
+otherwise a commit from before it would be judged by those few reads. A pruned state stays whole until a cutoff comes 30 s after its last event, as it may have to refuse a late reset.
+What is left is two lookups for each commit, on one replica, and one for each reset, on every replica. They hold the replica's lock, so one that needs the disk still holds up the log.
+The live records are bounded, so their filter is renewed. But the default budget holds 330 million sessions that ended empty, and with those it is wrong half the time.
 
 Every table had been 8 MiB, and Pebble keeps 1,000 open. They now grow with their level. That was found by reading, and not measured.
