@@ -195,7 +195,8 @@ func (a *agent) submit(p plan) history.Op {
 	if p.key == "" {
 		return a.commit(p)
 	}
-	if chance(0.1) {
+	copied := chance(0.1)
+	if copied {
 		a.background.Go(func() {
 			time.Sleep(spread(10*time.Microsecond, 20*time.Millisecond))
 			anywhere.commit(p)
@@ -207,7 +208,8 @@ func (a *agent) submit(p plan) history.Op {
 		op = anywhere.commit(p)
 	}
 	if !op.Unknown() && op.Status > http.StatusConflict {
-		return op // the key has no outcome
+		a.unsure = a.unsure || copied // the key has no outcome, so its copy may yet be accepted
+		return op
 	}
 	a.keyed = append(a.keyed, p)
 	return op
