@@ -175,7 +175,7 @@ func (s *State) wrote(at readgate.Position, shards []string, validated func(*rec
 // Prune drops the session's reads if it has had no event after a position.
 // An empty session has nothing to lose, and stays usable.
 func (s *State) Prune(idle readgate.Position) {
-	if s.active.Position <= idle && !s.Empty() {
+	if s.active.Position <= idle && len(s.records) > 0 {
 		s.prune()
 	}
 }
