@@ -75,3 +75,7 @@ It recorded 1.7 million requests under 173 faults, and found no wrong answer. It
 | With followers of four nodes paused in turn, commits on healthy nodes waited 550 ms, in 9 of 82 faults | One replica said that it was behind, the other was silent, and the query waited out its patience for the silent one | One that was behind is asked again. The worst wait in 44 such faults was then 96 ms |
 | A GET answered just before the leader stalled did not replace the older read | The commit gave up on its receipt after 250 ms, and the election took 300 | The wait also goes by log time |
 | 3 requests were reset in 24 restarts with a long `--drain` | Connections that had come since the last poll were in the listener's queue as it closed | It takes them first. None was reset in 24 |
+
+A second check ran the same kit once, unchanged, on `260fa71`: 1.5 million requests under 164 faults, with no wrong answer and no promise of timing missed.
+It counted 176 needless rejections (0.065%), all in sessions that had had a failed read. The kit has no network partitions and no real loss of power,
+and it excuses any GET that lost its connection, where the docs excuse only one that lost it at the last write.

@@ -62,7 +62,10 @@ Four more runs with a new session for each task, after [the log left Pebble](log
 At `d14abd2` the same run had cost 1,150 µs, at 49 / 148 ms. The host explains some of the difference, but the two builds were not alternated, so a regression is not ruled out.
 Only deletions are paced now. A sweep that searched the database for every superseded blob (5% of the CPU from the second minute on) is also gone.
 
-## What is left
+## With cutoffs
 
-The steady cost is well above that of a short run: 1,150 µs an accept on a busy machine, where a 25 s run on a quiet one had 624. In its profile, compaction was 8%,
-loading sessions in order to prune them 7%, and searching for old sessions and keys 4%. The small budgets exaggerate the last two.
+Seven minutes at `a4e9af4`, in an hour when the host was quick, gave 12 / 17 ms at 617 µs. So the seconds of waiting at `034d2dc` were the host's, and no regression.
+Its profile led to [cutoffs](pruning.md). At `f15b9ca` both runs passed every row at the first try; see [the figures](../docs/faults.md#pruning).
+The swarm took 2.2 cores in the first and 2.7 in the second, so the host was slower for the second, which is probably why it cost no less.
+
+What is left above a short run is compaction (6%), shrinking and searching for old keys (4%), and more frequent collections (3%). The small budgets exaggerate the second.
