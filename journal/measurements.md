@@ -309,3 +309,15 @@ Alternating, in scope `commit`. No violation, and no needless rejection. The fir
 
 The development machine, of the same make, was at times far quicker that day: the peak took 434 µs, load 2 held at 15 / 20 ms, and it kept up with 26,300 accepts/s at 401 µs.
 Those are single runs, and the alternatives were not run beside them. `peak-idle` could not be run there, for want of descriptors.
+
+## `260fa71`, on the development machine
+Nothing else of ours was running, and the swarm had 20 cores, where the quick runs above gave it 10. Whether that or the host explains the difference was not tested. No violation.
+
+| run | accepts/s | p99 read | p99 commit | µs per accept | gap ms |
+|---|---|---|---|---|---|
+| leader killed, 28 s | 7196, 7143, 7218 | 17.7, 18.8, 19.6 | 24.8, 24.3, 27.9 | 637, 861, 796 | 80, 110, 110 |
+| loads 1 and 2.25, 10 s | 7161, 15744 | 16.4, 602 | 20.8, 705 | 755, 695 | 10, 20 |
+| Valkey, likewise | 1308, 3164 | seconds | seconds | 3537, 1476 | 140, 80 |
+| PostgreSQL, likewise | 2144, 3445 | seconds | seconds | 2350, 2209 | 1080, 130 |
+
+A run on 24 nodes was stopped after a minute, before it had a result.

@@ -64,7 +64,7 @@ Only deletions are paced now. A sweep that searched the database for every super
 
 ## With cutoffs
 
-Seven minutes at `a4e9af4`, in an hour when the host was quick, gave 12 / 17 ms at 617 µs. So the seconds of waiting at `034d2dc` were the host's, and no regression.
+Seven minutes at `a4e9af4`, in an hour when the host was quick, gave 12 / 17 ms at 617 µs. So the seconds of waiting at `034d2dc` were most likely the host's.
 Its profile led to [cutoffs](pruning.md). At `f15b9ca` both runs passed every row at the first try; see [the figures](../docs/faults.md#pruning).
 The swarm took 2.2 cores in the first and 2.7 in the second, so the host was slower for the second, which is probably why it cost no less.
 
