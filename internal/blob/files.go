@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/pebbledb"
 )
 
 // A file's name holds the format's version and the salt, where damage to its
@@ -64,13 +66,7 @@ type directory struct {
 
 func (d directory) file(n name, suffix string) string { return d.fs.PathJoin(d.path, n.stem()+suffix) }
 
-func (d directory) sync() error {
-	f, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d directory) sync() error { return pebbledb.SyncDir(d.fs, d.path) }
 
 // ensure creates the directory and its missing parents, durably.
 func (d directory) ensure() error {

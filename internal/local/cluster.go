@@ -22,6 +22,7 @@ import (
 
 	"readgate/internal/cluster"
 	"readgate/internal/credentials"
+	"readgate/internal/pebbledb"
 )
 
 // The defaults for a Shape, and its limit.
@@ -198,11 +199,7 @@ func (c *Cluster) writeJSON(name string, value any) error {
 	if err := renameio.WriteFile(filepath.Join(c.Dir, name), append(text, '\n'), 0o644); err != nil {
 		return err
 	}
-	dir, err := vfs.Default.OpenDir(c.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return pebbledb.SyncDir(vfs.Default, c.Dir)
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

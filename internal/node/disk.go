@@ -135,10 +135,10 @@ func moveLog(env pebbledb.Env) error {
 		err = nil
 	}
 	if err == nil {
-		err = syncDir(env.FS, env.Dir)
+		err = pebbledb.SyncDir(env.FS, env.Dir)
 	}
 	if err == nil {
-		err = errors.Join(env.FS.RemoveAll(copied), syncDir(env.FS, env.Dir))
+		err = errors.Join(env.FS.RemoveAll(copied), pebbledb.SyncDir(env.FS, env.Dir))
 	}
 	return err
 }
@@ -162,15 +162,7 @@ func writeFile(files vfs.FS, dir, name string, content []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(files.Rename(path+".new", path), syncDir(files, dir), syncDir(files, files.PathDir(dir)))
-}
-
-func syncDir(files vfs.FS, dir string) error {
-	d, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(files.Rename(path+".new", path), pebbledb.SyncDir(files, dir), pebbledb.SyncDir(files, files.PathDir(dir)))
 }
 
 // setAside moves the databases out of the way, so that the node starts as if on an
@@ -187,5 +179,5 @@ func setAside(files vfs.FS, dir string) error {
 			err = errors.Join(err, files.RemoveAll(to), files.Rename(files.PathJoin(dir, name), to))
 		}
 	}
-	return errors.Join(err, syncDir(files, aside), syncDir(files, dir))
+	return errors.Join(err, pebbledb.SyncDir(files, aside), pebbledb.SyncDir(files, dir))
 }

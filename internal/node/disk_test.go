@@ -32,7 +32,7 @@ func diskWithOldLog(t *testing.T) *vfs.MemFS {
 		err = errors.Join(err, readErr, writeFile(disk, "/data/log", f.Name(), content))
 	}
 	old := label{Format: 2, Cluster: "test"}.summed()
-	if err = errors.Join(err, old.write(disk, "/data"), syncDir(disk, "/")); err != nil {
+	if err = errors.Join(err, old.write(disk, "/data"), pebbledb.SyncDir(disk, "/")); err != nil {
 		t.Fatal(err)
 	}
 	return disk

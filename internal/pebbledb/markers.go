@@ -1,7 +1,6 @@
 package pebbledb
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,11 +13,7 @@ type markersLast struct{ vfs.FS }
 
 func (m markersLast) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(m.PathBase(path), "marker.") {
-		dir, err := m.OpenDir(m.PathDir(path))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := SyncDir(m.FS, m.PathDir(path)); err != nil {
 			return nil, err
 		}
 	}

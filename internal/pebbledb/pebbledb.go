@@ -42,6 +42,15 @@ func (e Env) In(name string) Env {
 	return e
 }
 
+// SyncDir makes the names in a directory durable.
+func SyncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
 // Open opens the database in env.Dir, creating it if need be.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.Logger = gentle{markersLast{env.FS}, env.Stopping}, logger{env}

@@ -36,7 +36,7 @@ func openTally(env pebbledb.Env, last uint64, wasSynced bool) (t tally, err erro
 		return t, err
 	}
 	if err = t.check(last, wasSynced); err == nil {
-		err = errors.Join(t.set(last), t.file.Sync(), syncDir(env))
+		err = errors.Join(t.set(last), t.file.Sync(), pebbledb.SyncDir(env.FS, env.Dir))
 	}
 	if err != nil {
 		return t, errors.Join(fmt.Errorf("%s: %w", path, err), t.file.Close())
@@ -66,12 +66,4 @@ func (t *tally) check(last uint64, wasSynced bool) error {
 		return pebbledb.Damaged(fmt.Errorf("the log ends at record %d, and had reached %d", last, number))
 	}
 	return nil
-}
-
-func syncDir(env pebbledb.Env) error {
-	dir, err := env.FS.OpenDir(env.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

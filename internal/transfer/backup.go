@@ -19,6 +19,7 @@ import (
 	"readgate/internal/admin"
 	"readgate/internal/archive"
 	"readgate/internal/operator"
+	"readgate/internal/pebbledb"
 )
 
 // A backup file is an archive, compressed with Zstandard.
@@ -57,11 +58,7 @@ func Backup(ctx context.Context, client *admin.Client, file string, progress Pro
 	if err := pending.CloseAtomicallyReplace(); err != nil {
 		return Contents{}, err
 	}
-	parent, err := vfs.Default.OpenDir(dir)
-	if err != nil {
-		return Contents{}, err
-	}
-	return contents, errors.Join(parent.Sync(), parent.Close())
+	return contents, pebbledb.SyncDir(vfs.Default, dir)
 }
 
 // verify reads an archive to its end, and checks that it has what its header says.
