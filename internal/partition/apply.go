@@ -101,7 +101,7 @@ type scratch struct {
 	read     event.Read
 	decision event.Decision
 	revision event.Revision
-	value    wire.Codec
+	value    []byte
 }
 
 func (r *replica) apply(h *event.Header, e *event.Event) {

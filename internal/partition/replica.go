@@ -175,11 +175,9 @@ func (r *replica) delete(key []byte)     { r.check(r.fresh.Delete(key, nil)) }
 
 // put sets the record of an ID, and returns its size.
 func (r *replica) put(t table, id readgate.ID, m wire.Message) (bytes int) {
-	c := &r.scratch.value
-	*c = wire.Writer(c.Buffer()[:0])
-	m.Fields(c)
-	r.set(r.key(t, id[:]...), c.Buffer())
-	return len(c.Buffer())
+	r.scratch.value = wire.Append(r.scratch.value[:0], m)
+	r.set(r.key(t, id[:]...), r.scratch.value)
+	return len(r.scratch.value)
 }
 
 func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {

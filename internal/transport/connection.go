@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate/internal/socket"
+	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
@@ -90,7 +91,7 @@ func (t *TCP) converse(l *link, c *connection) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, c.close)
 	t.running.Go(func() {
-		for sleep(ctx, beatInterval) {
+		for wait.For(ctx, beatInterval) {
 			c.send(nil)
 		}
 	})

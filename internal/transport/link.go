@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"readgate/internal/wait"
 )
 
 const (
@@ -203,7 +205,7 @@ func (l *link) connect() *connection {
 
 		if err := l.dial(ctx); err != nil && ctx.Err() == nil && l.fail(cancel) {
 			l.report(err)
-			sleep(ctx, pauseAfter(err))
+			wait.For(ctx, pauseAfter(err))
 		}
 		cancel()
 

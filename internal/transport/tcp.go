@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/wait"
 )
 
 const laneCount = Bulk + 1
@@ -131,7 +133,7 @@ func (t *TCP) accept() {
 	for t.ctx.Err() == nil {
 		conn, err := t.listener.Accept()
 		if err != nil {
-			sleep(t.ctx, redialInterval) // out of descriptors, or closing
+			wait.For(t.ctx, redialInterval) // out of descriptors, or closing
 			continue
 		}
 		t.running.Go(func() { t.serve(conn) })
@@ -171,15 +173,5 @@ func (t *TCP) revive(peer string) {
 func (t *TCP) lost(peer string) {
 	if t.ctx.Err() == nil {
 		t.receiver.Lost(peer)
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
