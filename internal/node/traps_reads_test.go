@@ -115,13 +115,16 @@ func TestRetiredReadDoesNotComeBackFromALateReplica(t *testing.T) {
 	})
 }
 
+// rejectedOnce leaves the agent a read that its next GET replaces.
+const rejectedOnce = `owner put plan 1 => accepted v1
+	agent get plan    => v1 1
+	owner put plan 2  => accepted v2
+	agent put plan x  => stale_read plan:v1>v2`
+
 func TestQuickRetryWaitsForWordOfTheReplacement(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		leader, a, b := s.roles()
-		s.Run(`owner put plan 1 => accepted v1
-			agent get plan    => v1 1
-			owner put plan 2  => accepted v2
-			agent put plan x  => stale_read plan:v1>v2`)
+		s.Run(rejectedOnce)
 		// The fetch's gateway is far from the leader, and the retry's is near.
 		s.Net.SetPath(nodetest.Address(a), nodetest.Address(leader), slow(50*hop))
 		s.on(a, "agent get plan => v2 2")
@@ -132,10 +135,7 @@ func TestQuickRetryWaitsForWordOfTheReplacement(t *testing.T) {
 func TestWordOfTheReplacementIsAwaitedThroughAnElection(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		leader, a, b := s.roles()
-		s.Run(`owner put plan 1 => accepted v1
-			agent get plan    => v1 1
-			owner put plan 2  => accepted v2
-			agent put plan x  => stale_read plan:v1>v2`)
+		s.Run(rejectedOnce)
 		s.on(a, "agent get plan => v2 2")
 		s.Net.Pause(nodetest.Address(leader))
 		s.on(b, "agent put plan x => accepted v3")
@@ -146,10 +146,7 @@ func TestWordOfTheReplacementIsAwaitedThroughAnElection(t *testing.T) {
 func TestLosingWordOfTheReplacementIsSafe(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		_, a, _ := s.roles()
-		s.Run(`owner put plan 1 => accepted v1
-			agent get plan    => v1 1
-			owner put plan 2  => accepted v2
-			agent put plan x  => stale_read plan:v1>v2`)
+		s.Run(rejectedOnce)
 		s.on(a, "agent get plan answer=lost => v2 2")
 		s.Crash(a)
 		s.Run(`agent reads   => plan:v1 plan:v2

@@ -107,13 +107,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 					state.Prune(cutoff)
 				}
 			},
-			"checkpoint": func(t *rapid.T) {
-				s := one(t)
-				s.checkpoint(s.replica())
-				if _, bytes := s.stored(); s.Usage().SessionBytes != bytes {
-					t.Fatalf("it counts %d bytes, and has %d", s.Usage().SessionBytes, bytes)
-				}
-			},
+			"checkpoint": func(t *rapid.T) { one(t).audit() },
 			"tidy": func(t *rapid.T) {
 				s := one(t)
 				if !s.replica().untidy.Load() {

@@ -90,6 +90,14 @@ func (s *loneStore) stored() (records int, bytes int64) {
 	return records, bytes
 }
 
+// audit takes a checkpoint, and holds the count of sessions' bytes to the table.
+func (s *loneStore) audit() {
+	s.checkpoint(s.replica())
+	if _, bytes := s.stored(); s.Usage().SessionBytes != bytes {
+		s.t.Fatalf("it counts %d bytes, and has %d", s.Usage().SessionBytes, bytes)
+	}
+}
+
 func readOf(shard string, at readgate.Position) *event.Read {
 	return &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, Ticket: event.Ticket(at)}}
 }
@@ -142,13 +150,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 			"wait":    func(*rapid.T) { h.Time += event.Lifetime * 2 / 3 },
 			"lift":    func(*rapid.T) { h.Restored = h.Restored && h.Position%4 != 0 },
 			"restart": func(*rapid.T) { s.must(s.Close()); s.open() },
-			"save": func(t *rapid.T) {
-				s.checkpoint(s.replica())
-				if _, bytes := s.stored(); s.Usage().SessionBytes != bytes {
-					t.Fatalf("it counts %d bytes, and has %d", s.Usage().SessionBytes, bytes)
-				}
-				s.save()
-			},
+			"save":    func(*rapid.T) { s.audit(); s.save() },
 			"ask": func(t *rapid.T) {
 				id, state := draw(t)
 				if want, _ := state.View(h.Position); !reflect.DeepEqual(s.view(id, h.Restored), want) {
