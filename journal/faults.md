@@ -79,3 +79,8 @@ It recorded 1.7 million requests under 173 faults, and found no wrong answer. It
 A second check ran the same kit once, unchanged, on `260fa71`: 1.5 million requests under 164 faults, with no wrong answer and no promise of timing missed.
 It counted 176 needless rejections (0.065%), all in sessions that had had a failed read. The kit has no network partitions and no real loss of power,
 and it excuses any GET that lost its connection, where the docs excuse only one that lost it at the last write.
+
+## Open: a gap of 737 ms after the leader was paused
+The same kit, on `963f4b3`, found no wrong answer in 1.7 million requests, but failed the limit of 0.7 s in one of 49 losses of the leader. Since `260fa71` only duplicated code had been merged,
+so the cause is probably older. On three nodes the leader was paused 1.1 s after another node, back on an older disk, had taken a new seat. That node won the one election, about 290 ms after the pause,
+and accepts stayed stopped for 445 ms more. **The cause is not known.** Suspects are the 500 ms before a submission is sent again, and the patience of a query or of the feed.
