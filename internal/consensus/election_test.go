@@ -12,16 +12,17 @@ import (
 	"readgate/internal/cluster"
 )
 
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // leaderOfThree returns node 0 as the leader of three voters. Node 1 is further
 // along than node 2. It has yet to open its office, or to hear from either.
 func leaderOfThree(t *testing.T) *member {
 	t.Helper()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	current := &cluster.Map{}
 	var seats []uint64
 	for id := range cluster.NodeID(3) {
@@ -30,17 +31,17 @@ func leaderOfThree(t *testing.T) *member {
 	}
 	const term, index uint64 = 1, 1
 	storage := raft.NewMemoryStorage()
-	must(storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: seats}}}))
+	must(t, storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: seats}}}))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: seats[0], Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
 	})
-	must(err)
-	must(node.Campaign())
+	must(t, err)
+	must(t, node.Campaign())
 	for _, from := range seats[1:] {
-		must(node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &seats[0], Term: new(term)}))
+		must(t, node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &seats[0], Term: new(term)}))
 	}
-	must(node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &seats[1], To: &seats[0], Term: new(term), Index: new(index + 1)}))
+	must(t, node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &seats[1], To: &seats[0], Term: new(term), Index: new(index + 1)}))
 	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[seats[1]].Match <= status.Progress[seats[2]].Match {
 		t.Fatalf("node 0 should lead, with node 1 ahead of node 2: %v", status)
 	}

@@ -20,11 +20,14 @@ type member struct {
 	*Peer
 	seat    cluster.Seat
 	raft    *raft.RawNode
+	storage rationedLog
 	applied *applied
 	office  *office // set while it leads and has applied all earlier terms
 
 	// relieved is set once it has been a voter with none to spare.
 	relieved bool
+	// answered is the tick at which each node last answered a heartbeat.
+	answered map[cluster.NodeID]int
 
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
@@ -34,14 +37,17 @@ type member struct {
 }
 
 func newMember(p *Peer, holdOff time.Duration) (*member, error) {
-	m := &member{Peer: p, seat: p.Log.Standing().Seat, seated: time.Now(), holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks)}
+	m := &member{
+		Peer: p, seat: p.Log.Standing().Seat, storage: rationedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
+		seated: time.Now(), holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks),
+	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
 	if m.applied, err = restore(snapshot, p.WindowSize); err != nil {
 		return nil, err
 	}
 	m.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(m.seat), Storage: p.Log, Logger: raftLogger{p.Logger},
+		ID: uint64(m.seat), Storage: &m.storage, Logger: raftLogger{p.Logger},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 8 << 20,
 		MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
@@ -93,6 +99,12 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 			p.vacate("the leader has had acknowledgements that this disk does not bear out")
 			return
 		}
+	case pb.MsgHeartbeatResp:
+		// A node that wakes from a pause answers dozens, and Raft would send it the same entries for each.
+		if m.answered[sender] == p.ticks {
+			return
+		}
+		m.answered[sender] = p.ticks
 	case pb.MsgPreVote:
 		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
 			m.makeWay(msg)
@@ -138,6 +150,7 @@ func (m *member) advance() (wait time.Duration) {
 			wait = m.office.propose()
 		}
 		if !m.raft.HasReady() {
+			m.storage.renew(m.applied.index)
 			return wait
 		}
 	}
