@@ -21,7 +21,6 @@ import (
 // A record is a pb.Message. Its Context is the meta and its Index the snapshot's, as
 // they stand after it. It has the entries that were appended since the record before,
 // and the snapshot if that has changed. Of two entries with one index, the later counts.
-// Its Reject says to reject the log if its tally is blank. Older records lack that.
 type records struct {
 	blobs *blob.Store
 	lock  io.Closer
@@ -38,6 +37,11 @@ type records struct {
 type kept struct{ number, reaches uint64 }
 
 func recordID(number uint64) blob.ID { return blob.ID{Nonce: number} }
+
+// A record says whether the tally had been synced before it, and so cannot be blank. It
+// borrows a field that records had no use for, and those from before format 4 say no.
+func tallyWasSynced(record *pb.Message) bool { return record.GetReject() }
+func noteTallySynced(record *pb.Message)     { record.Reject = new(true) }
 
 // lockDir makes the log's directory if need be, and keeps other processes out of it.
 func lockDir(env pebbledb.Env) (io.Closer, error) {
@@ -68,7 +72,7 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	}
 	newest, err := readRecord(r.blobs, r.last)
 	if err == nil || errors.Is(err, pebbledb.ErrDamaged) { // which load reports, if there should be one
-		r.tally, err = openTally(env, r.last, newest.GetReject())
+		r.tally, err = openTally(env, r.last, tallyWasSynced(newest))
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.blobs.Close(), r.lock.Close())
@@ -149,7 +153,7 @@ func reach(record *pb.Message) (index uint64) {
 // append makes a record durable, and deletes those that it leaves with no use.
 // The log then ends at lastIndex.
 func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
-	record.Reject = new(true)
+	noteTallySynced(record)
 	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
 		return 0, err
 	}
