@@ -48,7 +48,7 @@ func (s *stage) hasSetAside(node int) bool {
 	return err == nil
 }
 
-// The archives have the disks of three nodes, at commits 6b01f96, a1e11cc and a4e9af4, which lost power after this:
+// The archives have the disks of three nodes, at commits 6b01f96, a1e11cc, a4e9af4 and 5c1d777, which lost power after this:
 //
 //	owner put plan LONG + put notes 1 key=k
 //	owner append plan .2
@@ -64,6 +64,7 @@ func TestDisksInEveryFormatOpenWhole(t *testing.T) {
 		"format1.zip": "fresh append plan .3 => unread_target plan \n fresh get plan => v2 LONG.2 \n", // it had no ledgers
 		"format2.zip": "",
 		"format3.zip": "",
+		"format4.zip": "",
 	} {
 		t.Run(archive, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
