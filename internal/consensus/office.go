@@ -42,8 +42,8 @@ type office struct {
 	flying       []flight
 	proposed     time.Time
 	pace         time.Duration
-	servedAgent  time.Time    // when it last ordered a read from its own gateway
-	op           sequencer.Op // reused
+	servedAgent  time.Time      // when it last ordered a read from its own gateway
+	ops          []sequencer.Op // reused
 }
 
 // admitted is a client's last submission.
@@ -134,28 +134,25 @@ func (o *office) propose() time.Duration {
 
 // order puts waiting submissions through the sequencer until the batch is full.
 func (o *office) order() (answers []answer, ops, commits int) {
-	const usualOpBytes = 64
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken := 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
 		s := o.waiting[taken]
-		v := verdicts{stream: s.stream, results: make([]sequencer.Result, 0, len(s.ops)/usualOpBytes+1)}
-		for c := wire.Reader(s.ops); len(c.Buffer()) > 0; ops++ {
-			if o.op.Fields(&c); c.Buffer() == nil {
-				break // malformed: the client sees too few results
-			}
-			if o.op.Commit != nil {
+		o.ops = sequencer.DecodeOps(o.ops, s.ops) // if it is malformed, the client sees too few results
+		o.sequencer.Expect(o.ops)
+		v := verdicts{stream: s.stream, results: make([]sequencer.Result, len(o.ops))}
+		for i := range o.ops {
+			op := &o.ops[i]
+			if op.Commit != nil {
 				commits++
-			} else if o.op.Read != nil && s.from == o.Self.Address {
+			} else if op.Read != nil && s.from == o.Self.Address {
 				o.servedAgent = o.proposed
 			}
-			result := sequencer.Result{Status: sequencer.Shed}
-			if !shed || o.op.Read == nil && o.op.Commit == nil {
-				result = o.sequencer.Order(&o.op)
+			if v.results[i].Status = sequencer.Shed; !shed || op.Read == nil && op.Commit == nil {
+				v.results[i] = o.sequencer.Order(op)
 			}
-			v.results = append(v.results, result)
 		}
-		answers = append(answers, answer{s.from, v})
+		answers, ops = append(answers, answer{s.from, v}), ops+len(o.ops)
 		o.waitingBytes -= len(s.ops)
 	}
 	clear(o.waiting[:taken])

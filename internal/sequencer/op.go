@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"readgate"
@@ -86,6 +87,19 @@ type Result struct {
 	// a position after which the session has had no decision.
 	Replaceable bool
 	Decided     readgate.Position
+}
+
+// DecodeOps returns the operations that are encoded one after the other in buf, up
+// to any that is malformed. It reuses the memory of room.
+func DecodeOps(room []Op, buf []byte) []Op {
+	ops := room[:0]
+	for c := wire.Reader(buf); len(c.Buffer()) > 0; {
+		more := slices.Grow(ops, 1)[:len(ops)+1]
+		if more[len(ops)].Fields(&c); c.Buffer() != nil {
+			ops = more
+		}
+	}
+	return ops
 }
 
 // Fields implements wire.Message.

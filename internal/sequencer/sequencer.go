@@ -41,6 +41,10 @@ type Sequencer struct {
 	header  event.Header
 	cluster *cluster.Map
 	events  wire.Codec
+
+	// Expect reuses the first, and sets the second so that the compiler keeps its loads.
+	expected []*slot
+	loaded   readgate.Position
 }
 
 // New returns a sequencer that goes on from a position. It takes over writes,

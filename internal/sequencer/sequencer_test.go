@@ -172,8 +172,8 @@ func BenchmarkTenReadCommits(b *testing.B) {
 	shard := func() readgate.ID { return id(random.IntN(shards)) }
 	// The encodings are used over and over, so their claims are dated far ahead.
 	const current = 1 << 34
-	encoded := make([][]byte, 1<<16)
-	for i := range encoded {
+	submissions := make([][]byte, 1<<10)
+	for i := range batchOps * len(submissions) {
 		session := readgate.SessionID(fmt.Sprint(i % 5000))
 		op := Op{
 			Commit: &Commit{Session: Check{session, current}, Key: Check{readgate.KeyID(session, fmt.Sprint(i)), current}},
@@ -185,24 +185,24 @@ func BenchmarkTenReadCommits(b *testing.B) {
 		for range 10 {
 			op.Commit.Checks = append(op.Commit.Checks, Check{shard(), current})
 		}
-		encoded[i] = wire.Marshal(&op)
+		submissions[i/batchOps] = wire.Append(submissions[i/batchOps], &op)
 	}
 	writes := NewWindow(windowSize, 0)
 	for i := range shards {
 		writes.Write(id(i), 1)
 	}
 	s, m := New(1, writes, nil, windowSize/32), threeNodes()
-	s.Open(event.Header{}, m)
-	var op Op
-	n := 0
-	for ; b.Loop(); n++ {
-		if wire.Unmarshal(encoded[n%len(encoded)], &op) != nil || s.Order(&op).Status != Placed {
-			b.Fatal("a commit was not placed")
+	var ops []Op
+	for n := 0; b.Loop(); n++ {
+		s.Open(event.Header{}, m)
+		ops = DecodeOps(ops, submissions[n%len(submissions)])
+		s.Expect(ops)
+		for i := range ops {
+			if s.Order(&ops[i]).Status != Placed {
+				b.Fatal("a commit was not placed")
+			}
 		}
-		if n%batchOps == 0 {
-			s.Close()
-			s.Open(event.Header{}, m)
-		}
+		s.Close()
 	}
-	b.ReportMetric(float64(n)/b.Elapsed().Seconds(), "commits/s")
+	b.ReportMetric(float64(s.Position()-1)/b.Elapsed().Seconds(), "commits/s")
 }

@@ -27,11 +27,17 @@ func newTable() table {
 	return table{slots: make([]slot, 8), seed: [2]uint64{rand.Uint64(), rand.Uint64()}}
 }
 
+func (t *table) hash(id readgate.ID) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:8])^t.seed[0], binary.LittleEndian.Uint64(id[8:])^t.seed[1])
+	return high ^ low
+}
+
+func (t *table) at(i uint64) *slot { return &t.slots[i&uint64(len(t.slots)-1)] }
+
 // find returns the slot that id has, or would be given.
 func (t *table) find(id readgate.ID) *slot {
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:8])^t.seed[0], binary.LittleEndian.Uint64(id[8:])^t.seed[1])
-	for i := high ^ low; ; i++ {
-		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.after == 0 || s.id == id {
+	for i := t.hash(id); ; i++ {
+		if s := t.at(i); s.after == 0 || s.id == id {
 			return s
 		}
 	}
