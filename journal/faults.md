@@ -80,7 +80,19 @@ A second check ran the same kit once, unchanged, on `260fa71`: 1.5 million reque
 It counted 176 needless rejections (0.065%), all in sessions that had had a failed read. The kit has no network partitions and no real loss of power,
 and it excuses any GET that lost its connection, where the docs excuse only one that lost it at the last write.
 
-## Open: a gap of 737 ms after the leader was paused
-The same kit, on `963f4b3`, found no wrong answer in 1.7 million requests, but failed the limit of 0.7 s in one of 49 losses of the leader. Since `260fa71` only duplicated code had been merged,
-so the cause is probably older. On three nodes the leader was paused 1.1 s after another node, back on an older disk, had taken a new seat. That node won the one election, about 290 ms after the pause,
-and accepts stayed stopped for 445 ms more. **The cause is not known.** Suspects are the 500 ms before a submission is sent again, and the patience of a query or of the feed.
+## A leader that woke held up the next one
+The same kit, on `963f4b3`, failed the limit of 0.7 s in one of 49 losses of the leader: accepts stopped for 737 ms. We took that for a slow failover, and suspected three timeouts of 300 to 500 ms.
+All of that was wrong. The record showed accepts again 310 ms after the pause, and the gap at its **end**, 5.5 s later. Earlier reports had gaps of 100 to 350 ms there, which passed unnoticed.
+
+A trace of the new leader's loop showed one turn of 420 ms, with 34 answers to heartbeats in it, and 38 messages of 154,000 entries in all. A leader that has yet to find where a follower's
+log matches sends it a megabyte for each such answer, and the woken node had answered every heartbeat in its socket.
+
+| option | |
+|---|---|
+| fewer messages in flight | Not built. A follower with a slow disk would stop learning of commits, which its own agents wait for |
+| past a ration, one entry at a time | Not built. It keeps to the letter of Raft's interface, but reading one entry back can take a record of 4,000 |
+| **past a ration, no entries** | It bounds any catching up, too: Raft would fill a window of 16 MB in one turn |
+| **one answer to a heartbeat a tick** | The ration alone would still send the same megabyte many times, if the answers came apart |
+
+In four pauses of the leader each, the gap at its return was 432, 345, 236 and 201 ms before, and 12, 17, 20 and 13 ms with the ration.
+In simulated time, a node that had missed 1.4 MB was sent 85 MB before, and under 2 MB after.

@@ -44,3 +44,10 @@ waiting for memory: one map lookup cost several cache misses.
 ## What came next
 
 We thought that an event loop of our own could gain a tenth at most, and that bodies had to leave Go's heap. Both were wrong: see [batches.md](batches.md).
+
+## The sequencer's lookups
+
+Half of `BenchmarkTenReadCommits` was one line that waits for a slot of a table, some twenty times a commit. The leader now decodes a whole submission, loads every slot
+that it will need with no branch in between, and only then orders it. In four alternating runs on a slow host: 228,000 to 250,000 commits/s before, 294,000 to 352,000 when one word
+of each slot was loaded, and 362,000 to 393,000 with both of its ends, since a slot of 24 bytes may lie across two cache lines. Tables half full instead of three quarters gained nothing more.
+Ordering is 2% of three nodes' CPU, so this moves the leader's limit, and not the cost of an accept.
