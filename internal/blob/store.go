@@ -244,11 +244,21 @@ func (s *Store) Delete(id ID) {
 	s.drop(id)
 }
 
-// IDs returns the stored blobs, in no order.
-func (s *Store) IDs() []ID {
+// IDs returns the stored blobs, in no order. The store goes on serving, and blobs
+// that are put or deleted meanwhile may or may not be listed.
+func (s *Store) IDs() (ids []ID) {
+	const idsPerLock = 1024
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.AppendSeq(make([]ID, 0, len(s.blobs)), maps.Keys(s.blobs))
+	for id := range s.blobs {
+		if len(ids)%idsPerLock == 0 {
+			s.mu.Unlock()
+			ids = slices.Grow(ids, idsPerLock)
+			s.mu.Lock()
+		}
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // DiskBytes returns the size of the store's files.
@@ -306,20 +316,25 @@ func (s *Store) fail(err error) {
 	}
 }
 
-// place records where a blob is. It requires s.mu.
+// place records where a blob is. One that moves never leaves the map, or IDs could miss it. It requires s.mu.
 func (s *Store) place(id ID, at location) {
-	s.drop(id)
+	s.vacate(id)
 	s.blobs[id] = at
 	s.segments[at.segment].liveBytes += at.recordBytes()
 }
 
 // drop forgets where a blob is. It requires s.mu.
 func (s *Store) drop(id ID) {
+	s.vacate(id)
+	delete(s.blobs, id)
+}
+
+// vacate counts a blob's present record, if it has one, as garbage. It requires s.mu.
+func (s *Store) vacate(id ID) {
 	at, ok := s.blobs[id]
 	if !ok {
 		return
 	}
-	delete(s.blobs, id)
 	seg := s.segments[at.segment]
 	seg.liveBytes -= at.recordBytes()
 	if seg.sealed {

@@ -290,3 +290,25 @@ func TestAnUnknownFormatIsRefused(t *testing.T) {
 		t.Errorf("Open: %v", err)
 	}
 }
+
+func TestIDsMissesNoBlobThatIsMovedMeanwhile(t *testing.T) {
+	const blobs = 5000
+	s := open(t, vfs.NewMem(), 0)
+	put(t, s, 0, blobs)
+	listed := make(chan []ID)
+	for range 20 {
+		go func() { listed <- s.IDs() }()
+		for i := range blobs {
+			s.mu.Lock()
+			s.place(testID(i), s.blobs[testID(i)])
+			s.mu.Unlock()
+		}
+		ids := map[ID]bool{}
+		for _, id := range <-listed {
+			ids[id] = true
+		}
+		if len(ids) != blobs {
+			t.Fatalf("%d of %d were listed", len(ids), blobs)
+		}
+	}
+}

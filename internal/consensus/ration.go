@@ -1,15 +1,21 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A ration is a few milliseconds' work. An entry counts for at least
-// minEntryBytes, since reading and encoding a small one costs as much.
-const rationBytes, minEntryBytes = 2 << 20, 2 << 10
+const (
+	ration = 3 * time.Millisecond
+	// Reading is timed. What Raft then does with the entries is reckoned at these rates.
+	costPerEntry, costPerByte = 2 * time.Microsecond, time.Nanosecond
+	// entriesPerRead bounds how far one read can overdraw the ration, if each entry takes the disk.
+	entriesPerRead = 32
+)
 
-// A rationedLog limits how much a leader sends to followers that are behind,
+// A rationedLog limits the time that a leader spends on followers that are behind,
 // between one look at the waiting operations and the next.
 //
 // Raft prepares a whole window of those messages at once, on the goroutine that
@@ -18,25 +24,28 @@ const rationBytes, minEntryBytes = 2 << 20, 2 << 10
 // promise that, so a test holds it to it.
 type rationedLog struct {
 	raft.Storage
-	// applied is the last entry that Raft can want only for a follower.
+	// applied is the last entry that Raft can want only for a follower. It must have
+	// any later one, to apply it or to look for a change of voters.
 	applied uint64
-	left    int
+	left    time.Duration
 }
 
 // renew starts a new ration.
-func (r *rationedLog) renew(applied uint64) { r.applied, r.left = applied, rationBytes }
+func (r *rationedLog) renew(applied uint64) { r.applied, r.left = applied, ration }
 
 // Entries implements raft.Storage.
 func (r *rationedLog) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	if lo > r.applied {
 		return r.Storage.Entries(lo, hi, maxBytes)
 	}
-	if r.left < minEntryBytes {
+	if r.left <= 0 {
 		return nil, nil
 	}
-	entries, err := r.Storage.Entries(lo, min(hi, lo+uint64(r.left/minEntryBytes)), maxBytes)
+	began := time.Now()
+	entries, err := r.Storage.Entries(lo, min(hi, lo+entriesPerRead), maxBytes)
+	r.left -= time.Since(began)
 	for _, e := range entries {
-		r.left -= max(minEntryBytes, len(e.GetData()))
+		r.left -= costPerEntry + costPerByte*time.Duration(len(e.GetData()))
 	}
 	return entries, err
 }

@@ -47,7 +47,7 @@ func TestAFollowerThatIsFarBehindGetsEveryEntryARationAtATime(t *testing.T) {
 	answer := &pb.Message{Type: new(pb.MsgAppResp), Index: new(last), Reject: new(true), RejectHint: new(GenesisIndex), LogTerm: new(term)}
 	for has := GenesisIndex; has <= last; {
 		sent := turn(answer)
-		if len(sent) == 0 || len(sent) > rationBytes/minEntryBytes || sent[0].GetIndex() != has+1 {
+		if len(sent) == 0 || len(sent) > int(ration/costPerEntry)+entriesPerRead || sent[0].GetIndex() != has+1 {
 			t.Fatalf("a follower with %d entries was sent %d more", has, len(sent))
 		}
 		has += uint64(len(sent))

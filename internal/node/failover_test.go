@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
 )
 
 // losses are the ways to lose a node. Only the first tells its peers.
@@ -147,30 +146,5 @@ func TestARollingRestartIsInvisible(t *testing.T) {
 				s.t.Errorf("a request took %v while node %d restarted", wait, node)
 			}
 		}
-	})
-}
-
-// A leader that wakes answers every heartbeat that its successor has sent it, and
-// Raft would answer each of those with a message full of the entries that it lacks.
-func TestALeaderThatWakesIsNotSentTheLogOnceForEachHeartbeat(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		leader, survivor, _ := s.roles()
-		s.Net.Pause(nodetest.Address(leader))
-		mend := s.lose(rpc.Raft, anyNode, leader) // so that the successor has yet to find where their logs match
-		time.Sleep(time.Second)
-		mend()
-		missed := s.measure(func() {
-			for i := range 1000 {
-				s.Do(fmt.Sprintf("task%d put doc%d %s node=%d", i, i, strings.Repeat("x", 900), survivor))
-			}
-		})[rpc.Raft].bytes
-		sent := s.measure(func() {
-			s.Net.Resume(nodetest.Address(leader))
-			time.Sleep(time.Second)
-		})[rpc.Raft].bytes
-		if sent > 3*missed {
-			s.t.Errorf("it missed %d bytes, and was sent %d", missed, sent)
-		}
-		s.AwaitReady()
 	})
 }

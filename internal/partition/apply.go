@@ -173,7 +173,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, rev *event.Revision) {
 	if rev.Form == event.Staged {
 		now.staged, now.blob, now.bytes = true, rev.Blob, int64(rev.Bytes)
 		if r.store.orphans.clear(rev.Blob); !r.store.blobs.Has(rev.Blob) {
-			r.miss(missingBlob{rev.Blob, e.Position, time.Now()})
+			r.miss(missingBlob{rev.Blob, e.Position, time.Now(), int64(rev.Bytes)})
 		}
 	}
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))

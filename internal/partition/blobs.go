@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"readgate/internal/blob"
 	"readgate/internal/cluster"
 	"readgate/internal/rpc"
@@ -13,13 +11,7 @@ import (
 	"readgate/internal/wire"
 )
 
-const (
-	errLowDisk rpc.Error = "the disk is nearly full"
-
-	// repairAfter leaves a blob that is on its way from a gateway time to arrive.
-	repairAfter   = 100 * time.Millisecond
-	repairWorkers = 64
-)
+const errLowDisk rpc.Error = "the disk is nearly full"
 
 type staging struct {
 	id   blob.ID
@@ -100,71 +92,4 @@ func (s *Store) stageOnce(ctx context.Context, m *cluster.Map, partition int, re
 		}
 	}
 	return nil, false
-}
-
-func (r *replica) miss(b missingBlob) {
-	r.missing[b.id.Shard] = b
-	if earliest := r.earliestMissing.Load(); earliest == 0 || uint64(b.version) < earliest {
-		r.earliestMissing.Store(uint64(b.version))
-	}
-}
-
-// stillMissing forgets the missing blobs that have arrived, and returns those to fetch.
-func (r *replica) stillMissing() (due []blob.ID) {
-	_ = r.with(func() { // a replica that has gone misses nothing
-		var earliest uint64
-		for shard, b := range r.missing {
-			if r.store.blobs.Has(b.id) {
-				delete(r.missing, shard)
-				continue
-			}
-			if earliest == 0 || uint64(b.version) < earliest {
-				earliest = uint64(b.version)
-			}
-			if time.Since(b.noticed) > repairAfter {
-				due = append(due, b.id)
-			}
-		}
-		r.earliestMissing.Store(earliest)
-	})
-	return due
-}
-
-// repair fetches from peers the blobs that this node lacks, until ctx ends.
-func (s *Store) repair(ctx context.Context) {
-	for wait.For(ctx, reviewEvery) {
-		if s.Directory.Map() == nil || s.lagging() {
-			continue // most of what it lacks may be superseded by the time it has caught up
-		}
-		var fetches errgroup.Group
-		fetches.SetLimit(repairWorkers)
-		for _, r := range s.replicas() {
-			if r.earliestMissing.Load() == 0 {
-				continue
-			}
-			for _, id := range r.stillMissing() {
-				fetches.Go(func() error { return s.fetch(ctx, r.number, id) })
-			}
-		}
-		if err := fetches.Wait(); err != nil {
-			s.Env.Logger.Debug("a body is still missing", "error", err)
-		}
-	}
-}
-
-func (s *Store) fetch(ctx context.Context, partition int, id blob.ID) error {
-	var err error = ErrNotHere
-	for _, address := range s.sources(partition, false) {
-		b := new(staging)
-		if err = s.RPC.Call(ctx, time.Second, address, rpc.Blob, &id, b); err == nil {
-			stored := make(chan error, 1)
-			s.put(b, func(err error) { stored <- err })
-			select {
-			case err = <-stored:
-			case <-ctx.Done():
-			}
-			break
-		}
-	}
-	return err
 }

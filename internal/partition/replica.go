@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"readgate"
-	"readgate/internal/blob"
 	"readgate/internal/cluster"
 	"readgate/internal/pebbledb"
 	"readgate/internal/wire"
@@ -67,13 +66,6 @@ type replica struct {
 	err          error                       // the first failure of the disk; the node is stopping
 }
 
-// A missingBlob starts a shard's current chain, and is not on this node yet.
-type missingBlob struct {
-	id      blob.ID
-	version readgate.Position
-	noticed time.Time
-}
-
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
 	r := &replica{
@@ -97,7 +89,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 			return false
 		}
 		if h.staged && !s.blobs.Has(h.blob) {
-			r.miss(missingBlob{id: h.blob, version: h.version})
+			r.miss(missingBlob{id: h.blob, version: h.version, bytes: h.bytes})
 		}
 		if len(r.heads)*headBytes+r.linkBytes < room {
 			r.heads[readgate.ID(key[2:])], r.linkBytes = h, r.linkBytes+h.linkBytes()

@@ -205,7 +205,7 @@ func (r *replica) blob(id blob.ID) ([]byte, error) {
 	_ = r.with(func() { // if the replica has gone, so has the blob
 		if h := r.head(id.Shard); h.staged && h.blob == id {
 			if _, known := r.missing[id.Shard]; !known {
-				r.miss(missingBlob{id: id, version: h.version})
+				r.miss(missingBlob{id: id, version: h.version, bytes: h.bytes})
 			}
 			err = ErrBehind
 		}

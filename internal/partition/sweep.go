@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate"
@@ -25,9 +27,11 @@ type orphans struct {
 	mu       sync.Mutex
 	suspects map[blob.ID]struct{}
 	queue    []blob.ID // the suspects, and some that have been cleared
-	// Once all is set every blob is queued, and those, the first unchecked, count as suspects.
-	all       bool
-	unchecked int
+
+	// Once all is set, the sweep lists every blob as unchecked. It does that without
+	// the lock, for which applying the log waits.
+	all       atomic.Bool
+	unchecked []blob.ID // oldest first
 }
 
 func (o *orphans) suspect(id blob.ID) {
@@ -43,28 +47,29 @@ func (o *orphans) clear(id blob.ID) {
 	delete(o.suspects, id)
 }
 
-func (o *orphans) suspectAll() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.all = true
-}
+func (o *orphans) suspectAll() { o.all.Store(true) }
 
 // take returns some blobs that were born before a log time.
 func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) (taken []blob.ID) {
+	due := func(ids []blob.ID) bool { return len(ids) > 0 && ids[0].Born < bornBefore }
+	if !due(o.unchecked) && o.all.Swap(false) {
+		o.unchecked = blobs.IDs()
+		slices.SortFunc(o.unchecked, func(a, b blob.ID) int { return cmp.Compare(a.Born, b.Born) })
+	}
+	for ; len(taken) < sweepBlobs && due(o.unchecked); o.unchecked = o.unchecked[1:] {
+		taken = append(taken, o.unchecked[0])
+	}
+	if len(o.unchecked) == 0 {
+		o.unchecked = nil // which frees the list
+	}
+
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.all && (len(o.queue) == 0 || o.queue[0].Born >= bornBefore) {
-		o.all, o.queue = false, blobs.IDs()
-		clear(o.suspects)
-		slices.SortFunc(o.queue, func(a, b blob.ID) int { return int(a.Born - b.Born) })
-		o.unchecked = len(o.queue)
-	}
-	for n := 0; n < sweepBlobs && len(o.queue) > 0 && o.queue[0].Born < bornBefore; n++ {
-		if _, suspected := o.suspects[o.queue[0]]; suspected || o.unchecked > 0 {
+	for n := len(taken); n < sweepBlobs && due(o.queue); n, o.queue = n+1, o.queue[1:] {
+		if _, suspected := o.suspects[o.queue[0]]; suspected {
 			taken = append(taken, o.queue[0])
+			delete(o.suspects, o.queue[0])
 		}
-		delete(o.suspects, o.queue[0])
-		o.queue, o.unchecked = o.queue[1:], max(0, o.unchecked-1)
 	}
 	return taken
 }

@@ -9,7 +9,7 @@ import (
 // deletePace is the time left after a deletion, for each MiB of the file.
 const deletePace = 5 * time.Millisecond
 
-// gentle spreads out Pebble's deletions. Where they discard blocks, a burst of them
+// gentle spreads out deletions. Where they discard blocks, a burst of them
 // holds up every sync on the disk, the Raft log's included.
 //
 // Pebble can pace them itself, but then lets gigabytes wait, and Close waits for them.
@@ -17,6 +17,9 @@ type gentle struct {
 	vfs.FS
 	stopping <-chan struct{}
 }
+
+// Gentle returns the file system, with a pause after each large deletion.
+func (e Env) Gentle() vfs.FS { return gentle{e.FS, e.Stopping} }
 
 func (g gentle) Unwrap() vfs.FS { return g.FS }
 

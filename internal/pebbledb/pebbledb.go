@@ -53,7 +53,7 @@ func SyncDir(files vfs.FS, path string) error {
 
 // Open opens the database in env.Dir, creating it if need be.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = gentle{markersLast{env.FS}, env.Stopping}, logger{env}
+	options.FS, options.Logger = markersLast{env.Gentle()}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {

@@ -306,3 +306,33 @@ func TestDiskBytesCountsThePaddingOfSmallEntries(t *testing.T) {
 		t.Errorf("a log of %d bytes takes %d on disk", l.DiskBytes(), disk)
 	}
 }
+
+func TestALongLogIsDroppedALittleAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, err := Open(env(vfs.NewMem()), 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		var last uint64
+		grow := func(entries int) {
+			for range entries {
+				last++
+				appendDurably(l, []*pb.Entry{entry(last, 1, 10)}, &pb.HardState{Term: new(uint64(1)), Commit: &last})
+			}
+			synctest.Wait()
+		}
+		grow(4 * deletesPerAppend)
+		full := l.records.blobs.DiskBytes()
+		l.Compact(snapshotAt(last-1, 1))
+		if synctest.Wait(); len(l.records.blobs.IDs()) < 3*deletesPerAppend {
+			t.Error("one write deleted more than its share of the records")
+		}
+		if grow(4); len(l.records.blobs.IDs()) > 10 || l.records.blobs.DiskBytes() < full*3/4 {
+			t.Error("the records should have gone by now, and their files not yet")
+		}
+		if time.Sleep(time.Second); l.records.blobs.DiskBytes() > full/3 {
+			t.Error("the files are still there")
+		}
+	})
+}

@@ -56,7 +56,7 @@ func lockDir(env pebbledb.Env) (io.Closer, error) {
 }
 
 func openBlobs(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
-	return blob.Open(blob.Options{FS: env.FS, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
+	return blob.Open(blob.Options{FS: env.Gentle(), Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
 }
 
 func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
@@ -150,8 +150,11 @@ func reach(record *pb.Message) (index uint64) {
 	return index
 }
 
-// append makes a record durable, and deletes those that it leaves with no use.
-// The log then ends at lastIndex.
+// deletesPerAppend keeps acknowledgements coming while a log that was kept for an absent node is dropped.
+const deletesPerAppend = 1024
+
+// append makes a record durable, and deletes some that have no use: all of them
+// if no entry is left, since no append may follow. The log then ends at lastIndex.
 func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
 	noteTallySynced(record)
 	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
@@ -171,7 +174,7 @@ func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, e
 	if record.Snapshot != nil || base == 0 {
 		r.snapshot = r.last
 	}
-	for r.kept[0].number < r.snapshot && (r.kept[0].reaches <= base || lastIndex == base) {
+	for n := 0; r.kept[0].number < r.snapshot && (r.kept[0].reaches <= base && n < deletesPerAppend || lastIndex == base); n++ {
 		r.blobs.Delete(recordID(r.kept[0].number))
 		r.kept = r.kept[1:]
 	}
