@@ -102,13 +102,12 @@ A review then looked for other work that one node's recovery puts in the way of 
 
 | work | the others' longest wait, ms | change | after, ms |
 |---|---|---|---|
-| The ration counted entries, and 1,024 of them may each take the disk | 207 to 290 at 100 µs a read; 1,000 and an election at 500 µs | It counts time, and a read is of 32 entries at most | 16 and 66 |
-| A rebuild fetched 64 bodies at once, whatever their size, on the lane that commits' bodies use | 609 with bodies of 4 MiB at 1 Gbit/s; 16 with 32 KiB | A megabyte at a time, or one body | 49 |
+| The ration counted entries, and 1,024 of them may each take the disk | 207 to 290 at 100 µs a read; 1,000 and an election at 500 µs | It counts time, and a read is of 32 entries at most | 12 and 62 |
+| A rebuild fetched 64 bodies at once, whatever their size, on the lane that commits' bodies use | 609 with bodies of 4 MiB at 1 Gbit/s; 16 with 32 KiB | A megabyte at a time, or one body | 70 |
 | Moving a partition listed and sorted all blobs under a lock that applying needs | 41 to 54 with 150,000 blobs; 350 with a million | It holds no lock for more than 1,024 | not timed |
 | When an absent node had caught up, the log that was kept for it went in one write, and its files in one burst | 63 for 100,000 records, on a disk in memory | 1,024 records a write, and the database's pause after each file | not timed |
 
-The figures after are from the reviewer's trial of the same changes. A lane of its own for repairs would shield commits better, and was not built: it changes the wire format,
-and the link under it is shared anyway. At 50 Mbit/s a commit still waited 225 ms.
+A lane of its own for repairs would shield commits better, and was not built: it changes the wire format,
+and the link under it is shared anyway. At 50 Mbit/s a commit still waited 232 to 365 ms.
 
-The ration has a price where the majority needs a follower that is far behind. With 9,000 entries to send, the first commit took 41 ms and not 21 at a round trip of 2 ms, and 355 and not 155 at 50 ms.
-That was with the first ration, of 1,024 entries a message.
+The ration has a price where the majority needs a follower that is far behind. With 9,000 entries to send, the first commit took 29 ms and not 21 at a round trip of 2 ms, and 375 and not 155 at 50 ms.
