@@ -189,3 +189,18 @@ met [the log's compactions](log-storage.md). With those gone, three pairs of equ
 
 An older check ran two clusters at once on the same cores, each with a tenth of the peak and one with the hot shard too. In six pairs of 25 s the others kept 98.6 to 101% of their
 accepts, and their p99 was 0.9 to 1.3 times as long for reads and 0.8 to 1.4 for commits. On the development machine, two pairs of 60 s gave 15 / 19 and 14 / 18 against 14 / 18 and 17 / 24.
+
+## Long turns after a fault
+
+An independent check with partitions and long pauses failed in two runs: 15 s after the last fault, writers of hot shards were still waiting, and shards had stood idle for 6 to 9 s.
+A log of every turn that ran out showed why. A writer that waits 5 s for a silent node looks like one that thinks for 5 s, and "its own longest" made its turns that long for as long as it kept losing.
+If it was also the first to be timed on some quiet shard, that became the shard's pace. And a commit that was refused, or whose client had gone, left its turn to run out.
+
+| option | |
+|---|---|
+| ignore times that span a node's silence | Not built. With a node down for hours, no slow thinker would be timed |
+| go by the latest attempt | Not built. The stuck one mostly is the latest |
+| **believe a long time once a second bears it out** | A slow thinker among quick ones wastes one short turn first |
+
+A shard's pace now starts at 250 ms at most, and rises by three eighths a step. In one run each of the same partitions, the ten longest turns that ran out were 6 to 16 s before, and 1.6 to 6 s after.
+That of 6 s had two long attempts behind it.

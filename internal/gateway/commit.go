@@ -16,9 +16,7 @@ import (
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
 	c := g.newCommit(request, false)
 	outcome, err := c.run(ctx)
-	if err == nil {
-		c.report(ctx, &outcome)
-	}
+	c.report(ctx, &outcome, err)
 	return outcome, refusal(err)
 }
 

@@ -48,9 +48,13 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	return c.accept(ctx)
 }
 
-// report tells the queues of an outcome, and holds a rejection for as long as they say.
-func (c *commit) report(ctx context.Context, outcome *readgate.Outcome) {
-	if !c.NoTurns && !c.Blind && !outcome.Replayed {
+// report tells the queues how the commit ended, and holds a rejection for as long as they say.
+func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err error) {
+	switch {
+	case c.NoTurns || c.Blind || outcome.Replayed:
+	case err != nil:
+		c.Turns.Failed(c.CommitRequest.Session, c.Writes)
+	default:
 		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome)
 	}
 }

@@ -79,6 +79,9 @@ func (c *Client) hotAmong(writes []readgate.Write) (hot []string) {
 	return hot
 }
 
+// MayHold reports whether AwaitRead would do anything about a shard.
+func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
+
 // AwaitRead returns when a session should read a shard.
 func (c *Client) AwaitRead(ctx context.Context, session, shard string) {
 	if c.isHot(shard) {
@@ -109,7 +112,8 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	r := Request{Step: Lost, Session: session, Writes: written(writes)}
 	contested := outcome.Verdict == readgate.NotYourTurn || staleFirst(r.Writes, outcome.Stale)
 	streak := c.streaks.extend(id, outcome, contested || hot != nil)
-	if streak.repeats > 0 {
+	if streak.repeats > 0 || outcome.Verdict == readgate.UnreadTarget {
+		c.Failed(session, writes)
 		c.sleep(ctx, min(streak.backoff(), patience(ctx, answerMargin)))
 		return
 	}
@@ -118,12 +122,18 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	}
 	r.Writes = r.Writes[:min(len(r.Writes), maxClaims)]
 	switch {
-	case outcome.Verdict == readgate.UnreadTarget: // no turn would help
 	case hot != nil:
 		r.Patience = patience(ctx, answerMargin)
 		c.ask(ctx, r)
 	case contested || r.Reads != nil:
 		c.tell(r)
+	}
+}
+
+// Failed ends any turn of a session whose commit came to nothing, and not for want of one.
+func (c *Client) Failed(session string, writes []readgate.Write) {
+	if c.hotAmong(writes) != nil {
+		c.tell(Request{Step: Failed, Session: session})
 	}
 }
 

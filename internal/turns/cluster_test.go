@@ -303,6 +303,27 @@ func TestACommitDuringAnothersTurn(t *testing.T) {
 	}
 }
 
+func TestATurnEndsWithACommitThatComesToNothing(t *testing.T) {
+	for name, writes := range map[string][]readgate.Write{
+		"refused":       {{Shard: "plan", Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "not in it"}}}},
+		"unread_target": {{Shard: "plan"}, {Shard: "unread"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.overwrite("unread")
+				w.starve("loser", 8*time.Second, "plan", "plan")
+				outcome, err := w.gateway("loser").Commit(w.Context(), gateway.CommitRequest{Session: "loser", Writes: writes})
+				if err == nil && outcome.Verdict != readgate.UnreadTarget {
+					w.Fatalf("it got verdict %d", outcome.Verdict)
+				}
+				if verdict, took := w.overwrite("plan"); verdict != readgate.Accepted || took > prompt {
+					w.Errorf("the outsider got verdict %d after %v", verdict, took)
+				}
+			})
+		})
+	}
+}
+
 // A held commit's session goes on: it is rejected, and reads the new version. The
 // held commit's plan is still stale, whatever its session now knows.
 func TestAHeldCommitIsJudgedByTheReadsAtItsArrival(t *testing.T) {

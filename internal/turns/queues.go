@@ -71,6 +71,10 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 		waits = h.waiter != nil
 	case Won:
 		q.won(now, h.waiter, r.Writes)
+	case Failed:
+		if w := h.waiter; w != nil && w.phase == holding {
+			q.waste(now, w)
+		}
 	}
 	if waits && len(q.holds) < maxHolds {
 		i, _ := slices.BinarySearchFunc(q.holds, h.place()+1, func(h *hold, place uint64) int { return cmp.Compare(h.place(), place) })

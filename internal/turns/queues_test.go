@@ -170,6 +170,25 @@ func TestAWriterWhoOverranKeepsItsPlaceAndGetsLonger(t *testing.T) {
 	s.want("+-", again, younger)
 }
 
+// The first may have been spent waiting for a node that had fallen silent.
+func TestOnlyASecondLongAttemptEarnsALongTurn(t *testing.T) {
+	for attempts, want := range map[int]string{1: "+", 2: "-"} {
+		s := newScript(t)
+		s.patience = 0 // so that its rejections are not held
+		s.lose("stuck", "plan", "quiet shard")
+		for range attempts {
+			s.pass(8 * time.Second)
+			s.lose("stuck", "plan", "quiet shard")
+		}
+		s.patience = time.Minute
+		s.crowd("w", crowdOn, "plan")
+		s.want("+", s.read("stuck", "plan"))
+		next := s.read("w0", "plan")
+		s.pass(2 * time.Second)
+		s.want(want, next)
+	}
+}
+
 func TestAWriterWhoWastesItsTurnsGoesToTheBack(t *testing.T) {
 	s := newScript(t)
 	s.crowd("w", crowdOn, "plan")

@@ -31,6 +31,7 @@ const (
 	Committing             // it sent a commit of Writes, and nothing is known against it
 	Lost                   // its commit of Writes was rejected; Reads are stale reads to protect
 	Won                    // its commit of Writes was accepted
+	Failed                 // its commit came to nothing, for a reason that no turn would help
 )
 
 // A Request tells the queues of a step, and asks when the session may go on.

@@ -18,6 +18,9 @@ const (
 	maxLease   = 2 * time.Minute
 	// unknownThink stands in for a shard's think time until one has been seen.
 	unknownThink = 250 * time.Millisecond
+	// A single long attempt may have been a wait for a silent node. Until a second bears
+	// it out, it counts for unprovenThink, or unprovenFactor times the usual, at most.
+	unprovenThink, unprovenFactor = time.Second, 3
 	// A session that wastes maxWasted turns loses its place.
 	maxWasted = 3
 
@@ -48,9 +51,10 @@ type waiter struct {
 
 	phase          phase
 	losses, wasted int
-	joinedAt       int           // the accepts of its first shard when it joined
-	returned       bool          // it has tried again, so it is no passer-by
-	think          time.Duration // the longest seen
+	joinedAt       int              // the accepts of its first shard when it joined
+	returned       bool             // it has tried again, so it is no passer-by
+	think          time.Duration    // the longest seen, as far as it is believed
+	longest        [2]time.Duration // of its attempts, in that order
 	joined, seen   time.Time
 	answered       time.Time // when it could start to think; zero once it has committed
 
@@ -95,23 +99,27 @@ func (w *waiter) committed(now time.Time) {
 		return
 	}
 	took := now.Sub(w.answered)
-	w.think, w.answered = max(w.think, took), time.Time{}
+	w.longest = [2]time.Duration{max(w.longest[0], took), max(w.longest[1], min(w.longest[0], took))}
+	w.think = min(w.longest[0], max(unprovenThink, unprovenFactor*w.longest[1], unprovenFactor*w.pace()))
+	w.answered = time.Time{}
 	for _, s := range w.writes {
 		if s.think == 0 {
-			s.think = took
+			s.think = min(took, unknownThink)
 		}
 		s.think += (min(took, 4*s.think) - s.think) / 8 // one idler must not make all turns long
 	}
 }
 
-// lease is how long a turn lasts if the waiter does not commit.
-func (w *waiter) lease() time.Duration {
-	think := w.think * 3 / 2
+// pace is how long a turn usually takes on the slowest of the waiter's shards.
+func (w *waiter) pace() (pace time.Duration) {
 	for _, s := range w.writes {
-		think = max(think, 2*s.pace())
+		pace = max(pace, s.pace())
 	}
-	return min(think+leaseSlack, maxLease)
+	return pace
 }
+
+// lease is how long a turn lasts if the waiter does not commit.
+func (w *waiter) lease() time.Duration { return min(max(w.think*3/2, 2*w.pace())+leaseSlack, maxLease) }
 
 // present reports whether the waiter was seen lately.
 func (w *waiter) present(now time.Time) bool {
