@@ -204,3 +204,4 @@ If it was also the first to be timed on some quiet shard, that became the shard'
 
 A shard's pace now starts at 250 ms at most, and rises by three eighths a step. In one run each of the same partitions, the ten longest turns that ran out were 6 to 16 s before, and 1.6 to 6 s after.
 That of 6 s had two long attempts behind it.
+Without faults nothing changed. In three runs of each build side by side, on new seeds, accepts/s were within 2% on `hot`, `hot-mixed`, `hot-several` and `hot-moving`, and every slow thinker still won.
