@@ -79,15 +79,19 @@ func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgat
 	}
 	// When a shard that everyone reads changes, one of them fetches it.
 	key := binary.BigEndian.AppendUint64(shard[:], uint64(version))
+	wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over
+	defer giveUp()
+	load := func() (any, error) {
+		return b.load(wanted, have, partition.ContentRequest{Shard: shard, Want: version})
+	}
 	for {
-		doc, err, _ := b.loads.Do(string(key), func() (any, error) {
-			return b.load(ctx, have, partition.ContentRequest{Shard: shard, Want: version})
-		})
-		if err == nil {
-			return doc.(*document), nil
-		}
-		if othersGaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); !othersGaveUp || ctx.Err() != nil {
-			return nil, err
+		select {
+		case loaded := <-b.loads.DoChan(string(key), load):
+			if anotherGaveUp := errors.Is(loaded.Err, context.Canceled); !anotherGaveUp {
+				return loaded.Val.(*document), loaded.Err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 }
