@@ -111,3 +111,13 @@ A lane of its own for repairs would shield commits better, and was not built: it
 and the link under it is shared anyway. At 50 Mbit/s a commit still waited 232 to 365 ms.
 
 The ration has a price where the majority needs a follower that is far behind. With 9,000 entries to send, the first commit took 29 ms and not 21 at a round trip of 2 ms, and 375 and not 155 at 50 ms.
+
+## On bad links
+The kit was then given delay, loss, repeated and reordered packets, flapping, and cuts combined with crashes and lost disks. In 4 million requests there was no wrong answer, and two scenarios of ten failed.
+
+| what it saw | cause | change |
+|---|---|---|
+| For a second after its link had healed, a node served reads, and 48 commits that rested on them got `unread_target` | Probably its connection for queries, which carries the ledger, recovered later than that for submissions. Clogging that lane in a test gives the same | The ledger's repeat, every 100 ms, takes the submissions' lane |
+| One GET was answered after 4,033 ms, where the limit is 4 s | We found one wait that ignored the deadline: for a fetch that a later request had begun. In a test, a request with 1 s took 3 | Each waits by its own deadline |
+
+A commit that waits 250 ms in vain for a receipt on a slow link is still rejected. That came to 0.12% at most, and the docs now say so.

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/cluster"
 	"readgate/internal/event"
 	"readgate/internal/rpc"
+	"readgate/internal/wire"
 )
 
 const (
@@ -75,40 +76,47 @@ func (l *ledger) Announce() {
 	runtime.Gosched() // the reads whose verdicts came with this one join in
 	l.mu.Lock()
 	l.told = nil
-	l.notebook.noteOwn(l.own)
+	own := l.own.Clone()
+	l.notebook.noteOwn(own)
 	l.mu.Unlock()
-	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(nil))
+	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(l.rpc.Notify, own))
 }
 
 // retell sends all ledgers if the leader is new, or may have missed them.
+//
+// They go the way of submissions, so a node whose reads are ordered is also heard.
+// The first is blank, since noting one might make that lane wait for a disk.
 func (l *ledger) retell(leader cluster.Leader) {
-	if leader.Term != l.lastTerm || time.Since(l.lastTold) >= retellEvery {
-		l.lastTold, l.lastTerm = time.Now(), leader.Term
-		l.tell(l.notebook.earlier)
+	if leader.Term == l.lastTerm && time.Since(l.lastTold) < retellEvery {
+		return
+	}
+	l.lastTold, l.lastTerm = time.Now(), leader.Term
+	l.mu.Lock()
+	own := l.own.Clone()
+	l.mu.Unlock()
+	if own.Len() > 0 || len(l.notebook.earlier) > 0 {
+		l.tell(l.rpc.Urge, append([]event.Ledger{{}, own}, l.notebook.earlier...)...)
 	}
 }
 
-// tell sends this life's ledger, and any others, and returns where they went. The
-// leader is enough, unless it may be lost together with this node.
-func (l *ledger) tell(others []event.Ledger) (addresses []string) {
-	l.mu.Lock()
-	ledgers := &page{append([]event.Ledger{l.own.Clone()}, others...)}
-	l.mu.Unlock()
+// tell sends ledgers, of which the first is to be noted, and returns where they went.
+// The leader is enough, unless it may be lost together with this node.
+func (l *ledger) tell(send func(string, rpc.Kind, wire.Message) bool, ledgers ...event.Ledger) (addresses []string) {
 	m := l.directory.Map()
-	if m == nil || len(others) == 0 && ledgers.ledgers[0].Len() == 0 {
+	if m == nil {
 		return nil
 	}
 	leader, _ := l.directory.Leader()
 	everyMember := leader.Node == l.self || m.Settings.Replicas > 3
 	for _, n := range m.Nodes {
-		if (n.ID == leader.Node || everyMember && n.Seat != 0) && l.rpc.Notify(n.Address, rpc.Ledger, ledgers) {
+		if (n.ID == leader.Node || everyMember && n.Seat != 0) && send(n.Address, rpc.Ledger, &page{ledgers}) {
 			addresses = append(addresses, n.Address)
 		}
 	}
 	return addresses
 }
 
-// onLedgers notes another node's ledger at once, as this one may be killed next. It then
+// onLedgers notes another node's first ledger at once, as this one may be killed next. It then
 // gives all of them to the sequencer, or keeps them for when this node leads.
 func (p *Peer) onLedgers(from string, m *page) {
 	if from != p.Self.Address && len(m.ledgers) > 0 && m.ledgers[0].Len() > 0 {

@@ -88,7 +88,7 @@ type sheet struct {
 	tickets uint64
 }
 
-// A page is what a half holds, and what a gateway sends: its ledger, and then any earlier ones.
+// A page is some ledgers: what a half holds, newest first, and what a gateway sends.
 type page struct{ ledgers []event.Ledger }
 
 func (p *page) Fields(c *wire.Codec) {

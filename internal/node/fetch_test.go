@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/rpc"
+	"readgate/internal/transport"
 )
 
 // Rule 6 when the gateway of a fetch can no longer say how it ended.
@@ -113,5 +115,27 @@ func TestLedgersOutliveTheLogAndEveryProcess(t *testing.T) {
 		s.Crash(s.all()...)
 		s.restart(s.all()...)
 		s.Run("agent put plan 2 => accepted v2")
+	})
+}
+
+// A clogged network loses what a node sends on the lane for queries, once it is told to.
+type clogged struct {
+	transport.Network
+	now func() bool
+}
+
+func (c clogged) Send(to string, lane transport.Lane, frame []byte) bool {
+	return lane == transport.Query && c.now() || c.Network.Send(to, lane, frame)
+}
+
+// After a bad spell, one of a link's connections may take seconds longer to recover than another.
+func TestAGatewayWhoseReadsAreOrderedIsHeardToHaveAnsweredThem(t *testing.T) {
+	var clog atomic.Bool
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.Network = clogged{cfg.Network, clog.Load} }}, func(s *stage) {
+		_, gateway, other := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		clog.Store(true)
+		s.on(gateway, "agent get plan => v1 1")
+		s.on(other, "agent put plan 2 => accepted v2")
 	})
 }

@@ -106,6 +106,11 @@ func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
 	return e.send(to, kind.lane(), encode(kind, 0, m))
 }
 
+// Urge is Notify on the lane that Raft and submissions take, whatever the kind's own.
+func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
+	return e.send(to, transport.Control, encode(kind, 0, m))
+}
+
 // Flush waits, for timeout at most, until the messages of a kind that were sent to
 // some peers have left the process or been dropped.
 func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
