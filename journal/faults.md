@@ -121,3 +121,7 @@ The kit was then given delay, loss, repeated and reordered packets, flapping, an
 | One GET was answered after 4,033 ms, where the limit is 4 s | We found one wait that ignored the deadline: for a fetch that a later request had begun. In a test, a request with 1 s took 3 | Each waits by its own deadline |
 
 A commit that waits 250 ms in vain for a receipt on a slow link is still rejected. That came to 0.12% at most, and the docs now say so.
+
+The whole kit then ran once, unchanged, on `6784929`: 27 scenarios, 8.3 million requests and 433 faults, with no wrong answer and no limit missed. The worst gap after losing a leader was 522 ms,
+the worst wait after losing a follower 128 ms, and at a node's return 170 ms. Needless rejections were 0.03%. The two failures above had been rare, so one clean run says less of them than their tests do.
+The kit has no loss of power, full or failing disks, or jumping clocks; the simulation has.

@@ -321,3 +321,24 @@ Nothing else of ours was running, and the swarm had 20 cores, where the quick ru
 | PostgreSQL, likewise | 2144, 3445 | seconds | seconds | 2350, 2209 | 1080, 130 |
 
 A run on 24 nodes was stopped after a minute, before it had a result.
+
+## `6784929`, against `5c1d777`, on the development machine
+Nothing else of ours was running, but the host was slow and uneven: the swarm's fixed work took 3.9 to 5.2 cores. Rows with both builds alternated. No violation.
+
+| run | build | p99 read | p99 commit | µs per accept |
+|---|---|---|---|---|
+| load 1, 15 s | old | 23.4, 20.4, 18.8 | 27.4, 24.8, 23.4 | 1088, 1080, 1004 |
+| | new | 19.6, 19.6, 18.4 | 26.3, 23.4, 22.5 | 1058, 1081, 1025 |
+| `peak-random-node`, next on the same cluster | old | 89.9, 160, 41.5 | 211, 339, 62.9 | 1008, 1047, 980 |
+| | new | 55.9, 25.3, 28.5 | 121, 32.7, 43.2 | 1126, 1044, 958 |
+| leader killed, 28 s | new | 49.6, 53.7, 110 | 142, 173, 289 | 1245, 1163, 1225 |
+| the same, 20 minutes later | old | 20.4, 21.2, 18.4 | 30.2, 40.7, 24.8 | 868, 826, 856 |
+| | new | 18.4, 19.6, 18.8 | 24.3, 38.4, 25.8 | 840, 836, 827 |
+| 6 cores, 20 s | new | 54.8, 50.6, 894 | 157, 139, 1090 | 641, 702, 751 |
+| 6 cores, 15 s | old | 65.5, 1588, 30.2 | 207, 1824, 36.1 | 721, 698, 687 |
+| | new | 346, 638, 69.5 | 524, 826, 224 | 751, 696, 696 |
+| `peak-idle`, from four processes, 20 s | new | 23.9 | 28.5 | 922 |
+
+The first losses of the leader looked like the price of the new ration, so they were run again beside the old build. The two were then alike. The slow seconds of the random-node runs
+came in ones and twos, and were not traced. [The docs](../docs/performance.md#more-nodes) have the runs on 12 and 24 nodes; the one on 24 that had given no result only needed more than a minute.
+The sequencer alone ordered 429,000, 431,000 and 357,000 commits/s, against 223,000, 257,000 and 237,000.
