@@ -92,7 +92,7 @@ func claim(env pebbledb.Env, want label) error {
 	case err != nil:
 		return err
 	case json.Unmarshal(encoded, &got) == nil && got.summed() == want:
-		return nil
+		return syncNames(files, dir) // the start that wrote it may have been killed before it did
 	case got != got.summed():
 		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
 	case got.Format < want.Format && got.Cluster == want.Cluster && got.Node == want.Node:
@@ -162,7 +162,12 @@ func writeFile(files vfs.FS, dir, name string, content []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(files.Rename(path+".new", path), pebbledb.SyncDir(files, dir), pebbledb.SyncDir(files, files.PathDir(dir)))
+	return errors.Join(files.Rename(path+".new", path), syncNames(files, dir))
+}
+
+// syncNames makes a directory's own name durable, and the names in it.
+func syncNames(files vfs.FS, dir string) error {
+	return errors.Join(pebbledb.SyncDir(files, dir), pebbledb.SyncDir(files, files.PathDir(dir)))
 }
 
 // setAside moves the databases out of the way, so that the node starts as if on an

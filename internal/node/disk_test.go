@@ -116,3 +116,23 @@ func TestSettingAsideAgainKeepsWhatWasMovedBeforeACrash(t *testing.T) {
 		}
 	}
 }
+
+// If the directory's own name is not durable, a loss of power takes all that the node has synced in it.
+func TestADirectoryIsDurableThoughItsFirstStartWasKilled(t *testing.T) {
+	for steps, killed := 0, true; killed; steps++ {
+		disk, left := vfs.NewCrashableMem(), steps
+		dying := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if left--; left < 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		killed = claim(pebbledb.Env{FS: dying, Dir: "/data"}, labelOf("test", 0)) != nil
+		if err := claim(pebbledb.Env{FS: disk, Dir: "/data"}, labelOf("test", 0)); err != nil {
+			t.Fatal(err)
+		}
+		if !exists(disk.CrashClone(vfs.CrashCloneCfg{}), "/data/"+labelFile) {
+			t.Errorf("after a start that was killed at step %d, a loss of power took the directory", steps)
+		}
+	}
+}
