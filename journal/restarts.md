@@ -82,6 +82,6 @@ Seeds with the fault made frequent passed 900 times on 3 to 7 nodes. I had left 
 After both, 1,200 such seeds passed, and at `950f780` another 300 on larger clusters and 600 ordinary ones.
 
 ## A directory whose name was never synced
-Seed 105101 of the simulation, one of 6,000, left three nodes without a leader for good, though only one had lost its disk. Another had been killed 2 ms into its first start, after
+Seed 105101 of the simulation, one of 6,000, left three nodes without a leader for good, though only one had lost its disk. Another had been killed 1 ms into its first start, evidently after
 `node.json` was in place and before the directory's parent was synced. Its next start found the label and synced nothing, so a later loss of power took the whole directory, with all that
 the node had acknowledged. Its peers saw that, and so no answer was wrong. Every start now syncs the directory and its parent, and a test kills the first start at each step.
