@@ -22,9 +22,7 @@ import (
 func (s *stage) create(node, shards, bytes int) {
 	content := strings.Repeat("x", bytes)
 	for i := range shards {
-		if answer := s.Do(fmt.Sprintf("task%d put doc%d %s node=%d", i, i, content, node)); !strings.HasPrefix(answer, "accepted") {
-			s.t.Fatal(answer)
-		}
+		s.mustAccept(fmt.Sprintf("task%d put doc%d %s node=%d", i, i, content, node))
 	}
 }
 

@@ -201,14 +201,20 @@ func TestOrphanBlobsAreSweptAndNamedOnesKept(t *testing.T) {
 	})
 }
 
+// mustAccept ends the test unless a commit is accepted, at whatever version.
+func (s *stage) mustAccept(request string) {
+	s.t.Helper()
+	if answer := s.Do(request); !strings.HasPrefix(answer, "accepted") {
+		s.t.Fatal(answer)
+	}
+}
+
 // fill commits more than a budget of log.
 func (s *stage) fill(logBytes int) {
 	s.t.Helper()
 	content := strings.Repeat("x", 1000) // short enough to go in the log
 	for i := range logBytes / len(content) {
-		if answer := s.Do(fmt.Sprintf("filler put filler%d %s scope=commit", i, content)); !strings.HasPrefix(answer, "accepted") {
-			s.t.Fatal(answer)
-		}
+		s.mustAccept(fmt.Sprintf("filler put filler%d %s scope=commit", i, content))
 		time.Sleep(50 * time.Millisecond)
 	}
 }

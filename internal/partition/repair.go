@@ -74,7 +74,7 @@ func (s *Store) repair(ctx context.Context) {
 				continue
 			}
 			for _, b := range r.stillMissing() {
-				fetches.Go(func() error { return s.restore(ctx, r.number, b, room) })
+				fetches.Go(func() error { return s.repairBlob(ctx, r.number, b, room) })
 			}
 		}
 		if err := fetches.Wait(); err != nil {
@@ -83,13 +83,14 @@ func (s *Store) repair(ctx context.Context) {
 	}
 }
 
-// restore fetches a blob once there is room for it on the network, and stores it.
-func (s *Store) restore(ctx context.Context, partition int, b missingBlob, room *semaphore.Weighted) error {
-	if err := room.Acquire(ctx, min(b.bytes, repairBytes)); err != nil {
+// repairBlob fetches a blob once there is room for it on the network, and stores it.
+func (s *Store) repairBlob(ctx context.Context, partition int, b missingBlob, room *semaphore.Weighted) error {
+	bytes := min(b.bytes, repairBytes)
+	if err := room.Acquire(ctx, bytes); err != nil {
 		return err
 	}
 	fetched, err := s.fetch(ctx, partition, b)
-	if room.Release(min(b.bytes, repairBytes)); err != nil {
+	if room.Release(bytes); err != nil {
 		return err
 	}
 	stored := make(chan error, 1)
