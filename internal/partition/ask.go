@@ -113,10 +113,10 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 }
 
 // askPeers asks a partition's other replicas: the next as soon as the last has failed
-// or is slow. While any has yet to reply, those that were behind are asked again.
-func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, behind []string, answer wire.Message) error {
+// or is slow. While any has yet to reply, those that were behind or out of reach are asked again.
+func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
 	sources := s.sources(partition, true)
-	replies, calls := make(chan rpc.Reply, len(sources)+len(behind)), make([]uint64, 0, len(sources))
+	replies, calls := make(chan rpc.Reply, len(sources)+len(again)), make([]uint64, 0, len(sources))
 	defer func() { s.RPC.Forget(calls...) }()
 	began, hedgeAfter := time.Now(), s.peers.hedgeAfter()
 	timer := time.NewTimer(hedgeAfter)
@@ -134,8 +134,8 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 				s.peers.answered(sources[0], reply.From, time.Since(began))
 				return nil
 			}
-			if errors.Is(err, ErrBehind) {
-				behind = append(behind, reply.From)
+			if errors.Is(err, ErrBehind) || errors.Is(err, rpc.ErrUnreachable) {
+				again = append(again, reply.From)
 			}
 			if failed++; !errors.Is(failure, ErrGone) {
 				failure = err
@@ -144,8 +144,8 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 			if len(unasked) == 0 && (time.Since(asked) >= roundPatience || len(s.sources(partition, true)) != len(sources)) {
 				return failure // a call may have been lost, or a peer has fallen silent or come back
 			}
-			for ; len(behind) > 0; behind = behind[1:] {
-				calls = append(calls, s.RPC.Go(behind[0], kind, q, replies))
+			for ; len(again) > 0; again = again[1:] {
+				calls = append(calls, s.RPC.Go(again[0], kind, q, replies))
 			}
 		case <-ctx.Done():
 			return ctx.Err()

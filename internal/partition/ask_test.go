@@ -1,47 +1,75 @@
 package partition
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate"
+	"readgate/internal/blob"
 	"readgate/internal/cluster"
 	"readgate/internal/consensus"
 	"readgate/internal/rpc"
 	"readgate/internal/transport/memnet"
+	"readgate/internal/wire"
 )
 
-func TestReplicaThatWasBehindIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
-	const catchingUp = 100 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
-		net, began := memnet.New(1), time.Now()
-		defer net.Close()
-		m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{1, 2}}}}
-		var endpoints []*rpc.Endpoint
-		for id := range cluster.NodeID(3) {
-			m.Nodes = append(m.Nodes, cluster.Node{ID: id, Address: fmt.Sprint(id)})
-			endpoints = append(endpoints, rpc.New(fmt.Sprint(id), net.Attach(fmt.Sprint(id))))
+// recovery is how long a troubled replica fails.
+const recovery = 100 * time.Millisecond
+
+// amongReplicas returns a store that has no replica. Of the partition's, the first is silent.
+// The others answer a kind of call: the second with failure until it has recovered.
+func amongReplicas[M any, P message[M]](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, failure error, answer func(life uint64) wire.Message) *Store {
+	net, began := memnet.New(1), time.Now()
+	t.Cleanup(net.Close)
+	m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
+	s := &Store{Config: Config{Directory: cluster.NewDirectory()}}
+	for id := range replicas + 1 {
+		node := cluster.Node{ID: id, Address: fmt.Sprint(id), Life: uint64(id)}
+		m.Nodes = append(m.Nodes, node)
+		endpoint := rpc.New(node.Address, net.Attach(node.Address))
+		if id == 0 {
+			s.RPC, s.Peer = endpoint, consensus.NewPeer(consensus.Config{RPC: endpoint})
+		} else {
+			m.Partitions[0].Replicas = append(m.Partitions[0].Replicas, id)
 		}
-		rpc.OnCall(endpoints[2], rpc.Heads, func(context.Context, *headQuery) (*Head, error) {
-			if time.Since(began) < catchingUp {
-				return nil, ErrBehind
+		rpc.OnCallAsync[M, P](endpoint, kind, func(_ *M, reply func(wire.Message, error)) {
+			if id == 2 && time.Since(began) < recovery {
+				reply(nil, failure)
+			} else if id > 1 {
+				reply(answer(node.Life), nil)
 			}
-			return &Head{Version: 7}, nil
 		})
-		s := &Store{Config: Config{RPC: endpoints[0], Directory: cluster.NewDirectory()}}
-		s.Peer = consensus.NewPeer(consensus.Config{RPC: s.RPC})
-		s.Directory.Learn(cluster.Stamp{}, m)
-		s.live.Store(new(replicaSet))
-		for _, e := range endpoints {
-			e.Start()
-			defer e.Close()
-		}
-		head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, "", 0)
-		if err != nil || head.Version != 7 || time.Since(began) > catchingUp+2*minHedge {
-			t.Errorf("%+v, %v, after %v", head, err, time.Since(began))
+		endpoint.Start()
+		t.Cleanup(func() { _ = endpoint.Close() })
+	}
+	s.Directory.Learn(cluster.Stamp{}, m)
+	s.live.Store(new(replicaSet))
+	return s
+}
+
+func TestReplicaThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
+	for _, failure := range []error{ErrBehind, rpc.ErrUnreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			s := amongReplicas[headQuery](t, 2, rpc.Heads, failure, func(uint64) wire.Message { return &Head{Version: 7} })
+			head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, "", 0)
+			if err != nil || head.Version != 7 || time.Since(began) > recovery+2*minHedge {
+				t.Errorf("%v: %+v, %v, after %v", failure, head, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestHolderThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		s := amongReplicas[staging](t, 3, rpc.Stage, rpc.ErrUnreachable, func(life uint64) wire.Message { return &ack{life} })
+		lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan"))
+		if err != nil || !slices.Equal(lives, []uint64{3, 2}) || time.Since(began) > recovery+minHedge {
+			t.Errorf("%v, %v, after %v", lives, err, time.Since(began))
 		}
 	})
 }

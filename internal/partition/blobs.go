@@ -5,13 +5,16 @@ import (
 	"time"
 
 	"readgate/internal/blob"
-	"readgate/internal/cluster"
 	"readgate/internal/rpc"
 	"readgate/internal/wait"
 	"readgate/internal/wire"
 )
 
 const errLowDisk rpc.Error = "the disk is nearly full"
+
+// stagePatience is how long the holders have before a blob is sent to all of them afresh.
+// Each further try has that much more.
+const stagePatience = 8 * minHedge
 
 type staging struct {
 	id   blob.ID
@@ -56,10 +59,9 @@ func (s *Store) put(b *staging, done func(error)) {
 // returns the lives in which they acknowledged it. The rest get it too, unless
 // they are down; they fetch it when they find it missing.
 func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
-	request := &staging{id, data}
+	partition, request := s.Directory.Map().PartitionOf(id.Shard), &staging{id, data}
 	for attempt := time.Duration(1); ; attempt++ {
-		m := s.Directory.Map()
-		if lives, ok := s.stageOnce(ctx, m, m.PartitionOf(id.Shard), request, attempt*250*time.Millisecond); ok {
+		if lives, ok := s.stageOnce(ctx, partition, request, attempt*stagePatience); ok {
 			return lives, nil
 		}
 		if !wait.For(ctx, retryAfter) {
@@ -68,27 +70,38 @@ func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, e
 	}
 }
 
-func (s *Store) stageOnce(ctx context.Context, m *cluster.Map, partition int, request wire.Message, patience time.Duration) (lives []uint64, ok bool) {
+// stageOnce asks every holder. While any has yet to reply, those that failed are asked
+// again, since one that is silent may never make up the majority.
+func (s *Store) stageOnce(ctx context.Context, partition int, request wire.Message, patience time.Duration) (lives []uint64, ok bool) {
+	m := s.Directory.Map()
 	holders := m.Partitions[partition].Holders()
 	replies, calls := make(chan rpc.Reply, len(holders)), make([]uint64, len(holders))
 	for i, id := range holders {
 		calls[i] = s.RPC.Go(m.Node(id).Address, rpc.Stage, request, replies)
 	}
-	defer s.RPC.Forget(calls...)
-	timer := time.NewTimer(patience)
-	defer timer.Stop()
-	for range holders {
+	defer func() { s.RPC.Forget(calls...) }()
+	began, review := time.Now(), time.NewTicker(minHedge)
+	defer review.Stop()
+	for failed := []string(nil); len(lives)+len(failed) < len(holders); {
 		select {
 		case reply := <-replies:
 			if a := new(ack); reply.Into(a) == nil {
-				if lives = append(lives, a.life); m.Quorum(partition, lives) {
-					return lives, true
-				}
+				lives = append(lives, a.life)
+			} else {
+				failed = append(failed, reply.From)
 			}
-		case <-timer.C:
-			return nil, false
+		case <-review.C:
+			if time.Since(began) >= patience {
+				return nil, false
+			}
+			for ; len(failed) > 0; failed = failed[1:] {
+				calls = append(calls, s.RPC.Go(failed[0], rpc.Stage, request, replies))
+			}
 		case <-ctx.Done():
 			return nil, false
+		}
+		if s.Directory.Map().Quorum(partition, lives) {
+			return lives, true
 		}
 	}
 	return nil, false
