@@ -2,6 +2,13 @@
 
 package socket
 
-import "golang.org/x/sys/unix"
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
 
 const pollHangUp = unix.POLLHUP
+
+// BackingOff reports false.
+func BackingOff(net.Conn) bool { return false }

@@ -86,6 +86,14 @@ func (c *connection) send(frames [][]byte) {
 // close frees a blocked read or write, and never blocks itself, as closing TLS would.
 func (c *connection) close() { _ = c.raw.Close() }
 
+// reset is close, but tells the peer at once instead of after all that is still unsent.
+func (c *connection) reset() {
+	if tcp, ok := c.raw.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // it fails if c is closed already
+	}
+	c.close()
+}
+
 // converse delivers the frames of a link's connection until it breaks.
 func (t *TCP) converse(l *link, c *connection) {
 	ctx, hangUp := context.WithCancel(t.ctx)

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate/internal/wait"
 )
 
 const (
-	dialTimeout    = time.Second
 	redialInterval = 25 * time.Millisecond
 	// A host that is up but no peer stays so until an operator steps in.
 	strangerInterval = time.Second
@@ -31,7 +31,8 @@ type link struct {
 	to   route
 	wake chan struct{} // holds a token if the queue may have become non-empty
 	// failing says that the log's last word on the link is a failed dial.
-	failing bool
+	failing   bool
+	bypassing atomic.Bool
 
 	mu sync.Mutex
 	// There are two connections only if both nodes dialled at once.
@@ -251,20 +252,4 @@ func pauseAfter(err error) time.Duration {
 		return strangerInterval
 	}
 	return redialInterval
-}
-
-func (l *link) dial(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
-	if err != nil {
-		return err
-	}
-	c, err := l.net.greet(raw, tls.Client, l.to.lane)
-	if err != nil {
-		return err
-	}
-	l.attach(&l.dialled, c)
-	l.net.running.Go(func() { l.net.converse(l, c) })
-	return nil
 }

@@ -5,11 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/socket"
 	"readgate/internal/wait"
 )
 
@@ -27,6 +30,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Dial opens a connection to a peer. The default is TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// BackingOff says whether a connection is waiting to retransmit. The default asks the kernel.
+	BackingOff func(net.Conn) bool
 }
 
 // TCP is the Network between real processes. Whichever of two nodes first has a
@@ -59,6 +64,9 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
+	if config.BackingOff == nil {
+		config.BackingOff = socket.BackingOff
+	}
 	t := &TCP{
 		config:   config,
 		framing:  framing{checksums: config.TLS == nil},
@@ -73,6 +81,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 func (t *TCP) Listen(r Receiver) {
 	t.receiver = r
 	t.running.Go(t.accept)
+	t.running.Go(t.patrol)
 }
 
 // Send implements Network.
@@ -127,6 +136,12 @@ func (t *TCP) link(to route) *link {
 		t.running.Go(t.links[to].run)
 	}
 	return t.links[to]
+}
+
+func (t *TCP) allLinks() []*link {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Values(t.links))
 }
 
 func (t *TCP) accept() {

@@ -137,6 +137,8 @@ type switchboard struct {
 	t         *testing.T
 	listeners sync.Map
 	blackHole atomic.Bool
+	// backingOff holds the ends that have lost bytes. They deliver nothing afterwards.
+	backingOff sync.Map
 }
 
 type pipeListener struct {
@@ -162,7 +164,12 @@ func (l *pipeListener) Close() error {
 func (s *switchboard) start(address string) peer {
 	l := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	s.listeners.Store(address, l)
-	return start(s.t, l, Config{Address: address, Dial: s.dial})
+	return start(s.t, l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff})
+}
+
+func (s *switchboard) isBackingOff(end net.Conn) bool {
+	_, ok := s.backingOff.Load(end)
+	return ok
 }
 
 func (s *switchboard) dial(ctx context.Context, _, address string) (net.Conn, error) {
@@ -177,8 +184,8 @@ func (s *switchboard) dial(ctx context.Context, _, address string) (net.Conn, er
 	}
 	near, nearRelay := net.Pipe()
 	far, farRelay := net.Pipe()
-	go s.relay(farRelay, nearRelay)
-	go s.relay(nearRelay, farRelay)
+	go s.relay(farRelay, nearRelay, near)
+	go s.relay(nearRelay, farRelay, far)
 	select {
 	case l.conns <- far:
 		return near, nil
@@ -187,7 +194,7 @@ func (s *switchboard) dial(ctx context.Context, _, address string) (net.Conn, er
 	}
 }
 
-func (s *switchboard) relay(to io.WriteCloser, from io.Reader) {
+func (s *switchboard) relay(to io.WriteCloser, from io.Reader, sender net.Conn) {
 	buf := make([]byte, 2*bufferBytes)
 	for {
 		n, err := from.Read(buf)
@@ -195,7 +202,9 @@ func (s *switchboard) relay(to io.WriteCloser, from io.Reader) {
 			_ = to.Close()
 			return
 		}
-		if !s.blackHole.Load() {
+		if s.blackHole.Load() {
+			s.backingOff.Store(sender, true)
+		} else if !s.isBackingOff(sender) {
 			_, _ = to.Write(buf[:n])
 		}
 	}
@@ -259,6 +268,43 @@ func TestABlackHoleIsGivenUpAndAPeerThatDialsIsAnsweredAtOnce(t *testing.T) {
 		a.Send("b", Control, nil)
 		if synctest.Wait(); len(b.frames) != 1 {
 			t.Error("the answer did not arrive")
+		}
+	})
+}
+
+func TestAPathThatComesBackIsSoonUsedAgain(t *testing.T) {
+	for _, cut := range []time.Duration{310 * time.Millisecond, 1450 * time.Millisecond, 3210 * time.Millisecond} {
+		for _, fromDialler := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &switchboard{t: t}
+				from, to, name := s.start("a"), s.start("b"), "b"
+				from.Send("b", Control, nil)
+				if <-to.frames; !fromDialler {
+					from, to, name = to, from, "a"
+				}
+				s.blackHole.Store(true)
+				pester(from, name, cut)
+				s.blackHole.Store(false)
+				if pester(from, name, knockInterval); len(to.frames) == 0 {
+					t.Errorf("nothing arrived after a cut of %v; from the dialler: %v", cut, fromDialler)
+				}
+			})
+		}
+	}
+}
+
+func TestAConnectionThatRecoversByItselfIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &switchboard{t: t}
+		a, b := s.start("a"), s.start("b")
+		a.Send("b", Control, nil)
+		<-b.frames
+		s.blackHole.Store(true)
+		pester(a, "b", 250*time.Millisecond)
+		s.blackHole.Store(false)
+		s.backingOff.Clear()
+		if time.Sleep(time.Minute); len(a.recorder.lost)+len(b.recorder.lost) > 0 {
+			t.Error("it was replaced")
 		}
 	})
 }
