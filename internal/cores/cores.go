@@ -25,6 +25,8 @@ const (
 	// no whole one, so it takes turns on each, and holds up whatever is queued there.
 	// Go changes the number only between collections, so it is raised just before one.
 	collectorCores = 4
+	// Requests are slow while it marks, so a collection whose start can be timed gets up to this many.
+	sprintCores = 16
 	// Cores are added above busyShare of their time, and not cut back to more than calmShare.
 	busyShare, calmShare = 0.8, 0.6
 	// A goroutine that waits longWait for a core is delayed. That also shows a
@@ -44,8 +46,21 @@ func Govern(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now := measure()
-		runtime.GOMAXPROCS(g.observe(now.since(last)))
+		s := now.since(last)
+		cores := g.observe(s)
+		if sprint := min(g.limit, sprintCores); s.due && sprint > runtime.GOMAXPROCS(0) {
+			collectOn(sprint, now)
+		}
+		runtime.GOMAXPROCS(cores)
 		last = now
+	}
+}
+
+// collectOn collects garbage on more cores, unless Go has done so since a reading.
+func collectOn(cores int, since reading) {
+	runtime.GOMAXPROCS(cores) // which waits for any collection to end
+	if measure().collections == since.collections {
+		runtime.GC()
 	}
 }
 
@@ -55,6 +70,8 @@ type sample struct {
 	delayed float64 // the share of goroutines that were
 	// collected is set if a garbage collection ended, and collecting if one is running or about to.
 	collected, collecting bool
+	// due is set if it is time for one, and the heap fills slowly enough to tell.
+	due bool
 }
 
 type governor struct {

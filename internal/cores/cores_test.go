@@ -1,6 +1,8 @@
 package cores
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -61,5 +63,35 @@ func TestACollectionIsExpectedSoonerTheFasterTheHeapGrows(t *testing.T) {
 		if got := now.since(reading{}).collecting; got != want {
 			t.Errorf("330 MiB short of the goal, after %d bytes in one sample: %v", grown, got)
 		}
+	}
+}
+
+func TestACollectionIsBegunJustBeforeGoWouldIfThatCanBeTimed(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		why                      string
+		heap, grown, collections int64
+		want                     bool
+	}{
+		{"there is room", 1800 * mib, 10 * mib, 0, false},
+		{"there will be little at the next sample", 1870 * mib, 10 * mib, 0, true},
+		{"the heap fills within a few samples", 1870 * mib, 200 * mib, 0, false},
+		{"the last one's garbage is still being swept", 1870 * mib, 10 * mib, 1, false},
+	} {
+		now := reading{at: time.Now(), collections: c.collections, allocatedBytes: c.grown, liveBytes: 1000 * mib, heapBytes: c.heap, goalBytes: 2000 * mib}
+		if got := now.since(reading{}).due; got != c.want {
+			t.Errorf("%s: %v", c.why, got)
+		}
+	}
+}
+
+func TestGarbageIsNotCollectedTwice(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	before := measure()
+	for range 2 {
+		collectOn(runtime.GOMAXPROCS(0), before)
+	}
+	if n := measure().collections - before.collections; n != 1 {
+		t.Errorf("%d collections", n)
 	}
 }

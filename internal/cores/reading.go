@@ -41,12 +41,15 @@ func measure() reading {
 
 // since returns what has happened after an earlier reading.
 func (r reading) since(last reading) sample {
-	// Go may begin a collection once 70% of the room for garbage is used.
-	margin := (r.goalBytes-r.liveBytes)*3/10 + r.allocatedBytes - last.allocatedBytes
+	// Of the room for garbage, this much will be left at the next reading.
+	room, step := r.goalBytes-r.liveBytes, r.allocatedBytes-last.allocatedBytes
+	left := r.goalBytes - r.heapBytes - step
+	collected := r.collections != last.collections
 	return sample{
 		used:       float64(r.cpu-last.cpu) / float64(r.at.Sub(last.at)),
 		delayed:    float64(r.delayed-last.delayed) / float64(max(1, r.scheduled-last.scheduled)),
-		collected:  r.collections != last.collections,
-		collecting: r.heapBytes+margin > r.goalBytes,
+		collected:  collected,
+		collecting: left < room*3/10, // Go may begin then, though it mostly waits until a twentieth is left
+		due:        left < room/8 && step < room/8 && !collected,
 	}
 }
