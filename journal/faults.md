@@ -126,9 +126,15 @@ The whole kit then ran once, unchanged, on `6784929`: 27 scenarios, 8.3 million 
 the worst wait after losing a follower 128 ms, and at a node's return 170 ms. Needless rejections were 0.03%. The two failures above had been rare, so one clean run says less of them than their tests do.
 The kit has no loss of power, full or failing disks, or jumping clocks; the simulation has.
 
-## Open: three commits waited 264 ms
+## Three commits waited 264 ms
 On `46c28e9` the kit ran again: 28 scenarios, 8.5 million requests and 464 faults, with no wrong answer. It failed its limit of 250 ms for the loss of a follower once.
 Of four nodes, one follower was cut off 110 ms after another node was ready again from its own cut. Three commits of 20 KB at that other node took 261 to 264 ms, and the rest 5 to 47.
 
-**The cause is not proved.** They were large enough to be staged, and `Stage` asks again after 250 ms. With one replica silent, a single lost request or answer on a link that had just healed would cost that.
-A shorter first wait would send every body twice to a slow disk, so the next try should keep listening for the first one's answers. The wait for a receipt is also 250 ms.
+We guessed at a lost message on the link that had just healed. A build that logged connections and failed tries met it again in one run of twelve, and nothing had been lost:
+
+1. An idle connection between two followers had been through two cuts, and TCP's wait to retransmit had doubled past 2 s. It was given up, well after the last cut had healed.
+2. That fails every call to the peer, those on its sound connections too.
+3. `Stage` then had one acknowledgement, one failure and one silent holder, and waited 250 ms for the silent one.
+
+Now a holder that was out of reach is asked again after 30 ms, and the acknowledgements so far still count. Queries had the same flaw, and took 575 ms in a test. Asking silent holders sooner was not built:
+it would send every body twice to a slow disk. The same logs showed busy connections stuck in that way, which [the transport](transport.md#when-tcp-is-backing-off) now replaces.

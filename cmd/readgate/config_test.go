@@ -71,3 +71,9 @@ func TestAPlaceFollowsFromItsAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestUpDoesNotTakeZeroForItsDefault(t *testing.T) {
+	for _, flag := range []string{"--nodes", "--port", "--replicas"} {
+		typeIn(t, "", flag+" must be 1 at least", "up", "--dir", t.TempDir(), flag, "0")
+	}
+}

@@ -32,6 +32,11 @@ same directory, it brings the same cluster back, with more nodes if asked.`,
 		Example: "  readgate up\n  readgate up --nodes 6 --dir /tmp/six --port 8400 --read-scope commit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, name := range []string{"nodes", "port", "replicas"} {
+				if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
+					return fmt.Errorf("--%s must be 1 at least; leave it out for the default", name)
+				}
+			}
 			c, err := local.Open(dir, shape, founding.foundLocal)
 			if err != nil {
 				return err

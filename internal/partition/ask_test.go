@@ -63,13 +63,16 @@ func TestReplicaThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
 	}
 }
 
-func TestHolderThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		s := amongReplicas[staging](t, 3, rpc.Stage, rpc.ErrUnreachable, func(life uint64) wire.Message { return &ack{life} })
-		lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan"))
-		if err != nil || !slices.Equal(lives, []uint64{3, 2}) || time.Since(began) > recovery+minHedge {
-			t.Errorf("%v, %v, after %v", lives, err, time.Since(began))
-		}
-	})
+func TestOnlyAHolderThatWasOutOfReachIsSoonSentABlobAgain(t *testing.T) {
+	for failure, want := range map[error]time.Duration{rpc.ErrUnreachable: recovery, errLowDisk: stagePatience} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			s := amongReplicas[staging](t, 3, rpc.Stage, failure, func(life uint64) wire.Message { return &ack{life} })
+			lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan"))
+			slices.Sort(lives)
+			if took := time.Since(began); err != nil || !slices.Equal(lives, []uint64{2, 3}) || took < want || took > want+minHedge {
+				t.Errorf("%v: %v, %v, after %v", failure, lives, err, took)
+			}
+		})
+	}
 }

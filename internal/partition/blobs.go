@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"readgate/internal/blob"
@@ -70,8 +71,8 @@ func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, e
 	}
 }
 
-// stageOnce asks every holder. While any has yet to reply, those that failed are asked
-// again, since one that is silent may never make up the majority.
+// stageOnce asks every holder. While any has yet to reply, those that were out of reach
+// are asked again, since one that is silent may never make up the majority.
 func (s *Store) stageOnce(ctx context.Context, partition int, request wire.Message, patience time.Duration) (lives []uint64, ok bool) {
 	m := s.Directory.Map()
 	holders := m.Partitions[partition].Holders()
@@ -82,21 +83,25 @@ func (s *Store) stageOnce(ctx context.Context, partition int, request wire.Messa
 	defer func() { s.RPC.Forget(calls...) }()
 	began, review := time.Now(), time.NewTicker(minHedge)
 	defer review.Stop()
-	for failed := []string(nil); len(lives)+len(failed) < len(holders); {
+	var again []string
+	for awaited := len(holders); awaited > 0; {
 		select {
 		case reply := <-replies:
-			if a := new(ack); reply.Into(a) == nil {
+			awaited--
+			a := new(ack)
+			if err := reply.Into(a); err == nil {
 				lives = append(lives, a.life)
-			} else {
-				failed = append(failed, reply.From)
+			} else if errors.Is(err, rpc.ErrUnreachable) {
+				again = append(again, reply.From)
 			}
 		case <-review.C:
 			if time.Since(began) >= patience {
 				return nil, false
 			}
-			for ; len(failed) > 0; failed = failed[1:] {
-				calls = append(calls, s.RPC.Go(failed[0], rpc.Stage, request, replies))
+			for _, address := range again {
+				calls = append(calls, s.RPC.Go(address, rpc.Stage, request, replies))
 			}
+			awaited, again = awaited+len(again), nil
 		case <-ctx.Done():
 			return nil, false
 		}

@@ -19,32 +19,43 @@ const (
 
 var errNoAnswer = errors.New("no answer to a dial")
 
-// knock connects to the link's peer. Until one attempt has ended it starts more.
+type attempt struct {
+	raw net.Conn
+	err error
+}
+
+// knock connects to the link's peer. While its first attempt is unanswered it makes
+// short ones beside it, one at a time.
 func (l *link) knock(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errNoAnswer)
 	defer cancel()
-	type attempt struct {
-		raw net.Conn
-		err error
-	}
-	first := make(chan attempt)
-	for {
-		l.net.running.Go(func() {
-			raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
-			select {
-			case first <- attempt{raw, err}:
-			case <-ctx.Done():
-				if err == nil {
-					_ = raw.Close() // before a hello, so the peer keeps the one that won
-				}
-			}
-		})
+	ended := make(chan attempt)
+	for patience := dialTimeout; ; patience = knockInterval {
+		l.net.running.Go(func() { l.try(ctx, patience, ended) })
 		select {
-		case a := <-first:
+		case a := <-ended:
 			return a.raw, a.err
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-time.After(knockInterval):
+		}
+	}
+}
+
+// try makes one attempt to connect, and reports it unless that has taken too long.
+func (l *link) try(ctx context.Context, patience time.Duration, ended chan<- attempt) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(patience, cancel).Stop() // a deadline could fail the dial before it ends ctx
+	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
+	if err != nil && ctx.Err() != nil {
+		return
+	}
+	select {
+	case ended <- attempt{raw, err}:
+	case <-ctx.Done():
+		if err == nil {
+			_ = raw.Close() // before a hello, so the peer keeps the connection that it has
 		}
 	}
 }
@@ -91,5 +102,6 @@ func (l *link) bypass(old *connection) {
 		_ = raw.Close()
 	case l.adopt(raw) == nil:
 		old.reset()
+		l.net.config.Logger.Info("replaced a connection that was losing packets", "peer", l.to.peer, "lane", l.to.lane)
 	}
 }

@@ -126,7 +126,7 @@ func (l *link) attach(place **connection, c *connection) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if *place != nil {
-		(*place).close()
+		(*place).reset()
 	}
 	*place = c
 }

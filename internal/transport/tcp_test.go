@@ -137,6 +137,7 @@ type switchboard struct {
 	t         *testing.T
 	listeners sync.Map
 	blackHole atomic.Bool
+	hanging   atomic.Int32 // dials into the black hole
 	// backingOff holds the ends that have lost bytes. They deliver nothing afterwards.
 	backingOff sync.Map
 }
@@ -174,6 +175,8 @@ func (s *switchboard) isBackingOff(end net.Conn) bool {
 
 func (s *switchboard) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	if s.blackHole.Load() {
+		s.hanging.Add(1)
+		defer s.hanging.Add(-1)
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -283,7 +286,9 @@ func TestAPathThatComesBackIsSoonUsedAgain(t *testing.T) {
 					from, to, name = to, from, "a"
 				}
 				s.blackHole.Store(true)
-				pester(from, name, cut)
+				if pester(from, name, cut); s.hanging.Load() > 2*2 {
+					t.Errorf("two ends have %d dials open", s.hanging.Load())
+				}
 				s.blackHole.Store(false)
 				if pester(from, name, knockInterval); len(to.frames) == 0 {
 					t.Errorf("nothing arrived after a cut of %v; from the dialler: %v", cut, fromDialler)
