@@ -41,6 +41,7 @@ type office struct {
 	waitingBytes int
 	flying       []flight
 	proposed     time.Time
+	pacer        pacer
 	pace         time.Duration
 	servedAgent  time.Time      // when it last ordered a read from its own gateway
 	ops          []sequencer.Op // reused
@@ -116,7 +117,7 @@ func (o *office) propose() time.Duration {
 	}
 	o.sequencer.Open(header, o.current)
 	answers, ops, commits := o.order()
-	o.proposed, o.pace = time.Now(), paceAfter(ops, commits, len(o.current.Nodes), since)
+	o.proposed, o.pace = time.Now(), o.pacer.after(ops, commits, len(o.current.Nodes), since)
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace

@@ -12,13 +12,27 @@ const (
 	// A leader that has served no agent for agentsGoneAfter has the cores for more rounds.
 	// Gateways keep their pace, so they send no more than before.
 	paceWithoutAgents, agentsGoneAfter = 2 * time.Millisecond, time.Second
+	// An agent waits a pace for each of its reads. Where there are hundreds to a commit, the
+	// pace is cut until they add up to pacePerCycle, or it is shortestPace.
+	pacePerCycle, shortestPace = 250 * time.Millisecond, 500 * time.Microsecond
+	// mixMemory is about how long a batch counts towards the ratio of commits to operations.
+	mixMemory = time.Second
 )
 
-// paceAfter returns the time to leave after a batch that took some time to gather.
-//
-// A lone agent, whose batch has one operation and perhaps a receipt, does not wait at all.
-// Reads with few commits among them come from agents that make hundreds in a row, and wait for each.
-func paceAfter(ops, commits, nodes int, took time.Duration) time.Duration {
+// A pacer sets the time between a leader's batches.
+type pacer struct{ recentOps, recentCommits float64 }
+
+// after returns the time to leave after a batch that took some time to gather.
+func (p *pacer) after(ops, commits, nodes int, took time.Duration) time.Duration {
+	kept := max(0, 1-float64(took)/float64(mixMemory))
+	p.recentOps, p.recentCommits = kept*p.recentOps+float64(ops), kept*p.recentCommits+float64(commits)
+	bearable := time.Duration(float64(pacePerCycle) * p.recentCommits / max(1, p.recentOps))
+	return min(paceForLoad(ops, commits, nodes, took), max(shortestPace, bearable))
+}
+
+// paceForLoad returns the pace that makes rounds cheap. A lone agent, whose batch has
+// one operation and perhaps a receipt, does not wait at all.
+func paceForLoad(ops, commits, nodes int, took time.Duration) time.Duration {
 	if ops <= 2 {
 		return 0
 	}
