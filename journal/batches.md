@@ -41,7 +41,7 @@ The cause of the p99 of 578 ms was not found; other work shared the disk.
 - **Bodies as a base and edits.** It saves little CPU by itself. It is there because a small change used to make 15 KB of garbage on each node.
   Counting references to reuse buffers would have done the same, with a wrong answer as the price of any slip. It was not built.
 - **A pace of 6 ms,** set by the commits in a batch. At 8 the p99 of a read is within 5 ms of its limit on a good day. Agents that read 500 shards in a row
-  waited 14 ms for each at a pace of 6, so a load with few commits is paced at 2.
+  waited 14 ms for each at a pace of 6, so a load with few commits is paced at 2, [or less](#hundreds-of-reads-in-a-row).
 
 ## Wrong guesses
 
@@ -73,6 +73,20 @@ So the cost of a round no longer dominates, and idle cores are dear to wake. The
 
 Announcing a batch yielded the core twice, which we took for the cause of slow announcements during a collection. Without the yields (`aa9a672`) the ledger and the transport took 13.2 and 13.9% of
 the CPU. With the one that lets batches share a message they took 11.0 and 10.8%, and no longer to answer. With all of them back they took less still, but both runs had a long tail.
+
+## Hundreds of reads in a row
+
+`peak-wide-reads` leaves an agent as little as 2.5 ms for each of 500 reads, and what it lacks is added to its commit's wait. One cluster, with the pace changed between runs of 8 s:
+
+| pace | read p50, ms | commit p99, ms | servers' cores |
+|---|---|---|---|
+| 2 ms, three runs | 4.9 to 5.0 | 1,252 to 1,526 | 4.9 to 5.3 |
+| 1 ms | 3.8 | 876 | 5.3 |
+| **0.5 ms** | 2.7 | 413 | 6.8 |
+| none | 3.0 | 367 | 6.5 |
+
+No pace meets the limit here, because a round still needs its sync. But the shortest halves the agent's cycle for two fifths more CPU, and we took that trade.
+The leader tells such a load by its operations for each commit over the last second, so the peak and light mixed loads keep their pace. A load of reads alone pays the CPU too.
 
 ## A lost wake-up
 

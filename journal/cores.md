@@ -36,6 +36,26 @@ With 1.5 ms added to every sync, six nodes took 697 µs against 778 on four core
 - **"Use during a collection says nothing."** A heap that refills in half a second is always near one, and stayed on four cores. Ten busy samples in a row now count anyway.
 - **"Profile-guided optimisation is free speed."** In four runs side by side it took 459, 457, 484 and 579 µs, against 425, 473, 511 and 519. It adds 25 s to a build, and was not kept.
 
+## All cores for a collection
+
+Once the caches had filled, the peak missed its limits on a slow host: most seconds had a p99 of 15 / 18 ms, and one in five had far more. In an execution trace of 40 s, every batch that took over 22 ms
+fell in some node's mark phase. That lasted 220 to 490 ms for 1.5 million objects, and left three of the four cores to a node that needed over two.
+
+Go's own start cannot be met with more cores, since it is known only to within the last 30% of the room. So the governor begins the collection itself when an eighth is left, which makes them a little more frequent.
+A scratch build drew the number of cores at random for each collection, so that all options met the same host in one run of 200 s. Cells are means, and reads are those of the collecting node.
+
+| cores | collections | marking, ms | reads over 20 ms | over 30 ms |
+|---|---|---|---|---|
+| 4 | 19 | 548 | 6,163 | 2,109 |
+| 5 | 15 | 387 | 2,135 | 340 |
+| 8 | 18 | 192 | 2,556 | 681 |
+| **all 12** | 14 | 132 | 1,375 | 235 |
+| 4, with the nodes on 8 cores at 0.9 of the peak | 21 | 483 | 6,853 | 3,880 |
+| all 8, likewise | 17 | 241 | 4,819 | 2,624 |
+
+It cost no more CPU. On six cores that host was overloaded either way. [An earlier try](speed.md#lost) at the same idea had lost, when each small change still made garbage of a whole body.
+A heap that refills in under a second cannot be timed by samples 100 ms apart, and is left to Go.
+
 ## The pace at high load
 
 At three times the peak the scheduler was 4% of the CPU, so rounds were cheap, but a read waited two of them. The leader now leaves only the time that each node needs to gather 200 operations.
