@@ -85,8 +85,16 @@ the CPU. With the one that lets batches share a message they took 11.0 and 10.8%
 | **0.5 ms** | 2.7 | 413 | 6.8 |
 | none | 3.0 | 367 | 6.5 |
 
-No pace meets the limit here, because a round still needs its sync. But the shortest halves the agent's cycle for two fifths more CPU, and we took that trade.
-The leader tells such a load by its operations for each commit over the last second, so the peak and light mixed loads keep their pace. A load of reads alone pays the CPU too.
+No pace meets the limit here, probably because a round still needs its sync. But the shortest halves the time that such an agent spends reading, and we took that at its price. In three runs each, alternately:
+
+| | read p50, ms | commit p99, ms | servers' cores | accepts/s, of 122 attempts |
+|---|---|---|---|---|
+| before | 4.6 to 4.7 | 987 to 1,134 | 4.0 to 4.7 | 78 to 79 |
+| after | 2.4 to 2.6 | 119 to 176 | 6.2 | 66 to 68 |
+
+Fewer are accepted, most likely because the timetable fixes the moment of the commit, so reads that end sooner are older by then.
+
+The first rule (`d8516ad`) went by operations for each commit. That also hurried a load of reads alone, and the test that reads share rounds failed. The leader now also needs commits that rest on hundreds of reads.
 
 ## A lost wake-up
 

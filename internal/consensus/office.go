@@ -116,8 +116,8 @@ func (o *office) propose() time.Duration {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
-	answers, ops, commits := o.order()
-	o.proposed, o.pace = time.Now(), o.pacer.after(ops, commits, len(o.current.Nodes), since)
+	answers, ordered := o.order()
+	o.proposed, o.pace = time.Now(), o.pacer.after(ordered, len(o.current.Nodes), since)
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
@@ -134,7 +134,7 @@ func (o *office) propose() time.Duration {
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
-func (o *office) order() (answers []answer, ops, commits int) {
+func (o *office) order() (answers []answer, ordered load) {
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken := 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
@@ -145,7 +145,7 @@ func (o *office) order() (answers []answer, ops, commits int) {
 		for i := range o.ops {
 			op := &o.ops[i]
 			if op.Commit != nil {
-				commits++
+				ordered.commits, ordered.checks = ordered.commits+1, ordered.checks+len(op.Commit.Checks)
 			} else if op.Read != nil && s.from == o.Self.Address {
 				o.servedAgent = o.proposed
 			}
@@ -153,12 +153,12 @@ func (o *office) order() (answers []answer, ops, commits int) {
 				v.results[i] = o.sequencer.Order(op)
 			}
 		}
-		answers, ops = append(answers, answer{s.from, v}), ops+len(o.ops)
+		answers, ordered.ops = append(answers, answer{s.from, v}), ordered.ops+len(o.ops)
 		o.waitingBytes -= len(s.ops)
 	}
 	clear(o.waiting[:taken])
 	o.waiting = o.waiting[taken:]
-	return answers, ops, commits
+	return answers, ordered
 }
 
 // release sends the results of the batches that have committed.

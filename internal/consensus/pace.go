@@ -12,34 +12,41 @@ const (
 	// A leader that has served no agent for agentsGoneAfter has the cores for more rounds.
 	// Gateways keep their pace, so they send no more than before.
 	paceWithoutAgents, agentsGoneAfter = 2 * time.Millisecond, time.Second
-	// An agent waits a pace for each of its reads. Where there are hundreds to a commit, the
-	// pace is cut until they add up to pacePerCycle, or it is shortestPace.
-	pacePerCycle, shortestPace = 250 * time.Millisecond, 500 * time.Microsecond
-	// mixMemory is about how long a batch counts towards the ratio of commits to operations.
+	// An agent waits a pace for each of its reads. Where commits rest on hundreds of them, the
+	// pace is cut until those waits add up to pacePerCycle, or it is shortestPace.
+	pacePerCycle, shortestPace = 150 * time.Millisecond, 500 * time.Microsecond
+	// A batch counts towards the mix of the load for about mixMemory.
 	mixMemory = time.Second
 )
 
-// A pacer sets the time between a leader's batches.
-type pacer struct{ recentOps, recentCommits float64 }
-
-// after returns the time to leave after a batch that took some time to gather.
-func (p *pacer) after(ops, commits, nodes int, took time.Duration) time.Duration {
-	kept := max(0, 1-float64(took)/float64(mixMemory))
-	p.recentOps, p.recentCommits = kept*p.recentOps+float64(ops), kept*p.recentCommits+float64(commits)
-	bearable := time.Duration(float64(pacePerCycle) * p.recentCommits / max(1, p.recentOps))
-	return min(paceForLoad(ops, commits, nodes, took), max(shortestPace, bearable))
+// A load is what one batch ordered.
+type load struct {
+	ops, commits int
+	checks       int // of what those commits rest on
 }
 
-// paceForLoad returns the pace that makes rounds cheap. A lone agent, whose batch has
-// one operation and perhaps a receipt, does not wait at all.
-func paceForLoad(ops, commits, nodes int, took time.Duration) time.Duration {
-	if ops <= 2 {
+// A pacer sets the time between a leader's batches. It holds fading sums of their loads.
+type pacer struct{ ops, commits, checks float64 }
+
+// after returns the time to leave after a batch that took some time to gather.
+func (p *pacer) after(l load, nodes int, took time.Duration) time.Duration {
+	kept := max(0, 1-float64(took)/float64(mixMemory))
+	*p = pacer{kept*p.ops + float64(l.ops), kept*p.commits + float64(l.commits), kept*p.checks + float64(l.checks)}
+	// Either count alone is too high: a commit may rest on old reads, and some agents only read.
+	readsPerCycle := min(p.ops, p.checks) / max(1, p.commits)
+	return min(l.pace(nodes, took), max(shortestPace, time.Duration(float64(pacePerCycle)/max(1, readsPerCycle))))
+}
+
+// pace returns the one that makes rounds cheap. A lone agent, whose batch has one
+// operation and perhaps a receipt, does not wait at all.
+func (l load) pace(nodes int, took time.Duration) time.Duration {
+	if l.ops <= 2 {
 		return 0
 	}
-	untilAmple := took * ampleOps * time.Duration(nodes) / time.Duration(ops)
+	untilAmple := took * ampleOps * time.Duration(nodes) / time.Duration(l.ops)
 	return max(
 		minPace,
-		min(maxPaceOfReads, time.Duration(ops)*pacePerOp),
-		min(maxPace, time.Duration(commits)*pacePerCommit, untilAmple),
+		min(maxPaceOfReads, time.Duration(l.ops)*pacePerOp),
+		min(maxPace, time.Duration(l.commits)*pacePerCommit, untilAmple),
 	)
 }
