@@ -138,3 +138,6 @@ We guessed at a lost message on the link that had just healed. A build that logg
 
 Now a holder that was out of reach is asked again after 30 ms, and the acknowledgements so far still count. Queries had the same flaw, and took 575 ms in a test. Asking silent holders sooner was not built:
 it would send every body twice to a slow disk. The same logs showed busy connections stuck in that way, which [the transport](transport.md#when-tcp-is-backing-off) now replaces.
+
+The whole kit then ran once, unchanged, on `d390113`: 28 scenarios, 8.8 million requests and 466 faults, with no wrong answer and no limit missed. The worst gap after losing a leader was 525 ms,
+the worst wait after losing a follower 125 ms, and the slowest answer 3,844 ms. Needless rejections were 0.03%. Nine runs of the scenario that had failed, on a build between, had no wait over 126 ms.

@@ -342,3 +342,22 @@ Nothing else of ours was running, but the host was slow and uneven: the swarm's 
 The first losses of the leader looked like the price of the new ration, so they were run again beside the old build. The two were then alike. The slow seconds of the random-node runs
 came in ones and twos, and were not traced. [The docs](../docs/performance.md#more-nodes) have the runs on 12 and 24 nodes; the one on 24 that had given no result only needed more than a minute.
 The sequencer alone ordered 429,000, 431,000 and 357,000 commits/s, against 223,000, 257,000 and 237,000.
+
+## `d8516ad`, against `8845f0c`, on the development machine
+The new build collects garbage [on all cores](cores.md#all-cores-for-a-collection). Runs alternated. Only the first row's histories were checked, and had no violation.
+
+| run | build | p99 read | p99 commit | µs per accept |
+|---|---|---|---|---|
+| load 1, 30 s after 35, in a calm hour | old | 16.1, 17.4, 17.0 | 19.6, 21.2, 20.4 | 757, 817, 851 |
+| | new | 16.4, 16.1, 16.7 | 20.8, 20.8, 20.8 | 763, 798, 848 |
+| load 1, scope `session`, 35 s after 35, while the host was taking cores away | without that change | 65.5, 65.5, 37.6 | 199, 215, 64.2 | 1030, 1044, 1004 |
+| | with it | 16.4, 48.7, 30.9 | 22.0, 119, 40.7 | 831, 1022, 991 |
+| load 1.4, 25 s after 25, one run | old | 44.9 | 136 | 817 |
+| | new | 30.2 | 53.7 | 796 |
+| 12 nodes, 20 s after 30, one run | old | 27.4 | 52.7 | 1324 |
+| | new | 25.3 | 49.6 | 1329 |
+| 6 cores, both builds at once | old | 2605, 494 | 2876, 705 | 838, 779 |
+| | new | 4273, 494 | 4535, 733 | 878, 705 |
+
+So it helps when cores are short, and does nothing for p99 when they are ample. There its p99.9 was a little worse: 26 to 27 ms for reads against 22 to 25, and 30 to 34 for commits against 26 to 32.
+The host had not yet turned busy for the run of 16.4 ms in the second row, which therefore says nothing.
