@@ -100,7 +100,7 @@ A seed takes 1.3 to 2.3 s of CPU (four measured). Each row ran on the source as 
 | 10,000 at `f15b9ca` | 1 | 1 | 7936: a copy of a commit that had got 410 was rightly accepted after a reset, and its agent then predicted an edit from the version before. That edit is now predicted from the history. An independent review agreed, and the seed still fails if a bit of the edit is flipped |
 | 10,000 at `260fa71` | 1 | 0 | All 19 planted bugs were found there too, by seed 98 or before |
 | 10,000 at `1362548` | 200000 | 0 | |
-| 3,000 at `d390113` | 300000 | 0 | |
+| 3,000 at `d390113` | 300000 | 0 | All 19 planted bugs were found there too, by seed 222 or before |
 
 An independent review judged three changes to checks to be weaker than what they replaced: the excuse for a failed fetch, the
 prediction of an append after a 410, and slow thinkers in a rolling restart. All three were restored, and a second review found each stricter than before,
