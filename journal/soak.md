@@ -69,3 +69,11 @@ Its profile led to [cutoffs](pruning.md). At `f15b9ca` both runs passed every ro
 The swarm took 2.2 cores in the first and 2.7 in the second, so the host was slower for the second, which is probably why it cost no less.
 
 What is left above a short run is compaction (6%), shrinking and searching for old keys (4%), and more frequent collections (3%). The small budgets exaggerate the second.
+
+## Open: the log's row failed in a shorter run
+
+At `d390113`, a run of 18 minutes with a new session for each task checked 74.6 million requests with no violation. Memory, sessions and blobs were level, at 1,084 µs and a p99 of 30 / 40 ms on a slow host.
+**One row failed:** the log's files were at most 218 MiB before the last third and 241 in it, where 5% more is allowed.
+
+The series shows no growth. From 90 s on it is 194 or 195 MiB, to the last sample, but for four single samples of 213 to 241. The figure is what is left of the directory after the database and the blobs,
+which are read at other moments, so a compaction's files can land in it. That cause is not proved. The soak should measure the log's own directory, and then run again for 30 minutes.
