@@ -168,6 +168,14 @@ func (s *switchboard) start(address string) peer {
 	return start(s.t, l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff})
 }
 
+// connected starts two peers, of which a has dialled b.
+func (s *switchboard) connected() (a, b peer) {
+	a, b = s.start("a"), s.start("b")
+	a.Send("b", Control, nil)
+	<-b.frames
+	return a, b
+}
+
 func (s *switchboard) isBackingOff(end net.Conn) bool {
 	_, ok := s.backingOff.Load(end)
 	return ok
@@ -254,9 +262,7 @@ func TestAnOldFailureCostsNoFrame(t *testing.T) {
 func TestABlackHoleIsGivenUpAndAPeerThatDialsIsAnsweredAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &switchboard{t: t}
-		a, b := s.start("a"), s.start("b")
-		a.Send("b", Control, nil)
-		<-b.frames
+		a, b := s.connected()
 		if time.Sleep(time.Minute); len(a.recorder.lost) > 0 {
 			t.Fatal("an idle connection was given up")
 		}
@@ -280,9 +286,9 @@ func TestAPathThatComesBackIsSoonUsedAgain(t *testing.T) {
 		for _, fromDialler := range []bool{true, false} {
 			synctest.Test(t, func(t *testing.T) {
 				s := &switchboard{t: t}
-				from, to, name := s.start("a"), s.start("b"), "b"
-				from.Send("b", Control, nil)
-				if <-to.frames; !fromDialler {
+				from, to := s.connected()
+				name := "b"
+				if !fromDialler {
 					from, to, name = to, from, "a"
 				}
 				s.blackHole.Store(true)
@@ -301,9 +307,7 @@ func TestAPathThatComesBackIsSoonUsedAgain(t *testing.T) {
 func TestAConnectionThatRecoversByItselfIsKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &switchboard{t: t}
-		a, b := s.start("a"), s.start("b")
-		a.Send("b", Control, nil)
-		<-b.frames
+		a, b := s.connected()
 		s.blackHole.Store(true)
 		pester(a, "b", 250*time.Millisecond)
 		s.blackHole.Store(false)
