@@ -1,9 +1,9 @@
 # Bodies: where they live, and in what form
 
-Chosen: **append-only segment files** (`internal/blob`), **deltas** for small changes (`internal/delta`), **no gzip**.
+Chosen: **append-only segment files** (`internal/storage/blob`), **deltas** for small changes (`internal/storage/delta`), **no gzip**.
 
-The Pebble store, the load generator and the gzip comparison are `internal/blob/trial` at commit `90993dd`.
-The variants of the segment store are `internal/blob/trial/variants.patch`, which applies to `bb1f9e0`.
+The Pebble store, the load generator and the gzip comparison are `internal/storage/blob/trial` at commit `90993dd`.
+The variants of the segment store are `internal/storage/blob/trial/variants.patch`, which applies to `bb1f9e0`.
 
 ## The problem
 
@@ -16,7 +16,7 @@ and a damaged one can be fetched from a peer.
 
 ## How it was measured
 
-`go run ./internal/blob/trial -dir DIR -store segments -rates 1500:10,10000:4,25000:4`, with `GOMAXPROCS=4`.
+`go run ./internal/storage/blob/trial -dir DIR -store segments -rates 1500:10,10000:4,25000:4`, with `GOMAXPROCS=4`.
 
 - 60,000 live blobs of 2 to 50 KB (mean 15 KB, 900 MB). Each put deletes its shard's previous blob; half go to 1% of the shards.
 - The store is filled and then churned 1.5 times over, so compaction is under way and its CPU is counted.

@@ -1,6 +1,6 @@
 # Faults on real processes
 
-The tests in `internal/faulttest` were written from the docs, apart from the code. No history broke a promise. What they
+The tests in `internal/verify/faulttest` were written from the docs, apart from the code. No history broke a promise. What they
 and the long runs found was lost requests, nodes that never came back, and memory. All figures are from a machine
 with a load of over 100 on 32 cores. Each fix's parent commit has the code that lost.
 

@@ -9,10 +9,10 @@ things that it cannot do for us, whatever its speed:
 - It allocates a body of the declared length before any handler can refuse it. Its streaming mode avoids that, at the price of a copy.
 - By default each connection keeps its buffers, the largest body that it ever received among them.
 
-So `internal/httpapi` has its own loop, and keeps the libraries for the parts where mistakes are dangerous: fasthttp parses headers, and net/http chunks.
+So `internal/server/httpapi` has its own loop, and keeps the libraries for the parts where mistakes are dangerous: fasthttp parses headers, and net/http chunks.
 
 ## Measurements
-The trial is `internal/httpapi/trial` in `f48d52e`: 10,000 bodies of 15 KB in memory, wrk with 1,000 connections, 7.5 GETs to each PUT,
+The trial is `internal/server/httpapi/trial` in `f48d52e`: 10,000 bodies of 15 KB in memory, wrk with 1,000 connections, 7.5 GETs to each PUT,
 skewed keys, the server on 2 cores of an AMD EPYC. The machine was shared and busy (load 20 to 37), so differences under about 3 µs mean nothing.
 Variants ran in turn. Our loop did all its checks; the libraries' handlers only set the headers and made a context with a timeout.
 

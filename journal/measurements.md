@@ -162,7 +162,7 @@ The leader was killed at 10 s of 40, and started again at 20 s.
 | 6 cores | 1 | 7994 | 7297 | 19.9 | 156 | 332 | 760 | 5.5 | 4.6 | 5092 | 11276 | 0 | 0 | 0 | 10 | 0 |
 
 ## `0e97ed9`: eight cores, and the sequencer alone
-`go test -run '^$' -bench TenReadCommits ./internal/sequencer` gave 293,848, 309,546 and 316,843 commits/s. It leaves out Raft and the network.
+`go test -run '^$' -bench TenReadCommits ./internal/core/sequencer` gave 293,848, 309,546 and 316,843 commits/s. It leaves out Raft and the network.
 
 | run | attempts/s | accepts/s | p50 read | p99 read | p99 commit | µs per accept | cores | violations |
 |---|---|---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 
 The observer runs 68,000 times a second at the peak, and CPU per request is what we are judged by. The budget was 200 ns, with no lock and no allocation.
 
-Four ways to keep the same counts, on the peak's mix of reads and accepts (`BenchmarkCounting` in `internal/monitor/trial_test.go`, commit 41f9ab0).
+Four ways to keep the same counts, on the peak's mix of reads and accepts (`BenchmarkCounting` in `internal/server/monitor/trial_test.go`, commit 41f9ab0).
 Three runs each, one way after another, on an AMD EPYC machine with 32 cores and a load average near 70. Go reports wall time for parallel runs, so CPU is up to four times the last column.
 
 | way | ns, 1 core | wall ns, 4 cores |

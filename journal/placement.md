@@ -14,7 +14,7 @@ partitions with few others (its partners). The leader asks for the next map ten 
 | **Greedy moves that lower Σ replicas²/weight, preferring known partners** | Chosen. Every move for balance lowers one number, so they end. The first map is made by the same code, so `Next` leaves it alone. |
 
 ## Figures
-These are counts from the test world of `internal/placement`, with 256 partitions and 3 replicas, and are the same at every run.
+These are counts from the test world of `internal/core/placement`, with 256 partitions and 3 replicas, and are the same at every run.
 Each cell is the mean number of partners after growing from 3 nodes, all at once / one at a time.
 
 | choice of the replica to move | 12 nodes | 24 nodes | 60 nodes | 12, 3 zones | 24, 3 zones | 60, 3 zones |

@@ -3,7 +3,7 @@
 ## The problem
 
 The core had two tests when this began. It needed faults in every order, and a way to see a failure again.
-`internal/sim/README.md` says what was built; this says why, and what came of it.
+`internal/verify/sim/README.md` says what was built; this says why, and what came of it.
 
 ## Plain synctest, or an edited runtime
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"readgate/bench/internal/rig"
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 // A system is a build of readgate, or one of the baselines.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"readgate/bench/internal/rig"
-	"readgate/internal/swarm"
-	"readgate/internal/wait"
+	"readgate/internal/base/wait"
+	"readgate/internal/verify/swarm"
 )
 
 // killLeader kills the sequencer's leader a quarter into the measured time and

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 // The customer's limits, which a load must keep to hold.

@@ -20,7 +20,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"readgate/bench/internal/rig"
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 // A naming is a way for agents to name their sessions.

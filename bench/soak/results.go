@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 func TestEachKindOfGrowthFailsItsOwnFinding(t *testing.T) {

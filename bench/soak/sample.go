@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/common/model"
 
 	"readgate/bench/internal/rig"
-	"readgate/internal/swarm"
-	"readgate/internal/wait"
+	"readgate/internal/base/wait"
+	"readgate/internal/verify/swarm"
 )
 
 const (

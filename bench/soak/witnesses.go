@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"readgate/bench/internal/rig"
-	"readgate/internal/history"
-	"readgate/internal/swarm"
-	"readgate/internal/wait"
+	"readgate/internal/base/wait"
+	"readgate/internal/verify/history"
+	"readgate/internal/verify/swarm"
 )
 
 // The witnesses' shards, which the swarm leaves alone.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/admin"
-	"readgate/internal/operator"
-	"readgate/internal/transfer"
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/server/operator"
 )
 
 func backupCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/check"
+	"readgate/internal/verify/check"
 )
 
 func checkCommand() *cobra.Command {

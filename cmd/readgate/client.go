@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/admin"
-	"readgate/internal/local"
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/local"
 )
 
 // clientFlags gives cmd and its subcommands the flags that name a node. The

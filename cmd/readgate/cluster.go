@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"readgate/internal/cluster"
-	"readgate/internal/credentials"
-	"readgate/internal/enroll"
-	"readgate/internal/local"
+	"readgate/internal/cli/credentials"
+	"readgate/internal/cli/enroll"
+	"readgate/internal/cli/local"
+	"readgate/internal/core/cluster"
 )
 
 func clusterCommand() *cobra.Command {

@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
 
-	"readgate/internal/cluster"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
 	"readgate/internal/node"
-	"readgate/internal/operator"
-	"readgate/internal/placement"
-	"readgate/internal/transfer"
+	"readgate/internal/server/operator"
 )
 
 const defaultMaxReads = 10_000

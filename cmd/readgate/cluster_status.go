@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/admin"
-	"readgate/internal/cluster"
+	"readgate/internal/cli/admin"
+	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/demo"
+	"readgate/internal/cli/demo"
 )
 
 func demoCommand() *cobra.Command {

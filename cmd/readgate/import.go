@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/admin"
-	"readgate/internal/transfer"
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/transfer"
 )
 
 func importCommand() *cobra.Command {

@@ -16,17 +16,17 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"readgate/internal/api"
-	"readgate/internal/cluster"
+	"readgate/internal/base/cores"
+	"readgate/internal/base/memory"
+	"readgate/internal/cli/credentials"
+	"readgate/internal/cli/enroll"
 	"readgate/internal/consensus"
-	"readgate/internal/cores"
-	"readgate/internal/credentials"
-	"readgate/internal/enroll"
-	"readgate/internal/httpapi"
-	"readgate/internal/memory"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
-	"readgate/internal/operator"
-	"readgate/internal/transport"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 )
 
 // handOverTimeout bounds the wait for a successor, since all nodes may be stopping.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/dashboard"
-	"readgate/internal/httpapi"
-	"readgate/internal/metrics"
-	"readgate/internal/monitor"
 	"readgate/internal/node"
+	"readgate/internal/server/dashboard"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/metrics"
+	"readgate/internal/server/monitor"
 )
 
 // mountMonitoring has the server's requests watched until ctx ends, and serves

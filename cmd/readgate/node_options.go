@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"readgate"
-	"readgate/internal/httpapi"
-	"readgate/internal/logqueue"
+	"readgate/internal/base/logqueue"
 	"readgate/internal/node"
+	"readgate/internal/server/httpapi"
 )
 
 // tuning holds the settings of a node that say nothing of who or where it is. The

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"readgate/internal/local"
+	"readgate/internal/cli/local"
 )
 
 const defaultPeerPort = "7500"

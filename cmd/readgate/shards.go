@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate"
-	"readgate/internal/admin"
-	"readgate/internal/operator"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/operator"
 )
 
 // withClient gives cmd the flags that name a node, and has it call run with a client.

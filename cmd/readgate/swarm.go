@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/check"
-	"readgate/internal/swarm"
+	"readgate/internal/verify/check"
+	"readgate/internal/verify/swarm"
 )
 
 type swarmOptions struct {

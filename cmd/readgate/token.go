@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/access"
-	"readgate/internal/admin"
-	"readgate/internal/httpapi"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/access"
+	"readgate/internal/server/httpapi"
 )
 
 const tokensPath = "/v1/admin/tokens"

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/access"
-	"readgate/internal/httpapi"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/access"
+	"readgate/internal/server/httpapi"
 )
 
 func TestTokenCommands(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/cluster"
-	"readgate/internal/local"
+	"readgate/internal/cli/local"
+	"readgate/internal/core/cluster"
 )
 
 func upCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"readgate/internal/admin"
-	"readgate/internal/operator"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/operator"
 )
 
 func whyCommand() *cobra.Command {

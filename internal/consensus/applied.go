@@ -7,10 +7,10 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
 )
 
 // The log can be cut at a point this often, in log time or in bytes.

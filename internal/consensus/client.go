@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/rpc"
-	"readgate/internal/sequencer"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/rpc"
 )
 
 // Errors of Submit.

@@ -22,13 +22,13 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/placement"
-	"readgate/internal/raftlog"
-	"readgate/internal/rpc"
-	"readgate/internal/watermark"
-	"readgate/internal/wire"
+	"readgate/internal/base/watermark"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/raftlog"
 )
 
 // Timing. An election starts 300 ms after the leader's last word, or at

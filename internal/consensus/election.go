@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
-	"readgate/internal/raftlog"
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/raftlog"
 )
 
 const (

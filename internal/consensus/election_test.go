@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
 )
 
 func must(t *testing.T, err error) {

@@ -11,9 +11,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/rpc"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
 )
 
 // ErrCut means that the log no longer reaches back to the entries asked for.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"testing"
 
-	"readgate/internal/wire/wiretest"
+	"readgate/internal/net/wire/wiretest"
 )
 
 func FuzzMessages(f *testing.F) {

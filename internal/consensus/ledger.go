@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/rpc"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"readgate/internal/cluster"
-	"readgate/internal/raftlog"
-	"readgate/internal/rpc"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/storage/raftlog"
 )
 
 // A member runs Raft in one seat. The peer's goroutine owns it.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/raftlog"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/raftlog"
 )
 
 // An envelope carries a Raft message, and the sender's mark for the receiver to remember.

@@ -5,8 +5,8 @@ import (
 	"hash/crc32"
 	"sync"
 
-	"readgate/internal/event"
-	"readgate/internal/wire"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 // A notebook's memory is one sheet for the node's own ledgers, and then one for each

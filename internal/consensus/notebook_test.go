@@ -3,7 +3,7 @@ package consensus
 import (
 	"testing"
 
-	"readgate/internal/event"
+	"readgate/internal/core/event"
 )
 
 func ledgerOf(first, tickets event.Ticket) event.Ledger {

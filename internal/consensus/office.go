@@ -7,11 +7,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"readgate/internal/cluster"
-	"readgate/internal/event"
-	"readgate/internal/rpc"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
 )
 
 // Ops is operations that are submitted together. Whoever takes it out of the

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"readgate/internal/cluster"
-	"readgate/internal/placement"
-	"readgate/internal/rpc"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/rpc"
 )
 
 // sendPulses reports to the members. A node that has no leader also tries every

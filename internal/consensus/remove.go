@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"readgate/internal/cluster"
-	"readgate/internal/rpc"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
 )
 
 // Errors of Remove.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"readgate/internal/cluster"
-	"readgate/internal/rpc"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 // A RestoreStep ends one of the restrictions that a restored cluster is founded

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
 )
 
 // How a node gets back into Raft.

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
-	"readgate/internal/placement"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
 )
 
 // A steward is the part of the leader's office that looks after the cluster: it

@@ -8,8 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"readgate/internal/cluster"
-	"readgate/internal/raftlog"
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/raftlog"
 )
 
 // reconfigure applies an entry that changes the members. A ConfChangeV2 goes into

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"readgate/internal/cluster"
-	"readgate/internal/pebbledb"
-	"readgate/internal/raftlog"
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/raftlog"
 )
 
 // Three founders' seats, and the one that node 2 takes when it restarts.

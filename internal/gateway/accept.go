@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
-	"readgate/internal/blob"
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/storage/blob"
 )
 
 // Small content and small changes go in the log. The rest is staged as a blob.

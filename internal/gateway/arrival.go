@@ -5,7 +5,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
-	"readgate/internal/sequencer"
+	"readgate/internal/core/sequencer"
 )
 
 // An arrival finds where the order stood when a commit arrived.

@@ -6,7 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
-	"readgate/internal/partition"
+	"readgate/internal/replica"
 )
 
 // A Batch takes many reads through the steps of Read together, so that one
@@ -36,7 +36,7 @@ func (b *Batch) Add(r *Reading, request ReadRequest) bool {
 		return false
 	}
 	if !ok {
-		guess = partition.Head{} // which is true, and does if the sequencer's window has the shard
+		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
 	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	r.shard, r.doc, r.prefetch = shard, doc, prefetch

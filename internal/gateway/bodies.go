@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"readgate"
-	"readgate/internal/delta"
-	"readgate/internal/event"
-	"readgate/internal/partition"
+	"readgate/internal/core/event"
+	"readgate/internal/replica"
+	"readgate/internal/storage/delta"
 )
 
 // A document is one version of a shard. Only asOf ever changes.
@@ -50,20 +50,20 @@ func (d *document) versionOrNone() readgate.Position {
 	return d.Version
 }
 
-func (d *document) head() partition.Head {
-	return partition.Head{Version: d.Version, AsOf: readgate.Position(d.asOf.Load())}
+func (d *document) head() replica.Head {
+	return replica.Head{Version: d.Version, AsOf: readgate.Position(d.asOf.Load())}
 }
 
 // bodies caches the latest version that this node has seen of each shard. A
 // version never changes, so nothing is ever invalidated: a cached one is either
 // the one wanted or a base for the deltas that lead to it.
 type bodies struct {
-	partitions *partition.Store
+	partitions *replica.Store
 	cache      *otter.Cache[readgate.ID, *document]
 	loads      singleflight.Group
 }
 
-func newBodies(partitions *partition.Store, budgetBytes int64) *bodies {
+func newBodies(partitions *replica.Store, budgetBytes int64) *bodies {
 	const overheadBytes = 256
 	return &bodies{partitions: partitions, cache: otter.Must(&otter.Options[readgate.ID, *document]{
 		MaximumWeight: uint64(budgetBytes),
@@ -71,7 +71,7 @@ func newBodies(partitions *partition.Store, budgetBytes int64) *bodies {
 	})}
 }
 
-// version returns a given version of a shard, or partition.ErrGone.
+// version returns a given version of a shard, or replica.ErrGone.
 func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
 	have, done := b.nearest(shard, version)
 	if done {
@@ -82,7 +82,7 @@ func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgat
 	wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over
 	defer giveUp()
 	load := func() (any, error) {
-		return b.load(wanted, have, partition.ContentRequest{Shard: shard, Want: version})
+		return b.load(wanted, have, replica.ContentRequest{Shard: shard, Want: version})
 	}
 	for {
 		select {
@@ -117,7 +117,7 @@ func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *docu
 	if done {
 		return have
 	}
-	parts, err := b.partitions.LocalContent(partition.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version})
+	parts, err := b.partitions.LocalContent(replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version})
 	if err != nil {
 		return nil
 	}
@@ -126,13 +126,13 @@ func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *docu
 }
 
 // load fetches a version and caches it.
-func (b *bodies) load(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
+func (b *bodies) load(ctx context.Context, have *document, request replica.ContentRequest) (*document, error) {
 	doc, err := b.fetch(ctx, have, request)
 	return b.keep(request.Shard, doc), err
 }
 
 // fetch asks a replica for what it takes to make a version from the one at hand, if any, and builds it.
-func (b *bodies) fetch(ctx context.Context, have *document, request partition.ContentRequest) (*document, error) {
+func (b *bodies) fetch(ctx context.Context, have *document, request replica.ContentRequest) (*document, error) {
 	request.Have = have.versionOrNone()
 	parts, err := b.partitions.Content(ctx, request)
 	if err != nil {
@@ -142,7 +142,7 @@ func (b *bodies) fetch(ctx context.Context, have *document, request partition.Co
 }
 
 // build makes a version from its parts.
-func (b *bodies) build(shard readgate.ID, have *document, parts *partition.Content) (_ *document, err error) {
+func (b *bodies) build(shard readgate.ID, have *document, parts *replica.Content) (_ *document, err error) {
 	if have != nil && have.Version == parts.Version {
 		have.confirm(parts.AsOf)
 		return have, nil

@@ -7,9 +7,9 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
-	"readgate/internal/event"
-	"readgate/internal/partition"
-	"readgate/internal/sequencer"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/replica"
 )
 
 // Commit decides a commit. A rejection is an outcome, not an error.
@@ -37,7 +37,7 @@ type commit struct {
 	began        time.Duration
 	arrival      arrival
 
-	view *partition.View
+	view *replica.View
 	// fence is the position whose reads the commit is judged by, once the
 	// sequencer has fixed it. Later rounds cannot bring in later reads.
 	fence    readgate.Position

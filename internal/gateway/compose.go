@@ -8,9 +8,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
-	"readgate/internal/delta"
-	"readgate/internal/event"
-	"readgate/internal/wire"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/delta"
 )
 
 // defaultContentType is that of a shard created without one.

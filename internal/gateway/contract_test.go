@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/transport/memnet"
 )
 
 // TestContract plays each script in testdata on each shape of cluster. Requests go

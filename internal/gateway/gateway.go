@@ -14,18 +14,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
-	"readgate/internal/cluster"
 	"readgate/internal/consensus"
-	"readgate/internal/event"
-	"readgate/internal/partition"
-	"readgate/internal/turns"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/gateway/turns"
+	"readgate/internal/replica"
 )
 
 // Config is what a Gateway needs.
 type Config struct {
 	Directory  *cluster.Directory
 	Sequencer  *consensus.Client
-	Partitions *partition.Store
+	Partitions *replica.Store
 	Turns      *turns.Client
 	// NoTurns leaves the writers of a hot shard to race.
 	NoTurns bool

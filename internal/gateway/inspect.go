@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/partition"
-	"readgate/internal/sequencer"
-	"readgate/internal/session"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
 // Nothing here is recorded as a read, so none of it may be shown to an agent as
@@ -30,12 +30,12 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	return state, nil
 }
 
-func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*partition.View, error) {
+func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
 	at, err := g.barrier(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return g.view(ctx, partition.ViewRequest{Session: session, AtLeast: at}, func() {})
+	return g.view(ctx, replica.ViewRequest{Session: session, AtLeast: at}, func() {})
 }
 
 // Holds reports whether a session is known to have been sent a version of a shard,
@@ -68,7 +68,7 @@ var errVersionGone = &readgate.Refusal{
 // Peek returns a version of a shard, or the current one if version is 0.
 func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error) {
 	doc, err := g.peek(ctx, readgate.ShardID(shard), version)
-	if errors.Is(err, partition.ErrGone) {
+	if errors.Is(err, replica.ErrGone) {
 		err = errVersionGone
 	}
 	if err != nil {
@@ -92,7 +92,7 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 			return nil, err
 		}
 		if version > at {
-			return nil, partition.ErrGone
+			return nil, replica.ErrGone
 		}
 	}
 	return g.bodies.version(ctx, shard, version)

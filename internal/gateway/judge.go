@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/partition"
-	"readgate/internal/sequencer"
-	"readgate/internal/session"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
 // A subject is something that a commit rests on: what its session has read, or
@@ -19,8 +19,8 @@ type subject struct {
 	id            readgate.ID
 	counted       bool // false for a shard that is written without having been read
 	reads         []session.Counted
-	head          partition.Head // the latest that the gateway knows
-	known         bool           // head has been set
+	head          replica.Head // the latest that the gateway knows
+	known         bool         // head has been set
 }
 
 func (s *subject) stale() bool { return s.counted && s.head.Version > s.Version }
@@ -41,7 +41,7 @@ func (c *commit) gather() {
 		if n := len(c.subjects); n == 0 || c.subjects[n-1].Subject != r.Subject {
 			c.subjects = append(c.subjects, subject{
 				Read: r.Read, id: r.ID(), counted: true,
-				head: partition.Head{Version: r.Version, AsOf: r.AsOf}, known: true,
+				head: replica.Head{Version: r.Version, AsOf: r.AsOf}, known: true,
 			})
 		}
 		last := &c.subjects[len(c.subjects)-1]
@@ -143,7 +143,7 @@ func (c *commit) loadBase(ctx context.Context, t *target) error {
 		return nil
 	}
 	base, err := c.bodies.version(ctx, s.id, s.head.Version)
-	if errors.Is(err, partition.ErrGone) {
+	if errors.Is(err, replica.ErrGone) {
 		if err = pause(ctx); err == nil {
 			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)
 		}

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
 )
 
 // op returns the operation that orders a judgement, if all that it rests on holds.

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"readgate"
-	"readgate/internal/event"
+	"readgate/internal/core/event"
 )
 
 // finish answers with a judgement that the sequencer has placed.

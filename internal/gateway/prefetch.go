@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/partition"
+	"readgate/internal/replica"
 )
 
 // A prefetch brings some shards up to date in the cache, with one call to one node,
@@ -13,7 +13,7 @@ import (
 // its version there afterwards fetches it.
 type prefetch struct {
 	source   string
-	requests []partition.ContentRequest
+	requests []replica.ContentRequest
 	have     []*document // for each request
 	done     chan struct{}
 }
@@ -36,7 +36,7 @@ func (b *Batch) prefetch(shard readgate.ID, have *document) *prefetch {
 	if i < 0 {
 		i, b.prefetches = len(b.prefetches), append(b.prefetches, &prefetch{source: source, done: make(chan struct{})})
 	}
-	p, request := b.prefetches[i], partition.ContentRequest{Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone()}
+	p, request := b.prefetches[i], replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone()}
 	if !slices.Contains(p.requests, request) {
 		p.requests, p.have = append(p.requests, request), append(p.have, have)
 	}

@@ -6,11 +6,11 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
-	"readgate/internal/delta"
-	"readgate/internal/event"
-	"readgate/internal/partition"
-	"readgate/internal/sequencer"
-	"readgate/internal/wire"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
+	"readgate/internal/replica"
+	"readgate/internal/storage/delta"
 )
 
 // A Reading is one read on its way to an answer.
@@ -90,7 +90,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	}
 	for !r.AtHand() {
 		if r.resolveDoubt(ctx); r.placed() {
-			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, partition.ErrGone) {
+			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, replica.ErrGone) {
 				r.err = err
 				continue
 			}
@@ -99,7 +99,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 		if r.err != nil {
 			return r.err
 		}
-		var guess partition.Head
+		var guess replica.Head
 		if guess, r.doc, err = r.g.guess(ctx, r.shard, max(r.g.Sequencer.Horizon(), r.result.Position)); err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (r *Reading) resolveDoubt(ctx context.Context) {
 	if !r.doubtful || r.err != nil || r.result.Status != sequencer.Placed {
 		return
 	}
-	view, err := r.g.Partitions.View(ctx, partition.ViewRequest{Session: r.session, AtLeast: r.result.Position})
+	view, err := r.g.Partitions.View(ctx, replica.ViewRequest{Session: r.session, AtLeast: r.result.Position})
 	if r.doubtful, r.err = false, err; err != nil {
 		return
 	}
@@ -145,7 +145,7 @@ func (r *Reading) AtHand() bool {
 }
 
 // record puts a read in the log.
-func (r *Reading) record(ctx context.Context, guess *partition.Head) {
+func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
 	r.note(answer, err)
 }
@@ -172,7 +172,7 @@ type readOp struct {
 
 // of returns the operation, which is good until the next call. A listing has no
 // guess, and an operator's read, with no ticket, leaves no record.
-func (o *readOp) of(r *Reading, guess *partition.Head) *sequencer.Op {
+func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	if o.op = (sequencer.Op{}); guess != nil {
 		o.check = sequencer.Read{Check: sequencer.Check{Subject: r.shard, AsOf: guess.AsOf}, Version: guess.Version}
 		o.op.Read, r.guess = &o.check, guess.Version
@@ -188,7 +188,7 @@ func (o *readOp) of(r *Reading, guess *partition.Head) *sequencer.Op {
 
 // guessHere returns a shard's version as of atLeast or later, if this node knows
 // it, and any version that is cached.
-func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h partition.Head, doc *document, ok bool) {
+func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h replica.Head, doc *document, ok bool) {
 	if doc = g.bodies.cached(shard); doc != nil && doc.head().AsOf >= atLeast {
 		return doc.head(), doc, true
 	}
@@ -197,14 +197,14 @@ func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h par
 }
 
 // guess is guessHere, but asks another node if it has to.
-func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (partition.Head, *document, error) {
+func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (replica.Head, *document, error) {
 	h, doc, ok := g.guessHere(shard, atLeast)
 	if ok {
 		return h, doc, nil
 	}
-	doc, err := g.bodies.load(ctx, doc, partition.ContentRequest{Shard: shard, AtLeast: atLeast})
+	doc, err := g.bodies.load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast})
 	if err != nil {
-		return partition.Head{}, nil, err
+		return replica.Head{}, nil, err
 	}
 	return doc.head(), doc, nil
 }

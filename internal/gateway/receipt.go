@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 )
 
 // A Receipt stands for a recorded read whose answer is still to be written.

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"readgate"
-	"readgate/internal/session"
+	"readgate/internal/core/session"
 )
 
 // A ReadRequest asks for the current version of a shard on a session's behalf.

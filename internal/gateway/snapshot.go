@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
-	"readgate/internal/partition"
+	"readgate/internal/replica"
 )
 
 // snapshotPatience is how long one step of a snapshot may take, so that it rides
@@ -38,7 +38,7 @@ func (g *Gateway) Snapshot(ctx context.Context) (*Snapshot, error) {
 // Measure returns the number and the size of the shards that match.
 func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (shards int, bytes int64, err error) {
 	var mu sync.Mutex
-	err = s.eachEntry(ctx, match, func(_ context.Context, e partition.Entry) error {
+	err = s.eachEntry(ctx, match, func(_ context.Context, e replica.Entry) error {
 		mu.Lock()
 		defer mu.Unlock()
 		shards, bytes = shards+1, bytes+int64(e.Bytes)
@@ -50,10 +50,10 @@ func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (
 // EachShard calls visit on the shards that match, system shards included, from
 // many goroutines.
 func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
-	return s.eachEntry(ctx, match, func(ctx context.Context, e partition.Entry) error {
+	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {
 		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
 			// Not through the cache, which has what agents read.
-			return s.gateway.bodies.fetch(ctx, nil, partition.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
+			return s.gateway.bodies.fetch(ctx, nil, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
 		})
 		if err != nil {
 			return err
@@ -62,9 +62,9 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 	})
 }
 
-func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit func(context.Context, partition.Entry) error) error {
-	return s.eachPage(ctx, func(ctx context.Context, cursor *partition.Cursor) (bool, error) {
-		page, err := patiently(ctx, func(ctx context.Context) (*partition.SnapshotPage, error) {
+func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit func(context.Context, replica.Entry) error) error {
+	return s.eachPage(ctx, func(ctx context.Context, cursor *replica.Cursor) (bool, error) {
+		page, err := patiently(ctx, func(ctx context.Context) (*replica.SnapshotPage, error) {
 			return s.gateway.Partitions.Snapshot(ctx, *cursor, s.Position)
 		})
 		if err != nil {
@@ -83,8 +83,8 @@ func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit
 // EachSpent calls visit on the idempotency keys that had been used, and perhaps
 // on some that were used later, from many goroutines.
 func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, keys []readgate.ID) error) error {
-	return s.eachPage(ctx, func(ctx context.Context, cursor *partition.Cursor) (bool, error) {
-		page, err := patiently(ctx, func(ctx context.Context) (*partition.SpentPage, error) {
+	return s.eachPage(ctx, func(ctx context.Context, cursor *replica.Cursor) (bool, error) {
+		page, err := patiently(ctx, func(ctx context.Context) (*replica.SpentPage, error) {
 			return s.gateway.Partitions.Spent(ctx, *cursor, s.Position)
 		})
 		if err != nil {
@@ -98,13 +98,13 @@ func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, keys
 }
 
 // eachPage calls step for every partition, until it reports that there is no more.
-func (s *Snapshot) eachPage(ctx context.Context, step func(context.Context, *partition.Cursor) (more bool, err error)) error {
+func (s *Snapshot) eachPage(ctx context.Context, step func(context.Context, *replica.Cursor) (more bool, err error)) error {
 	const workers = 16 // few, to leave the node to its agents
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for number := range s.Partitions {
 		group.Go(func() (err error) {
-			cursor := partition.Cursor{Partition: number}
+			cursor := replica.Cursor{Partition: number}
 			for more := true; more && err == nil; {
 				if err = ctx.Err(); err == nil {
 					more, err = step(ctx, &cursor)
@@ -129,7 +129,7 @@ func patiently[T any](ctx context.Context, step func(context.Context) (T, error)
 	defer cancel()
 	for attempt := 1; ; attempt++ {
 		value, err := step(ctx)
-		if !errors.Is(err, partition.ErrGone) {
+		if !errors.Is(err, replica.ErrGone) {
 			return value, refusal(err)
 		}
 		if attempt == attempts {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/event"
-	"readgate/internal/turns"
+	"readgate/internal/core/event"
+	"readgate/internal/gateway/turns"
 )
 
 // maxCommitHold is how long a commit waits for another session's turn to end. It

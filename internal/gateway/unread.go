@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"readgate/internal/event"
-	"readgate/internal/sequencer"
-	"readgate/internal/session"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 )
 
 // unread returns the shards that exist, and that the session would write unseen.

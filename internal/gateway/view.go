@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/partition"
+	"readgate/internal/replica"
 )
 
 // firstLook takes the session's latest reads, unless that was so slow that they
@@ -25,9 +25,9 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	request := partition.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
+	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
 	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
-	if errors.Is(err, partition.ErrGone) && c.fenced {
+	if errors.Is(err, replica.ErrGone) && c.fenced {
 		// The reads at its arrival are no longer known. Judging it by later ones could
 		// accept a stale plan, so its client has to send it again.
 		return errUnavailable
@@ -56,7 +56,7 @@ func (g *Gateway) lasts(p patience) bool {
 }
 
 // view returns a session's reads, once it is known which of them were replaced.
-func (g *Gateway) view(ctx context.Context, request partition.ViewRequest, beforeWaiting func()) (*partition.View, error) {
+func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeWaiting func()) (*replica.View, error) {
 	view, err := g.Partitions.View(ctx, request)
 	for p := g.newPatience(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
 		beforeWaiting()

@@ -8,8 +8,8 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
-	"readgate/internal/rpc"
 )
 
 const batchShards = 40

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/cluster"
-	"readgate/internal/placement"
-	"readgate/internal/transport"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/transport"
 )
 
 // The default budgets.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/cluster"
 	"readgate/internal/consensus"
-	"readgate/internal/partition"
-	"readgate/internal/pebbledb"
-	"readgate/internal/raftlog"
+	"readgate/internal/core/cluster"
+	"readgate/internal/replica"
+	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/raftlog"
 )
 
 // diskFormat is the version of everything in a node's directory. Format 2 added
@@ -72,7 +72,7 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 		return err
 	}
 	consensus.Found(log, id, genesis)
-	return errors.Join(log.Close(), partition.Found(env, id, genesis))
+	return errors.Join(log.Close(), replica.Found(env, id, genesis))
 }
 
 // claim labels a directory that has no label, upgrades one in an older format, and
@@ -179,7 +179,7 @@ func setAside(files vfs.FS, dir string) error {
 	if err = errors.Join(err, files.MkdirAll(aside, 0o700)); err != nil {
 		return err
 	}
-	for _, name := range []string{logDir, partition.DatabaseDir, damageFile, labelFile} {
+	for _, name := range []string{logDir, replica.DatabaseDir, damageFile, labelFile} {
 		if to := files.PathJoin(aside, name); slices.Contains(names, name) {
 			err = errors.Join(err, files.RemoveAll(to), files.Rename(files.PathJoin(dir, name), to))
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"readgate/internal/pebbledb"
+	"readgate/internal/storage/pebbledb"
 )
 
 // diskWithOldLog returns a disk that has one node's log in format 2.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
-	"readgate/internal/transport"
-	"readgate/internal/transport/memnet"
 )
 
 // A stage is a cluster, a script that plays on it, and a network that can lose

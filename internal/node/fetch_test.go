@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"readgate/internal/consensus"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
-	"readgate/internal/transport"
 )
 
 // Rule 6 when the gateway of a fetch can no longer say how it ended.

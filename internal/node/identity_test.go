@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
-	"readgate/internal/transport"
 )
 
 func TestASecondHostWithALiveNodesIDDisturbsNobody(t *testing.T) {

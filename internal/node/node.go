@@ -12,14 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/cluster"
 	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
-	"readgate/internal/partition"
-	"readgate/internal/pebbledb"
-	"readgate/internal/raftlog"
-	"readgate/internal/rpc"
-	"readgate/internal/turns"
+	"readgate/internal/gateway/turns"
+	"readgate/internal/net/rpc"
+	"readgate/internal/replica"
+	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/raftlog"
 )
 
 // A Node is a running gateway, its share of the partitions and, if the map says
@@ -32,7 +32,7 @@ type Node struct {
 	endpoint  *rpc.Endpoint
 	peer      *consensus.Peer
 	sequencer *consensus.Client
-	store     *partition.Store
+	store     *replica.Store
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
 	surveys   surveys
@@ -111,9 +111,9 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, notebook)
-	n.store, err = partition.Open(partition.Config{
+	n.store, err = replica.Open(replica.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
-		Budgets: partition.Budgets{
+		Budgets: replica.Budgets{
 			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
 			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes, KeyRetention: cfg.KeyRetention,
 			CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,

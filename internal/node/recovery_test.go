@@ -10,10 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
-	"readgate/internal/transport"
 )
 
 // These show that one node's catching up does not hold up the agents of the others.

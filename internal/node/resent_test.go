@@ -7,7 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
-	"readgate/internal/rpc"
+	"readgate/internal/net/rpc"
 )
 
 func TestHeadRecordedTwiceAnswersItsFirstRecord(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/transport/memnet"
 )
 
 // A restarted node changes seats in several steps. Its disk is sound, so at none of

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
 )
 
 // hedge is the least that a query waits for a replica before it asks another.

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
-	"readgate/internal/placement"
-	"readgate/internal/transport/memnet"
 )
 
 func TestCloseGivesUpOnAFullDisk(t *testing.T) {

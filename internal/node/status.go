@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
 )
 
 // Status is the cluster as one node knows it.

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/cluster"
-	"readgate/internal/rpc"
-	"readgate/internal/wire"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 // A survey is a question that one node's monitor puts to another's. The node

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
 )
 
 func TestPausedGatewayDropsOldKeylessCommit(t *testing.T) {

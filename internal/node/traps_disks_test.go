@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/pebbledb"
-	"readgate/internal/rpc"
+	"readgate/internal/storage/pebbledb"
 )
 
 func (s *stage) copyOfDisk(node int) *vfs.MemFS { return s.Disks[node].CrashClone(vfs.CrashCloneCfg{}) }

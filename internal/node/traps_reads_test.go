@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
 )
 
 // Each test in the traps files is a way in which a gateway like this one can break

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
 )
 
 func TestReadsOfAllNodesShareRoundsOfRaft(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/rpc"
-	"readgate/internal/transport"
 )
 
 // swapCut lets the swap of seats reach one peer, and loses all that follows it.

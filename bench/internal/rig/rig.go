@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"readgate/internal/swarm"
+	"readgate/internal/verify/swarm"
 )
 
 const (

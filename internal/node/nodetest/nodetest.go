@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate/internal/cluster"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
-	"readgate/internal/placement"
-	"readgate/internal/transport/memnet"
 )
 
 // Options describes a cluster. The zero value is one node.

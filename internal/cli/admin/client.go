@@ -1,0 +1,111 @@
+// Package admin is the HTTP client that the operator's commands share.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"readgate/internal/server/api"
+)
+
+// A Client talks to one node. A refusal comes back as an *api.Problem.
+type Client struct {
+	base  string
+	token string
+	http  *http.Client
+}
+
+// New returns a client for the node at baseURL. The token may be empty, and so
+// may caFile, the PEM file of the authority behind the node's certificate.
+func New(baseURL, token, caFile string) (*Client, error) {
+	if u, err := url.Parse(baseURL); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, errors.New("the node's URL must look like http://host:port or https://host:port")
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 256 // for commands that work in parallel
+	transport.ResponseHeaderTimeout = 2 * time.Minute
+	if caFile != "" {
+		pem, err := os.ReadFile(caFile)
+		if err != nil {
+			return nil, err
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
+		}
+	}
+	return &Client{base: strings.TrimRight(baseURL, "/"), token: strings.TrimSpace(token), http: &http.Client{Transport: transport}}, nil
+}
+
+// Close ends the client's idle connections, for which a node that stops would wait.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Call sends in as JSON and decodes the answer into out. Either may be nil.
+func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
+	var body bytes.Buffer
+	if in != nil {
+		if err := json.NewEncoder(&body).Encode(in); err != nil {
+			return err
+		}
+	}
+	resp, err := c.Open(ctx, method, path, nil, &body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if out == nil {
+		_, err = io.Copy(io.Discard, resp.Body)
+		return err
+	}
+	return json.NewDecoder(resp.Body).Decode(out)
+}
+
+// Open sends a request and returns its answer, if that is a success. The path
+// is percent-encoded, and may have a query. The caller closes the body.
+func (c *Client) Open(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
+	if err != nil {
+		return nil, withoutURL(err)
+	}
+	if header != nil {
+		req.Header = header.Clone()
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s: %w", req.URL.Host, withoutURL(err))
+	}
+	if resp.StatusCode < http.StatusBadRequest {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	problem := new(api.Problem)
+	if err := json.NewDecoder(resp.Body).Decode(problem); err != nil || problem.Code == "" {
+		return nil, fmt.Errorf("%s answered %s", req.URL.Host, resp.Status)
+	}
+	return nil, problem
+}
+
+// withoutURL keeps a token in the base URL out of error messages.
+func withoutURL(err error) error {
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		return e.Err
+	}
+	return err
+}
+
+// ShardPath returns route followed by a shard's name, percent-encoded.
+func ShardPath(route, shard string) string { return route + (&url.URL{Path: shard}).EscapedPath() }

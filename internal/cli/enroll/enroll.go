@@ -1,0 +1,106 @@
+// Package enroll prepares a host to run a node of a cluster that spans hosts.
+//
+// It owns the layout of a node's home directory and the cluster's Secret. It never
+// overwrites a home that is complete, and keeps the node's identity apart from its
+// data, so that the data can be lost without it.
+package enroll
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/BurntSushi/toml"
+	"github.com/google/renameio/v2"
+
+	"readgate/internal/cli/credentials"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/access"
+)
+
+const secretVersion = 1
+
+// A Secret is all that a new host needs to join a cluster. Whoever has it can add
+// nodes and act as an admin. No running node needs it.
+type Secret struct {
+	Version    int    `json:"version"`
+	Authority  string `json:"authority"` // PEM
+	AdminToken string `json:"admin_token"`
+	// Seeds are where the cluster's first nodes were.
+	Seeds []string `json:"seeds"`
+}
+
+// NewSecret returns the secret of a new cluster, whose first node is at seed.
+func NewSecret(clusterID, seed string) (*Secret, error) {
+	authority, err := credentials.NewAuthority(clusterID)
+	return &Secret{secretVersion, string(authority), access.SecretPrefix + rand.Text(), []string{seed}}, err
+}
+
+// ParseSecret reads what SaveSecret wrote.
+func ParseSecret(data []byte) (*Secret, error) {
+	var s Secret
+	if err := json.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("not a cluster's secret: %w", err)
+	}
+	if s.Version != secretVersion {
+		return nil, fmt.Errorf("not a cluster's secret of version %d", secretVersion)
+	}
+	return &s, nil
+}
+
+// A Home is the directory that holds everything of one node.
+type Home struct {
+	Dir, Config, Identity, AdminToken, Secret, Seeds, Data string // absolute paths
+}
+
+// NewHome makes dir ready to be a home. It fails if it is one already.
+func NewHome(dir string) (*Home, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	in := func(name string) string { return filepath.Join(dir, name) }
+	h := &Home{dir, in("node.toml"), in("node.pem"), in("admin.token"), in("cluster.secret"), in("seeds"), in("data")}
+	if _, err := os.Stat(h.Config); err == nil {
+		return nil, fmt.Errorf("%s has a node already: run it with readgate node --config %s", dir, h.Config)
+	}
+	return h, os.MkdirAll(dir, 0o700)
+}
+
+// SaveSecret writes the cluster's secret, for the operator to take to other hosts.
+func (h *Home) SaveSecret(s *Secret) error {
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writePrivate(h.Secret, append(text, '\n'))
+}
+
+// SaveCredentials writes a new identity for the node, and the admin token.
+func (h *Home) SaveCredentials(s *Secret, id cluster.NodeID) error {
+	authority, err := credentials.ParseAuthority([]byte(s.Authority))
+	if err != nil {
+		return err
+	}
+	identity, err := authority.Issue(id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writePrivate(h.Identity, identity), writePrivate(h.AdminToken, []byte(s.AdminToken+"\n")))
+}
+
+// SaveConfig writes the node's settings, which completes the home.
+func (h *Home) SaveConfig(settings map[string]any) error {
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return writePrivate(h.Config, append([]byte("# Each key is a flag of readgate node.\n"), text...))
+}
+
+func writePrivate(path string, data []byte) error {
+	return renameio.WriteFile(path, data, 0o600, renameio.IgnoreUmask())
+}

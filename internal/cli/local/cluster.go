@@ -1,0 +1,205 @@
+// Package local runs a whole cluster on one machine, one process for each node.
+//
+// It owns a directory with each node's data and log, cluster.json, and a record
+// of the cluster's identity. That record lies outside the nodes' directories, so
+// a cluster is founded once: a node whose directory is empty has lost its data,
+// and rejoins.
+package local
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
+	"readgate/internal/cli/credentials"
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/pebbledb"
+)
+
+// The defaults for a Shape, and its limit.
+const (
+	DefaultNodes    = 3
+	DefaultReplicas = 3
+	DefaultPort     = 7400
+	// MaxNodes is the number of ports below the first peer port.
+	MaxNodes = peerPortOffset
+)
+
+const (
+	peerPortOffset = 100
+	recordVersion  = 1
+	recordFile     = "up.json"
+	clusterFile    = "cluster.json"
+	lockFile       = "up.lock"
+)
+
+// A Shape is the size and place of a cluster. A zero field stands for what the
+// directory's cluster has, or else for the default.
+type Shape struct {
+	Nodes    int `json:"nodes"`
+	Replicas int `json:"replicas"`
+	Port     int `json:"port"`
+}
+
+type record struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	Shape
+	// Founded is set once every first node's directory has been made. Before
+	// that no node has run, so the directories hold nothing of value.
+	Founded bool `json:"founded"`
+}
+
+// A Cluster is the directory of a local cluster, locked until Close.
+type Cluster struct {
+	ID  string
+	Dir string // absolute
+	Shape
+	Nodes []Node
+	// Env is the nodes' environment, or nil for this process's.
+	Env []string
+
+	// hadNodes is the number of nodes before Open: 0 for a new cluster.
+	hadNodes int
+	lock     io.Closer
+}
+
+// A Node is one node's entry in cluster.json.
+type Node struct {
+	ID      cluster.NodeID `json:"id"`
+	Address string         `json:"address"`
+	URL     string         `json:"url"`
+	PID     int            `json:"pid"`
+	Dir     string         `json:"dir"`
+	Log     string         `json:"log"`
+	Command []string       `json:"command"`
+	// Listen is the host and port of URL.
+	Listen string `json:"-"`
+}
+
+// Open returns the cluster in dir, grown to want.Nodes if it has fewer. If there
+// is none, it makes one and calls found to fill its nodes' directories.
+func Open(dir string, want Shape, found func(*Cluster) error) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s: is another readgate up running there? (%w)", dir, err)
+	}
+	c := &Cluster{Dir: dir, lock: lock}
+	if err := c.open(want, found); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close unlocks the directory.
+func (c *Cluster) Close() error { return c.lock.Close() }
+
+func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
+	old, err := c.readRecord()
+	if err != nil {
+		return err
+	}
+	if !old.Founded {
+		old.ClusterID, old.Shape = credentials.NewClusterID(), Shape{}
+	}
+	c.ID, c.hadNodes = old.ClusterID, old.Nodes
+	if c.Shape, err = want.resolve(old.Shape); err != nil {
+		return err
+	}
+	for i := range c.Shape.Nodes {
+		name, listen := filepath.Join(c.Dir, "node"+strconv.Itoa(i)), loopback(c.Port+i)
+		c.Nodes = append(c.Nodes, Node{
+			ID: cluster.NodeID(i), Address: loopback(c.Port + peerPortOffset + i),
+			Listen: listen, URL: "http://" + listen, Dir: name, Log: name + ".log",
+		})
+	}
+	if !old.Founded {
+		if err := c.found(found, old.Version != 0); err != nil {
+			return err
+		}
+	}
+	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true})
+}
+
+// found makes the nodes' directories. An attempt that was cut short may have left some.
+func (c *Cluster) found(fill func(*Cluster) error, attempted bool) error {
+	for _, n := range c.Nodes {
+		if attempted {
+			if err := os.RemoveAll(n.Dir); err != nil {
+				return err
+			}
+		} else if entries, _ := os.ReadDir(n.Dir); len(entries) > 0 {
+			return fmt.Errorf("%s is not empty, but there is no %s to say which cluster it is of: choose another directory", n.Dir, recordFile)
+		}
+	}
+	if err := c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, false}); err != nil {
+		return err
+	}
+	return fill(c)
+}
+
+// resolve fills in the zero fields of s from have, which is zero for a new cluster.
+func (s Shape) resolve(have Shape) (Shape, error) {
+	s.Nodes = cmp.Or(s.Nodes, have.Nodes, max(DefaultNodes, s.Replicas))
+	s.Replicas = cmp.Or(s.Replicas, have.Replicas, min(DefaultReplicas, s.Nodes))
+	s.Port = cmp.Or(s.Port, have.Port, DefaultPort)
+	switch {
+	case s.Nodes < 1 || s.Nodes > MaxNodes:
+		return s, fmt.Errorf("a local cluster has 1 to %d nodes, not %d", MaxNodes, s.Nodes)
+	case s.Replicas < 1 || s.Replicas > s.Nodes:
+		return s, fmt.Errorf("%d nodes cannot hold %d replicas", s.Nodes, s.Replicas)
+	case s.Port < 1 || s.Port+peerPortOffset+s.Nodes > 1<<16:
+		return s, fmt.Errorf("port %d leaves no room for the nodes, which also use ports %d higher", s.Port, peerPortOffset)
+	case have != Shape{} && (s.Nodes < have.Nodes || s.Replicas != have.Replicas):
+		return s, fmt.Errorf("the cluster in this directory has --nodes %d --replicas %d, and can only gain nodes: use those, or another directory",
+			have.Nodes, have.Replicas)
+	}
+	return s, nil
+}
+
+func (c *Cluster) readRecord() (r record, err error) {
+	path := filepath.Join(c.Dir, recordFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	if err := json.Unmarshal(text, &r); err != nil {
+		return r, fmt.Errorf("%s: %w", path, err)
+	}
+	if r.Version != recordVersion {
+		return r, fmt.Errorf("%s has version %d, and this program reads version %d", path, r.Version, recordVersion)
+	}
+	return r, nil
+}
+
+// writeJSON replaces a file atomically and durably.
+func (c *Cluster) writeJSON(name string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(c.Dir, name), append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	return pebbledb.SyncDir(vfs.Default, c.Dir)
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

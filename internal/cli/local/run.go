@@ -1,0 +1,172 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/core/cluster"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+	nagInterval  = 10 * time.Second
+	// stopTimeout is how long a node has between SIGTERM and SIGKILL.
+	stopTimeout = 8 * time.Second
+)
+
+// checkPorts fails if any port is taken. Otherwise whatever has it could answer
+// in place of a node that is asked whether it is ready.
+func (c *Cluster) checkPorts() error {
+	for _, n := range c.Nodes {
+		for _, address := range []string{n.Listen, n.Address} {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("node %d cannot have its port: %w", n.ID, err)
+			}
+			_ = listener.Close()
+		}
+	}
+	return nil
+}
+
+// An exit is the end of a node's process.
+type exit struct {
+	node  *Node
+	state *os.ProcessState
+}
+
+func (e exit) Error() string {
+	return fmt.Sprintf("node %d has stopped (%v); its log is %s", e.node.ID, e.state, e.node.Log)
+}
+
+// Run starts each node's Command, writes cluster.json once they are ready, and
+// stops them when ctx ends. It restarts none. It tells out what happens.
+func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
+	if err := c.checkPorts(); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(c.Dir, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+
+	exits := make(chan exit, len(c.Nodes))
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		process, err := n.start(ctx, c.Env)
+		if err != nil {
+			return fmt.Errorf("cannot start node %d: %w", n.ID, err)
+		}
+		running.Go(func() {
+			_ = process.Wait() // its state says the same
+			exits <- exit{n, process.ProcessState}
+		})
+	}
+	if err := c.awaitReady(ctx, exits, out); err != nil || ctx.Err() != nil {
+		return err
+	}
+	if err := c.writeJSON(clusterFile, map[string]any{"nodes": c.Nodes}); err != nil {
+		return err
+	}
+	for _, n := range c.Nodes {
+		fmt.Fprintf(out, "node %d  %s\n", n.ID, n.URL)
+	}
+	fmt.Fprintf(out, "replicas  %d, of which %d may fail\n", c.Replicas, (c.Replicas-1)/2)
+	fmt.Fprintf(out, "dashboard  %s/dashboard\n", c.Nodes[0].URL)
+	fmt.Fprintf(out, "Ready. Data, logs and %s are in %s. Ctrl-C stops the cluster.\n", clusterFile, c.Dir)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case e := <-exits:
+			if ctx.Err() == nil {
+				fmt.Fprintln(out, e)
+			}
+		}
+	}
+}
+
+// start runs the node until ctx ends. It stays in our process group, so that
+// whatever kills the group leaves no node behind.
+func (n *Node) start(ctx context.Context, env []string) (*exec.Cmd, error) {
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	process := exec.CommandContext(ctx, n.Command[0], n.Command[1:]...)
+	process.Env, process.Stdout, process.Stderr, process.WaitDelay = env, log, log, stopTimeout
+	process.Cancel = func() error {
+		_ = process.Process.Signal(syscall.SIGCONT) // in case it was paused
+		return process.Process.Signal(syscall.SIGTERM)
+	}
+	if err := process.Start(); err != nil {
+		return nil, err
+	}
+	n.PID = process.Process.Pid
+	return process, nil
+}
+
+// awaitReady returns when every node is ready, or ctx ends. A cluster that has run
+// before comes back without a node that cannot start, as it went on without one
+// that died.
+func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writer) error {
+	clients := make([]*admin.Client, len(c.Nodes))
+	for i, n := range c.Nodes {
+		var err error
+		if clients[i], err = admin.New(n.URL, "", ""); err != nil {
+			return err
+		}
+		defer clients[i].Close()
+	}
+	waiting, alive := slices.Clone(c.Nodes), len(c.Nodes)
+	for nag := time.Tick(nagInterval); len(waiting) > 0; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case e := <-exits:
+			if ctx.Err() != nil {
+				return nil
+			}
+			if alive--; c.hadNodes == 0 || alive <= c.Replicas/2 {
+				return e
+			}
+			fmt.Fprintln(out, e)
+			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return n.ID == e.node.ID })
+		case <-nag:
+			fmt.Fprintf(out, "Waiting for %d of %d nodes to be ready; see %s\n", len(waiting), len(c.Nodes), waiting[0].Log)
+		case <-time.After(pollInterval):
+			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return c.settled(ctx, clients[n.ID], n.ID) })
+		}
+	}
+	return nil
+}
+
+// settled reports whether a node is ready, or never will be since it was removed.
+func (c *Cluster) settled(ctx context.Context, client *admin.Client, id cluster.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if client.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil {
+		return true
+	}
+	var status struct{ Nodes []Node }
+	return int(id) < c.hadNodes && client.Call(ctx, http.MethodGet, "/v1/cluster", nil, &status) == nil &&
+		len(status.Nodes) > 0 && !slices.ContainsFunc(status.Nodes, func(n Node) bool { return n.ID == id })
+}

@@ -1,0 +1,193 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
+	"readgate/internal/storage/pebbledb"
+)
+
+// A backup file is an archive, compressed with Zstandard.
+
+// Contents is what a backup was found to hold.
+type Contents struct {
+	archive.Header
+	Keys int
+}
+
+// Backup writes the cluster, as it stood at one position, to a file. If it fails,
+// any file of that name stays as it was.
+func Backup(ctx context.Context, client *admin.Client, file string, progress Progress) (Contents, error) {
+	if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {
+		return Contents{}, fmt.Errorf("%s is not a regular file: name a file for the backup", file)
+	}
+	dir := filepath.Dir(file)
+	pending, err := renameio.NewPendingFile(file, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
+	if err != nil {
+		return Contents{}, err
+	}
+	defer func() { _ = pending.Cleanup() }()
+	answer, err := client.Open(ctx, http.MethodGet, operator.BackupPath, nil, nil)
+	if err != nil {
+		return Contents{}, err
+	}
+	defer answer.Body.Close()
+	packed, err := zstd.NewWriter(pending, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(4))
+	if err != nil {
+		return Contents{}, err
+	}
+	contents, err := verify(ctx, io.TeeReader(answer.Body, packed), "Backing up", progress)
+	if err = cmp.Or(err, packed.Close()); err != nil {
+		return Contents{}, err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return Contents{}, err
+	}
+	return contents, pebbledb.SyncDir(vfs.Default, dir)
+}
+
+// verify reads an archive to its end, and checks that it has what its header says.
+func verify(ctx context.Context, from io.Reader, stage string, progress Progress) (Contents, error) {
+	in, err := archive.NewReader(from)
+	if err != nil {
+		return Contents{}, err
+	}
+	progress.Begin(stage, in.Header.Shards, in.Header.Bytes)
+	contents, seen := Contents{Header: in.Header}, new(batch)
+	err = in.Each(func(record archive.Record) error {
+		shards, bytes := measure(record)
+		seen.shards, seen.bytes = seen.shards+shards, seen.bytes+bytes
+		if keys, ok := record.(*archive.Keys); ok {
+			contents.Keys += len(keys.Keys)
+		}
+		progress.Add(shards, bytes)
+		return ctx.Err()
+	})
+	if err == nil && (seen.shards != contents.Shards || seen.bytes != contents.Bytes) {
+		err = fmt.Errorf("%w: it has %d of %d shards", archive.ErrDamaged, seen.shards, contents.Shards)
+	}
+	return contents, err
+}
+
+// measure returns what a record adds to its header's counts.
+func measure(record archive.Record) (shards int, bytes int64) {
+	if shard, ok := record.(*archive.Shard); ok && !readgate.IsSystemShard(shard.Name) {
+		return 1, int64(len(shard.Content))
+	}
+	return 0, 0
+}
+
+// unzip calls read with the archive in a backup file.
+func unzip(file string, read func(io.Reader) error) error {
+	f, err := os.Open(file)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	in, err := zstd.NewReader(f)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	return read(in)
+}
+
+func unreadable(file string, err error) error {
+	if errors.Is(err, zstd.ErrMagicMismatch) {
+		err = archive.ErrFormat
+	}
+	if err != nil {
+		err = fmt.Errorf("cannot use %s as a backup: %w", file, err)
+	}
+	return err
+}
+
+// ReadHeader returns the header of a backup file, without checking the rest.
+func ReadHeader(file string) (header archive.Header, err error) {
+	err = unzip(file, func(from io.Reader) error {
+		in, err := archive.NewReader(from)
+		if err != nil {
+			return err
+		}
+		if header = in.Header; header.ID == 0 {
+			return errors.New("it is an export")
+		}
+		return nil
+	})
+	return header, unreadable(file, err)
+}
+
+// Verify reads all of a backup file.
+func Verify(ctx context.Context, file string, progress Progress) (contents Contents, err error) {
+	err = unzip(file, func(from io.Reader) (err error) {
+		contents, err = verify(ctx, from, "Verifying", progress)
+		return err
+	})
+	return contents, unreadable(file, err)
+}
+
+// Restore loads a backup file into the cluster that was founded for it, and then
+// opens that to agents. A cluster that has part of a backup stays closed.
+func Restore(ctx context.Context, client *admin.Client, file string, progress Progress) (contents Contents, err error) {
+	if contents.Header, err = ReadHeader(file); err != nil {
+		return contents, err
+	}
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	next, size := new(batch), 0
+	flush := func() {
+		b := next
+		next, size = new(batch), 0
+		group.Go(func() error {
+			_, err := b.send(running, client, operator.RestorePath, contents.Header)
+			if err == nil {
+				progress.Add(b.shards, b.bytes)
+			}
+			return err
+		})
+	}
+	progress.Begin("Restoring", contents.Shards, contents.Bytes)
+	err = unzip(file, func(from io.Reader) error {
+		in, err := archive.NewReader(from)
+		if err != nil {
+			return err
+		}
+		return in.Each(func(record archive.Record) error {
+			shards, bytes := measure(record)
+			next.records, next.shards, next.bytes = append(next.records, record), next.shards+shards, next.bytes+bytes
+			switch r := record.(type) {
+			case *archive.Shard:
+				size += len(r.Content)
+			case *archive.Keys:
+				size, contents.Keys = size+len(r.Keys)*len(readgate.ID{}), contents.Keys+len(r.Keys)
+			}
+			if size >= batchBytes || len(next.records) == batchShards {
+				flush()
+			}
+			return running.Err()
+		})
+	})
+	if err == nil {
+		flush()
+	}
+	if err = cmp.Or(group.Wait(), ctx.Err(), unreadable(file, err)); err != nil {
+		return contents, err
+	}
+	_, err = new(batch).send(ctx, client, operator.OpenPath, contents.Header)
+	return contents, err
+}

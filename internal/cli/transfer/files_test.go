@@ -1,0 +1,135 @@
+package transfer_test
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"readgate"
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/transfer"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/archive"
+)
+
+func writeTree(t *testing.T, dir string, files map[string]string) {
+	t.Helper()
+	for name, content := range files {
+		must(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644))
+	}
+}
+
+func readTree(t *testing.T, dir string) map[string]string {
+	t.Helper()
+	files := map[string]string{}
+	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(filepath.Join(dir, name))
+		files[name] = string(content)
+		return err
+	}))
+	return files
+}
+
+func (s *site) importDir(dir, prefix string) (written int) {
+	s.t.Helper()
+	tree, err := transfer.Scan(s.t.Context(), dir, prefix, nil)
+	must(s.t, err)
+	written, err = tree.Import(s.t.Context(), s.admin, quiet{})
+	must(s.t, err)
+	return written
+}
+
+func TestADirectoryComesBackByteForByte(t *testing.T) {
+	s, from, to := newSite(t, nodetest.Options{}), t.TempDir(), t.TempDir()
+	files := map[string]string{
+		"plan.md": "# Plan\r\n", "empty": "", "logo.png": "\x89PNG\x00\xff", "a b/%2F?#+é\n\\..": "odd", "-/...": "\xef\xbb\xbf",
+		"largest": strings.Repeat("x", readgate.MaxShardBytes),
+	}
+	for i := range 2500 { // several batches, and several pages of each partition
+		files[fmt.Sprintf("many/%d/%d", i%7, i)] = fmt.Sprint(i)
+	}
+	writeTree(t, from, files)
+	equal(t, "written", s.importDir(from, "in/"), len(files))
+	equal(t, "type", s.want("", "a", "GET", "in/logo.png", "").contentType, "image/png")
+	s.want("", "a", "PUT", "outside", "")
+
+	_, skips, err := transfer.Export(t.Context(), s.admin, to, "in/", quiet{})
+	must(t, err)
+	equal(t, "skips", len(skips), 0)
+	equal(t, "the same files", maps.Equal(readTree(t, to), files), true)
+	if _, _, err := transfer.Export(t.Context(), s.admin, to, "", quiet{}); err == nil {
+		t.Error("exported into a directory that has files")
+	}
+}
+
+func TestImportMakesStaleOnlyWhatItChanges(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	s.want("", "author", "PUT", "same", "1", "Content-Type: text/csv")
+	s.want("", "author", "PUT", "changed", "1", "Content-Type: text/csv")
+	s.want("", "ann", "GET", "same", "")
+	s.want("", "bob", "GET", "changed", "")
+	s.want("", "cy", "GET", "/v1/shards?prefix=new/", "")
+	writeTree(t, dir, map[string]string{"same": "1", "changed": "2", "new/one": "3"})
+	equal(t, "written", s.importDir(dir, ""), 2)
+	equal(t, "written again", s.importDir(dir, ""), 0)
+
+	s.want("", "ann", "PUT", "x", "")
+	equal(t, "by", decode[api.Problem](t, s.want(api.StaleRead, "bob", "PUT", "y", "")).Stale[0].By, "(import)")
+	s.want(api.StaleRead, "cy", "PUT", "z", "")
+	equal(t, "type", s.want("", "ann", "GET", "changed", "").contentType, "text/csv")
+}
+
+func TestScanNamesWhatCannotBeAShard(t *testing.T) {
+	dir, long := t.TempDir(), strings.Repeat(strings.Repeat("n", 200)+"/", 3)+"f"
+	writeTree(t, dir, map[string]string{"fine": "", ".git/config": "", long: "", "big": strings.Repeat("x", readgate.MaxShardBytes+1)})
+	must(t, os.Symlink("fine", filepath.Join(dir, "link")))
+	tree, err := transfer.Scan(t.Context(), dir, "", []string{".g*"})
+	must(t, err)
+	equal(t, "shards and skips", fmt.Sprint(tree.Shards, len(tree.Skips)), "1 3")
+	if _, err := transfer.Scan(t.Context(), dir, "", []string{".git/"}); err == nil {
+		t.Error("took a pattern that can match nothing")
+	}
+	if _, err := transfer.Scan(t.Context(), filepath.Join(dir, "absent"), "", nil); err == nil {
+		t.Error("scanned a directory that is not there")
+	}
+}
+
+func TestExportNamesWhatCannotBeAFile(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	for _, name := range []string{"fine", "a", "a/b", "nul\x00", strings.Repeat("n", 300)} {
+		s.want("", "a", "PUT", name, "text")
+	}
+	_, skips, err := transfer.Export(t.Context(), s.admin, dir, "", quiet{})
+	must(t, err)
+	equal(t, "files and skips", fmt.Sprint(len(readTree(t, dir)), len(skips)), "2 3")
+}
+
+func TestNoNameLeadsOutOfAnExport(t *testing.T) {
+	parent := t.TempDir()
+	for _, name := range []string{"../escaped", "a/../../escaped", filepath.Join(parent, "escaped")} {
+		var file bytes.Buffer
+		out := archive.NewWriter(&file, archive.Header{})
+		must(t, out.Write(&archive.Shard{Name: name}))
+		must(t, out.End(nil))
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(file.Bytes()) }))
+		client, err := admin.New(node.URL, "", "")
+		must(t, err)
+		_, _, err = transfer.Export(t.Context(), client, filepath.Join(parent, "export"), "", quiet{})
+		node.Close()
+		if files := readTree(t, parent); err == nil || len(files) > 0 {
+			t.Errorf("%q: error %v, files %v", name, err, files)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"mime"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
+)
+
+// A Skip is a file that cannot be a shard, or a shard that cannot be a file.
+type Skip struct{ Name, Reason string }
+
+// A Tree is the files of a directory, as they would be imported.
+type Tree struct {
+	Shards int
+	Bytes  int64
+	Skips  []Skip
+
+	dir, prefix string
+	files       []file
+}
+
+type file struct {
+	name  string // from the top of the tree, with slashes
+	bytes int64
+}
+
+// Scan lists the files under dir, which are to be shards under prefix. It leaves
+// out files and directories whose last name matches one of the patterns.
+func Scan(ctx context.Context, dir, prefix string, exclude []string) (*Tree, error) {
+	for _, pattern := range exclude {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return nil, fmt.Errorf("%q: %w", pattern, err)
+		}
+		if strings.Contains(pattern, "/") {
+			return nil, fmt.Errorf("%q would exclude nothing: a pattern matches the last name in a path, so give it without a slash", pattern)
+		}
+	}
+	t := &Tree{dir: dir, prefix: prefix}
+	return t, t.scan(ctx, "", exclude)
+}
+
+// scan walks by hand, since io/fs cannot name what is not UTF-8.
+func (t *Tree) scan(ctx context.Context, folder string, exclude []string) error {
+	entries, err := os.ReadDir(filepath.Join(t.dir, folder))
+	for _, entry := range entries {
+		excluded := slices.ContainsFunc(exclude, func(pattern string) bool {
+			matched, _ := path.Match(pattern, entry.Name()) // Scan has checked it
+			return matched
+		})
+		switch {
+		case err != nil || ctx.Err() != nil:
+			return cmp.Or(err, ctx.Err())
+		case excluded:
+		case entry.IsDir():
+			err = t.scan(ctx, folder+entry.Name()+"/", exclude)
+		default:
+			err = t.add(folder+entry.Name(), entry)
+		}
+	}
+	return err
+}
+
+func (t *Tree) add(name string, entry fs.DirEntry) error {
+	info, err := entry.Info()
+	switch {
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		t.Skips = append(t.Skips, Skip{name, "it is a link or a special file"})
+	case !readgate.ValidShard(t.prefix + name):
+		t.Skips = append(t.Skips, Skip{name, fmt.Sprintf("a shard's name is at most %d bytes of UTF-8", readgate.MaxNameBytes)})
+	case info.Size() > readgate.MaxShardBytes:
+		t.Skips = append(t.Skips, Skip{name, fmt.Sprintf("a shard is at most %d MiB", readgate.MaxShardBytes>>20)})
+	default:
+		t.files, t.Shards, t.Bytes = append(t.files, file{name, info.Size()}), t.Shards+1, t.Bytes+info.Size()
+	}
+	return nil
+}
+
+// Import makes each file a shard, and returns how many were new or different.
+func (t *Tree) Import(ctx context.Context, client *admin.Client, progress Progress) (written int, err error) {
+	root, err := os.OpenRoot(t.dir)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+	progress.Begin("Importing", t.Shards, t.Bytes)
+	var total atomic.Int64
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for rest := t.files; len(rest) > 0 && running.Err() == nil; {
+		files := rest[:batchLength(rest)]
+		rest = rest[len(files):]
+		group.Go(func() error {
+			b, err := t.read(root, files)
+			if err != nil {
+				return err
+			}
+			written, err := b.send(running, client, operator.ImportPath, archive.Header{})
+			if err == nil {
+				total.Add(int64(written))
+				progress.Add(b.shards, b.bytes)
+			}
+			return err
+		})
+	}
+	err = cmp.Or(group.Wait(), ctx.Err())
+	return int(total.Load()), err
+}
+
+func batchLength(files []file) (n int) {
+	for size := int64(0); n < min(len(files), batchShards) && size < batchBytes; n++ {
+		size += files[n].bytes
+	}
+	return n
+}
+
+func (t *Tree) read(root *os.Root, files []file) (*batch, error) {
+	b := &batch{shards: len(files)}
+	for _, f := range files {
+		content, err := root.ReadFile(f.name)
+		if err != nil {
+			return nil, err
+		}
+		if len(content) > readgate.MaxShardBytes {
+			return nil, fmt.Errorf("%q has grown past the limit for a shard", f.name)
+		}
+		b.records = append(b.records, &archive.Shard{Name: t.prefix + f.name, ContentType: ContentType(f.name, content), Content: content})
+		b.bytes += int64(len(content))
+	}
+	return b, nil
+}
+
+// ContentType returns the type of a file, by its extension or else by its content.
+func ContentType(name string, content []byte) string {
+	extension := strings.ToLower(path.Ext(name))
+	if extension == ".md" { // agents' usual kind, which not every system lists
+		return "text/markdown; charset=utf-8"
+	}
+	if known := mime.TypeByExtension(extension); known != "" {
+		return known
+	}
+	return http.DetectContentType(content)
+}

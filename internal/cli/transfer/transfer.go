@@ -1,0 +1,81 @@
+// Package transfer is the operator's side of moving shards in bulk, between a
+// cluster and a directory or a backup file.
+//
+// It promises that no shard's name reaches outside the directory that it is
+// given, that a backup file appears only once it is whole and on disk, and that
+// an import or a restore that was cut short can simply be run again.
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"readgate/internal/base/wait"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
+)
+
+// A Progress is told how a transfer goes. It must be safe for concurrent use.
+type Progress interface {
+	// Begin starts a stage that has some shards to go through.
+	Begin(stage string, shards int, bytes int64)
+	Add(shards int, bytes int64)
+}
+
+const (
+	// A batch is closed once it has this much. It is one commit.
+	batchBytes  = 4 << 20
+	batchShards = 500
+	// workers is the number of batches in flight, or of files being written.
+	workers = 8
+	// A batch is sent again while the cluster is busy or failing over.
+	sendAttempts = 30
+	resendAfter  = time.Second
+)
+
+// A batch is the records of one request.
+type batch struct {
+	records []archive.Record
+	shards  int
+	bytes   int64
+}
+
+// send posts a batch until it is taken, and returns how many shards it changed.
+func (b *batch) send(ctx context.Context, client *admin.Client, path string, header archive.Header) (written int, err error) {
+	var body bytes.Buffer
+	body.Grow(int(b.bytes) + 64<<10)
+	out := archive.NewWriter(&body, header)
+	for _, r := range b.records {
+		_ = out.Write(r) // a buffer does not fail
+	}
+	_ = out.End(nil)
+	for attempt := 1; ; attempt++ {
+		written, err = post(ctx, client, path, body.Bytes())
+		p, refused := errors.AsType[*api.Problem](err)
+		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
+			return written, err
+		}
+		if !wait.For(ctx, resendAfter) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func post(ctx context.Context, client *admin.Client, path string, body []byte) (written int, err error) {
+	answer, err := client.Open(ctx, http.MethodPost, path, http.Header{"Content-Type": {archive.ContentType}}, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	defer answer.Body.Close()
+	var loaded operator.Loaded
+	if answer.StatusCode != http.StatusNoContent {
+		err = json.NewDecoder(answer.Body).Decode(&loaded)
+	}
+	return loaded.Written, err
+}

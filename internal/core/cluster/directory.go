@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// A Stamp is a point in the sequencer's log.
+type Stamp struct {
+	Position readgate.Position
+	// Time is log time: how long the cluster has had a leader. Each leader adds
+	// what its monotonic clock measures, so it never jumps and never goes back.
+	Time time.Duration
+}
+
+// Fields implements wire.Message.
+func (s *Stamp) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Position)
+	wire.Int(c, &s.Time)
+}
+
+// A Leader is the node that orders operations in one Raft term.
+type Leader struct {
+	Node    NodeID
+	Address string
+	Term    uint64
+}
+
+// A Directory is one node's latest knowledge of the cluster. All of it is
+// committed, and any of it may be out of date: the sequencer checks whatever
+// safety depends on.
+type Directory struct {
+	current  atomic.Pointer[Map]
+	position atomic.Uint64
+	logTime  atomic.Int64
+
+	mu      sync.Mutex
+	leader  Leader
+	heard   time.Time     // from the leader
+	changed chan struct{} // closed and replaced when the map or the leader changes
+}
+
+// leaderSilence is how long a leader is believed in after its last word.
+const leaderSilence = time.Second
+
+// NewDirectory returns a directory that knows nothing.
+func NewDirectory() *Directory {
+	return &Directory{leader: Leader{Node: NoNode}, changed: make(chan struct{})}
+}
+
+// Map returns the latest map, or nil if none is known.
+func (d *Directory) Map() *Map { return d.current.Load() }
+
+// Stamp returns the latest point of the log that is known to be committed.
+func (d *Directory) Stamp() Stamp {
+	return Stamp{readgate.Position(d.position.Load()), time.Duration(d.logTime.Load())}
+}
+
+// Leader returns the latest leader, and whether it has been heard from lately.
+func (d *Directory) Leader() (leader Leader, alive bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.leader, time.Since(d.heard) < leaderSilence
+}
+
+// Changed returns a channel that is closed at the next change of map or leader.
+func (d *Directory) Changed() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.changed
+}
+
+// Serving returns the map as soon as the cluster has formed and has a leader.
+func (d *Directory) Serving(ctx context.Context) (*Map, error) {
+	for {
+		changed := d.Changed()
+		if _, alive := d.Leader(); alive && d.Map() != nil && d.Map().Formed {
+			return d.Map(), nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Learn records a committed point of the log and, unless it is nil, the map in
+// force there. Old news is ignored.
+func (d *Directory) Learn(stamp Stamp, m *Map) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// The stamp goes first: whoever sees a map then sees a position that is not before it.
+	d.position.Store(max(d.position.Load(), uint64(stamp.Position)))
+	d.logTime.Store(max(d.logTime.Load(), int64(stamp.Time)))
+	if old := d.Map(); m != nil && (old == nil || m.Epoch > old.Epoch) {
+		d.current.Store(m)
+		d.announce()
+	}
+}
+
+// Follow records a leader's own word that it leads.
+func (d *Directory) Follow(leader Leader) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if leader.Term < d.leader.Term {
+		return
+	}
+	if leader != d.leader || time.Since(d.heard) >= leaderSilence {
+		d.announce()
+	}
+	d.leader, d.heard = leader, time.Now()
+}
+
+func (d *Directory) announce() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+}

@@ -1,0 +1,179 @@
+// Package cluster describes who is in a cluster and who holds what.
+//
+// The Map is replicated through the sequencer's log, so every node sees the
+// same sequence of maps. A published map is never changed: Clone it first.
+package cluster
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// A NodeID is the number that an operator gives a node, from 0 up.
+type NodeID int32
+
+// NoNode stands where there is no node.
+const NoNode NodeID = -1
+
+// A Seat is a Raft member's ID. A node that may have forgotten what it promised
+// in one seat takes a new one, so a node has many over its life. 0 is no seat.
+type Seat uint64
+
+// NewSeat makes a seat for a node from a random number.
+func NewSeat(node NodeID, random uint64) Seat { return Seat(uint64(node)<<48 | random>>16 | 1) }
+
+// Node returns the node that a seat belongs to.
+func (s Seat) Node() NodeID { return NodeID(s >> 48) }
+
+// MaxNodeID is the largest ID that fits in a Seat.
+const MaxNodeID = 1<<16 - 1
+
+// A Node is one member of the cluster.
+type Node struct {
+	ID      NodeID
+	Address string // where its peers reach it
+	URL     string // where agents reach it
+	Zone    string
+	// Life is drawn anew at each start, since any start may be from an older
+	// disk. What a node acknowledged in one life counts for nothing in the next.
+	Life uint64
+	// Seat is set if the node is to be a member of the sequencer.
+	Seat Seat
+	// Leaving is set once an operator has asked for the node's removal.
+	Leaving bool
+}
+
+// A Partition says where one share of the sessions and shards is kept.
+type Partition struct {
+	Replicas []NodeID
+	// Incoming, unless it is NoNode, is copying the partition. Once it has all
+	// of it, it joins Replicas, and Outgoing, unless that is NoNode, leaves.
+	Incoming, Outgoing NodeID
+	// Since is the epoch in which that move began, or 0.
+	Since uint64
+}
+
+// Holds reports whether node keeps the partition or is copying it.
+func (p *Partition) Holds(node NodeID) bool {
+	return p.Incoming == node || slices.Contains(p.Replicas, node)
+}
+
+// Holders returns the nodes that keep a partition or are copying it.
+func (p *Partition) Holders() []NodeID {
+	if p.Incoming == NoNode {
+		return p.Replicas
+	}
+	return append(slices.Clone(p.Replicas), p.Incoming)
+}
+
+// Next returns the replicas as they will be after the move in progress.
+func (p *Partition) Next() []NodeID {
+	if p.Incoming == NoNode {
+		return p.Replicas
+	}
+	next := slices.DeleteFunc(slices.Clone(p.Replicas), func(n NodeID) bool { return n == p.Outgoing })
+	return append(next, p.Incoming)
+}
+
+// Settings must be the same on every node, so they are part of the map.
+type Settings struct {
+	// Replicas is the number of copies of each partition, and of sequencer members.
+	Replicas int
+	// MaxReads is the number of distinct reads past which a session is pruned.
+	MaxReads int
+	// Restored is set on a cluster that was made from a backup. It knows nothing
+	// of the reads made since, so a session must be reset before it may commit.
+	// An operator lifts this quarantine once no earlier agent is left.
+	Restored bool
+	// Awaits is the ID of the backup that the cluster was founded for, until that
+	// has been loaded. Meanwhile it serves no agent.
+	Awaits uint64
+	// Floor is the position at which the cluster began. A restored one begins above
+	// every position of the cluster that it replaces.
+	Floor readgate.Position
+}
+
+// A Map is the cluster's membership and placement.
+type Map struct {
+	// Epoch rises with every change.
+	Epoch    uint64
+	Settings Settings
+	// Formed is set once every partition and the sequencer have had their full
+	// number of replicas. Until then the cluster serves no agent.
+	Formed     bool
+	Nodes      []Node // by ID
+	Partitions []Partition
+	// Removed lists the nodes that have left. Their IDs are not used again.
+	Removed []NodeID
+}
+
+// MaxPartitions is the most partitions that a map can have, and the default.
+const MaxPartitions = 256
+
+// PartitionOf returns the partition that holds a session, shard or listing.
+func (m *Map) PartitionOf(id readgate.ID) int {
+	return int(binary.BigEndian.Uint16(id[:])) % len(m.Partitions)
+}
+
+// Node returns the node with the given ID, or nil.
+func (m *Map) Node(id NodeID) *Node {
+	i, ok := slices.BinarySearchFunc(m.Nodes, id, func(n Node, id NodeID) int { return int(n.ID - id) })
+	if !ok {
+		return nil
+	}
+	return &m.Nodes[i]
+}
+
+// AllNodes returns the map's nodes, and none of a nil map.
+func (m *Map) AllNodes() []Node {
+	if m == nil {
+		return nil
+	}
+	return m.Nodes
+}
+
+// Clone returns a copy that shares nothing with m.
+func (m *Map) Clone() *Map {
+	c := *m
+	c.Nodes, c.Partitions, c.Removed = slices.Clone(m.Nodes), slices.Clone(m.Partitions), slices.Clone(m.Removed)
+	for i := range c.Partitions {
+		c.Partitions[i].Replicas = slices.Clone(c.Partitions[i].Replicas)
+	}
+	return &c
+}
+
+// Fields implements wire.Message.
+func (m *Map) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Settings.Replicas)
+	wire.Int(c, &m.Settings.MaxReads)
+	c.Bool(&m.Settings.Restored)
+	wire.Int(c, &m.Settings.Awaits)
+	wire.Int(c, &m.Settings.Floor)
+	c.Bool(&m.Formed)
+	wire.Slice(c, &m.Nodes)
+	wire.Slice(c, &m.Partitions)
+	wire.Ints(c, &m.Removed)
+}
+
+// Fields implements wire.Message.
+func (n *Node) Fields(c *wire.Codec) {
+	wire.Int(c, &n.ID)
+	c.String(&n.Address)
+	c.String(&n.URL)
+	c.String(&n.Zone)
+	wire.Int(c, &n.Life)
+	wire.Int(c, &n.Seat)
+	c.Bool(&n.Leaving)
+}
+
+// Fields implements wire.Message.
+func (p *Partition) Fields(c *wire.Codec) {
+	wire.Ints(c, &p.Replicas)
+	wire.Int(c, &p.Incoming)
+	wire.Int(c, &p.Outgoing)
+	wire.Int(c, &p.Since)
+}

@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"time"
+
+	"readgate/internal/net/wire"
+)
+
+// A PartitionSet is a set of partition numbers.
+type PartitionSet [MaxPartitions / 8]byte
+
+// Add puts partition p in the set.
+func (s *PartitionSet) Add(p int) { s[p/8] |= 1 << (p % 8) }
+
+// Has reports whether partition p is in the set.
+func (s *PartitionSet) Has(p int) bool { return uint(p) < MaxPartitions && s[p/8]&(1<<(p%8)) != 0 }
+
+// A Report is what a node tells the leader about itself, several times a second.
+type Report struct {
+	// Node gives its ID, addresses, zone and life, and the seat that it is
+	// running in, if any.
+	Node Node
+	// Offer is a seat that it has never used, for the leader to grant.
+	Offer Seat
+	// Kept lists the seats that have run on its disk, and so run nowhere else.
+	Kept []Seat
+	// Epoch is that of the map which Whole answers to.
+	Epoch uint64
+	// Stored holds the partitions that it has on disk, up to the log index
+	// Durable at least.
+	Stored  PartitionSet
+	Durable uint64
+	// Whole holds those of them that are up to date and lack no body.
+	Whole PartitionSet
+}
+
+// Fields implements wire.Message.
+func (r *Report) Fields(c *wire.Codec) {
+	r.Node.Fields(c)
+	wire.Int(c, &r.Offer)
+	wire.Ints(c, &r.Kept)
+	wire.Int(c, &r.Epoch)
+	c.Array(r.Whole[:])
+	c.Array(r.Stored[:])
+	wire.Int(c, &r.Durable)
+}
+
+// Health is the leader's knowledge of one node.
+type Health struct {
+	// Report is the node's latest. It is nil if this leader has had none.
+	Report *Report
+	// Silent is the time since that report, or since this leader took office.
+	Silent time.Duration
+}

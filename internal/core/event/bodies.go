@@ -1,0 +1,183 @@
+package event
+
+import (
+	"readgate"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+)
+
+// A Ticket tells one request from every other. It is never 0. Those of fetches
+// are numbered, for a Ledger, and the rest are random.
+type Ticket uint64
+
+// Fields implements wire.Message.
+func (t *Ticket) Fields(c *wire.Codec) { wire.Int(c, t) }
+
+// A Receipt names a read.
+type Receipt struct {
+	Subject readgate.Subject
+	Ticket  Ticket
+}
+
+// Fields implements wire.Message.
+func (r *Receipt) Fields(c *wire.Codec) {
+	Subject(c, &r.Subject)
+	r.Ticket.Fields(c)
+}
+
+// A Read says that a session is about to be shown a subject. A gateway that
+// retries may record it twice; the first counts.
+type Read struct {
+	Receipt
+	// Fetch is set for a GET or a listing's first page, and not for a HEAD or a
+	// later page.
+	Fetch bool
+}
+
+// Fields implements wire.Message.
+func (r *Read) Fields(c *wire.Codec) {
+	r.Receipt.Fields(c)
+	c.Bool(&r.Fetch)
+}
+
+// An Effect is what a decision does to its session's reads.
+type Effect uint8
+
+// The effects.
+const (
+	Rejected     Effect = iota // the validated reads may now be replaced
+	Accepted                   // so may they, and the written shards' are
+	AcceptedOnly               // in scope commit: the validated reads retire
+	Reset                      // all reads retire
+)
+
+// A Decision is the end of a commit or a reset.
+type Decision struct {
+	Effect Effect
+	// View is the position as of which the session's reads were validated.
+	View readgate.Position
+	// Written names the shards of an Accepted commit.
+	Written []string
+	Key     readgate.ID
+	// Outcome is the encoded Outcome to keep under Key.
+	Outcome []byte
+}
+
+// Fields implements wire.Message.
+func (d *Decision) Fields(c *wire.Codec) {
+	wire.Int(c, &d.Effect)
+	wire.Int(c, &d.View)
+	c.Strings(&d.Written)
+	c.Array(d.Key[:])
+	c.Bytes(&d.Outcome)
+}
+
+// An Outcome is what a key is remembered by.
+type Outcome struct {
+	// Internal marks a key that the gateway made up for a request without one.
+	// No client can send it again, so it leaves no fingerprint.
+	Internal bool
+	Digest   [16]byte // of the request
+	Ticket   Ticket   // of the request that ran, which is not told that it is a replay
+	Verdict  readgate.Verdict
+	Stale    []readgate.Stale
+	Shards   []string
+}
+
+// Fields implements wire.Message.
+func (o *Outcome) Fields(c *wire.Codec) {
+	c.Bool(&o.Internal)
+	c.Array(o.Digest[:])
+	o.Ticket.Fields(c)
+	wire.Int(c, &o.Verdict)
+	for i := range wire.Len(c, &o.Stale) {
+		s := &o.Stale[i]
+		Subject(c, &s.Subject)
+		wire.Int(c, &s.Version)
+		c.Bool(&s.Carried)
+		wire.Int(c, &s.Current)
+		c.String(&s.By)
+	}
+	c.Strings(&o.Shards)
+}
+
+// A Prune drops the reads of all of a partition's sessions that have had no event after Idle.
+type Prune struct{ Idle readgate.Position }
+
+// Fields implements wire.Message.
+func (p *Prune) Fields(c *wire.Codec) { wire.Int(c, &p.Idle) }
+
+// A Form says where a revision's content is.
+type Form uint8
+
+// The forms.
+const (
+	Deleted Form = iota // there is none
+	Inline              // in Data
+	Staged              // in Blob
+	Delta               // Data turns version Base into it
+)
+
+// A Revision is one version of a shard. A chain is a revision that is no Delta
+// and the Deltas that follow it.
+type Revision struct {
+	Shard       string
+	Session     string
+	ContentType string
+	Bytes       int
+	Checksum    uint64 // XXH3 of the content
+	Form        Form
+	Data        []byte
+	Blob        blob.ID
+	Base        readgate.Position
+	// Depth and DeltaBytes measure the chain's deltas, this one included.
+	Depth, DeltaBytes int
+}
+
+// Fields implements wire.Message.
+func (r *Revision) Fields(c *wire.Codec) {
+	c.String(&r.Shard)
+	c.String(&r.Session)
+	c.String(&r.ContentType)
+	wire.Int(c, &r.Bytes)
+	wire.Int(c, &r.Checksum)
+	if c.Reading() {
+		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes = nil, blob.ID{}, 0, 0, 0
+	}
+	switch wire.Int(c, &r.Form); r.Form {
+	case Deleted:
+	case Inline:
+		c.Bytes(&r.Data)
+	case Staged:
+		r.Blob.Fields(c)
+	case Delta:
+		c.Bytes(&r.Data)
+		wire.Int(c, &r.Base)
+		wire.Int(c, &r.Depth)
+		wire.Int(c, &r.DeltaBytes)
+	default:
+		c.Fail()
+	}
+}
+
+// A Touch says that a session created or deleted a shard beneath a folder.
+type Touch struct{ Session string }
+
+// Fields implements wire.Message.
+func (t *Touch) Fields(c *wire.Codec) { c.String(&t.Session) }
+
+// Spent lists idempotency keys that the cluster behind a backup had used.
+type Spent struct{ Keys []readgate.ID }
+
+// Fields implements wire.Message.
+func (s *Spent) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, &s.Keys) {
+		c.Array(s.Keys[i][:])
+	}
+}
+
+// Subject codes a subject.
+func Subject(c *wire.Codec, s *readgate.Subject) {
+	c.String(&s.Name)
+	c.Bool(&s.Listing)
+}

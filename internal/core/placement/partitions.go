@@ -1,0 +1,226 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"readgate/internal/core/cluster"
+)
+
+// A sequencer member is kept busy by the log, the more so the larger the cluster.
+// From lightenAtNodes on it holds less than other nodes, and from relieveAtNodes nothing.
+const (
+	lightenAtNodes = 9
+	relieveAtNodes = 20
+	// noWeight is so small that a node takes only what no other node may hold.
+	noWeight = 1e-6
+)
+
+// A tally is what a node will hold once the moves in progress are done.
+type tally struct {
+	weight   float64 // relative to the other nodes'
+	share    float64 // the number of replicas that its weight entitles it to
+	replicas int
+	partners map[*member]int // the number of partitions held together with each
+	// The moves in which it takes a copy, and those in which it may be copied from.
+	copying, serving int
+}
+
+// The cluster's imbalance is the sum over its nodes of replicas²/weight. Moves
+// for balance are made only where they lower it, which is why they come to an end.
+func (t *tally) costOfOneMore() float64  { return float64(2*t.replicas+1) / t.weight }
+func (t *tally) gainOfOneFewer() float64 { return float64(2*t.replicas-1) / t.weight }
+
+func (t *tally) underShare() bool { return float64(t.replicas)+0.5 < t.share }
+
+// surplus is 2 if the node must give up a replica to get to its share, 1 if it
+// may, and 0 if it would have to be given one back.
+func (t *tally) surplus() float64 { return min(max(math.Ceil(float64(t.replicas)-t.share), 0), 2) }
+
+// strangers counts those of group, other than except, that share no partition
+// with the node. Few partners mean full frames, and few sets of nodes whose loss
+// together loses a partition.
+func (t *tally) strangers(group []*member, except *member) int {
+	return count(group, func(o *member) bool { return o != except && t.partners[o] == 0 })
+}
+
+func settled(replicas []cluster.NodeID) cluster.Partition {
+	return cluster.Partition{Replicas: replicas, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}
+}
+
+// endMoves completes the moves whose copy is whole, and calls off those that are
+// to a node which will not stay.
+func (p *plan) endMoves() {
+	for i := range p.Partitions {
+		part := &p.Partitions[i]
+		if part.Incoming == cluster.NoNode {
+			continue
+		}
+		switch to := p.member(part.Incoming); {
+		case !to.staying():
+			*part, p.changed = settled(part.Replicas), true
+		case to.reborn:
+			part.Since = p.Epoch // It must vouch for its copy in this life.
+		case to.live && to.epoch >= part.Since && to.whole.Has(i):
+			*part, p.changed = settled(part.Next()), true
+		}
+	}
+}
+
+// weigh fills in every node's tally.
+func (p *plan) weigh() {
+	staying, total := count(p.members, (*member).staying), 0.0
+	for _, m := range p.members {
+		m.weight, m.partners = 1, map[*member]int{}
+		if !m.staying() {
+			m.weight = noWeight
+		} else if m.seated() && staying >= lightenAtNodes {
+			m.weight = max(float64(relieveAtNodes-staying)/relieveAtNodes, noWeight)
+		}
+		total += m.weight
+	}
+	for _, m := range p.members {
+		m.share = float64(len(p.Partitions)*p.Settings.Replicas) * m.weight / total
+	}
+	p.holders = make([][]*member, len(p.Partitions))
+	for i := range p.Partitions {
+		for _, id := range p.Partitions[i].Next() {
+			p.holders[i] = append(p.holders[i], p.member(id))
+		}
+		p.tallyHolders(i, +1)
+		p.tallyMove(i)
+	}
+}
+
+func (p *plan) tallyHolders(i, sign int) {
+	for _, m := range p.holders[i] {
+		m.replicas += sign
+		for _, o := range p.holders[i] {
+			m.partners[o] += sign
+		}
+	}
+}
+
+func (p *plan) tallyMove(i int) {
+	if part := &p.Partitions[i]; part.Incoming != cluster.NoNode {
+		p.member(part.Incoming).copying++
+		for _, id := range part.Replicas {
+			p.member(id).serving++
+		}
+	}
+}
+
+// mend starts a move if partition i lacks a replica, has one on a node that will
+// not stay, or has two in one zone for no need. Without a live majority a copy
+// might miss what was acknowledged, so then the partition waits for its nodes.
+func (p *plan) mend(i int) {
+	holders := p.holders[i]
+	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && count(holders, isLive) <= len(holders)/2 {
+		return
+	}
+	if len(holders) < p.Settings.Replicas {
+		if to := p.bestHolder(holders, holders); to != nil {
+			p.move(i, nil, to)
+		}
+		return
+	}
+	from := slices.MinFunc(holders, func(a, b *member) int {
+		return cmp.Or(worstFirst(a, b, holders), cmp.Compare(b.gainOfOneFewer(), a.gainOfOneFewer()))
+	})
+	if from.staying() && neighbours(from, holders) == 0 {
+		return
+	}
+	rest := filter(holders, func(m *member) bool { return m != from })
+	if to := p.bestHolder(holders, rest); to != nil && (!from.staying() || neighbours(to, rest) < neighbours(from, rest)) {
+		p.move(i, from, to)
+	}
+}
+
+// bestHolder returns the node outside holders that best joins rest, or nil.
+func (p *plan) bestHolder(holders, rest []*member) (best *member) {
+	for _, m := range p.members {
+		if m.available() && !slices.Contains(holders, m) && (best == nil || betterHolder(m, best, rest)) {
+			best = m
+		}
+	}
+	return best
+}
+
+func betterHolder(a, b *member, rest []*member) bool {
+	order := cmp.Or(cmp.Compare(neighbours(a, rest), neighbours(b, rest)), first(a.underShare(), b.underShare()))
+	if order == 0 && a.underShare() {
+		order = cmp.Compare(a.strangers(rest, nil), b.strangers(rest, nil))
+	}
+	return cmp.Or(order, cmp.Compare(a.costOfOneMore(), b.costOfOneMore())) < 0
+}
+
+// balance moves replicas to the nodes with the least, one by one. It stops at the
+// first move that must wait, as a second best now would mean another move later.
+func (p *plan) balance() {
+	takers := filter(p.members, (*member).available)
+	for len(takers) > 0 {
+		to := slices.MinFunc(takers, func(a, b *member) int { return cmp.Compare(a.costOfOneMore(), b.costOfOneMore()) })
+		if i, from := p.bestReplicaFor(to); from == nil {
+			takers = slices.DeleteFunc(takers, func(m *member) bool { return m == to })
+		} else if !p.move(i, from, to) {
+			return
+		}
+	}
+}
+
+// bestReplicaFor returns the replica whose move to a node does the most good
+// among those that lower the imbalance and crowd no zone. from is nil if none does.
+func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
+	cost, fewest := to.costOfOneMore(), 0
+	gains := func(m *member) bool { return m.gainOfOneFewer() > cost }
+	if !slices.ContainsFunc(p.members, gains) {
+		return 0, nil
+	}
+	for i, holders := range p.holders {
+		if p.Partitions[i].Incoming != cluster.NoNode || slices.Contains(holders, to) ||
+			count(holders, (*member).available) < p.Settings.Replicas {
+			continue
+		}
+		for _, m := range holders {
+			if !gains(m) || m.Zone != to.Zone && neighbours(to, holders) > neighbours(m, holders) {
+				continue
+			}
+			strangers := to.strangers(holders, m)
+			if from == nil || cmp.Or(
+				cmp.Compare(from.surplus(), m.surplus()),
+				cmp.Compare(strangers, fewest),
+				cmp.Compare(from.gainOfOneFewer(), m.gainOfOneFewer()),
+			) < 0 {
+				partition, from, fewest = i, m, strangers
+			}
+		}
+	}
+	return partition, from
+}
+
+// move starts to copy partition i to a node, in place of another unless from is
+// nil. It reports false if the nodes are too busy with other moves. A cluster
+// that has not formed has no data, and so no pace to keep.
+func (p *plan) move(i int, from, to *member) bool {
+	// Any replica may be the source, so each bears a fraction of the move.
+	busy := func(m *member) bool { return m.live && m.serving >= p.movesPerNode*p.Settings.Replicas }
+	if p.Formed && !p.founding && (to.copying >= p.movesPerNode || slices.ContainsFunc(p.holders[i], busy)) {
+		return false
+	}
+	part := &p.Partitions[i]
+	part.Incoming, part.Since, p.changed = to.ID, p.Epoch, true
+	if from != nil {
+		part.Outgoing = from.ID
+	}
+	if p.founding {
+		*part = settled(part.Next())
+	}
+	p.tallyHolders(i, -1)
+	p.holders[i] = append(slices.DeleteFunc(p.holders[i], func(m *member) bool { return m == from }), to)
+	p.tallyHolders(i, +1)
+	p.tallyMove(i)
+	return true
+}
+
+func isLive(m *member) bool { return m.live }

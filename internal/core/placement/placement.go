@@ -1,0 +1,232 @@
+// Package placement decides who is in the cluster, who sits in the sequencer and
+// who holds each partition.
+//
+// It is pure: the same map and the same health give the same next map. It only
+// ever asks for changes that are safe whatever happens next, so a wrong idea of
+// who is alive costs copying and never data. With steady health, the maps reach
+// one that Next leaves alone.
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"readgate/internal/core/cluster"
+)
+
+// Defaults for the zero fields of a Policy.
+const (
+	DefaultGoneAfter    = 20 * time.Second
+	DefaultMovesPerNode = 4
+)
+
+// LiveWithin is how recently a node must have reported to be relied on.
+const LiveWithin = 2 * time.Second
+
+// A Policy sets the pace of change.
+type Policy struct {
+	// GoneAfter is the silence after which a node's work is given to others.
+	GoneAfter time.Duration
+	// MovesPerNode is the number of partitions that a node copies at a time.
+	MovesPerNode int
+}
+
+// Genesis returns the first map of a cluster. Every node comes with a seat, and
+// those that are to be sequencer members keep it.
+func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *cluster.Map {
+	m := &cluster.Map{Epoch: 1, Settings: settings, Formed: len(nodes) >= settings.Replicas, Nodes: slices.Clone(nodes)}
+	slices.SortFunc(m.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	p := &plan{Map: m, founding: true}
+	for i := range m.Nodes {
+		n := &m.Nodes[i]
+		p.members = append(p.members, &member{Node: n, live: true, offer: n.Seat})
+		n.Seat = 0
+	}
+	copies := min(settings.Replicas, len(nodes))
+	for range copies {
+		if best := p.bestForSeat(); best != nil {
+			best.Seat = best.offer
+		}
+	}
+	m.Partitions = slices.Repeat([]cluster.Partition{settled(nil)}, partitions)
+	p.weigh()
+	for i := range m.Partitions {
+		for range copies {
+			p.mend(i)
+		}
+	}
+	for p.changed {
+		p.changed = false
+		p.balance()
+	}
+	return m
+}
+
+// Next returns the map that should follow m, or nil if m should stay. health has
+// every node in m and any others that report, and voters are Raft's present ones.
+func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []cluster.Seat, policy Policy) *cluster.Map {
+	p := &plan{Map: m.Clone(), voters: voters, movesPerNode: cmp.Or(policy.MovesPerNode, DefaultMovesPerNode)}
+	p.Epoch++
+	p.join(health)
+	p.observe(health, cmp.Or(policy.GoneAfter, DefaultGoneAfter))
+	p.renewSeats()
+	p.moveSeat()
+	p.endMoves()
+	p.weigh()
+	for i := range p.Partitions {
+		p.mend(i)
+	}
+	p.balance()
+	p.form()
+	p.remove()
+	if !p.changed {
+		return nil
+	}
+	return p.Map
+}
+
+// Admits reports whether the leader should take r as its node's latest report,
+// given the health that it holds for that ID. Health has room for one report, so
+// it is here that a second host is kept from taking over a live node's ID.
+func Admits(m *cluster.Map, held cluster.Health, r *cluster.Report) bool {
+	var address string
+	if held.Report != nil {
+		address = held.Report.Node.Address
+	} else if n := m.Node(r.Node.ID); n != nil {
+		address = n.Address
+	}
+	return address == "" || address == r.Node.Address || held.Silent >= LiveWithin
+}
+
+// A plan is the next map while it is being made.
+type plan struct {
+	*cluster.Map
+	changed bool
+	// founding is set for the first map. There is no data yet, so moves take no time.
+	founding     bool
+	movesPerNode int
+	voters       []cluster.Seat
+	members      []*member // one for each of Nodes
+	// holders lists each partition's replicas as they will be after its move.
+	holders [][]*member
+}
+
+// A member is a node, and what is known of it.
+type member struct {
+	*cluster.Node
+	// A node is live, or gone, or in doubt, and then is given no work and loses none.
+	live, gone bool
+	// reborn is set if this plan is the first to know the node's life.
+	reborn bool
+	// These come from a live node's report.
+	running, offer cluster.Seat
+	epoch          uint64
+	whole          cluster.PartitionSet
+
+	tally
+}
+
+// staying reports whether the node can be expected to keep what it holds.
+func (m *member) staying() bool { return !m.gone && !m.Leaving }
+
+// available reports whether the node may be given work.
+func (m *member) available() bool { return m.live && !m.Leaving }
+
+func (p *plan) member(id cluster.NodeID) *member {
+	i, _ := slices.BinarySearchFunc(p.members, id, func(m *member, id cluster.NodeID) int { return cmp.Compare(m.ID, id) })
+	return p.members[i]
+}
+
+// join adds the nodes that report and are not yet in the map. One whose address
+// is another's must wait for that one's removal, or it would answer for both.
+func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
+	for _, id := range slices.Sorted(maps.Keys(health)) {
+		h := health[id]
+		if h.Report == nil || h.Silent >= LiveWithin || id < 0 || id > cluster.MaxNodeID || p.Node(id) != nil {
+			continue
+		}
+		n := h.Report.Node
+		if slices.Contains(p.Removed, id) || slices.ContainsFunc(p.Nodes, func(o cluster.Node) bool { return o.Address == n.Address }) {
+			continue
+		}
+		n.ID, n.Seat, n.Leaving = id, 0, false
+		p.Nodes, p.changed = append(p.Nodes, n), true
+		slices.SortFunc(p.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	}
+}
+
+// observe judges each node's health and records what it says of itself.
+func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.Duration) {
+	for i := range p.Nodes {
+		n, h := &p.Nodes[i], health[p.Nodes[i].ID]
+		m := &member{Node: n, gone: h.Silent >= goneAfter}
+		p.members = append(p.members, m)
+		if m.live = h.Report != nil && h.Silent < LiveWithin && !m.gone; !m.live {
+			continue
+		}
+		r := h.Report
+		m.reborn, m.running, m.offer, m.epoch, m.whole = r.Node.Life != n.Life, r.Node.Seat, r.Offer, r.Epoch, r.Whole
+		now := r.Node
+		now.ID, now.Seat, now.Leaving = n.ID, n.Seat, n.Leaving
+		if now != *n {
+			*n, p.changed = now, true
+		}
+	}
+}
+
+// form opens the cluster to agents once everything has its full number of copies.
+func (p *plan) form() {
+	if p.Formed || count(p.members, p.votes) < p.Settings.Replicas {
+		return
+	}
+	if !slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return len(part.Replicas) < p.Settings.Replicas }) {
+		p.Formed, p.changed = true, true
+	}
+}
+
+// remove takes out one node that is leaving and holds nothing any more.
+func (p *plan) remove() {
+	if len(p.Nodes) <= p.Settings.Replicas {
+		return
+	}
+	for i, n := range p.Nodes {
+		if n.Leaving && n.Seat == 0 &&
+			!slices.ContainsFunc(p.voters, func(s cluster.Seat) bool { return s.Node() == n.ID }) &&
+			!slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return part.Holds(n.ID) }) {
+			p.Nodes, p.Removed, p.changed = slices.Delete(p.Nodes, i, i+1), append(p.Removed, n.ID), true
+			return
+		}
+	}
+}
+
+// neighbours counts the others in group that share m's zone. A node that names
+// no zone shares it with nobody.
+func neighbours(m *member, group []*member) int {
+	return count(group, func(o *member) bool { return o != m && m.Zone != "" && o.Zone == m.Zone })
+}
+
+func count[T any](all []T, is func(T) bool) (n int) {
+	for _, v := range all {
+		if is(v) {
+			n++
+		}
+	}
+	return n
+}
+
+func filter[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(v T) bool { return !keep(v) })
+}
+
+// first orders true before false.
+func first(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,247 @@
+package placement_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+)
+
+func TestGenesisIsBalancedAndStays(t *testing.T) {
+	for _, replicas := range []int{1, 3, 5} {
+		for nodes := 1; nodes <= 64; nodes++ {
+			w := newWorld(t, nodes, replicas, cluster.MaxPartitions)
+			if w.m.Formed != (nodes >= replicas) || len(w.seats()) != min(nodes, replicas) || w.spread() > 1 {
+				t.Errorf("%d nodes, %d replicas: formed %v, seats %x, loads %v", nodes, replicas, w.m.Formed, w.seats(), w.loads())
+			}
+			if w.tick() {
+				t.Errorf("%d nodes, %d replicas: the first map was changed", nodes, replicas)
+			}
+		}
+	}
+}
+
+func TestMembersHoldLessInLargeClusters(t *testing.T) {
+	for nodes, want := range map[int]int{3: 256, 8: 96, 9: 55, 12: 30, 20: 0, 60: 0} {
+		w := newWorld(t, nodes, 3, cluster.MaxPartitions)
+		if got := w.loads()[w.members()[0]]; got < want-1 || got > want+1 || want == 0 && got != 0 {
+			t.Errorf("of %d nodes a member holds %d partitions, want %d", nodes, got, want)
+		}
+	}
+}
+
+func TestNodesHaveFewPartners(t *testing.T) {
+	for _, nodes := range []int{12, 24, 60} {
+		founded := newWorld(t, nodes, 3, cluster.MaxPartitions, "a", "b", "c")
+		grown := newWorld(t, 3, 3, cluster.MaxPartitions, "a", "b", "c")
+		for i := 3; i < nodes; i++ {
+			grown.add([]string{"a", "b", "c"}[i%3])
+		}
+		grown.settle()
+		t.Logf("%d nodes: %.1f partners if founded so; %.1f after %d moves if grown from 3",
+			nodes, founded.meanPartners(), grown.meanPartners(), grown.moves)
+		if founded.meanPartners() > 5 || grown.meanPartners() > 12 {
+			t.Errorf("too many partners among %d nodes", nodes)
+		}
+	}
+}
+
+func TestAJoinMovesLittleButTheNewNodesShare(t *testing.T) {
+	for _, nodes := range []int{3, 4, 6, 24, 59} {
+		w := newWorld(t, nodes, 3, cluster.MaxPartitions)
+		id := w.add("").report.Node.ID
+		w.settle()
+		t.Logf("%d nodes and one more: %d moves for a share of %d", nodes, w.moves, w.loads()[id])
+		if share := w.loads()[id]; w.spread() > 1 || w.moves > share+share/10+1 {
+			t.Errorf("%d nodes and one more: %d moves, loads %v", nodes, w.moves, w.loads())
+		}
+	}
+}
+
+func TestAClusterOfOneFormsWhenEnoughHaveJoined(t *testing.T) {
+	w := newWorld(t, 1, 3, cluster.MaxPartitions, "a")
+	w.add("a")
+	if w.settle(); w.m.Formed {
+		t.Fatal("formed with two nodes")
+	}
+	w.add("b")
+	if w.settle(); !w.m.Formed || len(w.voters) != 3 {
+		t.Fatalf("formed %v with voters %x", w.m.Formed, w.voters)
+	}
+	w.add("c")
+	w.settle()
+	for i, p := range w.m.Partitions {
+		if w.crowding(p.Replicas) > 1 {
+			t.Fatalf("partition %d is on %v", i, p.Replicas)
+		}
+	}
+	if w.crowding(w.members()) > 1 {
+		t.Fatalf("the members are %v", w.members())
+	}
+}
+
+func TestARestartedMemberGetsOneNewSeat(t *testing.T) {
+	w := newWorld(t, 3, 3, 4)
+	w.settle()
+	w.restart(1)
+	h := w.hosts[1]
+	next := placement.Next(w.m, w.health(), w.voters, placement.Policy{})
+	if n := next.Node(1); n.Seat != h.report.Offer || n.Life != h.report.Node.Life {
+		t.Fatalf("the map has %+v after the report %+v", n, h.report)
+	}
+	if placement.Next(next, w.health(), w.voters, placement.Policy{}) != nil {
+		t.Error("the same report changed the map twice")
+	}
+	h.report.Node.Seat = w.m.Node(1).Seat
+	if n := placement.Next(w.m, w.health(), w.voters, placement.Policy{}).Node(1); n.Seat != h.report.Node.Seat {
+		t.Errorf("a node that resumed its seat was given %x", n.Seat)
+	}
+}
+
+func TestOnlyAFreshReportCompletesAMove(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster.Report){
+		"":               func(*cluster.Report) {},
+		"an older epoch": func(r *cluster.Report) { r.Epoch-- },
+		"another life":   func(r *cluster.Report) { r.Node.Life++ },
+		"a partial copy": func(r *cluster.Report) { r.Whole = cluster.PartitionSet{} },
+	} {
+		w := newWorld(t, 3, 3, 4)
+		h := w.add("")
+		w.tick()
+		w.follow(h)
+		spoil(&h.report)
+		if next := placement.Next(w.m, w.health(), w.voters, placement.Policy{}); next != nil {
+			w.m = next
+		}
+		if completed := w.loads()[3] > 0; completed != (name == "") {
+			t.Errorf("report with %q: completed is %v", name, completed)
+		}
+	}
+}
+
+func TestANodeIsReplacedOnlyOnceItIsGone(t *testing.T) {
+	w := newWorld(t, 6, 3, cluster.MaxPartitions)
+	w.settle()
+	w.hosts[0].down = true
+	for range placement.DefaultGoneAfter/tickInterval - 1 {
+		if w.tick() {
+			t.Fatalf("the map changed after %v", w.hosts[0].silent)
+		}
+	}
+	w.settle()
+	if w.loads()[0] != 0 || slices.Contains(w.members(), 0) || len(w.voters) != 3 || w.spread() > 1 {
+		t.Errorf("loads %v, members %v", w.loads(), w.members())
+	}
+}
+
+func TestALeavingNodeWaitsForItsSuccessor(t *testing.T) {
+	w := newWorld(t, 3, 3, cluster.MaxPartitions)
+	w.m.Node(1).Leaving = true
+	if w.settle(); w.loads()[1] != cluster.MaxPartitions || len(w.voters) != 3 {
+		t.Fatalf("with nowhere to go: loads %v, members %v", w.loads(), w.members())
+	}
+	w.add("")
+	for w.tick() {
+		if len(w.voters) < 3 {
+			t.Fatalf("the voters fell to %x", w.voters)
+		}
+	}
+	if !slices.Equal(w.m.Removed, []cluster.NodeID{1}) || w.m.Node(1) != nil {
+		t.Errorf("removed %v, nodes %v", w.m.Removed, w.m.Nodes)
+	}
+}
+
+func TestAnIDAndAnAddressHaveOneHost(t *testing.T) {
+	w := newWorld(t, 3, 3, 4)
+	w.settle()
+	own := &w.hosts[1].report
+	second := &cluster.Report{Node: cluster.Node{ID: 1, Address: "elsewhere"}}
+	for _, c := range []struct {
+		name string
+		held cluster.Health
+		r    *cluster.Report
+		want bool
+	}{
+		{"the same host", cluster.Health{Report: own}, own, true},
+		{"a second host", cluster.Health{Report: own, Silent: time.Second}, second, false},
+		{"a second host, to a new leader", cluster.Health{}, second, false},
+		{"a new host for a silent node", cluster.Health{Report: own, Silent: 5 * time.Second}, second, true},
+		{"the old host after that", cluster.Health{Report: second}, own, false},
+	} {
+		if got := placement.Admits(w.m, c.held, c.r); got != c.want {
+			t.Errorf("%s: admitted is %v", c.name, got)
+		}
+	}
+	w.add("").report.Node.Address = own.Node.Address
+	if w.tick() {
+		t.Error("a node joined at another's address")
+	}
+}
+
+// Every step is checked by the world. Once all nodes are back, the cluster must
+// also come to rest, whole and in balance.
+func TestAnyHistorySettles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		replicas := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas")
+		zones := rapid.SampledFrom([][]string{{""}, {"a", "b"}, {"a", "b", "c"}, {"a", "a", "a", "b", "c", "d", "e"}}).Draw(t, "zones")
+		w := newWorld(t, rapid.IntRange(1, 22).Draw(t, "nodes"), replicas, rapid.IntRange(1, 64).Draw(t, "partitions"), zones...)
+		pick := func(t *rapid.T) cluster.NodeID {
+			return cluster.NodeID(rapid.IntRange(0, len(w.hosts)-1).Draw(t, "node"))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"join":    func(t *rapid.T) { w.add(rapid.SampledFrom(zones).Draw(t, "zone")) },
+			"stop":    func(t *rapid.T) { w.hosts[pick(t)].down = true },
+			"stall":   func(t *rapid.T) { w.hosts[pick(t)].stalled = true },
+			"restart": func(t *rapid.T) { w.restart(pick(t)) },
+			"leave": func(t *rapid.T) {
+				if n := w.m.Node(pick(t)); n != nil {
+					n.Leaving = true
+				}
+			},
+			"wait": func(t *rapid.T) {
+				for range rapid.IntRange(1, 30).Draw(t, "ticks") {
+					w.tick()
+				}
+			},
+		})
+		for _, h := range w.hosts {
+			h.down, h.stalled = false, false
+		}
+		for i := range replicas {
+			w.add(zones[len(zones)-1-i%len(zones)])
+		}
+		w.settle()
+
+		if !w.m.Formed || len(w.voters) != replicas || slices.ContainsFunc(w.m.Nodes, func(n cluster.Node) bool { return n.Leaving }) {
+			t.Fatalf("formed %v, voters %x, nodes %+v", w.m.Formed, w.voters, w.m.Nodes)
+		}
+		distinct := len(slices.Compact(slices.Clone(zones)))
+		unavoidable := (replicas + distinct - 1) / distinct
+		for i, p := range w.m.Partitions {
+			if len(p.Replicas) != replicas || p.Incoming != cluster.NoNode || w.crowding(p.Replicas) > unavoidable {
+				t.Fatalf("partition %d ends as %+v", i, p)
+			}
+		}
+		if w.crowding(w.members()) > unavoidable || distinct == 1 && w.spread() > 1 {
+			t.Fatalf("members %v, loads %v", w.members(), w.loads())
+		}
+	})
+}
+
+func BenchmarkNextAtRest(b *testing.B) {
+	for _, zones := range [][]string{{""}, {"a", "a", "a", "b", "c"}} {
+		b.Run(fmt.Sprint("60 nodes in zones ", zones), func(b *testing.B) {
+			w := newWorld(b, 60, 3, cluster.MaxPartitions, zones...)
+			w.settle()
+			health := w.health()
+			for b.Loop() {
+				placement.Next(w.m, health, w.voters, placement.Policy{})
+			}
+		})
+	}
+}

@@ -1,0 +1,284 @@
+package placement_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/wire"
+)
+
+const tickInterval = time.Second
+
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// A world plays the nodes and Raft against placement, and checks the rules that
+// hold between any map and the next.
+type world struct {
+	t      failer
+	m      *cluster.Map
+	hosts  map[cluster.NodeID]*host
+	voters []cluster.Seat
+	random uint64
+	moves  int // completed
+}
+
+type host struct {
+	report  cluster.Report
+	silent  time.Duration
+	down    bool
+	stalled bool // it reports, but gets no further with its copies
+}
+
+// zones gives each node's zone by ID, repeating.
+func newWorld(t failer, nodes, replicas, partitions int, zones ...string) *world {
+	w := &world{t: t, hosts: map[cluster.NodeID]*host{}}
+	var all []cluster.Node
+	for id := range cluster.NodeID(nodes) {
+		zone := ""
+		if len(zones) > 0 {
+			zone = zones[int(id)%len(zones)]
+		}
+		h := w.add(zone)
+		n := h.report.Node
+		n.Seat = h.report.Offer
+		all = append(all, n)
+	}
+	w.m = placement.Genesis(all, partitions, cluster.Settings{Replicas: replicas})
+	w.voters = w.seats()
+	return w
+}
+
+func (w *world) add(zone string) *host {
+	id := cluster.NodeID(len(w.hosts))
+	w.hosts[id] = &host{report: cluster.Report{Node: cluster.Node{ID: id, Address: fmt.Sprint("host", id), Zone: zone}}}
+	w.restart(id)
+	return w.hosts[id]
+}
+
+func (w *world) restart(id cluster.NodeID) {
+	h := w.hosts[id]
+	h.down, h.silent = false, 0
+	h.report.Node.Life++
+	h.report.Node.Seat, h.report.Offer, h.report.Whole = 0, w.newSeat(id), cluster.PartitionSet{}
+}
+
+func (w *world) newSeat(id cluster.NodeID) cluster.Seat {
+	w.random += 1 << 20
+	return cluster.NewSeat(id, w.random)
+}
+
+func (w *world) seats() (seats []cluster.Seat) {
+	for _, n := range w.m.Nodes {
+		if n.Seat != 0 {
+			seats = append(seats, n.Seat)
+		}
+	}
+	return seats
+}
+
+func (w *world) running(seat cluster.Seat) bool {
+	h := w.hosts[seat.Node()]
+	return !h.down && h.report.Node.Seat == seat
+}
+
+func (w *world) health() map[cluster.NodeID]cluster.Health {
+	health := map[cluster.NodeID]cluster.Health{}
+	for id, h := range w.hosts {
+		health[id] = cluster.Health{Report: &h.report, Silent: h.silent}
+	}
+	return health
+}
+
+// tick lets every node and Raft follow the map, then asks for the next one.
+func (w *world) tick() (changed bool) {
+	w.t.Helper()
+	for _, id := range slices.Sorted(maps.Keys(w.hosts)) {
+		w.follow(w.hosts[id])
+	}
+	before := wire.Marshal(w.m)
+	next := placement.Next(w.m, w.health(), w.voters, placement.Policy{})
+	if !bytes.Equal(before, wire.Marshal(w.m)) {
+		w.t.Fatalf("Next changed the map that it was given")
+	}
+	if next != nil {
+		if again := placement.Next(w.m, w.health(), w.voters, placement.Policy{}); !bytes.Equal(wire.Marshal(next), wire.Marshal(again)) {
+			w.t.Fatalf("Next gave two answers to one question")
+		}
+		w.checkStep(next)
+		w.m = next
+	}
+	voters := slices.DeleteFunc(w.seats(), func(s cluster.Seat) bool { return !w.running(s) && !slices.Contains(w.voters, s) })
+	changed = next != nil || len(voters) < len(w.seats()) || !slices.Equal(voters, w.voters)
+	w.voters = voters
+	return changed
+}
+
+func (w *world) follow(h *host) {
+	if h.down {
+		h.silent += tickInterval
+		return
+	}
+	r := &h.report
+	h.silent, r.Epoch = 0, w.m.Epoch
+	if n := w.m.Node(r.Node.ID); n != nil && n.Seat == r.Offer {
+		r.Node.Seat, r.Offer = r.Offer, w.newSeat(n.ID)
+	}
+	r.Whole = cluster.PartitionSet{}
+	for i, p := range w.m.Partitions {
+		if slices.Contains(p.Replicas, r.Node.ID) || p.Incoming == r.Node.ID && !h.stalled {
+			r.Whole.Add(i)
+		}
+	}
+}
+
+// settle ticks until every down node is gone and the map has stopped changing.
+func (w *world) settle() {
+	w.t.Helper()
+	for i := range 2000 {
+		if !w.tick() && time.Duration(i)*tickInterval > placement.DefaultGoneAfter {
+			return
+		}
+	}
+	w.t.Fatalf("the map never settles")
+}
+
+func (w *world) checkStep(next *cluster.Map) {
+	w.t.Helper()
+	if next.Epoch != w.m.Epoch+1 || w.m.Formed && !next.Formed {
+		w.t.Fatalf("epoch %d (formed %v) after %d (formed %v)", next.Epoch, next.Formed, w.m.Epoch, w.m.Formed)
+	}
+	if len(next.Nodes) < min(len(w.m.Nodes), next.Settings.Replicas) {
+		w.t.Fatalf("only %d nodes are left", len(next.Nodes))
+	}
+	var granted, taken []cluster.Seat
+	for _, n := range next.Nodes {
+		switch old := w.m.Node(n.ID); {
+		case slices.Contains(next.Removed, n.ID):
+			w.t.Fatalf("node %d came back after its removal", n.ID)
+		case n.Seat != 0 && (old == nil || old.Seat == 0):
+			granted = append(granted, n.Seat)
+		case n.Seat == 0 && old != nil && old.Seat != 0:
+			taken = append(taken, old.Seat)
+		}
+	}
+	if len(granted) > 1 || len(taken) > 1 {
+		w.t.Fatalf("seats %x granted and %x taken at once", granted, taken)
+	}
+	if len(taken) == 1 {
+		left, live := 0, 0
+		for _, s := range w.voters {
+			if s != taken[0] {
+				left++
+				if h := w.hosts[s.Node()]; h.silent <= tickInterval && h.report.Node.Seat == s {
+					live++
+				}
+			}
+		}
+		if live <= left/2 {
+			w.t.Fatalf("a seat was taken with %d of the other %d voters live", live, left)
+		}
+	}
+	copying := map[cluster.NodeID]int{}
+	for i, p := range next.Partitions {
+		w.checkPartition(i, next)
+		if p.Incoming != cluster.NoNode {
+			copying[p.Incoming]++
+			if w.m.Formed && p.Since == next.Epoch && w.m.Partitions[i].Incoming != p.Incoming && copying[p.Incoming] > placement.DefaultMovesPerNode {
+				w.t.Fatalf("node %d copies %d partitions at once", p.Incoming, copying[p.Incoming])
+			}
+		}
+	}
+}
+
+func (w *world) checkPartition(i int, next *cluster.Map) {
+	w.t.Helper()
+	old, p := w.m.Partitions[i], next.Partitions[i]
+	if !slices.Equal(p.Replicas, old.Replicas) {
+		h := w.hosts[old.Incoming]
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) || h.report.Node.Life != w.m.Node(old.Incoming).Life {
+			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
+		}
+		w.moves++
+	}
+	all, live := slices.Clone(p.Replicas), 0
+	for _, id := range p.Replicas {
+		if w.hosts[id].silent <= tickInterval {
+			live++
+		}
+	}
+	if p.Incoming != cluster.NoNode {
+		all = append(all, p.Incoming)
+		if p.Incoming != old.Incoming && live <= len(p.Replicas)/2 {
+			w.t.Fatalf("partition %d moves with %d replicas live", i, live)
+		}
+	}
+	slices.Sort(all)
+	if len(slices.Compact(slices.Clone(all))) != len(all) ||
+		slices.ContainsFunc(all, func(id cluster.NodeID) bool { return next.Node(id) == nil }) ||
+		len(p.Next()) < len(old.Replicas) || len(p.Next()) > next.Settings.Replicas {
+		w.t.Fatalf("partition %d went from %+v to %+v", i, old, p)
+	}
+}
+
+func (w *world) loads() map[cluster.NodeID]int {
+	loads := map[cluster.NodeID]int{}
+	for _, p := range w.m.Partitions {
+		for _, id := range p.Replicas {
+			loads[id]++
+		}
+	}
+	return loads
+}
+
+// meanPartners is the mean number of other nodes that a node shares partitions with.
+func (w *world) meanPartners() float64 {
+	pairs := map[[2]cluster.NodeID]bool{}
+	for _, p := range w.m.Partitions {
+		for _, a := range p.Replicas {
+			for _, b := range p.Replicas {
+				pairs[[2]cluster.NodeID{a, b}] = true
+			}
+		}
+	}
+	return float64(len(pairs))/float64(len(w.loads())) - 1
+}
+
+// spread is the difference between the fullest and the emptiest node that is up,
+// among those with a seat or among those without, whichever is larger.
+func (w *world) spread() (spread int) {
+	loads, kinds := w.loads(), map[bool][]int{}
+	for _, n := range w.m.Nodes {
+		if !w.hosts[n.ID].down && !n.Leaving {
+			kinds[n.Seat != 0] = append(kinds[n.Seat != 0], loads[n.ID])
+		}
+	}
+	for _, kind := range kinds {
+		spread = max(spread, slices.Max(kind)-slices.Min(kind))
+	}
+	return spread
+}
+
+// crowding is the most of ids that are in one zone.
+func (w *world) crowding(ids []cluster.NodeID) (most int) {
+	zones := map[string]int{}
+	for _, id := range ids {
+		zones[w.m.Node(id).Zone]++
+		most = max(most, zones[w.m.Node(id).Zone])
+	}
+	return most
+}
+
+func (w *world) members() (ids []cluster.NodeID) {
+	for _, s := range w.seats() {
+		ids = append(ids, s.Node())
+	}
+	return ids
+}

@@ -1,0 +1,153 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// An Op asks for events to be given a position. A read or a commit sets the
+// conditions on which they get one; an Op with neither always does. One with no
+// events changes nothing, but is checked all the same.
+//
+// Every Op may be submitted again when its result is lost.
+type Op struct {
+	Read   *Read
+	Commit *Commit
+	Events []event.Event
+}
+
+// A Check claims that a subject has not been written since a position.
+type Check struct {
+	Subject readgate.ID
+	AsOf    readgate.Position
+}
+
+// A Read asks for a subject's current version, and gives the sequencer the one
+// that stood at AsOf in case the window shows no later write.
+type Read struct {
+	Check
+	Version readgate.Position
+}
+
+// A Commit is the evidence on which a gateway made a decision.
+type Commit struct {
+	// Began is a log time before the gateway looked at anything.
+	Began time.Duration
+	// Session claims that the gateway's view missed nothing of the session. Once
+	// the sequencer has fixed the view's position it is Fenced, and later
+	// activity no longer matters.
+	Session Check
+	Fenced  bool
+	// Key claims that the idempotency key has no outcome.
+	Key    Check
+	Checks []Check
+	// Fetches are what lets it write, where no receipt has settled that.
+	Fetches []Fetch
+	Staged  []Staged
+	// Retires is set if the decision retires every read in the view.
+	Retires bool
+}
+
+// A Fetch claims that a gateway has accounted for at least one of a session's
+// fetches of a shard, none of which had failed as of Commit.Key.AsOf.
+type Fetch struct{ Tickets []event.Ticket }
+
+// Staged says which nodes have acknowledged one blob.
+type Staged struct {
+	Shard readgate.ID
+	Lives []uint64 // of the nodes that have it on disk
+}
+
+// A Status says whether an Op was placed, and if not, what to refresh.
+type Status uint8
+
+// The statuses.
+const (
+	Placed  Status = iota
+	Behind         // the view of the session or the key is too old
+	Moved          // the window does not bear out some checks
+	Restage        // a blob is not on a majority of today's replicas
+	Expired        // the commit is older than event.Lifetime
+	Shed           // the log is at its budget
+	Unheard        // no ledger bears out some fetches
+)
+
+// A Result answers an Op. It is true only once its batch has committed.
+type Result struct {
+	Status Status
+	// Position is the Op's own if it placed events, or else the one before it.
+	Position readgate.Position
+	Version  readgate.Position // that a Read found
+	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
+	// For a read: whether its session may have any read that it could replace, and
+	// a position after which the session has had no decision.
+	Replaceable bool
+	Decided     readgate.Position
+}
+
+// DecodeOps returns the operations that are encoded one after the other in buf, up
+// to any that is malformed. It reuses the memory of room.
+func DecodeOps(room []Op, buf []byte) []Op {
+	ops := room[:0]
+	for c := wire.Reader(buf); len(c.Buffer()) > 0; {
+		more := slices.Grow(ops, 1)[:len(ops)+1]
+		if more[len(ops)].Fields(&c); c.Buffer() != nil {
+			ops = more
+		}
+	}
+	return ops
+}
+
+// Fields implements wire.Message.
+func (o *Op) Fields(c *wire.Codec) {
+	wire.Optional(c, &o.Read)
+	wire.Optional(c, &o.Commit)
+	wire.Slice(c, &o.Events)
+}
+
+// Fields implements wire.Message.
+func (k *Check) Fields(c *wire.Codec) {
+	c.Array(k.Subject[:])
+	wire.Int(c, &k.AsOf)
+}
+
+// Fields implements wire.Message.
+func (r *Read) Fields(c *wire.Codec) {
+	r.Check.Fields(c)
+	wire.Int(c, &r.Version)
+}
+
+// Fields implements wire.Message.
+func (m *Commit) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Began)
+	m.Session.Fields(c)
+	c.Bool(&m.Fenced)
+	m.Key.Fields(c)
+	wire.Slice(c, &m.Checks)
+	wire.Slice(c, &m.Fetches)
+	wire.Slice(c, &m.Staged)
+	c.Bool(&m.Retires)
+}
+
+// Fields implements wire.Message.
+func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.Tickets) }
+
+// Fields implements wire.Message.
+func (s *Staged) Fields(c *wire.Codec) {
+	c.Array(s.Shard[:])
+	wire.Ints(c, &s.Lives)
+}
+
+// Fields implements wire.Message.
+func (r *Result) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Status)
+	wire.Int(c, &r.Position)
+	wire.Int(c, &r.Version)
+	wire.Ints(c, &r.Moved)
+	c.Bool(&r.Replaceable)
+	wire.Int(c, &r.Decided)
+}

@@ -1,0 +1,210 @@
+// Package sequencer gives operations their positions in the one total order.
+//
+// It is a pure function from operations to results and a batch of events: it
+// has no network, disk or clock. Checking a commit and placing it are one step,
+// so nothing can come between them.
+//
+// It keeps no table of versions, only bounded windows of recent activity. A
+// gateway brings claims of the form "unchanged since position p". What a window
+// cannot prove goes back to the gateway for a newer p, and never through.
+//
+// Only the Raft leader runs it, ahead of the log. That is sound because a leader
+// starts from the end of the committed log, its entries commit in order or not
+// at all, and no result is released before its batch commits.
+package sequencer
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Sequencer serves one leader for one term.
+type Sequencer struct {
+	writes   *Window // shards and folders
+	activity *Window // sessions and keys
+	// decided has each session's last decision, and emptied its last that left no
+	// read to be replaced. They only save gateways work: see Result.Replaceable.
+	decided, emptied *Window
+	// failed has each session's last read whose answer did not arrive.
+	failed *Window
+	// pruned has each partition's last prune in this term.
+	pruned   [cluster.MaxPartitions]readgate.Position
+	position readgate.Position
+	// news is what ledgers has that the log does not.
+	ledgers, news event.Ledgers
+
+	// The open batch.
+	header  event.Header
+	cluster *cluster.Map
+	events  wire.Codec
+
+	// Expect reuses the first, and sets the second so that the compiler keeps its loads.
+	expected []*slot
+	loaded   readgate.Position
+}
+
+// New returns a sequencer that goes on from a position. It takes over writes,
+// which must have seen every write up to there; see Observe.
+func New(position readgate.Position, writes *Window, ledgers event.Ledgers, activitySize int) *Sequencer {
+	recent := func() *Window { return NewWindow(activitySize, position) }
+	return &Sequencer{
+		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(),
+		position: position, ledgers: slices.Clone(ledgers),
+	}
+}
+
+// Hear takes over a gateway's ledger. Anything new in it opens the next batch.
+func (s *Sequencer) Hear(l event.Ledger) {
+	if s.ledgers.Add(l) {
+		s.news.Add(l)
+	}
+}
+
+// HasNews reports whether the next batch has something to say, even with no operations.
+func (s *Sequencer) HasNews() bool { return len(s.news) > 0 }
+
+// Observe adds a committed event to a window of writes. Followers keep one, so
+// that a new leader need not send every check back.
+func Observe(writes *Window, e *event.Event) {
+	if e.Kind == event.KindRevision || e.Kind == event.KindTouch {
+		writes.Write(e.Owner, e.Position)
+	}
+}
+
+// Position returns the last position given out.
+func (s *Sequencer) Position() readgate.Position { return s.position }
+
+// Horizon returns the oldest position from which a check can be proved.
+func (s *Sequencer) Horizon() readgate.Position { return s.writes.horizon }
+
+// Open starts a batch under a map. The header's position is filled in by Close.
+func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
+	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
+	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
+	for i := range s.news {
+		e := event.New(event.KindLedger, readgate.ID{}, &s.news[i])
+		e.Fields(&s.events)
+	}
+	s.news = s.news[:0]
+}
+
+// Bytes returns the size of the open batch's events.
+func (s *Sequencer) Bytes() int { return len(s.events.Buffer()) }
+
+// Close ends the batch and returns its encoding.
+func (s *Sequencer) Close() []byte {
+	s.header.Position = s.position
+	return append(wire.Marshal(&s.header), s.events.Buffer()...)
+}
+
+// Order decides one operation and, if it passes, adds its events to the batch.
+func (s *Sequencer) Order(op *Op) Result {
+	var r Result
+	switch {
+	case op.Read != nil:
+		r = s.read(op.Read)
+	case op.Commit != nil:
+		r = s.check(op.Commit)
+	}
+	if r.Status == Placed && len(op.Events) > 0 {
+		s.place(op, r.Version)
+		if e := &op.Events[0]; e.Kind == event.KindRead {
+			r.Replaceable, r.Decided = s.replaceable(e.Owner)
+		}
+	}
+	r.Position = s.position
+	return r
+}
+
+func (s *Sequencer) read(r *Read) Result {
+	if version, ok := s.writes.last(r.Subject); ok {
+		return Result{Version: version}
+	}
+	if r.AsOf < s.writes.horizon {
+		return Result{Status: Moved}
+	}
+	return Result{Version: r.Version}
+}
+
+func (s *Sequencer) replaceable(session readgate.ID) (maybe bool, decided readgate.Position) {
+	decided, ok := s.decided.last(session)
+	if !ok {
+		return true, s.decided.horizon
+	}
+	emptied, _ := s.emptied.last(session)
+	return emptied != decided, decided
+}
+
+func (s *Sequencer) check(c *Commit) Result {
+	if s.header.Time-c.Began > event.Lifetime {
+		return Result{Status: Expired}
+	}
+	// The view must hold all that the session was told before the commit arrived.
+	// It must also show every failed fetch, since ledgers account for those too.
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
+	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
+		return Result{Status: Behind}
+	}
+	var moved []int
+	for i, check := range c.Checks {
+		if !s.writes.proves(check) {
+			moved = append(moved, i)
+		}
+	}
+	if moved != nil {
+		return Result{Status: Moved, Moved: moved}
+	}
+	for i, fetch := range c.Fetches {
+		if !slices.ContainsFunc(fetch.Tickets, s.ledgers.Has) {
+			moved = append(moved, i)
+		}
+	}
+	if moved != nil {
+		return Result{Status: Unheard, Moved: moved}
+	}
+	for _, staged := range c.Staged {
+		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Lives) {
+			return Result{Status: Restage}
+		}
+	}
+	return Result{}
+}
+
+// undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
+func (s *Sequencer) undisturbed(session Check) bool {
+	return s.activity.proves(session) && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
+}
+
+func (s *Sequencer) place(op *Op, version readgate.Position) {
+	s.position++
+	if c := op.Commit; c != nil {
+		s.activity.Write(c.Key.Subject, s.position)
+		// A decision since the commit's view may have marked reads that it does not retire.
+		if c.Retires && s.decided.proves(c.Session) {
+			s.emptied.Write(c.Session.Subject, s.position)
+		}
+		s.decided.Write(c.Session.Subject, s.position)
+	}
+	for i := range op.Events {
+		e := &op.Events[i]
+		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, version
+		e.Fields(&s.events)
+		switch e.Kind {
+		case event.KindRevision, event.KindTouch:
+			Observe(s.writes, e)
+		case event.KindDelivered:
+			// A view that misses this shows the read as unsettled, and the gateway
+			// waits for it where it matters.
+		case event.KindBroken, event.KindWithdrawn:
+			s.failed.Write(e.Owner, s.position)
+		case event.KindPrune:
+			s.pruned[e.Partition] = s.position
+		default:
+			s.activity.Write(e.Owner, s.position)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package sequencer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+func id(n int) readgate.ID { return readgate.ShardID(fmt.Sprint(n)) }
+
+func threeNodes() *cluster.Map {
+	return &cluster.Map{
+		Nodes:      []cluster.Node{{ID: 0, Life: 10}, {ID: 1, Life: 11}, {ID: 2, Life: 12}},
+		Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0, 1, 2}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}},
+	}
+}
+
+// Whatever its size, and across changes of leader, the sequencer passes no claim
+// that a full table of versions refutes. It passes every true one that is recent.
+func TestSequencerAgreesWithAFullTable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.IntRange(1, 6).Draw(t, "size")
+		s, follower := New(0, NewWindow(size, 0), nil, size), NewWindow(size, 0)
+		s.Open(event.Header{}, threeNodes())
+		type write struct {
+			shard readgate.ID
+			at    readgate.Position
+		}
+		var table []write
+		var known readgate.Position // the leader has seen every write after it
+		version := func(shard readgate.ID, at readgate.Position) (v readgate.Position) {
+			for _, w := range table {
+				if w.shard == shard && w.at <= at {
+					v = w.at
+				}
+			}
+			return v
+		}
+		recent := func(at readgate.Position) bool {
+			return at >= known && (len(table) < size || table[len(table)-size].at <= at)
+		}
+		shards := rapid.Map(rapid.IntRange(0, 9), id)
+		claims := rapid.Custom(func(t *rapid.T) Check {
+			age := rapid.Uint64Range(0, uint64(s.Position())).Draw(t, "age")
+			return Check{shards.Draw(t, "shard"), s.Position() - readgate.Position(age)}
+		})
+		var followerKnown readgate.Position
+		t.Repeat(map[string]func(*rapid.T){
+			"read": func(t *rapid.T) {
+				claim := claims.Draw(t, "claim")
+				r := s.Order(&Op{Read: &Read{claim, version(claim.Subject, claim.AsOf)}})
+				if r.Status == Placed && r.Version != version(claim.Subject, r.Position) || r.Status != Placed && recent(claim.AsOf) {
+					t.Fatalf("%+v", r)
+				}
+			},
+			"commit": func(t *rapid.T) {
+				before := s.Position()
+				op := &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: before}, Checks: rapid.SliceOfN(claims, 0, 2).Draw(t, "checks")}}
+				for _, shard := range rapid.SliceOfNDistinct(shards, 1, 3, rapid.ID).Draw(t, "writes") {
+					op.Events = append(op.Events, event.Event{Kind: event.KindRevision, Owner: shard})
+				}
+				r := s.Order(op)
+				for i, claim := range op.Commit.Checks {
+					holds, sentBack := version(claim.Subject, before) <= claim.AsOf, slices.Contains(r.Moved, i)
+					if !holds && !sentBack || holds && sentBack && recent(claim.AsOf) {
+						t.Fatalf("check %d: %+v", i, r)
+					}
+				}
+				if placed := r.Status == Placed; placed != (r.Moved == nil) || placed != (r.Position == before+1) {
+					t.Fatalf("after position %d: %+v", before, r)
+				} else if placed {
+					for _, e := range op.Events {
+						table = append(table, write{e.Owner, r.Position})
+					}
+				}
+			},
+			"change of leader": func(*rapid.T) {
+				for batch := event.Open(s.Close()); batch.Next(); {
+					Observe(follower, &batch.Event)
+				}
+				at := s.Position()
+				s, known = New(at, follower, nil, size), followerKnown
+				follower, followerKnown = NewWindow(size, at), at
+				s.Open(event.Header{}, threeNodes())
+			},
+			"": func(t *rapid.T) {
+				if held := s.writes.young.used + s.writes.old.used; held > 2*size {
+					t.Fatalf("the window holds %d", held)
+				}
+			},
+		})
+	})
+}
+
+func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
+	session, key := id(1), id(2)
+	happens := func(kind event.Kind, owner readgate.ID) []*Op {
+		return []*Op{{Events: []event.Event{{Kind: kind, Owner: owner}}}}
+	}
+	used := []*Op{{Commit: &Commit{Fenced: true, Key: Check{key, 100}}, Events: []event.Event{{Kind: event.KindDecision}}}}
+	staged := func(lives ...uint64) func(*Commit) {
+		return func(c *Commit) { c.Staged = []Staged{{Lives: lives}} }
+	}
+	ledger := func(ticket event.Ticket) event.Ledger {
+		l := event.Ledger{First: ticket}
+		l.Add(ticket)
+		return l
+	}
+	fetched := func(tickets ...event.Ticket) func(*Commit) {
+		return func(c *Commit) { c.Fetches = []Fetch{{tickets}} }
+	}
+	for name, c := range map[string]struct {
+		earlier []*Op // from position 101
+		barrier readgate.Position
+		change  func(*Commit)
+		want    Status
+	}{
+		"nothing has happened":              {nil, 100, nil, Placed},
+		"another session has read":          {happens(event.KindRead, id(3)), 101, nil, Placed},
+		"the view misses an answered read":  {happens(event.KindRead, session), 101, nil, Behind},
+		"or one still in flight":            {happens(event.KindRead, session), 100, nil, Placed},
+		"or one after its fence":            {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
+		"or a delivery":                     {happens(event.KindDelivered, session), 101, nil, Placed},
+		"or a broken fetch":                 {happens(event.KindBroken, session), 100, nil, Behind},
+		"even after its fence":              {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"the view misses a prune":           {happens(event.KindPrune, readgate.ID{}), 101, nil, Behind},
+		"or one that is in flight":          {happens(event.KindPrune, readgate.ID{}), 100, nil, Placed},
+		"the view is from another term":     {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},
+		"the key has been used":             {used, 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"the key was seen in another term":  {nil, 100, func(c *Commit) { c.Key.AsOf = 99 }, Behind},
+		"its fetch is in the log's ledgers": {nil, 100, fetched(10), Placed},
+		"or one of them in a new one":       {nil, 100, fetched(11, 20), Placed},
+		"or in none":                        {nil, 100, fetched(11, 21), Unheard},
+		"it is too old":                     {nil, 100, func(c *Commit) { c.Began = -event.Lifetime - 1 }, Expired},
+		"its blob is on a majority":         {nil, 100, staged(10, 12), Placed},
+		"or on one node, twice":             {nil, 100, staged(10, 10), Restage},
+		"or in an earlier life of one":      {nil, 100, staged(10, 2), Restage},
+	} {
+		s := New(100, NewWindow(8, 100), event.Ledgers{ledger(10)}, 8)
+		s.Hear(ledger(20))
+		s.Open(event.Header{Barrier: c.barrier}, threeNodes())
+		for _, op := range c.earlier {
+			s.Order(op)
+		}
+		commit := &Commit{Session: Check{session, 100}, Key: Check{key, 100}}
+		if c.change != nil {
+			c.change(commit)
+		}
+		op, before := &Op{Commit: commit, Events: []event.Event{{Kind: event.KindDecision, Owner: session}}}, s.Bytes()
+		if got := s.Order(op).Status; got != c.want || (got == Placed) != (s.Bytes() > before) {
+			t.Errorf("%s: got status %d, want %d", name, got, c.want)
+		}
+		if s.Order(op).Status == Placed {
+			t.Errorf("%s: it was placed when sent again", name)
+		}
+	}
+}
+
+// BenchmarkTenReadCommits decodes, checks and places commits that each rest on ten
+// of 200,000 shards and write a 300-byte delta, with windows of the default size.
+func BenchmarkTenReadCommits(b *testing.B) {
+	const shards, windowSize, batchOps = 200_000, 268_000, 64
+	random := rand.New(rand.NewPCG(1, 2))
+	shard := func() readgate.ID { return id(random.IntN(shards)) }
+	// The encodings are used over and over, so their claims are dated far ahead.
+	const current = 1 << 34
+	submissions := make([][]byte, 1<<10)
+	for i := range batchOps * len(submissions) {
+		session := readgate.SessionID(fmt.Sprint(i % 5000))
+		op := Op{
+			Commit: &Commit{Session: Check{session, current}, Key: Check{readgate.KeyID(session, fmt.Sprint(i)), current}},
+			Events: []event.Event{
+				{Kind: event.KindRevision, Owner: shard(), Body: make([]byte, 380)},
+				{Kind: event.KindDecision, Owner: session, Body: make([]byte, 80)},
+			},
+		}
+		for range 10 {
+			op.Commit.Checks = append(op.Commit.Checks, Check{shard(), current})
+		}
+		submissions[i/batchOps] = wire.Append(submissions[i/batchOps], &op)
+	}
+	writes := NewWindow(windowSize, 0)
+	for i := range shards {
+		writes.Write(id(i), 1)
+	}
+	s, m := New(1, writes, nil, windowSize/32), threeNodes()
+	var ops []Op
+	for n := 0; b.Loop(); n++ {
+		s.Open(event.Header{}, m)
+		ops = DecodeOps(ops, submissions[n%len(submissions)])
+		s.Expect(ops)
+		for i := range ops {
+			if s.Order(&ops[i]).Status != Placed {
+				b.Fatal("a commit was not placed")
+			}
+		}
+		s.Close()
+	}
+	b.ReportMetric(float64(s.Position()-1)/b.Elapsed().Seconds(), "commits/s")
+}

@@ -1,0 +1,326 @@
+// Package session holds the rules for which of a session's reads count.
+//
+// It is pure: a State changes only by the events applied to it, in log order.
+// Wherever information has to be dropped to stay bounded, it is dropped so that
+// a commit may be rejected needlessly, and never accepted wrongly.
+package session
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+)
+
+const (
+	// maxPerSubject bounds the records of one subject.
+	maxPerSubject = 8
+	// usualRecords is the room that a new session starts with.
+	usualRecords = 8
+	// keepEnded is how long, in log time, a view can still be taken from before a
+	// record ended. A gateway asks within a round trip or two.
+	keepEnded = time.Second
+)
+
+// A record is one read, or several that were merged.
+type record struct {
+	readgate.Subject
+	version     readgate.Position // the oldest that the reads saw
+	first, last readgate.Position // where the reads stand in the log
+	// decided is the position of the first decision that was validated against
+	// this record. A fetch that begins after it replaces the record.
+	decided readgate.Position
+	// fetched is set if the session was sent the content, which lets it write.
+	fetched bool
+	// ticket is set until the read is settled, and began is then its barrier.
+	ticket event.Ticket
+	began  readgate.Position
+}
+
+// replaces reports whether r, once delivered, takes the place of old.
+func (r *record) replaces(old *record) bool {
+	return r.fetched && old.decided != 0 && old.decided <= r.began && old.last < r.first
+}
+
+// An ended record counted until a position.
+type ended struct {
+	record
+	until readgate.Position
+	time  time.Duration
+}
+
+// A State is one session's read log. The zero value is a new session.
+type State struct {
+	records  []record // by subject, then position
+	subjects int      // distinct among records
+	pruned   bool
+	active   cluster.Stamp     // of the last event
+	reset    readgate.Position // of the last reset
+	accepted readgate.Position // of the last accepted commit
+
+	// These are not stored: they serve only commits in flight.
+	ended []ended
+	floor readgate.Position // views from before it cannot be rebuilt
+}
+
+// Lost returns the state of a session whose reads are unknown.
+func Lost() State { return State{pruned: true} }
+
+// Pruned reports whether the session's reads are incomplete.
+func (s *State) Pruned() bool { return s.pruned }
+
+// Empty reports whether the session is as good as new.
+func (s *State) Empty() bool { return !s.pruned && len(s.records) == 0 }
+
+// Active returns the point of the session's last event.
+func (s *State) Active() cluster.Stamp { return s.active }
+
+// Read records that the session is about to see a version.
+func (s *State) Read(h *event.Header, at, version readgate.Position, read *event.Read) {
+	s.advance(h, at)
+	if s.pruned {
+		return
+	}
+	s.insert(record{
+		Subject: read.Subject, version: version, first: at, last: at,
+		fetched: read.Fetch, ticket: read.Ticket, began: h.Barrier,
+	})
+	if s.subjects > h.MaxReads {
+		s.prune()
+	}
+}
+
+// Settle records how the answer to a read ended.
+func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
+	s.advance(h, at)
+	if kind != event.KindDelivered {
+		for i := range s.ended { // a commit in flight may still be judged by it
+			if r := &s.ended[i]; r.ticket == receipt.Ticket {
+				r.fetched = false
+			}
+		}
+	}
+	s.edit(receipt.Subject, func(records []record) []record {
+		var read record
+		records = slices.DeleteFunc(records, func(r record) bool {
+			if r.ticket == receipt.Ticket {
+				read = r
+			}
+			return r.ticket == receipt.Ticket
+		})
+		if read.ticket == 0 || kind == event.KindWithdrawn {
+			return records
+		}
+		read.fetched = read.fetched && kind == event.KindDelivered
+		records = s.end(records, read.first, read.replaces)
+		read.ticket, read.began = 0, 0
+		return absorb(records, read)
+	})
+}
+
+// Alone reports whether the session has no record of a read's subject, unless it
+// is that read. If so, and every earlier decision has been applied, its
+// delivery replaces nothing and need not be settled.
+func (s *State) Alone(receipt *event.Receipt) bool {
+	from, to := s.span(receipt.Subject)
+	return to == from || to == from+1 && s.records[from].ticket == receipt.Ticket
+}
+
+// Decide applies the end of a commit or a reset.
+func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision) {
+	s.advance(h, at)
+	if d.View < s.reset {
+		return // it was meant for the memory that a reset has since ended
+	}
+	// A read recorded while the commit was in flight was not validated, and stays as it is.
+	validated := func(r *record) bool { return r.last <= d.View }
+	switch d.Effect {
+	case event.Reset:
+		if s.pruned {
+			s.pruned, s.floor = false, at
+		}
+		s.reset = at
+		s.endAll(at, func(*record) bool { return true })
+	case event.AcceptedOnly:
+		s.accepted = at
+		s.endAll(at, validated)
+	case event.Accepted, event.Rejected:
+		for i := range s.records {
+			if r := &s.records[i]; r.decided == 0 && validated(r) {
+				r.decided = at
+			}
+		}
+		if d.Effect == event.Accepted && !s.pruned {
+			s.accepted = at
+			s.wrote(at, d.Written, validated)
+		}
+	}
+	if s.subjects > h.MaxReads {
+		s.prune()
+	}
+}
+
+// wrote replaces the validated reads of each shard with a read of the new version.
+func (s *State) wrote(at readgate.Position, shards []string, validated func(*record) bool) {
+	for _, shard := range shards {
+		subject := readgate.Subject{Name: shard}
+		s.edit(subject, func(records []record) []record { return s.end(records, at, validated) })
+		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true})
+	}
+}
+
+// Prune drops the session's reads if it has had no event after a position.
+// An empty session has nothing to lose, and stays usable.
+func (s *State) Prune(idle readgate.Position) {
+	if s.active.Position <= idle && len(s.records) > 0 {
+		s.prune()
+	}
+}
+
+// Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
+// It was idle, and by the cutoff's time no request from before its last reset could still arrive; or it has had no event.
+func (s *State) Forgettable(cutoff cluster.Stamp) bool {
+	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
+}
+
+func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }
+
+func (s *State) advance(h *event.Header, at readgate.Position) {
+	s.active = cluster.Stamp{Position: at, Time: h.Time}
+}
+
+// forgetEnded drops the records that ended a while ago.
+func (s *State) forgetEnded() {
+	n := 0
+	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > keepEnded; n++ {
+		s.floor = max(s.floor, s.ended[n].until)
+	}
+	s.ended = slices.Delete(s.ended, 0, n)
+}
+
+// end takes the records that match out of a slice, as of a position.
+func (s *State) end(records []record, until readgate.Position, match func(*record) bool) []record {
+	s.forgetEnded()
+	kept := records[:0]
+	for i := range records {
+		if r := &records[i]; match(r) {
+			s.ended = append(s.ended, ended{*r, until, s.active.Time})
+		} else {
+			kept = append(kept, *r)
+		}
+	}
+	clear(records[len(kept):])
+	return kept
+}
+
+func (s *State) endAll(until readgate.Position, match func(*record) bool) {
+	s.records = s.end(s.records, until, match)
+	s.subjects = countSubjects(s.records)
+}
+
+// insert adds the newest record of its subject.
+func (s *State) insert(r record) {
+	from, to := s.span(r.Subject)
+	if from == to {
+		s.subjects++
+	}
+	// A read is submitted again if its result is lost, and then answered from its first record.
+	if r.ticket != 0 && slices.ContainsFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
+		return
+	}
+	if s.records == nil {
+		s.records = make([]record, 0, usualRecords)
+	}
+	s.records = slices.Insert(s.records, to, r)
+	if to-from >= maxPerSubject {
+		s.edit(r.Subject, mergeOldest)
+	}
+}
+
+// edit lets change shorten, in place, the records of one subject.
+func (s *State) edit(subject readgate.Subject, change func([]record) []record) {
+	from, to := s.span(subject)
+	left := len(change(s.records[from:to:to]))
+	if left == 0 && from < to {
+		s.subjects--
+	}
+	s.records = slices.Delete(s.records, from+left, to)
+}
+
+// span returns where a subject's records are, or would go.
+func (s *State) span(subject readgate.Subject) (from, to int) {
+	for hi := len(s.records); from < hi; {
+		if mid := (from + hi) / 2; s.records[mid].Compare(subject) < 0 {
+			from = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	for to = from; to < len(s.records) && s.records[to].Subject == subject; {
+		to++
+	}
+	return from, to
+}
+
+// absorb puts a settled read back among its subject's records. It folds it into
+// the one before if nothing could ever tell them apart.
+func absorb(records []record, read record) []record {
+	i, _ := slices.BinarySearchFunc(records, read.first, func(r record, at readgate.Position) int {
+		return cmp.Compare(r.first, at)
+	})
+	if i > 0 {
+		before := &records[i-1]
+		if before.ticket == 0 && before.version == read.version && before.decided == read.decided && before.fetched == read.fetched {
+			before.last = max(before.last, read.last)
+			return records
+		}
+	}
+	return slices.Insert(records, i, read)
+}
+
+// mergeOldest makes one record of the oldest two that lose least by it. It has
+// the older version and lasts as long as either would have.
+func mergeOldest(records []record) []record {
+	i := 0
+	for j := range len(records) / 2 { // a commit in flight may have seen only some of the newer half
+		if mergeLoss(&records[j], &records[j+1]) < mergeLoss(&records[i], &records[i+1]) {
+			i = j
+		}
+	}
+	a, b := &records[i], &records[i+1]
+	if a.decided == 0 || b.decided == 0 {
+		a.decided = 0
+	} else {
+		a.decided = max(a.decided, b.decided)
+	}
+	a.fetched = a.fetched && a.ticket == 0 || b.fetched && b.ticket == 0
+	a.last, a.ticket, a.began = max(a.last, b.last), 0, 0
+	return slices.Delete(records, i+1, i+2)
+}
+
+// mergeLoss ranks what merging two records could cost the session. An unsettled
+// fetch may yet turn out to have failed, so merged it no longer lets it write.
+func mergeLoss(a, b *record) (loss int) {
+	if (a.decided == 0) != (b.decided == 0) {
+		loss += 4
+	}
+	if a.version != b.version { // the older would outlive a commit that came between them
+		loss += 2
+	}
+	if a.fetched && a.ticket != 0 || b.fetched && b.ticket != 0 {
+		loss++
+	}
+	return loss
+}
+
+func countSubjects(records []record) (n int) {
+	for i := range records {
+		if i == 0 || records[i].Subject != records[i-1].Subject {
+			n++
+		}
+	}
+	return n
+}

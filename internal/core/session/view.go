@@ -1,0 +1,90 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A View is what counted for a session at one position.
+type View struct {
+	Pruned bool
+	// Unsettled is set if a fetch would replace a read of another version, and
+	// its gateway has yet to say whether it was delivered. Both count meanwhile.
+	Unsettled bool
+	Reads     []Counted // by subject, oldest first
+}
+
+// Counted is a read that counts.
+type Counted struct {
+	readgate.Read
+	AsOf    readgate.Position // a position at which Version was current
+	Fetched bool              // it entitles the session to write the shard
+	// Ticket is set if no receipt has settled the read. Fetched then holds only if
+	// its gateway's ledger has the ticket.
+	Ticket event.Ticket
+}
+
+// View returns the reads that counted at a position. It reports false if that
+// is too long ago to tell.
+//
+// A commit is judged by the reads at its arrival, though its gateway may look a
+// little later: what was replaced or retired in between still counts for it.
+func (s *State) View(at readgate.Position) (View, bool) {
+	if at < s.floor {
+		return View{}, false
+	}
+	v := View{Pruned: s.pruned, Reads: make([]Counted, 0, len(s.records))}
+	for i := range s.records {
+		if r := &s.records[i]; r.first <= at {
+			v.Reads = append(v.Reads, s.counted(r))
+			v.Unsettled = v.Unsettled || r.ticket != 0 && s.wouldReplace(i)
+		}
+	}
+	live := len(v.Reads)
+	for i := range s.ended {
+		if r := &s.ended[i]; r.first <= at && at < r.until {
+			v.Reads = append(v.Reads, s.counted(&r.record))
+		}
+	}
+	if len(v.Reads) > live {
+		slices.SortFunc(v.Reads, func(a, b Counted) int {
+			return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf))
+		})
+	}
+	return v, true
+}
+
+func (s *State) counted(r *record) Counted {
+	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
+	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched, Ticket: r.ticket}
+}
+
+// wouldReplace reports whether delivering records[i] would retire an older version.
+func (s *State) wouldReplace(i int) bool {
+	r := &s.records[i]
+	for i--; i >= 0 && s.records[i].Subject == r.Subject; i-- {
+		if old := &s.records[i]; r.replaces(old) && old.version != r.version {
+			return true
+		}
+	}
+	return false
+}
+
+// Fields implements wire.Message.
+func (v *View) Fields(c *wire.Codec) {
+	c.Bool(&v.Pruned)
+	c.Bool(&v.Unsettled)
+	for i := range wire.Len(c, &v.Reads) {
+		r := &v.Reads[i]
+		event.Subject(c, &r.Subject)
+		wire.Int(c, &r.Version)
+		c.Bool(&r.Carried)
+		wire.Int(c, &r.AsOf)
+		c.Bool(&r.Fetched)
+		r.Ticket.Fields(c)
+	}
+}

@@ -1,0 +1,120 @@
+// Package turns makes the writers of a contended shard wait before they think,
+// and lets them through in turns, oldest first.
+//
+// Agents cannot be changed, so its only lever is when they are answered. A
+// session that loses joins a queue. Its rejection and its next read are held for
+// as long as their deadlines allow, and when its turn comes the read is served and
+// the shard is reserved for it: other commits wait until that turn is over. Quick
+// writers of one shard first share their turns, in heats.
+//
+// All of this is soft state, which affects speed only. Every commit is validated
+// as if turns did not exist, and whatever fails here lets the request go ahead.
+//
+// There are three parts. Queues has the rules, and no network or clock. A Keeper
+// runs them on the node that leads the sequencer, so that a session's turns on all
+// of its shards are granted in one step. A Client is a gateway's end; for a shard
+// that the keeper has not announced as hot it sends nothing and takes no lock.
+package turns
+
+import (
+	"time"
+
+	"readgate/internal/net/wire"
+)
+
+// A Step is what a session has just done.
+type Step uint8
+
+// The steps.
+const (
+	Reading    Step = iota // it asks for Reads[0]
+	Committing             // it sent a commit of Writes, and nothing is known against it
+	Lost                   // its commit of Writes was rejected; Reads are stale reads to protect
+	Won                    // its commit of Writes was accepted
+	Failed                 // its commit came to nothing, for a reason that no turn would help
+)
+
+// A Request tells the queues of a step, and asks when the session may go on.
+type Request struct {
+	Step          Step
+	Session       string
+	Writes, Reads []string
+	// Patience is the longest that the answer may take.
+	Patience time.Duration
+}
+
+// Fields implements wire.Message.
+func (r *Request) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Step)
+	c.String(&r.Session)
+	c.Strings(&r.Writes)
+	c.Strings(&r.Reads)
+	wire.Int(c, &r.Patience)
+}
+
+// An Answer lets a session go on. For a commit whose patience ran out, it says what
+// was still in the way.
+type Answer struct {
+	// Reserved lists the shards on which another writer has its turn.
+	Reserved []string
+	// Guarded is set if a turn guards a read of one. That is no ground for a rejection.
+	Guarded bool
+}
+
+// Clear reports whether nothing was in the way.
+func (a Answer) Clear() bool { return len(a.Reserved) == 0 && !a.Guarded }
+
+// Fields implements wire.Message.
+func (a *Answer) Fields(c *wire.Codec) {
+	c.Strings(&a.Reserved)
+	c.Bool(&a.Guarded)
+}
+
+// names is a list of shards on the wire.
+type names []string
+
+func (n *names) Fields(c *wire.Codec) { c.Strings((*[]string)(n)) }
+
+// A HotShard is a contended shard and its queue, at one moment.
+type HotShard struct {
+	Shard string `json:"shard"`
+	// ThinkMillis is the usual time from a writer's read to its commit.
+	ThinkMillis int64 `json:"think_ms"`
+	// Turns counts those granted, and Lapses those that ran out unused.
+	Turns  int `json:"turns"`
+	Lapses int `json:"lapses"`
+	// Waiting is the length of the queue, and Queue is its front.
+	Waiting int      `json:"waiting"`
+	Queue   []Waiter `json:"queue"`
+}
+
+// Fields implements wire.Message.
+func (h *HotShard) Fields(c *wire.Codec) {
+	c.String(&h.Shard)
+	wire.Int(c, &h.ThinkMillis)
+	wire.Int(c, &h.Turns)
+	wire.Int(c, &h.Lapses)
+	wire.Int(c, &h.Waiting)
+	wire.Slice(c, &h.Queue)
+}
+
+// A Waiter is one session in a queue.
+type Waiter struct {
+	Session string `json:"session"`
+	// State is "turn", "held" or "away".
+	State        string `json:"state"`
+	Losses       int    `json:"losses"`
+	WaitedMillis int64  `json:"waited_ms"`
+}
+
+// Fields implements wire.Message.
+func (w *Waiter) Fields(c *wire.Codec) {
+	c.String(&w.Session)
+	c.String(&w.State)
+	wire.Int(c, &w.Losses)
+	wire.Int(c, &w.WaitedMillis)
+}
+
+type snapshot []HotShard
+
+func (s *snapshot) Fields(c *wire.Codec) { wire.Slice(c, (*[]HotShard)(s)) }

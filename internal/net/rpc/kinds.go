@@ -1,0 +1,59 @@
+package rpc
+
+import "readgate/internal/net/transport"
+
+// A Kind is a type of message between nodes. Its number is part of the wire
+// format: add new kinds at the end.
+type Kind uint8
+
+// Every message that nodes send.
+const (
+	reply   Kind = iota // the answer to a call
+	failure             // the error of a call
+
+	Raft       // between members of the sequencer
+	Pulse      // a node's report to the members
+	Echo       // the answer to a pulse, and a new leader's announcement
+	Submission // a gateway's operations, to the leader
+	Verdicts   // the results of a submission
+	Feed       // committed events, for a node that is no member
+	Remove     // an operator's request to take a node out
+
+	View      // a session's reads and a key's outcome
+	Heads     // current versions
+	Revisions // what makes up one version's content
+	History   // a shard's retained versions
+	Names     // part of a listing
+	Stage     // store a blob
+	Blob      // fetch a blob
+	Copy      // a page of a whole partition
+
+	Turn      // a session's step on a hot shard, answered when it may go on
+	TurnNews  // a step that does not wait
+	HotShards // the shards whose steps the leader wants to hear of
+	Queues    // those shards' queues, for an operator
+
+	Hold     // keep the history that a snapshot needs
+	Snapshot // the versions that stood at a position
+	Spent    // the idempotency keys that have been used
+	Advance  // an operator's step in a restore
+
+	Survey // what a node has seen, for the dashboard
+
+	Ledger // the fetches that a gateway has accounted for, to the members
+
+	Contents // what makes up several shards' current versions
+
+	kinds
+)
+
+func (k Kind) lane() transport.Lane {
+	switch k {
+	case Raft, Pulse, Echo, Submission, Verdicts:
+		return transport.Control
+	case Stage, Blob, Copy:
+		return transport.Bulk
+	default:
+		return transport.Query
+	}
+}

@@ -1,0 +1,308 @@
+// Package rpc sends typed notices and calls over a transport.
+//
+// It adds no reliability. A notice or a call may be lost or handled twice, so
+// callers set deadlines and handlers are idempotent. A node may address itself.
+package rpc
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/net/transport"
+	"readgate/internal/net/wire"
+)
+
+// An Error is a failure that keeps its identity across the network: errors.Is
+// matches it on the calling side.
+type Error string
+
+func (e Error) Error() string { return string(e) }
+
+// Failures of the call itself.
+const (
+	ErrUnreachable Error = "peer is unreachable"
+	ErrBusy        Error = "peer is serving too many calls"
+)
+
+const (
+	maxServing   = 16384
+	serveTimeout = 2 * time.Second
+)
+
+// An Endpoint is one node's end of all conversations. Register handlers, then
+// call Start.
+type Endpoint struct {
+	self     string
+	net      transport.Network
+	handlers [kinds]func(from string, id uint64, payload []byte)
+	onLost   []func(peer string)
+	muted    atomic.Bool
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	serving sync.WaitGroup
+
+	mu       sync.Mutex
+	nServing int
+	nextID   uint64 // starts at random, so that a reply to an earlier process matches no call
+	calls    map[uint64]call
+}
+
+type call struct {
+	to      string
+	replies chan<- Reply
+}
+
+// A Reply is the answer to one call.
+type Reply struct {
+	From    string
+	payload []byte
+	err     error
+}
+
+// Into decodes the answer, or returns the call's error.
+func (r Reply) Into(m wire.Message) error {
+	if r.err != nil {
+		return r.err
+	}
+	return wire.Unmarshal(r.payload, m)
+}
+
+// None is the message with no fields.
+type None struct{}
+
+// Fields implements wire.Message.
+func (*None) Fields(*wire.Codec) {}
+
+// New returns the endpoint of the node at address self.
+func New(self string, net transport.Network) *Endpoint {
+	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	return e
+}
+
+// Start begins to receive.
+func (e *Endpoint) Start() { e.net.Listen(e) }
+
+// Close closes the network and waits for handlers to return.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	e.cancel()
+	e.mu.Unlock()
+	err := e.net.Close()
+	e.serving.Wait()
+	return err
+}
+
+// Mute drops every message from now on, even to the node itself.
+func (e *Endpoint) Mute() { e.muted.Store(true) }
+
+// Notify sends a message that has no answer. It reports false if the message
+// was dropped at once.
+func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
+	return e.send(to, kind.lane(), encode(kind, 0, m))
+}
+
+// Urge is Notify on the lane that Raft and submissions take, whatever the kind's own.
+func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
+	return e.send(to, transport.Control, encode(kind, 0, m))
+}
+
+// Flush waits, for timeout at most, until the messages of a kind that were sent to
+// some peers have left the process or been dropped.
+func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for _, to := range peers {
+		if flushed := e.net.Flush(to, kind.lane()); flushed != nil {
+			select {
+			case <-flushed:
+			case <-timer.C:
+				return
+			}
+		}
+	}
+}
+
+// Pace sets the time for which queries and their answers may wait to share a packet.
+func (e *Endpoint) Pace(gap time.Duration) { e.net.Pace(gap) }
+
+// Go starts a call. At most one Reply is sent to replies, which must have room
+// for it. Pass the result to Forget when the reply is no longer awaited.
+func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<- Reply) (id uint64) {
+	e.mu.Lock()
+	e.nextID++
+	id = e.nextID
+	e.calls[id] = call{to, replies}
+	e.mu.Unlock()
+	if !e.send(to, kind.lane(), encode(kind, id, request)) {
+		e.finish(id, Reply{From: to, err: ErrUnreachable})
+	}
+	return id
+}
+
+// Forget drops calls that may still be unanswered.
+func (e *Endpoint) Forget(ids ...uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, id := range ids {
+		delete(e.calls, id)
+	}
+}
+
+// Call makes one call and waits for its answer, for timeout at most.
+func (e *Endpoint) Call(ctx context.Context, timeout time.Duration, to string, kind Kind, request, answer wire.Message) error {
+	replies := make(chan Reply, 1)
+	defer e.Forget(e.Go(to, kind, request, replies))
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case r := <-replies:
+		return r.Into(answer)
+	case <-timer.C:
+		return ErrUnreachable
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type pointer[M any] interface {
+	*M
+	wire.Message
+}
+
+// OnNotice registers the handler of a notice. It must not block.
+func OnNotice[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(from string, m *M)) {
+	e.handlers[kind] = func(from string, _ uint64, payload []byte) {
+		if m := new(M); wire.Unmarshal(payload, P(m)) == nil {
+			handle(from, m)
+		}
+	}
+}
+
+// OnCallAsync registers a handler that must not block, and may answer later.
+func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(request *M, answer func(wire.Message, error))) {
+	e.handlers[kind] = func(from string, id uint64, payload []byte) {
+		answer := func(m wire.Message, err error) {
+			if err != nil {
+				e.send(from, kind.lane(), append(encode(failure, id, &None{}), err.Error()...))
+			} else {
+				e.send(from, kind.lane(), encode(reply, id, m))
+			}
+		}
+		request := new(M)
+		if err := wire.Unmarshal(payload, P(request)); err != nil {
+			answer(nil, err)
+			return
+		}
+		handle(request, answer)
+	}
+}
+
+// OnCall registers a handler that runs in a goroutine of its own.
+func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle func(context.Context, *M) (*A, error)) {
+	OnCallAsync[M, P](e, kind, func(request *M, answer func(wire.Message, error)) {
+		if !e.admit() {
+			answer(nil, ErrBusy)
+			return
+		}
+		go func() {
+			defer e.release()
+			ctx, cancel := context.WithTimeout(e.ctx, serveTimeout)
+			defer cancel()
+			a, err := handle(ctx, request)
+			answer(Q(a), err)
+		}()
+	})
+}
+
+// OnLost registers a function to call when a connection to a peer breaks. It
+// must not block.
+func (e *Endpoint) OnLost(f func(peer string)) { e.onLost = append(e.onLost, f) }
+
+// Receive implements transport.Receiver.
+func (e *Endpoint) Receive(from string, frame []byte) {
+	var h header
+	c := wire.Reader(frame)
+	h.Fields(&c)
+	switch payload := c.Buffer(); {
+	case payload == nil || h.kind >= kinds: // malformed, or from a later version
+	case h.kind == reply:
+		e.finish(h.id, Reply{From: from, payload: payload})
+	case h.kind == failure:
+		e.finish(h.id, Reply{From: from, err: Error(payload)})
+	case e.handlers[h.kind] != nil:
+		e.handlers[h.kind](from, h.id, payload)
+	}
+}
+
+// Lost implements transport.Receiver. Calls to the peer fail at once.
+func (e *Endpoint) Lost(peer string) {
+	e.mu.Lock()
+	for id, c := range e.calls {
+		if c.to == peer {
+			delete(e.calls, id)
+			c.replies <- Reply{From: peer, err: ErrUnreachable}
+		}
+	}
+	e.mu.Unlock()
+	for _, f := range e.onLost {
+		f(peer)
+	}
+}
+
+func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
+	if e.muted.Load() {
+		return false
+	}
+	if to == e.self {
+		e.Receive(to, frame)
+		return true
+	}
+	return e.net.Send(to, lane, frame)
+}
+
+func (e *Endpoint) finish(id uint64, r Reply) {
+	e.mu.Lock()
+	c, ok := e.calls[id]
+	delete(e.calls, id)
+	e.mu.Unlock()
+	if ok {
+		c.replies <- r
+	}
+}
+
+func (e *Endpoint) admit() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.nServing == maxServing || e.ctx.Err() != nil {
+		return false
+	}
+	e.nServing++
+	e.serving.Add(1)
+	return true
+}
+
+func (e *Endpoint) release() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.nServing--
+	e.serving.Done()
+}
+
+type header struct {
+	kind Kind
+	id   uint64 // of the call; 0 in a notice
+}
+
+func (h *header) Fields(c *wire.Codec) {
+	wire.Int(c, &h.kind)
+	wire.Int(c, &h.id)
+}
+
+func encode(kind Kind, id uint64, m wire.Message) []byte {
+	return wire.Marshal(&header{kind, id}, m)
+}

@@ -1,0 +1,134 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/net/wire"
+)
+
+type number struct{ n int }
+
+func (n *number) Fields(c *wire.Codec) { wire.Int(c, &n.n) }
+
+const errNegative Error = "that is negative"
+
+// start returns an endpoint that doubles a number n, and takes n milliseconds to.
+func start(t *testing.T, net *memnet.Net, address string) *Endpoint {
+	e := New(address, net.Attach(address))
+	OnCall(e, Heads, func(ctx context.Context, request *number) (*number, error) {
+		if request.n < 0 {
+			return nil, errNegative
+		}
+		select {
+		case <-time.After(time.Duration(request.n) * time.Millisecond):
+			return &number{2 * request.n}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	e.Start()
+	t.Cleanup(func() { e.Close() })
+	return e
+}
+
+func double(e *Endpoint, to string, n int) (int, error) {
+	var answer number
+	err := e.Call(context.Background(), time.Second, to, Heads, &number{n}, &answer)
+	return answer.n, err
+}
+
+func withPair(t *testing.T, test func(t *testing.T, net *memnet.Net, a, b *Endpoint)) {
+	synctest.Test(t, func(t *testing.T) {
+		net := memnet.New(1)
+		test(t, net, start(t, net, "a"), start(t, net, "b"))
+	})
+}
+
+func TestAnswersAndErrorsComeBack(t *testing.T) {
+	withPair(t, func(t *testing.T, net *memnet.Net, a, _ *Endpoint) {
+		net.SetConditions(memnet.Conditions{Duplicate: 1, Reorder: 0.5})
+		for _, to := range []string{"a", "b"} {
+			for n := range 20 {
+				if got, err := double(a, to, n); got != 2*n || err != nil {
+					t.Errorf("%s doubled %d to %d, %v", to, n, got, err)
+				}
+			}
+			if _, err := double(a, to, -1); !errors.Is(err, errNegative) {
+				t.Errorf("%s: %v", to, err)
+			}
+		}
+		if err := a.Call(t.Context(), time.Second, "b", Heads, &None{}, new(number)); err == nil || err.Error() != wire.ErrMalformed.Error() {
+			t.Errorf("a malformed request: %v", err)
+		}
+		if len(a.calls) != 0 {
+			t.Errorf("%d calls are left over", len(a.calls))
+		}
+	})
+}
+
+func TestCallFailsAsSoonAsItIsKnownTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(net *memnet.Net, b *Endpoint)
+		after time.Duration
+	}{
+		"crashed":     {func(net *memnet.Net, _ *Endpoint) { net.Crash("b") }, 10 * time.Millisecond},
+		"powered off": {func(net *memnet.Net, _ *Endpoint) { net.PowerOff("b") }, time.Second},
+		"muted":       {func(_ *memnet.Net, b *Endpoint) { b.Mute() }, time.Second},
+	} {
+		withPair(t, func(t *testing.T, net *memnet.Net, a, b *Endpoint) {
+			time.AfterFunc(10*time.Millisecond, func() { c.fault(net, b) })
+			began := time.Now()
+			if _, err := double(a, "b", 100); !errors.Is(err, ErrUnreachable) || time.Since(began) != c.after {
+				t.Errorf("%s: %v after %v", name, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestReplyToAnEarlierProcessMatchesNoCall(t *testing.T) {
+	withPair(t, func(t *testing.T, net *memnet.Net, a, _ *Endpoint) {
+		a.Go("b", Heads, &number{50}, make(chan Reply, 1))
+		synctest.Wait()
+		if got, err := double(start(t, net, "a"), "b", 100); got != 200 || err != nil {
+			t.Errorf("got %d, %v", got, err)
+		}
+	})
+}
+
+func TestCallsBeyondTheBoundAreRefused(t *testing.T) {
+	withPair(t, func(t *testing.T, _ *memnet.Net, a, b *Endpoint) {
+		b.nServing = maxServing - 1
+		a.Go("b", Heads, &number{100}, make(chan Reply, 1))
+		if _, err := double(a, "b", 1); !errors.Is(err, ErrBusy) {
+			t.Errorf("at the bound: %v", err)
+		}
+		time.Sleep(time.Second)
+		if _, err := double(a, "b", 1); err != nil {
+			t.Errorf("below it: %v", err)
+		}
+	})
+}
+
+// FuzzReceive checks that a frame reaches a handler only if it is a whole notice of its kind.
+func FuzzReceive(f *testing.F) {
+	for _, frame := range [][]byte{encode(Pulse, 0, &number{5}), encode(reply, 1, &None{}), encode(kinds, 0, &None{}), {byte(Pulse)}, nil} {
+		f.Add(frame)
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		e, handled := New("a", nil), false
+		OnNotice(e, Pulse, func(string, *number) { handled = true })
+		e.Receive("b", frame)
+		var h header
+		c := wire.Reader(frame)
+		h.Fields(&c)
+		new(number).Fields(&c)
+		if want := c.Finish() == nil && h.kind == Pulse; handled != want {
+			t.Fatalf("%x: handled is %v", frame, handled)
+		}
+	})
+}

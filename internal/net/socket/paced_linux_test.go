@@ -1,0 +1,151 @@
+package socket_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"readgate/internal/net/socket"
+)
+
+// eachPace runs a test on a paced connection and its client, with and without pauses.
+func eachPace(t *testing.T, test func(t *testing.T, c socket.Conn, client net.Conn, ready <-chan any)) {
+	for _, pause := range []time.Duration{0, time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			ready := make(chan any, 1)
+			plain, err := net.Listen("tcp", "127.0.0.1:0")
+			must(t, err)
+			client, err := net.Dial("tcp", plain.Addr().String())
+			must(t, err)
+			defer client.Close()
+			ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return pause }, Ready: func(owners []any) { ready <- owners[0] }})
+			must(t, err)
+			c, err := ln.Accept()
+			must(t, errors.Join(err, ln.Close())) // a connection outlives its listener
+			defer c.Close()
+			if _, err := ln.Accept(); !errors.Is(err, net.ErrClosed) || c.RemoteAddr().String() != client.LocalAddr().String() {
+				t.Fatalf("accepted %v, and then %v", c.RemoteAddr(), err)
+			}
+			test(t, c.(socket.Conn), client, ready)
+		})
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestClosedListenerStillYieldsTheConnectionsThatHadCome(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	client, err := net.Dial("tcp", plain.Addr().String())
+	must(t, err)
+	_, err = client.Write([]byte("request"))
+	raw, rawErr := plain.(*net.TCPListener).SyscallConn()
+	must(t, errors.Join(err, rawErr, client.Close()))
+	must(t, raw.Control(func(fd uintptr) {
+		for n := 0; n <= 0; { // until the kernel has the connection
+			n, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, -1)
+		}
+	}))
+	ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return 0 }})
+	must(t, err)
+	must(t, ln.Close())
+	c, err := ln.Accept()
+	must(t, err)
+	defer c.Close()
+	if got, err := io.ReadAll(c); err != nil || string(got) != "request" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestPacedConnEchoesMoreThanItsSocketHolds(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
+		want := bytes.Repeat([]byte("0123456789a"), 1<<19)
+		go func() {
+			_, _ = client.Write(want)
+			_ = client.(*net.TCPConn).CloseWrite()
+		}()
+		go func() {
+			_, _ = io.Copy(c, c)
+			_ = c.Close()
+		}()
+		if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("got %d bytes, %v", len(got), err)
+		}
+	})
+}
+
+func TestParkedConnIsReadyWhenAReadWouldNotWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause func(c, client net.Conn)
+		want  error
+	}{
+		"bytes":    {func(_, client net.Conn) { _, _ = client.Write([]byte("x")) }, nil},
+		"the end":  {func(_, client net.Conn) { _ = client.Close() }, io.EOF},
+		"a close":  {func(c, _ net.Conn) { _ = c.Close() }, net.ErrClosed},
+		"deadline": {nil, os.ErrDeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachPace(t, func(t *testing.T, conn socket.Conn, client net.Conn, ready <-chan any) {
+				conn.SetImpatient(true)
+				if c.cause == nil {
+					must(t, conn.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+				}
+				if conn.Park("owner"); c.cause != nil {
+					c.cause(conn, client)
+				}
+				for owner := range ready {
+					_, err := conn.Read(make([]byte, 8))
+					if errors.Is(err, socket.ErrWouldWait) {
+						conn.Park(owner)
+						continue
+					}
+					if owner != "owner" || !errors.Is(err, c.want) {
+						t.Errorf("%v read %v, want %v", owner, err, c.want)
+					}
+					return
+				}
+			})
+		})
+	}
+}
+
+func TestBytesThatAFullBufferLeftUnreadEndAParking(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, ready <-chan any) {
+		_, err := client.Write([]byte("ab"))
+		must(t, err)
+		got := make([]byte, 2)
+		_, err = c.Read(got[:1])
+		must(t, err)
+		c.Park(nil)
+		<-ready
+		if _, err := c.Read(got[1:]); err != nil || string(got) != "ab" {
+			t.Errorf("read %q, %v", got, err)
+		}
+	})
+}
+
+func TestHangingUpIsSeenBehindUnreadBytes(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
+		hungUp := socket.HangUpProbe(c)
+		if _, err := client.Write([]byte("x")); err != nil || hungUp() {
+			t.Fatalf("hung up too soon: %v", err)
+		}
+		for must(t, client.Close()); !hungUp(); {
+			time.Sleep(time.Millisecond)
+		}
+		if got, err := io.ReadAll(c); err != nil || string(got) != "x" {
+			t.Errorf("read %q, %v", got, err)
+		}
+	})
+}

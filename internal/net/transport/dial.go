@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"readgate/internal/base/wait"
+)
+
+const (
+	dialTimeout = time.Second
+	// knockInterval is how soon a path that has come back is noticed. TCP by itself repeats
+	// a lost SYN after a second, and lost data after a wait that doubles each time.
+	knockInterval = 100 * time.Millisecond
+)
+
+var errNoAnswer = errors.New("no answer to a dial")
+
+type attempt struct {
+	raw net.Conn
+	err error
+}
+
+// knock connects to the link's peer. While its first attempt is unanswered it makes
+// short ones beside it, one at a time.
+func (l *link) knock(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errNoAnswer)
+	defer cancel()
+	ended := make(chan attempt)
+	for patience := dialTimeout; ; patience = knockInterval {
+		l.net.running.Go(func() { l.try(ctx, patience, ended) })
+		select {
+		case a := <-ended:
+			return a.raw, a.err
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(knockInterval):
+		}
+	}
+}
+
+// try makes one attempt to connect, and reports it unless that has taken too long.
+func (l *link) try(ctx context.Context, patience time.Duration, ended chan<- attempt) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(patience, cancel).Stop() // a deadline could fail the dial before it ends ctx
+	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
+	if err != nil && ctx.Err() != nil {
+		return
+	}
+	select {
+	case ended <- attempt{raw, err}:
+	case <-ctx.Done():
+		if err == nil {
+			_ = raw.Close() // before a hello, so the peer keeps the connection that it has
+		}
+	}
+}
+
+// adopt greets the peer over a connection that this node has opened, and takes it into use.
+func (l *link) adopt(raw net.Conn) error {
+	c, err := l.net.greet(raw, tls.Client, l.to.lane)
+	if err != nil {
+		return err
+	}
+	l.attach(&l.dialled, c)
+	l.net.running.Go(func() { l.net.converse(l, c) })
+	return nil
+}
+
+func (l *link) dial(ctx context.Context) error {
+	raw, err := l.knock(ctx)
+	if err != nil {
+		return err
+	}
+	return l.adopt(raw)
+}
+
+// patrol looks for connections on which TCP is waiting to retransmit, until Close.
+func (t *TCP) patrol() {
+	for wait.For(t.ctx, knockInterval) {
+		for _, l := range t.allLinks() {
+			if c := l.connection(); c != nil && t.config.BackingOff(c.raw) && l.bypassing.CompareAndSwap(false, true) {
+				t.running.Go(func() {
+					defer l.bypassing.Store(false)
+					l.bypass(c)
+				})
+			}
+		}
+	}
+}
+
+// bypass replaces a connection if a new one gets through while it is still backing off.
+func (l *link) bypass(old *connection) {
+	raw, err := l.knock(l.net.ctx)
+	switch {
+	case err != nil:
+	case !l.net.config.BackingOff(old.raw):
+		_ = raw.Close()
+	case l.adopt(raw) == nil:
+		old.reset()
+		l.net.config.Logger.Info("replaced a connection that was losing packets", "peer", l.to.peer, "lane", l.to.lane)
+	}
+}

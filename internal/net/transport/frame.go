@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"readgate/internal/net/wire"
+)
+
+// WireVersion names the format of all that nodes send each other, the contents
+// of frames included. Nodes of different versions do not connect.
+const WireVersion = 4
+
+const (
+	// A frame's header is its length and its CRC-32C, both big-endian.
+	headerBytes = 8
+	// beat is a header that no frame follows. It only shows that its sender is there.
+	beat = "\xff\xff\xff\xff\x00\x00\x00\x00"
+	// Frames that are queued together leave in writes of this size.
+	bufferBytes   = 64 << 10
+	maxHelloBytes = 1 << 10
+	helloMagic    = "readgate"
+)
+
+var (
+	errCorrupt  = errors.New("corrupt frame")
+	errStranger = errors.New("not a peer")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// A framing cuts a stream into frames. TLS checks every byte already, so under
+// it the checksum is left at zero.
+type framing struct{ checksums bool }
+
+func (f framing) checksum(frame []byte) uint32 {
+	if !f.checksums {
+		return 0
+	}
+	return crc32.Checksum(frame, castagnoli)
+}
+
+// write sends frames in as few writes as w's buffer allows, or a beat if there are none.
+func (f framing) write(w *bufio.Writer, frames ...[]byte) error {
+	// w keeps its first error for Flush.
+	if len(frames) == 0 {
+		_, _ = w.WriteString(beat)
+	}
+	for _, frame := range frames {
+		header := binary.BigEndian.AppendUint32(w.AvailableBuffer(), uint32(len(frame)))
+		_, _ = w.Write(binary.BigEndian.AppendUint32(header, f.checksum(frame)))
+		_, _ = w.Write(frame)
+	}
+	return w.Flush()
+}
+
+// read returns the next frame in a buffer of its own.
+func (f framing) read(r *bufio.Reader, maxBytes uint32) ([]byte, error) {
+	header, err := r.Peek(headerBytes)
+	for ; string(header) == beat; header, err = r.Peek(headerBytes) {
+		_, _ = r.Discard(headerBytes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	size, sum := binary.BigEndian.Uint32(header), binary.BigEndian.Uint32(header[4:])
+	if size > maxBytes {
+		return nil, errCorrupt
+	}
+	_, _ = r.Discard(headerBytes) // cannot fail after Peek
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, err
+	}
+	if f.checksum(frame) != sum {
+		return nil, errCorrupt
+	}
+	return frame, nil
+}
+
+// A hello is the first frame that each end of a connection sends. Its layout is
+// the same in every WireVersion, so that a mismatch can be named.
+type hello struct {
+	magic     string
+	version   int
+	clusterID string
+	address   string // where the sender listens
+	lane      Lane
+}
+
+// Fields implements wire.Message.
+func (h *hello) Fields(c *wire.Codec) {
+	c.String(&h.magic)
+	wire.Int(c, &h.version)
+	c.String(&h.clusterID)
+	c.String(&h.address)
+	wire.Int(c, &h.lane)
+}
+
+// check says why the sender of theirs is no peer of the sender of h, if so.
+func (h *hello) check(theirs *hello) error {
+	switch {
+	case theirs.magic != h.magic || theirs.lane >= laneCount:
+		return fmt.Errorf("%w: it does not speak Readgate's protocol", errStranger)
+	case theirs.version != h.version:
+		return fmt.Errorf("%w: it has wire format %d, and this node has %d", errStranger, theirs.version, h.version)
+	case theirs.clusterID != h.clusterID:
+		return fmt.Errorf("%w: it is in cluster %q, and this node is in %q", errStranger, theirs.clusterID, h.clusterID)
+	}
+	return nil
+}

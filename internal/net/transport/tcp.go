@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/wait"
+	"readgate/internal/net/socket"
+)
+
+const laneCount = Bulk + 1
+
+// Config describes a node to its peers.
+type Config struct {
+	// ClusterID must be the same at both ends of a connection.
+	ClusterID string
+	// Address is the name under which peers send to this node and hear from it.
+	Address string
+	// TLS, if set, is used at both ends and must verify both.
+	TLS *tls.Config
+	// Logger is told when a peer becomes unreachable or reachable. It may be nil.
+	Logger *slog.Logger
+	// Dial opens a connection to a peer. The default is TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// BackingOff says whether a connection is waiting to retransmit. The default asks the kernel.
+	BackingOff func(net.Conn) bool
+}
+
+// TCP is the Network between real processes. Whichever of two nodes first has a
+// frame for a lane dials, and both then send on that connection. Within a
+// connection, frames arrive in order.
+type TCP struct {
+	config   Config
+	framing  framing
+	listener net.Listener
+	receiver Receiver
+	gap      atomic.Int64 // see Pace
+
+	ctx     context.Context // ends at Close, and every connection with it
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.RWMutex
+	links map[route]*link
+}
+
+// A route is one lane to or from one peer.
+type route struct {
+	peer string
+	lane Lane
+}
+
+// NewTCP returns a network that accepts its peers on listener, which it owns.
+func NewTCP(listener net.Listener, config Config) *TCP {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Dial == nil {
+		config.Dial = new(net.Dialer).DialContext
+	}
+	if config.BackingOff == nil {
+		config.BackingOff = socket.BackingOff
+	}
+	t := &TCP{
+		config:   config,
+		framing:  framing{checksums: config.TLS == nil},
+		listener: listener,
+		links:    map[route]*link{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Listen implements Network.
+func (t *TCP) Listen(r Receiver) {
+	t.receiver = r
+	t.running.Go(t.accept)
+	t.running.Go(t.patrol)
+}
+
+// Send implements Network.
+func (t *TCP) Send(to string, lane Lane, frame []byte) bool {
+	if len(frame) > MaxFrameBytes {
+		return false
+	}
+	l := t.link(route{to, lane})
+	return l != nil && l.push(frame)
+}
+
+// Flush implements Network.
+func (t *TCP) Flush(to string, lane Lane) <-chan struct{} {
+	t.mu.RLock()
+	l := t.links[route{to, lane}]
+	t.mu.RUnlock()
+	if l == nil || l.connection() == nil {
+		return nil
+	}
+	return l.flush()
+}
+
+// Pace implements Network.
+func (t *TCP) Pace(gap time.Duration) { t.gap.Store(int64(gap)) }
+
+// Close implements Network. It may be called more than once.
+func (t *TCP) Close() error {
+	var err error
+	t.mu.Lock()
+	if t.ctx.Err() == nil {
+		t.cancel()
+		clear(t.links)
+		err = t.listener.Close()
+	}
+	t.mu.Unlock()
+	t.running.Wait()
+	return err
+}
+
+// link returns the sending end of a route, or nil after Close.
+func (t *TCP) link(to route) *link {
+	t.mu.RLock()
+	l := t.links[to]
+	t.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.links[to] == nil && t.ctx.Err() == nil {
+		t.links[to] = newLink(t, to)
+		t.running.Go(t.links[to].run)
+	}
+	return t.links[to]
+}
+
+func (t *TCP) allLinks() []*link {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Values(t.links))
+}
+
+func (t *TCP) accept() {
+	for t.ctx.Err() == nil {
+		conn, err := t.listener.Accept()
+		if err != nil {
+			wait.For(t.ctx, redialInterval) // out of descriptors, or closing
+			continue
+		}
+		t.running.Go(func() { t.serve(conn) })
+	}
+}
+
+// serve takes an accepted connection into use, until it breaks.
+func (t *TCP) serve(raw net.Conn) {
+	c, err := t.greet(raw, tls.Server, Control)
+	if err != nil {
+		// The node that dialled logs the reason, once.
+		t.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
+		return
+	}
+	l := t.link(route{c.theirs.address, c.theirs.lane})
+	if l == nil {
+		c.close()
+		return
+	}
+	l.attach(&l.accepted, c)
+	t.revive(c.theirs.address)
+	t.converse(l, c)
+}
+
+// revive is called when a peer is evidently up, so that the answer to its first
+// frame is not dropped on any lane.
+func (t *TCP) revive(peer string) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for lane := range laneCount {
+		if l := t.links[route{peer, lane}]; l != nil {
+			l.revive()
+		}
+	}
+}
+
+func (t *TCP) lost(peer string) {
+	if t.ctx.Err() == nil {
+		t.receiver.Lost(peer)
+	}
+}

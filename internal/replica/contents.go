@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+
+	"readgate"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// maxContentsBytes is the size past which an answer leaves out the remaining shards.
+const maxContentsBytes = 1 << 20
+
+// Source returns the node to ask about a shard, unless this one has a replica or none is up.
+func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
+	if s.local(shard, 0) != nil {
+		return "", false
+	}
+	sources := s.sources(s.Directory.Map().PartitionOf(shard), true)
+	if len(sources) == 0 {
+		return "", false
+	}
+	return sources[0], true
+}
+
+// Contents is Content for several shards, in one call to one node. It tries only once,
+// and its result is nil for each request that the node could not answer at once.
+func (s *Store) Contents(ctx context.Context, source string, requests []ContentRequest) []*Content {
+	var answer contents
+	patience := 2 * s.peers.hedgeAfter() // for which a stalled node can hold up the reads
+	if s.RPC.Call(ctx, patience, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
+		s.peers.failed(source)
+		return make([]*Content, len(requests))
+	}
+	for _, t := range answer {
+		if t != nil && len(answer) > 1 {
+			t.Base = bytes.Clone(t.Base) // or a cache would keep the whole frame alive
+		}
+	}
+	return answer
+}
+
+func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*contents, error) {
+	if s.Directory.Map() == nil || s.lagging() {
+		return nil, ErrBehind
+	}
+	answer, room := make(contents, len(*requests)), maxContentsBytes
+	for i, request := range *requests {
+		if t, err := s.LocalContent(request); err == nil {
+			if answer[i], room = t, room-t.bytes(); room < 0 {
+				break
+			}
+		}
+	}
+	return &answer, nil
+}
+
+func (t *Content) bytes() int {
+	n := len(t.Base)
+	for _, d := range t.Deltas {
+		n += len(d)
+	}
+	return n
+}
+
+type contentRequests []ContentRequest
+
+func (r *contentRequests) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, (*[]ContentRequest)(r)) {
+		request := &(*r)[i]
+		c.Array(request.Shard[:])
+		wire.Int(c, &request.Have)
+		wire.Int(c, &request.Want)
+		wire.Int(c, &request.AtLeast)
+	}
+}
+
+type contents []*Content
+
+func (t *contents) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, (*[]*Content)(t)) {
+		wire.Optional(c, &(*t)[i])
+	}
+}

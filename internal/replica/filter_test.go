@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
+	const live, rounds = 4, 100
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	r, h := s.replica(), event.Header{MaxReads: 100}
+	name := func(at readgate.Position) readgate.ID { return readgate.SessionID(fmt.Sprint(at)) }
+	for range rounds {
+		idle := h.Position
+		for range live {
+			h.Position++
+			s.happen(&h, event.New(event.KindRead, name(h.Position), readOf("a", h.Position)))
+		}
+		h.Time += 2 * event.Lifetime
+		s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: idle}))
+		s.save()
+		for at := idle + 1; at <= h.Position; at++ {
+			if !r.stored.mayHave(name(at)) {
+				t.Fatalf("it has lost session %d", at)
+			}
+		}
+	}
+	s.save()
+	s.save()
+	wrong := 0
+	for at := range readgate.Position(100) {
+		if r.stored.mayHave(name(h.Position + 1 + at)) {
+			wrong++
+		}
+	}
+	if wrong > 20 {
+		t.Errorf("its one word takes %d of 100 new sessions for old", wrong)
+	}
+}
+
+func TestFilterWithTooManyIDsToLoadDeniesNone(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	var spent event.Spent
+	for i := range 2 * uselessPerWord {
+		spent.Keys = append(spent.Keys, readgate.SessionID(fmt.Sprint(i)))
+	}
+	s.happen(&event.Header{}, event.New(event.KindSpent, readgate.ID{}, &spent))
+	s.must(s.Close())
+	s.open()
+	s.save()
+	for _, key := range spent.Keys {
+		if !s.replica().hasFingerprint(expiredKeys, key) {
+			t.Fatalf("key %x would run again", key)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+)
+
+// A table is the second byte of a key. The first is the partition's number, so
+// a partition is one range of keys, to copy or to drop.
+type table byte
+
+const (
+	checkpoints table = 'c' // → checkpoint. A partition is on disk if and only if this is.
+	sessions    table = 's' // session ID → session.State
+	prunedNames table = 'p' // session ID → nothing; before format 4, session.State
+	cutoffs     table = 'i' // → cluster.Stamp; see prune.go
+	outcomes    table = 'o' // key ID → heldOutcome
+	expiredKeys table = 'x' // key ID → nothing
+	heads       table = 'h' // shard ID → head
+	revisions   table = 'r' // shard ID, version → Revision
+	superseded  table = 'q' // position, shard ID → oldChain
+	horizon     table = 't' // → trimmed
+	folders     table = 'f' // folder ID → folder
+	names       table = 'n' // shard name → nothing
+)
+
+func (r *replica) key(t table, rest ...byte) []byte {
+	return append(append(make([]byte, 0, 2+len(rest)+8), byte(r.number), byte(t)), rest...)
+}
+
+func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []byte {
+	return binary.BigEndian.AppendUint64(r.key(revisions, shard[:]...), uint64(version))
+}
+
+// bounds returns the range of keys that holds a whole partition.
+func bounds(partition int) (lower, upper []byte) {
+	return []byte{byte(partition)}, []byte{byte(partition), 0xff}
+}
+
+// A checkpoint says how much of the log the rest of a partition's keys reflect.
+type checkpoint struct {
+	index uint64
+	stamp cluster.Stamp
+	// The sizes of the sessions table, and of the chains in superseded.
+	sessionBytes, historyBytes int64
+}
+
+func (k *checkpoint) Fields(c *wire.Codec) {
+	wire.Int(c, &k.index)
+	k.stamp.Fields(c)
+	wire.Int(c, &k.sessionBytes)
+	wire.Int(c, &k.historyBytes)
+}
+
+// A head is a shard's current version. A deleted shard keeps one.
+type head struct {
+	version readgate.Position
+	exists  bool
+	chain
+}
+
+func (h *head) Fields(c *wire.Codec) {
+	wire.Int(c, &h.version)
+	c.Bool(&h.exists)
+	h.chain.Fields(c)
+}
+
+// A chain is a whole revision and the deltas after it.
+type chain struct {
+	staged bool // it starts with blob
+	blob   blob.ID
+	bytes  int64
+	links  []link
+	// cached holds the revisions that were applied while the chain was in memory,
+	// one after the other. It is not stored: it spares a read the database. As one
+	// slice it is also one object for the garbage collector to mark.
+	cached []byte
+}
+
+type link struct {
+	version  readgate.Position
+	from, to int32 // in cached; equal if it is not there
+}
+
+// extend adds an encoded event.Revision to the chain, and returns it as an encoded Revision.
+func (ch *chain) extend(version readgate.Position, wallMillis int64, revision []byte) []byte {
+	from, c := len(ch.cached), wire.Writer(slices.Grow(ch.cached, binary.MaxVarintLen64+len(revision)))
+	wire.Int(&c, &wallMillis)
+	ch.cached = append(c.Buffer(), revision...)
+	ch.links = append(ch.links, link{version, int32(from), int32(len(ch.cached))})
+	return ch.cached[from:]
+}
+
+// uncache drops the cached revisions. They must be in the database.
+func (ch *chain) uncache() {
+	ch.cached = nil
+	for i := range ch.links {
+		ch.links[i].from, ch.links[i].to = 0, 0
+	}
+}
+
+func (ch *chain) Fields(c *wire.Codec) {
+	if c.Bool(&ch.staged); ch.staged {
+		ch.blob.Fields(c)
+	}
+	wire.Int(c, &ch.bytes)
+	for i := range wire.Len(c, &ch.links) {
+		wire.Int(c, &ch.links[i].version)
+	}
+}
+
+// headBytes is roughly the memory that a head takes without its links.
+const headBytes = 160
+
+func (ch *chain) linkBytes() int { return cap(ch.cached) + 16*cap(ch.links) }
+
+// A Revision is a stored version of a shard.
+type Revision struct {
+	WallMillis int64
+	event.Revision
+}
+
+// Fields implements wire.Message.
+func (r *Revision) Fields(c *wire.Codec) {
+	wire.Int(c, &r.WallMillis)
+	r.Revision.Fields(c)
+}
+
+// An oldChain is history: revisions that the current version does not need.
+type oldChain struct {
+	chain
+	ended time.Duration // in log time
+}
+
+func (o *oldChain) Fields(c *wire.Codec) {
+	o.chain.Fields(c)
+	wire.Int(c, &o.ended)
+}
+
+// A folder is the last create or delete beneath a prefix, and the last by any
+// other session: between them they give every session the last that it did not make.
+type folder struct{ last, other touch }
+
+type touch struct {
+	at      readgate.Position
+	session string
+}
+
+func (f *folder) Fields(c *wire.Codec) {
+	for _, t := range []*touch{&f.last, &f.other} {
+		wire.Int(c, &t.at)
+		c.String(&t.session)
+	}
+}
+
+// A heldOutcome is a key's outcome, and when it was decided.
+type heldOutcome struct {
+	cluster.Stamp
+	outcome []byte // an event.Outcome
+}
+
+func (h *heldOutcome) Fields(c *wire.Codec) {
+	h.Stamp.Fields(c)
+	c.Bytes(&h.outcome)
+}

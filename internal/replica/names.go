@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+const listWorkers = 64
+
+// Names returns, in byte order, up to limit shards under a prefix that come
+// after a name, and whether there are more. All partitions answer as of one
+// position. It fails with ErrGone if that is too far back.
+func (s *Store) Names(ctx context.Context, prefix, after string, limit int, at readgate.Position) (shards []string, more bool, err error) {
+	// Names are spread evenly, so a little over its share from each partition
+	// nearly always fills the page.
+	pages := make([]*namesPage, len(s.Directory.Map().Partitions))
+	share := min(limit, 2*limit/len(pages)+16)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listWorkers)
+	for partition := range pages {
+		group.Go(func() (err error) {
+			pages[partition], err = ask[namesPage](ctx, s, rpc.Names, &namesQuery{target{partition, at}, prefix, after, share})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, false, err
+	}
+	for _, page := range pages {
+		shards = append(shards, page.shards...)
+	}
+	slices.Sort(shards)
+	// Beyond the last name of a partition that has more, there may be holes.
+	end := min(len(shards), limit)
+	for _, page := range pages {
+		if page.more {
+			last, _ := slices.BinarySearch(shards, page.shards[len(page.shards)-1])
+			end, more = min(end, last+1), true
+		}
+	}
+	return shards[:end], more || end < len(shards), nil
+}
+
+type namesQuery struct {
+	target
+	prefix, after string
+	limit         int
+}
+
+func (q *namesQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.String(&q.prefix)
+	c.String(&q.after)
+	wire.Int(c, &q.limit)
+}
+
+func (q *namesQuery) answer(r *replica) (*namesPage, error) {
+	page := new(namesPage)
+	from, to := max(q.prefix, q.after+"\x00"), q.prefix+"\xff" // UTF-8 has no such byte
+	if from >= to {
+		return page, nil
+	}
+	var existed map[string]bool
+	limit, kept := max(1, q.limit), false
+	err := r.with(func() {
+		if existed, kept = r.nameLog.since(q.atLeast); !kept {
+			return
+		}
+		r.scan(r.reader(), r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
+			if _, changed := existed[string(key[2:])]; !changed {
+				page.shards = append(page.shards, string(key[2:]))
+			}
+			return len(page.shards) <= limit
+		})
+	})
+	if err != nil || !kept {
+		return nil, cmp.Or(err, error(ErrGone))
+	}
+	// If the scan stopped early it has a name too many, so the page ends before any that it missed.
+	for name, was := range existed {
+		if was && from <= name && name < to {
+			page.shards = append(page.shards, name)
+		}
+	}
+	slices.Sort(page.shards)
+	page.shards, page.more = page.shards[:min(limit, len(page.shards))], len(page.shards) > limit
+	return page, nil
+}
+
+// createOrDelete applies a change to the table of names, and logs it for listings under way.
+func (r *replica) createOrDelete(change nameChange) {
+	if key := r.key(names, []byte(change.name)...); change.created {
+		r.set(key, nil)
+	} else {
+		r.delete(key)
+	}
+	r.nameLog.changes = append(r.nameLog.changes, change)
+}
+
+// keepNameChanges is how long, in log time, a listing can take to reach a partition.
+const keepNameChanges = 5 * time.Second
+
+// A nameChange is a shard's creation or deletion.
+type nameChange struct {
+	cluster.Stamp
+	name    string
+	created bool
+}
+
+// A nameLog lets a replica list its names as they were a moment ago. It is
+// trimmed at each checkpoint, like all else that applying the log leaves in memory.
+type nameLog struct {
+	changes []nameChange // all after floor, oldest first
+	floor   readgate.Position
+}
+
+// since returns the names that have changed after a position, and whether each
+// existed there. It reports false if the log no longer reaches back so far.
+func (l *nameLog) since(at readgate.Position) (existed map[string]bool, ok bool) {
+	existed = map[string]bool{}
+	for _, change := range slices.Backward(l.changes) {
+		if change.Position <= at {
+			break
+		}
+		existed[change.name] = !change.created
+	}
+	return existed, at >= l.floor
+}
+
+// trim frees the changes that no listing can need any more, at a log time.
+func (l *nameLog) trim(now time.Duration) {
+	old := sort.Search(len(l.changes), func(i int) bool { return now-l.changes[i].Time <= keepNameChanges })
+	if old > 0 {
+		// Slicing would keep the whole array.
+		l.floor, l.changes = l.changes[old-1].Position, append([]nameChange(nil), l.changes[old:]...)
+	}
+}
+
+type namesPage struct {
+	shards []string
+	more   bool
+}
+
+func (p *namesPage) Fields(c *wire.Codec) {
+	c.Strings(&p.shards)
+	c.Bool(&p.more)
+}

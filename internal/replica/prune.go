@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/pebbledb"
+)
+
+// Sessions are pruned by a cutoff: one event says that all of a partition's sessions
+// that have been idle since a position are. So replicas agree on which, and applying
+// it reads none of them. A session learns of it when it is next loaded or saved.
+//
+// Each replica then shrinks those sessions' records to fingerprints, at its own pace.
+
+const (
+	// A cutoff leaves this much of the budget in use. Each costs a pass over the sessions.
+	prunedToPercent = 80
+	// sampleSessions is how many a cutoff is chosen from.
+	sampleSessions = 1024
+	// maxShrunk bounds the records that one tidying shrinks, and shrunkPerLock those for which it holds the lock.
+	maxShrunk, shrunkPerLock = 4096, 256
+)
+
+// prune applies a cutoff.
+func (r *replica) prune(h *event.Header, e *event.Event) {
+	var p event.Prune
+	switch {
+	case !r.decode(e.Body, &p):
+	case e.Owner == ownerOf(r.number):
+		r.catchUpAll() // these events came first, and may show a session not to be idle
+		r.cutoff = cluster.Stamp{Position: max(r.cutoff.Position, p.Idle), Time: h.Time}
+		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
+	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
+		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
+			if s.Prune(p.Idle); s.Empty() && s.Forgettable(cluster.Stamp{Position: p.Idle, Time: h.Time}) {
+				s.State = session.State{}
+			}
+			s.dirty, r.sessions[e.Owner] = true, s
+		}
+	}
+}
+
+// A shrinking is a pass over a replica's sessions.
+type shrinking struct {
+	cutoff cluster.Stamp // when it began
+	PageEnd
+}
+
+// tidySessions goes on shrinking what has been pruned. If that is done and not enough, it has more pruned.
+func (s *Store) tidySessions(r *replica) error {
+	var cutoff cluster.Stamp
+	var used int64
+	var checkpointed int
+	if r.with(func() { cutoff, used, checkpointed = r.cutoff, r.at.sessionBytes, r.checkpointed }) != nil {
+		return nil
+	}
+	if !r.shrinking.More && r.shrinking.cutoff != cutoff {
+		r.shrinking = shrinking{cutoff, PageEnd{More: true}}
+	}
+	switch budget := s.share(s.SessionBytes); {
+	case r.shrinking.More:
+		return s.shrink(r, cutoff, checkpointed)
+	case used > budget && s.prunes(r):
+		idle, err := s.chooseCutoff(r, 1-float64(budget*prunedToPercent/100)/float64(used))
+		if idle != 0 {
+			s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: idle}))
+		}
+		return err
+	}
+	return nil
+}
+
+// prunes reports whether this node is the one to choose a partition's cutoff.
+func (s *Store) prunes(r *replica) bool {
+	m := s.Directory.Map()
+	if m == nil {
+		return false
+	}
+	for _, id := range m.Partitions[r.number].Replicas {
+		if !slices.Contains(s.Peer.Silent(), id) {
+			return id == s.Self.ID
+		}
+	}
+	return false
+}
+
+// chooseCutoff returns a position that prunes about a fraction of the sessions' bytes, or 0.
+// IDs are hashes, so the first few are a fair sample.
+func (s *Store) chooseCutoff(r *replica, fraction float64) (readgate.Position, error) {
+	type sampled struct {
+		active readgate.Position
+		bytes  float64
+	}
+	var sample []sampled
+	var excess float64
+	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
+		bytes := float64(recordBytes(len(value)))
+		sample, excess = append(sample, sampled{session.ActiveOf(value).Position, bytes}), excess+fraction*bytes
+		return len(sample) < sampleSessions
+	})
+	if err != nil || sample == nil {
+		return 0, err
+	}
+	slices.SortFunc(sample, func(a, b sampled) int { return cmp.Compare(a.active, b.active) })
+	// One large session can outweigh the rest of a sample, so the fraction bounds their number too.
+	sample = sample[:min(len(sample), int(fraction*float64(len(sample)))+1)]
+	for ; len(sample) > 1 && excess > sample[0].bytes; sample = sample[1:] {
+		excess -= sample[0].bytes
+	}
+	return sample[0].active, nil
+}
+
+// shrink takes the next step of a pass. It reads without the lock, so it gives up
+// if the replica has had more checkpoints by then: one may have saved a later state.
+func (s *Store) shrink(r *replica, cutoff cluster.Stamp, checkpointed int) error {
+	idle, end, err := s.idleSessions(r, cutoff)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(idle, shrunkPerLock) {
+		if r.lock() != nil {
+			return nil
+		}
+		current := r.checkpointed == checkpointed
+		for i := 0; current && i < len(chunk); i++ {
+			r.saveSession(chunk[i].id, cmp.Or(r.sessions[chunk[i].id], &chunk[i].cachedSession))
+		}
+		if r.unlock() != nil || !current {
+			return nil
+		}
+	}
+	r.shrinking.PageEnd = end
+	return nil
+}
+
+type idleSession struct {
+	id readgate.ID
+	cachedSession
+}
+
+// idleSessions returns the pass's next sessions that a cutoff covers, as the last checkpoint has them.
+func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []idleSession, end PageEnd, err error) {
+	var bad error
+	err = pebbledb.Scan(s.db, r.key(sessions, r.shrinking.Next[:]...), r.key(sessions+1), func(key, value []byte) bool {
+		id := readgate.ID(key[2:])
+		if len(idle) == maxShrunk {
+			end = PageEnd{More: true, Next: id}
+		} else if session.ActiveOf(value).Position <= cutoff.Position {
+			idle = append(idle, idleSession{id, cachedSession{storedBytes: recordBytes(len(value))}})
+			stored := &idle[len(idle)-1].State
+			bad = wire.Unmarshal(value, stored)
+			stored.Prune(cutoff.Position) // which frees its reads
+		}
+		return bad == nil && !end.More
+	})
+	if bad != nil {
+		err = pebbledb.Damaged(bad)
+	}
+	return idle, end, err
+}

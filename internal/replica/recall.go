@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/storage/pebbledb"
+)
+
+// recallAll puts the current revisions of each new replica with their heads, until ctx ends.
+// One pass through the database is far cheaper than a lookup for each delta of each cold read.
+func (s *Store) recallAll(ctx context.Context) {
+	for wait.For(ctx, reviewEvery) {
+		for _, r := range s.live.Load() {
+			if r != nil && !r.recalled && ctx.Err() == nil {
+				r.recalled = true
+				s.recall(r)
+			}
+		}
+	}
+}
+
+// recall reads without the replica's lock, and stops at half of its memory for heads.
+func (s *Store) recall(r *replica) {
+	var shard readgate.ID
+	var stored chain // all of the shard's revisions, those of its history too
+	room := int(s.share(s.MemoryBytes / headShare / 2))
+	adopt := func() (more bool) {
+		_ = r.with(func() { // if it has gone, so has the need
+			if h, ok := r.heads[shard]; ok {
+				r.linkBytes -= h.linkBytes()
+				h.adopt(&stored)
+				r.heads[shard], r.linkBytes = h, r.linkBytes+h.linkBytes()
+			}
+			more = len(r.heads)*headBytes+r.linkBytes < room
+		})
+		stored.links, stored.cached = stored.links[:0], stored.cached[:0]
+		return more
+	}
+	err := pebbledb.Scan(s.db, r.key(revisions), r.key(revisions+1), func(key, value []byte) bool {
+		if next := readgate.ID(key[2:]); next != shard {
+			if !adopt() {
+				return false
+			}
+			shard = next
+		}
+		from, version := len(stored.cached), readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
+		stored.cached = append(stored.cached, value...)
+		stored.links = append(stored.links, link{version, int32(from), int32(len(stored.cached))})
+		return true
+	})
+	if err != nil {
+		s.Env.Fatal(err)
+		return
+	}
+	adopt()
+}
+
+// adopt caches those of the chain's revisions that it lacks and another has.
+func (ch *chain) adopt(other *chain) {
+	for _, o := range other.links {
+		if i := slices.IndexFunc(ch.links, func(l link) bool { return l.version == o.version && l.from == l.to }); i >= 0 {
+			from := len(ch.cached)
+			ch.cached = append(slices.Grow(ch.cached, len(other.cached)-int(o.from)), other.cached[o.from:o.to]...)
+			ch.links[i].from, ch.links[i].to = int32(from), int32(len(ch.cached))
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+)
+
+// A Head is a subject's version as of a position.
+type Head struct {
+	Version, AsOf readgate.Position
+	By            string // the session that made the version, if asked for
+}
+
+// Fields implements wire.Message.
+func (h *Head) Fields(c *wire.Codec) {
+	wire.Int(c, &h.Version)
+	wire.Int(c, &h.AsOf)
+	c.String(&h.By)
+}
+
+// LocalHead returns a shard's version, if this node has an up-to-date replica of it.
+func (s *Store) LocalHead(shard readgate.ID) (h Head, ok bool) {
+	r := s.local(shard, 0)
+	if r == nil || s.lagging() || r.lock() != nil {
+		return Head{}, false
+	}
+	h.Version = r.head(shard).version
+	h.AsOf = r.asOf(h.Version)
+	return h, r.unlock() == nil
+}
+
+// asOf returns a position at which a version that was just looked up is current.
+// The lock has been held since, so position has not passed a later write.
+func (r *replica) asOf(version readgate.Position) readgate.Position {
+	return max(version, readgate.Position(r.position.Load()))
+}
+
+// Head returns a subject's version and who made it, as of atLeast or later. A
+// listing's version is the last create or delete that the asking session did not make.
+func (s *Store) Head(ctx context.Context, subject readgate.Subject, asking string, atLeast readgate.Position) (*Head, error) {
+	id := subject.ID()
+	return ask[Head](ctx, s, rpc.Heads, &headQuery{s.target(id, atLeast), id, subject.Listing, asking})
+}
+
+type headQuery struct {
+	target
+	subject readgate.ID
+	listing bool
+	asking  string
+}
+
+func (q *headQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.subject[:])
+	c.Bool(&q.listing)
+	c.String(&q.asking)
+}
+
+func (q *headQuery) answer(r *replica) (*Head, error) {
+	h := new(Head)
+	return h, r.with(func() {
+		if q.listing {
+			var f folder
+			r.get(r.key(folders, q.subject[:]...), &f)
+			t := f.last
+			if t.session == q.asking {
+				t = f.other
+			}
+			*h = Head{Version: t.at, AsOf: r.asOf(f.last.at), By: t.session}
+			return
+		}
+		var rev Revision
+		current := r.head(q.subject)
+		if h.Version = current.version; h.Version != 0 {
+			r.revision(q.subject, &current, h.Version, &rev)
+		}
+		h.AsOf, h.By = r.asOf(h.Version), rev.Session
+	})
+}
+
+// Content is what a gateway needs to build one version of a shard.
+type Content struct {
+	Version, AsOf readgate.Position
+	// Revision describes the version. It is zero if the shard never existed, or
+	// if the version is the one that the gateway has.
+	Revision Revision
+	// Deltas, applied in order, give the content: to Base if Whole, and otherwise
+	// to the version that the gateway has.
+	Whole  bool
+	Base   []byte
+	Deltas [][]byte
+}
+
+// Fields implements wire.Message.
+func (t *Content) Fields(c *wire.Codec) {
+	wire.Int(c, &t.Version)
+	wire.Int(c, &t.AsOf)
+	t.Revision.Fields(c)
+	c.Bool(&t.Whole)
+	c.Bytes(&t.Base)
+	for i := range wire.Len(c, &t.Deltas) {
+		c.Bytes(&t.Deltas[i])
+	}
+}
+
+// A ContentRequest asks for a version of a shard.
+type ContentRequest struct {
+	Shard readgate.ID
+	// Have is a version whose content the gateway has, or 0.
+	Have readgate.Position
+	// Want is the version to build. If it is 0, that is the current one as of AtLeast or later.
+	Want, AtLeast readgate.Position
+}
+
+// Content returns the parts of a version. It fails with ErrGone if the shard's
+// history does not have the one wanted.
+func (s *Store) Content(ctx context.Context, request ContentRequest) (*Content, error) {
+	return ask[Content](ctx, s, rpc.Revisions, &contentQuery{s.target(request.Shard, max(request.Want, request.AtLeast)), request})
+}
+
+// LocalContent is Content from this node's replica, if that can answer at once.
+func (s *Store) LocalContent(request ContentRequest) (*Content, error) {
+	r := s.local(request.Shard, max(request.Want, request.AtLeast))
+	if r == nil {
+		return nil, ErrBehind
+	}
+	return (&contentQuery{ContentRequest: request}).answer(r)
+}
+
+type contentQuery struct {
+	target
+	ContentRequest
+}
+
+func (q *contentQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.Shard[:])
+	wire.Int(c, &q.Have)
+	wire.Int(c, &q.Want)
+}
+
+func (q *contentQuery) answer(r *replica) (*Content, error) {
+	t, rev, found := new(Content), new(Revision), true
+	var version readgate.Position
+	// walk goes back to the version that the gateway has or to the start of the chain,
+	// for as long as read finds the next.
+	walk := func(read func() bool) {
+		for ; version != q.Have && version != 0 && !t.Whole; version = rev.Base {
+			if found = read(); !found {
+				return
+			}
+			if version == t.Version {
+				t.Revision, t.Revision.Data = *rev, nil
+			}
+			if t.Whole = rev.Form != event.Delta; !t.Whole {
+				t.Deltas = append(t.Deltas, rev.Data)
+			}
+		}
+	}
+	err := r.with(func() {
+		h := r.head(q.Shard)
+		if t.Version, t.AsOf = q.Want, q.Want; q.Want == 0 || q.Want == h.version {
+			t.Version, t.AsOf = h.version, r.asOf(h.version)
+		}
+		version = t.Version
+		walk(func() bool { return r.cachedRevision(&h, version, rev) })
+	})
+	if err == nil && !found {
+		walk(func() (kept bool) {
+			kept, err = r.storedRevision(q.Shard, version, rev)
+			return kept
+		})
+	}
+	slices.Reverse(t.Deltas)
+	switch {
+	case err != nil:
+	case !found:
+		err = ErrGone
+	case t.Whole && rev.Form == event.Staged:
+		t.Base, err = r.blob(rev.Blob)
+	case t.Whole:
+		t.Base = rev.Data
+	}
+	return t, err
+}
+
+// blob reads a blob. If one that a current version needs has been damaged, it
+// is fetched again.
+func (r *replica) blob(id blob.ID) ([]byte, error) {
+	data, err := r.store.blobs.Get(id)
+	if !errors.Is(err, blob.ErrNotFound) {
+		return data, err
+	}
+	err = ErrGone
+	_ = r.with(func() { // if the replica has gone, so has the blob
+		if h := r.head(id.Shard); h.staged && h.blob == id {
+			if _, known := r.missing[id.Shard]; !known {
+				r.miss(missingBlob{id: id, version: h.version, bytes: h.bytes})
+			}
+			err = ErrBehind
+		}
+	})
+	return nil, err
+}
+
+func (r *replica) eachRevision(shard readgate.ID, visit func(readgate.Position, *Revision)) {
+	r.scan(r.reader(), r.revisionKey(shard, 0), r.revisionKey(shard, 1<<63), func(key, value []byte) bool {
+		var rev Revision
+		if r.decode(bytes.Clone(value), &rev) {
+			visit(readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:])), &rev)
+		}
+		return r.err == nil
+	})
+}
+
+// maxHistory is the most versions that History returns.
+const maxHistory = 10_000
+
+// History returns the versions of a shard that one replica has kept, newest first.
+func (s *Store) History(ctx context.Context, shard readgate.ID, atLeast readgate.Position) ([]readgate.Change, error) {
+	h, err := ask[history](ctx, s, rpc.History, &historyQuery{s.target(shard, atLeast), shard})
+	if err != nil {
+		return nil, err
+	}
+	return *h, nil
+}
+
+type historyQuery struct {
+	target
+	shard readgate.ID
+}
+
+func (q *historyQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.shard[:])
+}
+
+func (q *historyQuery) answer(r *replica) (*history, error) {
+	var h history
+	err := r.with(func() {
+		r.eachRevision(q.shard, func(version readgate.Position, rev *Revision) {
+			h = append(h, readgate.Change{
+				Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
+				Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted,
+			})
+		})
+	})
+	slices.Reverse(h)
+	h = h[:min(len(h), maxHistory)]
+	return &h, err
+}
+
+type history []readgate.Change
+
+func (h *history) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, (*[]readgate.Change)(h)) {
+		change := &(*h)[i]
+		millis := change.Time.UnixMilli()
+		wire.Int(c, &change.Version)
+		c.String(&change.Session)
+		wire.Int(c, &millis)
+		wire.Int(c, &change.Bytes)
+		c.Bool(&change.Deleted)
+		change.Time = time.UnixMilli(millis)
+	}
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// A snapshot is every shard as it stood at one position. Nothing is copied to
+// make one: it is read out of the history, which is held for it meanwhile.
+//
+// The hold only makes success likely. What makes a snapshot right is that a
+// replica knows how far it has trimmed, and refuses any position before that.
+
+const (
+	holdLease = 10 * time.Second
+	// holdEvery is under minHistoryAge, so the first hold arrives before any trim could matter.
+	holdEvery = 500 * time.Millisecond
+	// heldBudgets is how many times its budget history may exceed it by for a hold.
+	heldBudgets = 15
+	// snapshotPageShards bounds the time for which a page has the replica's lock.
+	snapshotPageShards = 128
+)
+
+// Hold has every node keep the versions that stood at a position, until ctx ends.
+func (s *Store) Hold(ctx context.Context, at readgate.Position) {
+	for {
+		for _, n := range s.Directory.Map().Nodes {
+			s.RPC.Notify(n.Address, rpc.Hold, &hold{at})
+		}
+		if !wait.For(ctx, holdEvery) {
+			return
+		}
+	}
+}
+
+type hold struct{ at readgate.Position }
+
+func (h *hold) Fields(c *wire.Codec) { wire.Int(c, &h.at) }
+
+// holds are the positions that history is being kept for. Each lapses by itself.
+type holds struct {
+	mu      sync.Mutex
+	renewed map[readgate.Position]time.Time
+}
+
+func (h *holds) renew(at readgate.Position) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.renewed == nil {
+		h.renewed = map[readgate.Position]time.Time{}
+	}
+	h.renewed[at] = time.Now()
+}
+
+func (h *holds) oldest() readgate.Position {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	maps.DeleteFunc(h.renewed, func(_ readgate.Position, renewed time.Time) bool { return time.Since(renewed) > holdLease })
+	oldest := readgate.Position(math.MaxUint64)
+	for at := range h.renewed {
+		oldest = min(oldest, at)
+	}
+	return oldest
+}
+
+// trimmed is the position at which the last chain to be dropped was superseded.
+// The replica has every version that was current there or later.
+type trimmed struct{ to readgate.Position }
+
+func (t *trimmed) Fields(c *wire.Codec) { wire.Int(c, &t.to) }
+
+// An Entry is a shard that existed at a snapshot's position.
+type Entry struct {
+	Shard   string
+	Version readgate.Position
+	Bytes   int
+}
+
+// A SnapshotPage is some of a partition's entries, perhaps none.
+type SnapshotPage struct {
+	Entries []Entry
+	PageEnd
+}
+
+// Fields implements wire.Message.
+func (p *SnapshotPage) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, &p.Entries) {
+		c.String(&p.Entries[i].Shard)
+		wire.Int(c, &p.Entries[i].Version)
+		wire.Int(c, &p.Entries[i].Bytes)
+	}
+	p.PageEnd.Fields(c)
+}
+
+// Snapshot returns a page of the shards as they stood at a position. It fails
+// with ErrGone if no replica that answers has kept enough history.
+func (s *Store) Snapshot(ctx context.Context, cursor Cursor, at readgate.Position) (*SnapshotPage, error) {
+	return ask[SnapshotPage](ctx, s, rpc.Snapshot, &snapshotQuery{cursor.query(at)})
+}
+
+// A snapshotQuery is for the position in its target.
+type snapshotQuery struct{ pageQuery }
+
+func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
+	page, kept := new(SnapshotPage), false
+	err := r.with(func() {
+		var t trimmed
+		r.get(r.key(horizon), &t)
+		if kept = t.to <= q.atLeast; kept {
+			q.fill(r, page)
+		}
+	})
+	if err == nil && !kept {
+		err = ErrGone
+	}
+	return page, err
+}
+
+func (q *snapshotQuery) fill(r *replica, page *SnapshotPage) {
+	var shard readgate.ID
+	var version readgate.Position // the shard's last so far that is not after the snapshot
+	var revision []byte
+	finishShard := func() {
+		var rev Revision
+		if version != 0 && r.decode(revision, &rev) && rev.Form != event.Deleted {
+			page.Entries = append(page.Entries, Entry{rev.Shard, version, rev.Bytes})
+		}
+		version = 0
+	}
+	shards := 0
+	r.scan(r.reader(), r.key(revisions, q.from[:]...), r.key(revisions+1), func(key, value []byte) bool {
+		if id := key[2 : 2+len(shard)]; !bytes.Equal(id, shard[:]) {
+			finishShard()
+			if shard, shards = readgate.ID(id), shards+1; shards > snapshotPageShards {
+				page.More, page.Next = true, shard
+				return false
+			}
+		}
+		if v := readgate.Position(binary.BigEndian.Uint64(key[2+len(shard):])); v <= q.atLeast {
+			version, revision = v, append(revision[:0], value...)
+		}
+		return true
+	})
+	finishShard()
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/core/cluster"
+)
+
+const (
+	// minHedge and maxHedge bound how long one replica has before the next is asked too.
+	minHedge, maxHedge = 30 * time.Millisecond, 120 * time.Millisecond
+	// grudgeFor is how long a peer is asked last after it has been slow or behind.
+	grudgeFor = time.Second
+)
+
+// peers is what a node has lately seen of the others' answers.
+type peers struct {
+	callNanos atomic.Int64 // a moving average
+	grudge    atomic.Pointer[grudge]
+}
+
+type grudge struct {
+	address string
+	since   time.Time
+}
+
+// answered notes who answered a query, and who was asked first.
+func (p *peers) answered(first, from string, took time.Duration) {
+	if from != first {
+		p.failed(first)
+		return
+	}
+	p.callNanos.Add((int64(min(took, maxHedge)) - p.callNanos.Load()) / 64)
+}
+
+func (p *peers) failed(address string) { p.grudge.Store(&grudge{address, time.Now()}) }
+
+// hedgeAfter grows when all peers are slow, because of this node or the network.
+// Asking twice would then only add to the load.
+func (p *peers) hedgeAfter() time.Duration {
+	return min(max(3*time.Duration(p.callNanos.Load()), minHedge), maxHedge)
+}
+
+// sources returns the addresses of a partition's other replicas that the leader is
+// hearing from. Last come the leader, which every request waits for, and a peer that
+// has just failed to answer.
+//
+// The rest are in random order, or, if steady, in one that depends only on the nodes.
+// Placement puts many partitions on the same nodes, so each node then asks few others,
+// and its calls share packets.
+func (s *Store) sources(partition int, steady bool) []string {
+	m := s.Directory.Map()
+	leader, _ := s.Directory.Leader()
+	replicas := m.Partitions[partition].Replicas
+	rest := slices.DeleteFunc(slices.Sorted(slices.Values(replicas)), func(id cluster.NodeID) bool { return id == leader.Node })
+	first := int(s.Self.ID)
+	if !steady {
+		first = int(rand.Int32N(1 << 16))
+	}
+	addresses := make([]string, 0, len(replicas))
+	for i := range replicas {
+		id := leader.Node
+		if i < len(rest) {
+			id = rest[(first+i)%len(rest)]
+		}
+		if id != s.Self.ID && !slices.Contains(s.Peer.Silent(), id) {
+			addresses = append(addresses, m.Node(id).Address)
+		}
+	}
+	if g := s.peers.grudge.Load(); g != nil && time.Since(g.since) < grudgeFor {
+		if i := slices.Index(addresses, g.address); i >= 0 {
+			addresses = append(slices.Delete(addresses, i, i+1), g.address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,317 @@
+// Package replica keeps a node's share of the sessions, key outcomes and shards.
+//
+// A replica is a projection of the sequencer's log: it applies its partition's
+// events in order, and so holds the same as every other replica at the same
+// position. The log is what makes an event durable, so replicas never sync on a
+// request's path. They checkpoint at leisure, and the log is cut behind them.
+// Any one replica can answer a query, and says as of which position.
+//
+// The one thing here that the log cannot rebuild is a blob: a whole body, which
+// a gateway puts on a majority of a shard's replicas before it commits.
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/base/watermark"
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+	"readgate/internal/storage/pebbledb"
+)
+
+// Config is what a Store needs.
+type Config struct {
+	Self      cluster.Node
+	Env       pebbledb.Env
+	RPC       *rpc.Endpoint
+	Directory *cluster.Directory
+	Peer      *consensus.Peer
+	Sequencer *consensus.Client
+	Budgets
+}
+
+// Budgets bound what a Store keeps. Sizes are for the whole node.
+type Budgets struct {
+	// MemoryBytes is for sessions and heads, and DatabaseBytes for Pebble's own memory.
+	MemoryBytes, DatabaseBytes int64
+	// SessionBytes is the disk for read logs. Past it the longest idle are pruned.
+	SessionBytes int64
+	// HistoryBytes is the disk for versions that are no longer current.
+	HistoryBytes int64
+	// KeyRetention is how long an outcome is held before it shrinks to a fingerprint.
+	KeyRetention time.Duration
+	// CheckpointEvery is the longest that a replica goes without a checkpoint.
+	CheckpointEvery time.Duration
+	// SegmentBytes is the size of the blob store's files; 0 is its default.
+	SegmentBytes int64
+}
+
+// A Store is all of one node's replicas.
+type Store struct {
+	Config
+	db    *pebble.DB
+	blobs *blob.Store
+
+	// live holds the replicas that follow the log and answer queries. A set is
+	// never changed: membership is held while it is replaced.
+	live       atomic.Pointer[replicaSet]
+	held       atomic.Int64 // the number of replicas in live
+	membership sync.Mutex
+	// applying is held while a stretch of the log is applied, and for a checkpoint.
+	applying     sync.Mutex
+	applied      watermark.Mark // a position
+	logTime      atomic.Int64
+	appliedBytes atomic.Int64
+
+	lastWrites lastWrites
+	peers      peers
+
+	copies  copies
+	orphans orphans
+	holds   holds
+	lowDisk atomic.Bool
+
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// DatabaseDir is the subdirectory that holds everything but the blobs.
+const DatabaseDir = "partitions"
+
+func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
+	options := &pebble.Options{
+		DisableWAL:   true, // the sequencer's log is the write-ahead log
+		CacheSize:    memoryBytes,
+		MemTableSize: uint64(memoryBytes / 4), MemTableStopWritesThreshold: 4,
+		// Requests seldom read the database, so it is tuned to rewrite little.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000, LBaseMaxBytes: 2 << 30,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Tables are small while the database is, and large enough later for all to stay open.
+	copy(options.TargetFileSizes[:], []int64{8 << 20, 8 << 20, 32 << 20, 128 << 20, 256 << 20, 256 << 20, 256 << 20})
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return pebbledb.Open(env.In(DatabaseDir), options)
+}
+
+// Found writes the empty replicas that a new cluster's map gives a node.
+func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
+	db, err := openDatabase(env, 4<<20)
+	if err != nil {
+		return err
+	}
+	for number := range genesis.Partitions {
+		if r := (replica{number: number}); genesis.Partitions[number].Holds(self) {
+			err = errors.Join(err, db.Set(r.key(checkpoints), wire.Marshal(&checkpoint{index: consensus.GenesisIndex}), pebble.NoSync))
+		}
+	}
+	return errors.Join(err, db.Flush(), db.Close())
+}
+
+// Open loads the replicas on disk and registers the store's handlers. Call Start
+// once the endpoint has started.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{Config: cfg, stop: func() {}, lastWrites: newLastWrites(cfg.MemoryBytes)}
+	s.orphans.suspects = map[blob.ID]struct{}{}
+	var err error
+	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
+		return nil, err
+	}
+	s.blobs, err = blob.Open(blob.Options{
+		FS: cfg.Env.FS, Dir: cfg.Env.In("blobs").Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, SegmentBytes: cfg.SegmentBytes,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	s.live.Store(new(replicaSet))
+	for number := range cluster.MaxPartitions {
+		r, err := s.loadReplica(number)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		if r != nil {
+			r.saved.Store(r.at.index)
+			s.publish(r)
+		}
+	}
+	s.orphans.suspectAll()
+	s.serveQueries()
+	s.serveBlobs()
+	rpc.OnCall(s.RPC, rpc.Copy, s.serveCopy)
+	return s, nil
+}
+
+// Start begins the store's background work.
+func (s *Store) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	for _, work := range []func(context.Context){s.follow, s.keep, s.tidyAll, s.recallAll, s.place, s.repair, s.sweep} {
+		s.workers.Go(func() { work(ctx) })
+	}
+}
+
+// Stop ends the background work.
+func (s *Store) Stop() {
+	s.stop()
+	s.workers.Wait()
+}
+
+// Close saves the replicas and closes the store. Nothing may be using it.
+func (s *Store) Close() error {
+	s.copies.closeOlder(0)
+	for _, r := range s.replicas() {
+		_, _ = r.checkpoint() // a failure has been reported, and the log still has the events
+		r.close()
+	}
+	return errors.Join(s.db.Flush(), s.db.Close(), s.blobs.Close())
+}
+
+// replicas returns the live replicas.
+func (s *Store) replicas() (live []*replica) {
+	for _, r := range s.live.Load() {
+		if r != nil {
+			live = append(live, r)
+		}
+	}
+	return live
+}
+
+// local returns this node's replica of an ID's partition, if it has one that has applied a position.
+func (s *Store) local(id readgate.ID, atLeast readgate.Position) *replica {
+	if r := s.live.Load()[s.Directory.Map().PartitionOf(id)]; r != nil && r.position.Load() >= uint64(atLeast) {
+		return r
+	}
+	return nil
+}
+
+func (s *Store) publish(r *replica) {
+	s.membership.Lock()
+	defer s.membership.Unlock()
+	next := *s.live.Load()
+	next[r.number] = r
+	s.live.Store(&next)
+	s.held.Add(1)
+}
+
+// withdraw takes a replica out of service. Its last checkpoint stays on disk.
+func (s *Store) withdraw(r *replica) {
+	s.membership.Lock()
+	defer s.membership.Unlock()
+	if next := *s.live.Load(); next[r.number] == r {
+		next[r.number] = nil
+		s.live.Store(&next)
+		s.held.Add(-1)
+	}
+	r.close()
+}
+
+// share returns one replica's part of a budget.
+func (s *Store) share(budget int64) int64 {
+	held := s.held.Load()
+	if m := s.Directory.Map(); m != nil { // a node that is still filling up must not be generous
+		held = max(held, int64(len(m.Partitions)*m.Settings.Replicas/len(m.Nodes)))
+	}
+	return budget / max(1, held)
+}
+
+// lagAllowed is how far behind the log's time a store still answers queries.
+const lagAllowed = time.Second
+
+func (s *Store) lagging() bool {
+	return s.Directory.Stamp().Time-time.Duration(s.logTime.Load()) > lagAllowed
+}
+
+// HoldsAll reports whether this node has an up-to-date replica of every partition,
+// so that no query need wait for another.
+func (s *Store) HoldsAll() bool {
+	return int(s.held.Load()) == len(s.Directory.Map().Partitions) && !s.lagging()
+}
+
+// Holdings fills in what a report says about partitions.
+func (s *Store) Holdings(report *cluster.Report) {
+	for _, r := range s.replicas() {
+		saved := r.saved.Load()
+		if saved == 0 {
+			continue
+		}
+		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
+			report.Durable = saved
+		}
+		// Blobs staged since then were staged here too, or on a majority without this node.
+		if since := r.heldSince.Load(); since != 0 && r.whole(readgate.Position(since-1)) {
+			report.Whole.Add(r.number)
+		}
+	}
+}
+
+// CaughtUp waits until the node has all that the map gives it, as of a position.
+func (s *Store) CaughtUp(ctx context.Context, at readgate.Position) bool {
+	for {
+		m, live, whole := s.Directory.Map(), s.live.Load(), true
+		for number := range m.Partitions {
+			if r := live[number]; m.Partitions[number].Holds(s.Self.ID) {
+				whole = whole && r != nil && r.saved.Load() != 0 && r.whole(at)
+			}
+		}
+		if whole || !wait.For(ctx, 5*time.Millisecond) {
+			return whole
+		}
+	}
+}
+
+// whole reports whether the replica has every event and blob up to a position.
+// It takes no lock, since Raft's goroutine calls it.
+func (r *replica) whole(at readgate.Position) bool {
+	earliest := r.earliestMissing.Load()
+	return readgate.Position(r.position.Load()) >= at && (earliest == 0 || readgate.Position(earliest) > at)
+}
+
+// DataBytes estimates the size of all partitions' blobs, from those that are here.
+// It is 0 while the store has too few partitions to tell.
+func (s *Store) DataBytes() int64 {
+	const fewest = 8
+	m, held := s.Directory.Map(), s.held.Load()
+	if m == nil || held < fewest {
+		return 0
+	}
+	return s.blobs.DiskBytes() * int64(len(m.Partitions)) / held
+}
+
+// Usage is what a store holds.
+type Usage struct {
+	Partitions                 int
+	SessionBytes, HistoryBytes int64
+	DatabaseBytes, BlobBytes   int64
+	MissingBlobs               int
+	Applied                    readgate.Position
+}
+
+// Usage returns the store's present size.
+func (s *Store) Usage() Usage {
+	u := Usage{
+		DatabaseBytes: int64(s.db.Metrics().DiskSpaceUsage()), BlobBytes: s.blobs.DiskBytes(),
+		Applied: readgate.Position(s.applied.Get()),
+	}
+	for _, r := range s.replicas() {
+		_ = r.with(func() { // a replica that has just gone counts for nothing
+			u.Partitions++
+			u.SessionBytes += r.at.sessionBytes
+			u.HistoryBytes += r.at.historyBytes
+			u.MissingBlobs += len(r.missing)
+		})
+	}
+	return u
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+	"readgate/internal/storage/pebbledb"
+)
+
+// minHistoryAge lets a gateway fetch the version that it has just recorded.
+const minHistoryAge = 2 * time.Second
+
+// tidyAll tidies each replica after each of its checkpoints, until ctx ends. That can
+// take long, and checkpoints must not wait for it: they are what frees memory.
+func (s *Store) tidyAll(ctx context.Context) {
+	for wait.For(ctx, reviewEvery) {
+		for _, r := range s.replicas() {
+			if r.untidy.Load() && ctx.Err() == nil {
+				s.tidy(r)
+				_ = r.with(func() { r.untidy.Store(false) }) // so that only a later checkpoint sets it
+			}
+		}
+	}
+}
+
+// tidy brings a replica back within its budgets. It reads the database without the
+// replica's lock, and leaves its changes in the batch for the next checkpoint.
+func (s *Store) tidy(r *replica) {
+	var historyBytes int64
+	if r.with(func() { historyBytes = r.at.historyBytes }) != nil {
+		return
+	}
+	now := time.Duration(r.logTime.Load())
+	err := cmp.Or(s.tidyFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
+	// Partitions take turns, so that the work is spread over the time between searches.
+	retention := max(s.KeyRetention, 2*event.Lifetime)
+	every := retention / 4
+	if search := int64((now + every*time.Duration(r.number)/cluster.MaxPartitions) / every); err == nil && search != r.keySearch && now > retention {
+		r.keySearch, err = search, s.expireKeys(r, now-retention)
+	}
+	if err != nil {
+		s.Env.Fatal(err)
+	}
+}
+
+// each decodes the records of a range of keys, one after the other into the same
+// place, until visit returns false.
+func each[M any, P interface {
+	*M
+	wire.Message
+}](s *Store, lower, upper []byte, visit func(key []byte, m *M) bool) error {
+	var bad error
+	m := new(M)
+	err := pebbledb.Scan(s.db, lower, upper, func(key, value []byte) bool {
+		bad = wire.Unmarshal(value, P(m))
+		return bad == nil && visit(key, m)
+	})
+	if bad != nil {
+		return pebbledb.Damaged(bad)
+	}
+	return err
+}
+
+// trimHistory drops the longest superseded chains, whole, until excess bytes are gone.
+// Replicas need not agree on this: only operators, snapshots and diffs read history.
+func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
+	var keys [][]byte
+	var blobs []blob.ID
+	var freed int64
+	var reached trimmed
+	held := s.holds.oldest()
+	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain) bool {
+		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
+		if freed >= excess || now-chain.ended < minHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
+			return false
+		}
+		reached.to = ended
+		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
+		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
+		for _, l := range chain.links {
+			keys = append(keys, r.revisionKey(shard, l.version))
+		}
+		if chain.staged {
+			blobs = append(blobs, chain.blob)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	_ = r.with(func() { // if it has gone, the sweep finds its blobs
+		for _, key := range keys {
+			r.delete(key)
+		}
+		if r.at.historyBytes -= freed; reached.to != 0 {
+			r.set(r.key(horizon), wire.Marshal(&reached))
+		}
+		for _, id := range blobs {
+			s.blobs.Delete(id)
+		}
+	})
+	return nil
+}
+
+// expireKeys shrinks the outcomes decided before a log time to fingerprints.
+// Replicas need not agree on when: with either, the key is never run again.
+func (s *Store) expireKeys(r *replica, before time.Duration) error {
+	type expiry struct {
+		key      readgate.ID
+		internal bool
+	}
+	var expired []expiry
+	var outcome event.Outcome
+	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome) bool {
+		if held.Time < before {
+			expired = append(expired, expiry{readgate.ID(key[2:]), wire.Unmarshal(held.outcome, &outcome) == nil && outcome.Internal})
+		}
+		return true
+	})
+	for chunk := range slices.Chunk(expired, 512) {
+		_ = r.with(func() { // a replica that has gone needs no tidying
+			for _, e := range chunk {
+				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
+					r.setFingerprint(expiredKeys, e.key)
+				}
+			}
+		})
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// A View is what a commit needs to know of its session and its key.
+type View struct {
+	session.View
+	// At is the position as of which the reads count.
+	At readgate.Position
+
+	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
+	// either Expired or was unused as of KeyAt.
+	Outcome *event.Outcome
+	Decided readgate.Position
+	Expired bool
+	KeyAt   readgate.Position
+}
+
+// Fields implements wire.Message.
+func (v *View) Fields(c *wire.Codec) {
+	v.View.Fields(c)
+	wire.Int(c, &v.At)
+	wire.Optional(c, &v.Outcome)
+	wire.Int(c, &v.Decided)
+	c.Bool(&v.Expired)
+	wire.Int(c, &v.KeyAt)
+}
+
+// A ViewRequest says whose view to take, and when.
+type ViewRequest struct {
+	Session, Key readgate.ID
+	// AtLeast is a position that the replica must have applied.
+	AtLeast readgate.Position
+	// If Fenced, the reads are those of position At, which is not after AtLeast.
+	// Otherwise they are the replica's latest.
+	Fenced bool
+	At     readgate.Position
+}
+
+// View returns a session's reads and a key's outcome. It fails with ErrGone if
+// the fence is too far back.
+func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
+	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
+}
+
+// Alone reports whether this node can tell at once that a session had nothing of
+// a read's subject at its last decision, which was no later than a position.
+func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) bool {
+	r := s.local(session, decided)
+	if r == nil || r.lock() != nil {
+		return false
+	}
+	// A session that is not on disk, and has had no decision, need not be looked at.
+	isNew := !r.stored.mayHave(session) && !r.stored.mayHave(decisionOf(session))
+	alone := isNew || r.session(session, false).Alone(receipt)
+	return r.unlock() == nil && alone
+}
+
+type viewQuery struct {
+	target
+	ViewRequest
+}
+
+func (q *viewQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.Session[:])
+	c.Array(q.Key[:])
+	c.Bool(&q.Fenced)
+	wire.Int(c, &q.At)
+}
+
+func (q *viewQuery) answer(r *replica) (*View, error) {
+	m := r.store.Directory.Map()
+	if m == nil {
+		return nil, ErrBehind
+	}
+	v, kept := new(View), false
+	err := r.with(func() {
+		v.KeyAt = readgate.Position(r.position.Load())
+		if v.At = v.KeyAt; q.Fenced {
+			v.At = q.At
+		}
+		if s := r.session(q.Session, m.Settings.Restored); r.marked(q.Session, s) {
+			v.Pruned, kept = true, true
+		} else {
+			v.View, kept = s.View(v.At)
+		}
+		if held := new(heldOutcome); r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
+			v.Outcome, v.Decided = new(event.Outcome), held.Position
+			r.decode(held.outcome, v.Outcome)
+		} else {
+			v.Expired = r.hasFingerprint(expiredKeys, q.Key)
+		}
+	})
+	switch {
+	case err != nil || kept || v.Outcome != nil || v.Expired:
+		return v, err
+	case q.Fenced:
+		return nil, ErrGone
+	default:
+		return nil, ErrBehind // it is in the middle of a batch
+	}
+}

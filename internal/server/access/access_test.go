@@ -1,0 +1,180 @@
+package access_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
+)
+
+// A cluster holds one shard, and validates commits as the real one does.
+type cluster struct {
+	mu    sync.Mutex
+	doc   readgate.Document
+	read  map[string]readgate.Position
+	peeks int
+	down  bool
+}
+
+func (c *cluster) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+	defer time.Sleep(time.Millisecond) // so that updates overlap
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.read == nil {
+		c.read = make(map[string]readgate.Position)
+	}
+	c.read[r.Session] = c.doc.Version
+	if access.ValidSession(r.Session) || readgate.ValidShard(r.Shard) {
+		return c.doc, gateway.Receipt{}, errors.New("an agent could spell this read")
+	}
+	return c.doc, gateway.Receipt{}, nil
+}
+
+func (c *cluster) Announce(...gateway.Receipt)  {}
+func (c *cluster) Settle(gateway.Receipt, bool) {}
+
+func (c *cluster) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, nil }
+
+func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.read[r.Session] != c.doc.Version {
+		return readgate.Outcome{Verdict: readgate.StaleRead}, nil
+	}
+	c.doc = readgate.Document{Version: c.doc.Version + 1, Exists: true, Content: r.Writes[0].Content}
+	return readgate.Outcome{Verdict: readgate.Accepted}, nil
+}
+
+var errDown = errors.New("no quorum")
+
+func (c *cluster) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peeks++; c.down {
+		return readgate.Document{}, errDown
+	}
+	return c.doc, nil
+}
+
+func issue(t *testing.T, s *access.Store, holder string) (access.Token, string) {
+	t.Helper()
+	token, secret, err := s.Issue(t.Context(), access.Grant{Holder: holder, Reset: true})
+	if err != nil {
+		t.Error(err)
+	}
+	return token, secret
+}
+
+func authenticate(t *testing.T, s *access.Store, secret string, want error) {
+	t.Helper()
+	if _, err := s.Authenticate(t.Context(), secret, time.Now()); !errors.Is(err, want) {
+		t.Errorf("got %v, want %v", err, want)
+	}
+}
+
+func TestTokenWorksEverywhereAtOnceUntilRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		here, there := access.NewStore(c, ""), access.NewStore(c, "")
+		authenticate(t, there, "", access.ErrUnknownToken)
+		token, secret := issue(t, here, "a")
+		authenticate(t, here, secret, nil)
+		authenticate(t, there, secret, nil)
+		if strings.Contains(string(c.doc.Content), strings.TrimPrefix(secret, access.SecretPrefix)) {
+			t.Errorf("the table holds the secret: %s", c.doc.Content)
+		}
+
+		if err := here.Revoke(t.Context(), token.ID); err != nil {
+			t.Fatal(err)
+		}
+		authenticate(t, here, secret, access.ErrUnknownToken)
+		time.Sleep(time.Second)
+		authenticate(t, there, secret, access.ErrUnknownToken)
+		if err := here.Revoke(t.Context(), token.ID); !errors.Is(err, access.ErrUnknownToken) {
+			t.Errorf("revoking again: %v", err)
+		}
+	})
+}
+
+func TestCutOffNodeTrustsOnlyTheBootstrapTokenForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		s := access.NewStore(c, "root")
+		_, secret := issue(t, s, "a")
+		authenticate(t, s, secret, nil)
+		c.down = true
+		time.Sleep(2 * time.Second)
+		authenticate(t, s, secret, nil)
+		authenticate(t, s, "unknown", errDown)
+		time.Sleep(access.MaxTableAge)
+		authenticate(t, s, secret, errDown)
+		authenticate(t, s, "root", nil)
+	})
+}
+
+func TestUnknownSecretsShareFetches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		s := access.NewStore(c, "")
+		var wg sync.WaitGroup
+		for i := range 1000 {
+			wg.Go(func() { authenticate(t, s, fmt.Sprint(i), access.ErrUnknownToken) })
+			time.Sleep(time.Millisecond)
+		}
+		if wg.Wait(); c.peeks > 25 {
+			t.Errorf("%d fetches in a second", c.peeks)
+		}
+	})
+}
+
+func TestConcurrentIssuesAreAllKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := access.NewStore(new(cluster), "")
+		var wg sync.WaitGroup
+		for range 20 {
+			wg.Go(func() { issue(t, s, "a") })
+		}
+		wg.Wait()
+		if tokens, err := s.List(t.Context()); len(tokens) != 20 {
+			t.Errorf("got %d tokens, %v", len(tokens), err)
+		}
+	})
+}
+
+func TestGrantsThatCannotBeIssued(t *testing.T) {
+	for _, g := range []access.Grant{
+		{Admin: true},
+		{Holder: "a/b", Admin: true},
+		{Holder: "a"},
+		{Holder: "a", Read: []string{"plans"}},
+		{Holder: "a", Write: []string{"/"}},
+		{Holder: "a", Admin: true, Scope: "task"},
+		{Holder: "a", Admin: true, Session: "a\n"},
+	} {
+		if g.Validate() == nil {
+			t.Errorf("%+v is valid", g)
+		}
+	}
+}
+
+// FuzzTable checks that no table, however damaged, admits a secret that it was not given.
+func FuzzTable(f *testing.F) {
+	f.Add([]byte(`{"format":1,"tokens":[{"id":"a","holder":"b","admin":true,"sha256":"AAAA"}]}`))
+	f.Add([]byte(`{"format":2}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		synctest.Test(t, func(t *testing.T) {
+			s := access.NewStore(&cluster{doc: readgate.Document{Version: 1, Exists: true, Content: content}}, "")
+			if grant, err := s.Authenticate(t.Context(), "secret", time.Now()); err == nil {
+				t.Errorf("admitted as %+v", grant)
+			}
+		})
+	})
+}

@@ -1,0 +1,79 @@
+// Package api is what an agent can ask of Readgate, whatever protocol carries
+// it. It owns the checks on names, limits and rights that come before the
+// gateway, and the words in which a refusal or a rejection is told.
+//
+// It promises that nothing reaches the gateway unchecked, and that no answer
+// names a shard that its caller may not read. Every error is a *Problem.
+package api
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
+)
+
+// Gateway is the part of a *gateway.Gateway that serves agents.
+type Gateway interface {
+	access.Shards
+	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
+	Session(ctx context.Context, name string) (gateway.SessionState, error)
+	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
+}
+
+// A Caller is one request's author. The protocol fills it in, makes its calls,
+// calls Announce, completes the answer, and then calls Settle.
+type Caller struct {
+	Gateway Gateway
+	Grant   *access.Grant
+	Session string // qualified by the grant; empty if the request named none
+	Scope   readgate.Scope
+	// LinkPrefix and LinkQuery repeat what the request's URL said of its token
+	// and session, so that a link in the answer is followed as the same caller.
+	LinkPrefix, LinkQuery string
+	HungUp                func() bool
+
+	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
+	Outcome readgate.Outcome
+
+	receipts []gateway.Receipt // of the reads that are not yet settled
+}
+
+// Unsettled reports whether the answer reveals something that was read.
+func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
+
+// Announce tells the gateway that the answer is about to be completed. Only then
+// may the agent write what it has fetched.
+func (c *Caller) Announce() {
+	c.Gateway.Announce(c.receipts...)
+}
+
+// Settle tells the gateway whether the agent was given what it has read. Only
+// then may those reads replace earlier ones.
+func (c *Caller) Settle(delivered bool) {
+	for _, r := range c.receipts {
+		c.Gateway.Settle(r, delivered)
+	}
+	clear(c.receipts)
+	c.receipts = c.receipts[:0]
+}
+
+// Clear readies a settled Caller for another request.
+func (c *Caller) Clear() { *c = Caller{receipts: c.receipts} }
+
+// HasSession refuses a request that names no session.
+func (c *Caller) HasSession() *Problem {
+	if c.Session == "" {
+		return Problemf(NoSession, "Name your session with an Agent-Session header, or put /s/{session} before the path, and send the request again.")
+	}
+	return nil
+}
+
+func checkShard(name string) *Problem {
+	if !readgate.ValidShard(name) {
+		return Problemf(BadName, "%.80q is not a shard name: use 1 to %d bytes of UTF-8, with single slashes between folders and no empty, \".\" or \"..\" part.",
+			name, readgate.MaxNameBytes)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// An IssuedToken is the answer to POST /v1/admin/tokens: the only place where
+// a secret ever appears.
+type IssuedToken struct {
+	access.Token
+	Secret string `json:"secret"`
+}
+
+// A TokenList is the answer to GET /v1/admin/tokens.
+type TokenList struct {
+	Tokens []access.Token `json:"tokens"`
+}
+
+func (s *Server) mountAdmin() {
+	s.MountJSON("GET /v1/cluster", func(*http.Request) (any, error) { return s.cfg.Status(), nil })
+	s.MountJSON("DELETE /v1/cluster/nodes/{id}", s.removeNode)
+	s.MountJSON("GET /v1/admin/tokens", s.listTokens)
+	s.MountJSON("POST /v1/admin/tokens", s.issueToken)
+	s.MountJSON("DELETE /v1/admin/tokens/{id}", s.revokeToken)
+	// Not /cmdline: the admin token may have been given as a flag.
+	s.admin.HandleFunc("/debug/pprof/", pprof.Index)
+	s.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	s.admin.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	s.admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+}
+
+// MountJSON is Mount for a function with the usual deadline. Its value is sent
+// as JSON, nil as 204, and its error as a problem.
+func (s *Server) MountJSON(pattern string, f func(*http.Request) (any, error)) {
+	s.admin.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), s.clock.timeout)
+		defer cancel()
+		value, err := f(r.WithContext(ctx))
+		switch {
+		case err != nil:
+			WriteProblem(w, err)
+		case value == nil:
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			w.Header().Set("Content-Type", jsonType)
+			_ = json.NewEncoder(w).Encode(value)
+		}
+	})
+}
+
+// WriteProblem answers a mounted handler's request with the problem for err.
+func WriteProblem(w http.ResponseWriter, err error) {
+	p := api.ProblemOf(err)
+	if retryable(p.Status) {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", problemType)
+	w.WriteHeader(p.Status)
+	_ = json.NewEncoder(w).Encode(p)
+}
+
+func (s *Server) removeNode(r *http.Request) (any, error) {
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 31)
+	if err != nil {
+		return nil, api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", r.PathValue("id"))
+	}
+	err = s.cfg.Remove(r.Context(), cluster.NodeID(id))
+	switch {
+	case errors.Is(err, consensus.ErrNoSuchNode):
+		return nil, api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
+	case errors.Is(err, consensus.ErrTooFew):
+		return nil, api.Problemf(api.BadRequest, "Without node %d there would be fewer nodes than replicas: add a node first.", id)
+	}
+	return nil, err
+}
+
+func (s *Server) listTokens(r *http.Request) (any, error) {
+	tokens, err := s.tokens.List(r.Context())
+	return TokenList{Tokens: tokens}, err
+}
+
+func (s *Server) issueToken(r *http.Request) (any, error) {
+	var grant access.Grant
+	dec := json.NewDecoder(r.Body)
+	dec.DisallowUnknownFields()
+	err := dec.Decode(&grant)
+	if err == nil {
+		err = grant.Validate()
+	}
+	if err != nil {
+		return nil, api.Problemf(api.BadRequest, "No token was issued: %v.", err)
+	}
+	token, secret, err := s.tokens.Issue(r.Context(), grant)
+	if err != nil {
+		return nil, err
+	}
+	s.cfg.Logger.Info("token issued", "id", token.ID, "holder", token.Holder)
+	return IssuedToken{Token: token, Secret: secret}, nil
+}
+
+func (s *Server) revokeToken(r *http.Request) (any, error) {
+	id := r.PathValue("id")
+	err := s.tokens.Revoke(r.Context(), id)
+	if errors.Is(err, access.ErrUnknownToken) {
+		return nil, api.Problemf(api.NotFound, "No token has that ID: take one from the list of tokens.")
+	}
+	if err == nil {
+		s.cfg.Logger.Info("token revoked", "id", id)
+	}
+	return nil, err
+}

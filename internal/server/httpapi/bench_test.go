@@ -1,0 +1,60 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// An instant is a gateway that costs nothing.
+type instant struct {
+	api.Gateway
+	content []byte
+}
+
+func (g instant) Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+	return readgate.Document{Version: 7, Exists: true, Content: g.content}, gateway.Receipt{}, nil
+}
+
+func (instant) Announce(...gateway.Receipt)  {}
+func (instant) Settle(gateway.Receipt, bool) {}
+
+func (instant) Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error) {
+	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, nil
+}
+
+// BenchmarkRoundTrip's client allocates nothing, so the allocations are the server's.
+func BenchmarkRoundTrip(b *testing.B) {
+	content := strings.Repeat("x", 15_000)
+	for name, request := range map[string]string{
+		"GET": head("GET /v1/shards/plans/launch", "Agent-Session: task-17"),
+		"PUT": head("PUT /v1/shards/plans/launch", "Agent-Session: task-17", "Idempotency-Key: key-1", fmt.Sprint("Content-Length: ", len(content))) + content,
+	} {
+		b.Run(name, func(b *testing.B) {
+			s := serve(b, httpapi.Config{Gateway: instant{content: []byte(content)}})
+			w := s.dial(request)
+			_ = w.CloseWrite()
+			reply, err := io.ReadAll(w) // only to learn its length
+			if err != nil {
+				b.Fatal(err)
+			}
+			w, sent := s.dial(""), []byte(request)
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, err := w.Write(sent); err != nil {
+					b.Fatal(err)
+				}
+				if _, err := io.ReadFull(w, reply); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

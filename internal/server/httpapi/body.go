@@ -1,0 +1,155 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/bits"
+	"net/http/httputil"
+	"sync"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+const (
+	chunked = -1 // fasthttp's ContentLength of such a body
+
+	// trustedBodyBytes is the most that is set aside on a Content-Length's word
+	// alone. Past it, a client holds at most twice what it has really sent.
+	trustedBodyBytes = 64 << 10
+	// maxSkippedBytes is the longest unwanted body that is read and dropped,
+	// so that shedding load does not set off a storm of new connections.
+	maxSkippedBytes = 256 << 10
+)
+
+// buffers[i] holds slices with a capacity of 1<<i bytes.
+var buffers [bits.UintSize]sync.Pool
+
+// readBody returns the request's body, which is valid until it is answered.
+func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
+	length := x.header.ContentLength()
+	if encoding := x.header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
+		return nil, api.Problemf(api.UnsupportedEncoding, "Content-Encoding %.40q is not supported: send the body uncompressed.", encoding)
+	}
+	if !x.unread {
+		return nil, nil
+	}
+	if length > limitBytes {
+		return nil, tooLarge(limitBytes)
+	}
+	if !x.growBody(min(max(length, 1024), trustedBodyBytes)) {
+		return nil, overloaded()
+	}
+	if x.expectsContinue() {
+		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
+	}
+	var p *api.Problem
+	if length == chunked {
+		p = x.readChunks(limitBytes)
+	} else {
+		p = x.fill((*unbuffered)(x), length)
+	}
+	if p == nil && len(*x.body) < length {
+		p = x.unreadable(io.ErrUnexpectedEOF)
+	}
+	if p != nil {
+		x.releaseBody()
+		x.last = true
+		return nil, p
+	}
+	x.unread = false
+	x.startClock()
+	return *x.body, nil
+}
+
+func tooLarge(limitBytes int) *api.Problem {
+	return api.Problemf(readgate.TooLarge, "The body is over the limit of %d bytes and nothing was written: split it into smaller shards or commits.", limitBytes)
+}
+
+func (x *exchange) expectsContinue() bool {
+	return x.header.IsHTTP11() && bytes.EqualFold(x.header.Peek("Expect"), []byte("100-continue"))
+}
+
+// skippable reports whether the unread body is short and sure to come.
+func (x *exchange) skippable() bool {
+	length := x.header.ContentLength()
+	return length != chunked && length <= maxSkippedBytes && !x.expectsContinue()
+}
+
+// fill reads into the body until it has n bytes or r ends.
+func (x *exchange) fill(r io.Reader, n int) *api.Problem {
+	for len(*x.body) < n {
+		if len(*x.body) == cap(*x.body) && !x.growBody(2*cap(*x.body)) {
+			return overloaded()
+		}
+		body := *x.body
+		read, err := r.Read(body[len(body):min(n, cap(body))])
+		*x.body = body[:len(body)+read]
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return x.unreadable(err)
+		}
+	}
+	return nil
+}
+
+func (x *exchange) readChunks(limitBytes int) *api.Problem {
+	if p := x.fill(httputil.NewChunkedReader(x.in), limitBytes+1); p != nil {
+		return p
+	}
+	if len(*x.body) > limitBytes {
+		return tooLarge(limitBytes)
+	}
+	for { // trailers, which mean nothing here
+		line, err := x.in.ReadSlice('\n')
+		if err != nil {
+			return x.unreadable(err)
+		}
+		if len(bytes.TrimRight(line, "\r\n")) == 0 {
+			return nil
+		}
+	}
+}
+
+// growBody moves the body to a buffer of n bytes or more, if the budget allows.
+func (x *exchange) growBody(n int) bool {
+	class := bits.Len(uint(n - 1))
+	if !x.server.bodyBytes.take(1 << class) {
+		return false
+	}
+	larger, ok := buffers[class].Get().(*[]byte)
+	if !ok {
+		larger = new(make([]byte, 0, 1<<class))
+	}
+	if x.body != nil {
+		*larger = append(*larger, *x.body...)
+		x.releaseBody()
+	}
+	x.body = larger
+	return true
+}
+
+func (x *exchange) releaseBody() {
+	if x.body == nil {
+		return
+	}
+	size := cap(*x.body)
+	x.server.bodyBytes.give(size)
+	*x.body = (*x.body)[:0]
+	buffers[bits.TrailingZeros(uint(size))].Put(x.body)
+	x.body = nil
+}
+
+// An unbuffered reads what came with the headers, and then straight from the
+// connection, where bufio would copy anything shorter than its buffer.
+type unbuffered exchange
+
+func (u *unbuffered) Read(p []byte) (int, error) {
+	if u.in.Buffered() > 0 {
+		return u.in.Read(p)
+	}
+	return u.conn.Read(p)
+}

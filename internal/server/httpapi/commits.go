@@ -1,0 +1,114 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// commitOne serves a PUT, POST or DELETE of a shard.
+func (x *exchange) commitOne() *api.Problem {
+	p := x.caller.HasSession()
+	if p != nil {
+		return p
+	}
+	w := &x.write[0]
+	if w.Shard, p = x.shardAfter(shardsPath); p != nil {
+		return p
+	}
+	w.Condition = x.condition()
+	if x.header.IsDelete() {
+		w.Kind = readgate.Delete
+		return x.commit(x.write[:])
+	}
+	if len(x.header.Peek("Content-Range")) > 0 {
+		return api.Problemf(api.BadRequest, "A write replaces the whole shard: leave out Content-Range, or send edits to /v1/commits.")
+	}
+	// HTTP/1.0 requires a length. Taking none for zero would empty the shard.
+	if !x.header.IsHTTP11() && len(x.header.Peek("Content-Length")) == 0 && !x.unread {
+		x.unread, x.last = true, true
+		return api.Problemf(api.BadRequest, "A write over HTTP/1.0 needs a Content-Length: send it again with one.")
+	}
+	w.ContentType = string(x.header.ContentType())
+	if w.Content, p = x.readBody(readgate.MaxShardBytes); p != nil {
+		return p
+	}
+	return x.commit(x.write[:])
+}
+
+// commitMany serves /v1/commits. The body is JSON whatever its Content-Type says.
+func (x *exchange) commitMany() *api.Problem {
+	if p := x.caller.HasSession(); p != nil {
+		return p
+	}
+	if x.condition() != nil {
+		return api.Problemf(api.BadRequest, "If-Match and If-None-Match name no shard here: leave them out, or PUT the one shard.")
+	}
+	body, p := x.readBody(readgate.MaxCommitBytes)
+	if p != nil {
+		return p
+	}
+	writes, p := api.DecodeWrites(body)
+	if p != nil {
+		return p
+	}
+	if len(writes) > 0 {
+		x.event.Shard = writes[0].Shard
+	}
+	return x.commit(writes)
+}
+
+func (x *exchange) commit(writes []readgate.Write) *api.Problem {
+	key, p := x.idempotencyKey()
+	if p != nil {
+		return p
+	}
+	position, p := x.caller.Commit(x.ctx, key, writes)
+	if p != nil {
+		return p
+	}
+	x.begin(http.StatusOK)
+	x.setVersion(position)
+	x.setETag(position)
+	x.setReplayed(x.caller.Outcome.Replayed)
+	x.text.Reset()
+	x.text.Grow(64)
+	x.send(jsonType, appendNumber(x.text.AvailableBuffer(), `{"position":`, uint64(position), "}\n"))
+	return nil
+}
+
+func (x *exchange) reset() *api.Problem {
+	key, p := x.idempotencyKey()
+	if p != nil {
+		return p
+	}
+	replayed, p := x.caller.Reset(x.ctx, key)
+	if p != nil {
+		return p
+	}
+	x.begin(http.StatusNoContent)
+	x.setReplayed(replayed)
+	x.send("", nil)
+	return nil
+}
+
+// idempotencyKey refuses an empty key: its sender believes that a retry is safe.
+func (x *exchange) idempotencyKey() (string, *api.Problem) {
+	var key string
+	for i, value := range x.header.PeekAll("Idempotency-Key") {
+		this := string(value)
+		if strings.HasPrefix(this, `"`) {
+			if unquoted, err := strconv.Unquote(this); err == nil {
+				this = unquoted
+			}
+		}
+		if this == "" || i > 0 && this != key {
+			return "", api.Problemf(api.BadRequest, "The Idempotency-Key is empty or given twice: send one key, such as a UUID.")
+		}
+		key = this
+	}
+	return key, nil
+}

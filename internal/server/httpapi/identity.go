@@ -1,0 +1,146 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"net/url"
+	"strings"
+
+	"readgate"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// A claim is a value that a request may state in several places, which must agree.
+type claim struct {
+	value       string
+	source      string
+	contradicts string // a source that gave another value
+}
+
+func (c *claim) add(source, value string) {
+	switch {
+	case value == "" || value == c.value:
+	case c.value == "":
+		c.value, c.source = value, source
+	default:
+		c.contradicts = source
+	}
+}
+
+// identify finds out who sent the request, and for which session.
+func (x *exchange) identify() *api.Problem {
+	cfg := &x.server.cfg
+	required := cfg.Tokens == TokensRequired || cfg.Tokens == TokensOffLoopback && !x.conn.loopback
+	var secret, session claim
+	if p := x.readClaims(&secret, &session, required); p != nil {
+		return p
+	}
+	grant, p := x.authenticate(&secret, required)
+	if p != nil {
+		return p
+	}
+	session.add("the token", grant.Session)
+	if session.contradicts != "" {
+		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
+	}
+	c := &x.caller
+	if session.value != "" {
+		if !access.ValidSession(session.value) {
+			return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
+				session.source, readgate.MaxNameBytes)
+		}
+		c.Session = grant.Qualify(session.value)
+	}
+	c.Gateway, c.Grant, c.Scope = cfg.Gateway, grant, grant.ScopeOr(cfg.Scope)
+	c.LinkPrefix, c.HungUp = x.target.base, x.conn.hungUp
+	return nil
+}
+
+// readClaims gathers the token and the session's name from wherever they are.
+func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.Problem {
+	cfg := &x.server.cfg
+	name, p := unescape(x.target.session)
+	if p != nil {
+		return p
+	}
+	session.add("the URL", name)
+	token, p := unescape(x.target.token)
+	if p != nil {
+		return p
+	}
+	secret.add("the URL", token)
+
+	for _, value := range x.header.PeekAll("Authorization") {
+		user, password := parseAuthorization(value)
+		session.add("the Basic user name", user)
+		// Agents send keys and passwords that are meant for other services,
+		// or for none. Only what looks like ours, or has to be, is judged.
+		if tokenRequired && token == "" || x.server.tokens.Resembles(password) {
+			secret.add("the Authorization header", password)
+		}
+	}
+	for _, header := range [...]string{"Agent-Session", cfg.SessionHeader} {
+		if header == "" {
+			continue
+		}
+		for _, value := range x.header.PeekAll(header) {
+			session.add(header, string(value))
+		}
+	}
+	if cfg.SessionQuery != "" {
+		for _, value := range x.query.PeekMulti(cfg.SessionQuery) {
+			session.add("the query", string(value))
+			x.caller.LinkQuery = "&" + url.Values{cfg.SessionQuery: {string(value)}}.Encode()
+		}
+	}
+	if cfg.SessionCookie != "" {
+		for key, value := range x.header.Cookies() {
+			if string(key) == cfg.SessionCookie {
+				session.add("the cookie", string(value))
+			}
+		}
+	}
+	return nil
+}
+
+// parseAuthorization returns a Bearer token as a password without a user.
+func parseAuthorization(value []byte) (user, password string) {
+	scheme, credentials, _ := bytes.Cut(value, []byte(" "))
+	credentials = bytes.TrimSpace(credentials)
+	if bytes.EqualFold(scheme, []byte("Bearer")) {
+		return "", string(credentials)
+	}
+	if bytes.EqualFold(scheme, []byte("Basic")) {
+		if pair, err := base64.StdEncoding.AppendDecode(nil, credentials); err == nil {
+			user, password, _ = strings.Cut(string(pair), ":")
+		}
+	}
+	return user, password
+}
+
+func (x *exchange) authenticate(secret *claim, required bool) (*access.Grant, *api.Problem) {
+	switch {
+	case secret.contradicts != "":
+		return nil, api.Problemf(api.BadRequest, "The request has different tokens in %s and in %s: send only one.", secret.source, secret.contradicts)
+	case secret.value == "" && required:
+		return nil, api.Problemf(api.Unauthorized, "This cluster needs a token: send it as a Bearer token, as the Basic password, or as /t/{token} before the path.")
+	case secret.value == "":
+		return x.server.anyone, x.checkHost()
+	}
+	if x.batched {
+		if grant := x.server.tokens.Known(secret.value, x.conn.began); grant != nil {
+			return grant, nil
+		}
+		return nil, overloaded() // which takes it out of the batch
+	}
+	grant, err := x.server.tokens.Authenticate(x.ctx, secret.value, x.conn.began)
+	if errors.Is(err, access.ErrUnknownToken) {
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", secret.source)
+	}
+	if err != nil {
+		return nil, api.ProblemOf(err)
+	}
+	return grant, nil
+}

@@ -1,0 +1,198 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strconv"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/delta"
+)
+
+// Mount serves h to admins at a pattern of http.ServeMux. Call it before Serve.
+//
+// h sees the path without /t/{token}, so pages should link relatively. The
+// request's body has arrived whole and is at most MaxCommitBytes. The answer
+// may be streamed and flushed. The context has no deadline; it ends when a
+// write fails or the server shuts down.
+func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern, h) }
+
+func (x *exchange) serveAdmin() *api.Problem {
+	ctx, cancel := context.WithCancel(x.server.streams)
+	defer cancel()
+	r, p := x.standardRequest(ctx)
+	if p != nil {
+		return p
+	}
+	_, pattern := x.server.admin.Handler(r)
+	if pattern == "" {
+		x.event.Kind = KindOther
+		return api.Problemf(api.NoRoute, "Nothing answers %.20s at this path: shards are under /v1/shards/, and /v1/openapi.json describes the rest.", r.Method)
+	}
+	if !x.caller.Grant.Admin {
+		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
+	}
+	if p := x.attachBody(r); p != nil {
+		return p
+	}
+	x.serveStandard(x.server.admin, r, cancel)
+	return nil
+}
+
+func (x *exchange) serveMCP() *api.Problem {
+	if p := x.caller.HasSession(); p != nil {
+		return p
+	}
+	r, p := x.standardRequest(x.ctx)
+	if p != nil {
+		return p
+	}
+	if p := x.attachBody(r); p != nil {
+		return p
+	}
+	serve := func(w http.ResponseWriter, r *http.Request) { x.server.mcp().Serve(w, r, &x.caller) }
+	x.serveStandard(http.HandlerFunc(serve), r, func() {})
+	return nil
+}
+
+// standardRequest returns the request as net/http has it, less its credentials and body.
+func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Problem) {
+	path, p := unescape(x.target.path)
+	if p != nil {
+		return nil, p
+	}
+	r := &http.Request{
+		Method: string(x.header.Method()),
+		URL:    &url.URL{Path: path, RawPath: x.target.path, RawQuery: x.target.query},
+		Proto:  "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header:     make(http.Header),
+		Host:       string(x.header.Host()),
+		RemoteAddr: x.conn.socket.RemoteAddr().String(),
+	}
+	r.RequestURI = r.URL.RequestURI()
+	for name, value := range x.header.All() {
+		r.Header.Add(string(name), string(value))
+	}
+	r.Header.Del("Authorization")
+	return r.WithContext(ctx), nil
+}
+
+func (x *exchange) attachBody(r *http.Request) *api.Problem {
+	body, p := x.readBody(readgate.MaxCommitBytes)
+	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return p
+}
+
+func (x *exchange) serveStandard(h http.Handler, r *http.Request, onBroken func()) {
+	defer func() {
+		// As in net/http, a panic cuts the answer short, so that the client can tell.
+		if cause := recover(); cause != nil {
+			x.broken = true
+			if cause != http.ErrAbortHandler { //nolint:errorlint // compared as net/http does
+				x.server.cfg.Logger.Error("handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			}
+		}
+	}()
+	x.text.Reset()
+	w := &responseWriter{x: x, header: make(http.Header), onBroken: onBroken}
+	h.ServeHTTP(w, r)
+	w.close()
+}
+
+// streamAfterBytes is how much of an answer is held back in the hope of
+// sending it whole, with its length.
+const streamAfterBytes = 64 << 10
+
+// A responseWriter lets a net/http handler answer an exchange.
+type responseWriter struct {
+	x         *exchange
+	header    http.Header
+	status    int
+	streaming bool // the head has been sent
+	onBroken  func()
+}
+
+func (w *responseWriter) Header() http.Header { return w.header }
+
+func (w *responseWriter) WriteHeader(status int) {
+	if w.status == 0 {
+		w.status = status
+	}
+}
+
+func (w *responseWriter) Write(p []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	if w.x.text.Write(p); w.x.text.Len() >= streamAfterBytes {
+		w.Flush()
+	}
+	if w.x.broken {
+		return 0, io.ErrClosedPipe
+	}
+	return len(p), nil
+}
+
+// begin starts the answer with the handler's headers, and returns its type.
+func (w *responseWriter) begin() (contentType string) {
+	w.WriteHeader(http.StatusOK)
+	w.x.begin(w.status)
+	head := bytes.NewBuffer(w.x.head)
+	_ = w.header.WriteSubset(head, map[string]bool{
+		"Cache-Control": true, "Connection": true, "Content-Length": true, "Content-Type": true,
+		"Date": true, "Transfer-Encoding": true, "X-Content-Type-Options": true,
+	})
+	w.x.head = head.Bytes()
+	if w.status == http.StatusNoContent || w.status == http.StatusNotModified {
+		w.x.text.Reset()
+		return ""
+	}
+	if contentType = w.header.Get("Content-Type"); contentType == "" {
+		contentType = http.DetectContentType(w.x.text.Bytes())
+	}
+	return contentType
+}
+
+// chunking reports whether a stream can be framed. Otherwise it ends with its connection.
+func (w *responseWriter) chunking() bool { return w.x.header.IsHTTP11() && !w.x.header.IsHead() }
+
+// Flush sends what has been written so far.
+func (w *responseWriter) Flush() {
+	x := w.x
+	x.head = x.head[:0]
+	if !w.streaming {
+		w.streaming = true
+		contentType := w.begin()
+		x.set("Content-Type", contentType)
+		if w.chunking() {
+			x.set("Transfer-Encoding", "chunked")
+		} else {
+			x.last = true
+		}
+		x.endHead()
+	}
+	if w.chunking() && x.text.Len() > 0 {
+		x.head = append(strconv.AppendInt(x.head, int64(x.text.Len()), 16), "\r\n"...)
+		x.text.WriteString("\r\n")
+	}
+	if x.transmit(x.head, delta.Whole(x.text.Bytes())); x.broken {
+		w.onBroken()
+	}
+	x.text.Reset()
+}
+
+func (w *responseWriter) close() {
+	if !w.streaming {
+		contentType := w.begin()
+		w.x.send(contentType, w.x.text.Bytes())
+		return
+	}
+	var end []byte
+	if w.Flush(); w.chunking() {
+		end = []byte("0\r\n\r\n")
+	}
+	w.x.complete(end, delta.Body{})
+}

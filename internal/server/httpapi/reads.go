@@ -1,0 +1,117 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/delta"
+)
+
+const (
+	shardsPath = "/v1/shards/"
+	diffsPath  = "/v1/diffs/"
+)
+
+// shardAfter returns the name that follows a route in the path.
+func (x *exchange) shardAfter(route string) (name string, p *api.Problem) {
+	x.event.Shard, p = unescape(strings.TrimPrefix(x.target.path, route))
+	return x.event.Shard, p
+}
+
+func (x *exchange) read() *api.Problem {
+	shard, p := x.shardAfter(shardsPath)
+	if p != nil {
+		return p
+	}
+	condition := x.condition()
+	doc, p := x.caller.Read(x.ctx, shard, x.header.IsHead())
+	switch {
+	case p != nil:
+		return p
+	case doc.Exists && condition != nil && condition.Match != nil && !matches(condition.Match, doc.Version):
+		x.caller.Settle(false) // it counts, but the agent has not seen the content
+		return api.Problemf(readgate.PreconditionFailed, "%q is not at a version named in If-Match: fetch it without that header.", shard)
+	case doc.Exists && condition != nil && condition.NoneMatch != nil && matches(condition.NoneMatch, doc.Version):
+		x.beginShard(http.StatusNotModified, doc.Version)
+		x.send("", nil)
+	default:
+		x.sendShard(shard, doc, delta.Whole(doc.Content))
+	}
+	return nil
+}
+
+func (x *exchange) beginShard(status int, version readgate.Position) {
+	x.begin(status)
+	x.setVersion(version)
+	x.setETag(version)
+	// A shard that holds HTML must not run as a page of the dashboard's origin.
+	x.set("Content-Security-Policy", "sandbox")
+}
+
+func (x *exchange) sendShard(shard string, doc readgate.Document, content delta.Body) {
+	if !doc.Exists {
+		p := api.Absent(shard)
+		x.beginProblem(p)
+		x.setVersion(doc.Version)
+		x.sendJSON(problemType, p)
+		return
+	}
+	x.beginShard(http.StatusOK, doc.Version)
+	x.sendBody(cmp.Or(doc.ContentType, textType), content)
+}
+
+func (x *exchange) diff() *api.Problem {
+	shard, p := x.shardAfter(diffsPath)
+	if p != nil {
+		return p
+	}
+	from, err := strconv.ParseUint(string(x.query.Peek("from")), 10, 64)
+	if err != nil {
+		return api.Problemf(api.BadRequest, "The diff needs a version to start from: add ?from= and the version that you read.")
+	}
+	doc, diff, p := x.caller.Diff(x.ctx, shard, readgate.Position(from))
+	switch {
+	case p != nil:
+		return p
+	case diff == "":
+		x.sendShard(shard, doc, delta.Whole(doc.Content))
+	default:
+		x.begin(http.StatusOK)
+		x.setVersion(doc.Version)
+		x.head = appendNumber(x.head, "Diff-From: ", from, "\r\n")
+		x.send("text/x-diff; charset=utf-8", []byte(diff))
+	}
+	return nil
+}
+
+func (x *exchange) list() *api.Problem {
+	limit := api.DefaultPageNames
+	if text := x.query.Peek("limit"); len(text) > 0 {
+		n, err := strconv.Atoi(string(text))
+		if err != nil || n < 1 {
+			return api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
+		}
+		limit = min(n, api.MaxPageNames)
+	}
+	listing, p := x.caller.List(x.ctx, string(x.query.Peek("prefix")), string(x.query.Peek("cursor")), limit)
+	if p != nil {
+		return p
+	}
+	x.begin(http.StatusOK)
+	x.sendJSON(jsonType, listing)
+	return nil
+}
+
+func (x *exchange) session() *api.Problem {
+	memory, p := x.caller.Memory(x.ctx)
+	if p != nil {
+		return p
+	}
+	x.begin(http.StatusOK)
+	x.sendJSON(jsonType, memory)
+	return nil
+}

@@ -1,0 +1,121 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// A handler either answers its request or returns the problem that does.
+type handler func(*exchange) *api.Problem
+
+// route takes a request through the steps that all share, and to its handler.
+func (x *exchange) route() *api.Problem {
+	handle, p := x.match()
+	if p == nil && x.event.Kind != KindPublic {
+		p = x.admit()
+	}
+	if p != nil {
+		return p
+	}
+	return handle(x)
+}
+
+// admit counts the request against the limit, and finds out who sent it.
+func (x *exchange) admit() *api.Problem {
+	if x.admitted = !x.conn.surplus && x.server.requests.take(1); !x.admitted {
+		return overloaded()
+	}
+	if p := x.checkOrigin(); p != nil {
+		return p
+	}
+	return x.identify()
+}
+
+func (x *exchange) dismiss() {
+	if x.admitted {
+		x.server.requests.give(1)
+		x.admitted = false
+	}
+}
+
+// match takes the request's URL apart, and returns its handler.
+func (x *exchange) match() (handle handler, p *api.Problem) {
+	if x.target, p = parseTarget(string(x.header.RequestURI())); p == nil {
+		x.query.Parse(x.target.query)
+		x.event.Kind, handle = x.handler()
+	}
+	return handle, p
+}
+
+func (x *exchange) handler() (Kind, handler) {
+	h, path := &x.header, x.target.path
+	fetch := h.IsGet() || h.IsHead()
+	switch {
+	case path == "/v1/shards", path == "/v1/shards/" && fetch:
+		if h.IsGet() {
+			return KindList, (*exchange).list
+		}
+		return KindOther, allow("GET")
+	case strings.HasPrefix(path, shardsPath):
+		switch {
+		case fetch:
+			return KindRead, (*exchange).read
+		case h.IsPut(), h.IsPost(), h.IsDelete():
+			return KindCommit, (*exchange).commitOne
+		}
+		return KindOther, allow("GET, HEAD, PUT, POST, DELETE")
+	case path == "/v1/commits":
+		if h.IsPost() {
+			return KindCommit, (*exchange).commitMany
+		}
+		return KindOther, allow("POST")
+	case strings.HasPrefix(path, diffsPath):
+		if h.IsGet() {
+			return KindDiff, (*exchange).diff
+		}
+		return KindOther, allow("GET")
+	case path == "/v1/session":
+		switch {
+		case fetch:
+			return KindSession, (*exchange).session
+		case h.IsDelete():
+			return KindReset, (*exchange).reset
+		}
+		return KindOther, allow("GET") // no error may suggest a reset
+	case path == "/mcp":
+		return KindMCP, (*exchange).serveMCP
+	case path == "/v1/openapi.json":
+		return KindPublic, (*exchange).openAPI
+	case path == "/healthz":
+		return KindPublic, (*exchange).alive
+	case path == "/readyz":
+		return KindPublic, (*exchange).ready
+	}
+	return KindAdmin, (*exchange).serveAdmin
+}
+
+func allow(methods string) handler {
+	return func(x *exchange) *api.Problem {
+		p := api.Problemf(api.MethodNotAllowed, "This path does not take %.20s: use %s.", x.header.Method(), methods)
+		x.beginProblem(p)
+		x.set("Allow", methods)
+		x.sendJSON(problemType, p)
+		return nil
+	}
+}
+
+func (x *exchange) alive() *api.Problem {
+	x.begin(http.StatusOK)
+	x.send(textType, []byte("ok\n"))
+	return nil
+}
+
+func (x *exchange) ready() *api.Problem {
+	if x.server.draining.Load() || !x.server.cfg.Ready() {
+		return api.Problemf(readgate.Unavailable, "This node is catching up, cut off or stopping: use another node, or try again in a second.")
+	}
+	return x.alive()
+}

@@ -1,0 +1,270 @@
+// Package httpapi serves Readgate over HTTP/1.1. It owns the connections, the
+// routes, and everything that a request says about who sent it.
+//
+// It promises that a read is announced only just before its answer's last write, to
+// a client that is still there, and settled as delivered only if that write succeeded;
+// that a usual answer costs one write, with its body never copied outside TLS; and
+// that the memory held for requests is bounded.
+//
+// fasthttp parses the headers, but the loop around it is ours. Its server
+// neither tells a handler how the write went nor asks before it buffers a body.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
+	"readgate/internal/net/socket"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+	"readgate/internal/server/mcpapi"
+)
+
+// A TokenPolicy says whether a request needs a token.
+type TokenPolicy uint8
+
+// The token policies. Without a token, a request has every right.
+const (
+	TokensOffLoopback TokenPolicy = iota // required unless the listener is on loopback
+	TokensRequired
+	TokensOptional
+)
+
+// The defaults for a Config.
+const (
+	DefaultTimeout        = 3800 * time.Millisecond
+	DefaultDrain          = time.Second
+	DefaultMaxConnections = 100_000
+	DefaultMaxRequests    = 20_000
+	DefaultMaxBodyBytes   = 256 << 20
+)
+
+// Config is what a Server is made from. The first four fields are required.
+type Config struct {
+	Gateway api.Gateway
+	Ready   func() bool
+	Status  func() any // the JSON of /v1/cluster
+	Remove  func(context.Context, cluster.NodeID) error
+
+	// Timeout is how long the gateway has for a request that has arrived whole.
+	Timeout time.Duration
+	// Drain is how long Shutdown leaves idle connections open. To close one loses the
+	// request that its client may be sending just then: it is better told with its next answer.
+	Drain time.Duration
+	Scope readgate.Scope // unless a token names another
+	// A session can also be named by this header, cookie or query parameter.
+	SessionHeader, SessionCookie, SessionQuery string
+
+	Tokens     TokenPolicy
+	AdminToken string // honoured besides the issued tokens, even without a quorum
+	// AllowedHosts are the names, besides loopback's, by which a request
+	// without a token may address a listener on loopback.
+	AllowedHosts []string
+	TLS          *tls.Config // nil for plain HTTP
+
+	MaxConnections int
+	MaxRequests    int // being served at once
+	MaxBodyBytes   int // in the bodies of those requests together
+
+	Logger *slog.Logger
+}
+
+// FitTo lowers the limits on requests in flight to what a node with so much memory
+// can carry. A body is copied several times on its way to the replicas.
+func (c *Config) FitTo(memoryBytes int64) {
+	const memoryPerRequest, memoryPerBodyByte = 128 << 10, 16
+	c.MaxRequests = int(min(DefaultMaxRequests, memoryBytes/memoryPerRequest))
+	c.MaxBodyBytes = int(min(DefaultMaxBodyBytes, max(2*readgate.MaxCommitBytes, memoryBytes/memoryPerBodyByte)))
+}
+
+// A Server answers agents and operators on behalf of one node.
+type Server struct {
+	cfg       Config
+	batcher   *gateway.Gateway // cfg.Gateway, if it can take reads in batches
+	tokens    *access.Store
+	anyone    *access.Grant // of a request that needs no token
+	admin     *http.ServeMux
+	mcp       func() *mcpapi.Endpoint
+	openAPI   func() []byte
+	observers []func(*Event)
+
+	clock              clock
+	requests           budget
+	bodyBytes          budget
+	exchanges, batches sync.Pool
+	workers            workers
+
+	draining atomic.Bool        // each answer ends its connection
+	closing  atomic.Bool        // idle connections end too
+	drain    context.CancelFunc // ends streams, which never finish by themselves
+	streams  context.Context
+	serving  sync.WaitGroup // counts listeners and conns
+
+	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+}
+
+// New returns a server that is ready for Mount, Observe and then Serve.
+func New(cfg Config) *Server {
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.TLS != nil {
+		cfg.TLS = cfg.TLS.Clone()
+		cfg.TLS.NextProtos = []string{"http/1.1"}
+		cfg.TLS.DynamicRecordSizingDisabled = true // an agent has no use for part of a shard
+	}
+	s := &Server{
+		cfg:       cfg,
+		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
+		anyone:    &access.Grant{Admin: true},
+		admin:     http.NewServeMux(),
+		mcp:       sync.OnceValue(mcpapi.New),
+		openAPI:   sync.OnceValue(openAPIJSON),
+		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
+		requests:  budget{limit: int64(cmp.Or(cfg.MaxRequests, DefaultMaxRequests))},
+		bodyBytes: budget{limit: int64(cmp.Or(cfg.MaxBodyBytes, DefaultMaxBodyBytes))},
+		conns:     make(map[*conn]struct{}),
+	}
+	s.batcher, _ = cfg.Gateway.(*gateway.Gateway)
+	s.exchanges.New = func() any { return newExchange(s) }
+	s.batches.New = func() any { return newBatch(s) }
+	s.streams, s.drain = context.WithCancel(context.Background())
+	s.mountAdmin()
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(ln net.Listener) error {
+	s.mu.Lock()
+	if s.draining.Load() {
+		s.mu.Unlock()
+		return ln.Close() // before it is paced, or its connections would be kept for an Accept
+	}
+	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.pause, Ready: s.serveReady})
+	if err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.listeners = append(s.listeners, ln)
+	s.serving.Add(1)
+	defer s.serving.Done()
+	s.mu.Unlock()
+	addr, ok := ln.Addr().(*net.TCPAddr)
+	loopback := ok && addr.IP.IsLoopback()
+	for {
+		accepted, err := ln.Accept()
+		switch {
+		case err == nil:
+			if c := newConn(s, accepted, loopback); s.admit(c) {
+				c.start()
+			}
+		case s.draining.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors, most likely, and that passes
+			s.cfg.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+// pause returns how long requests may wait to be read together: as long as they
+// would then have waited to be sent to the sequencer.
+func (s *Server) pause() time.Duration {
+	if s.batcher == nil {
+		return 0
+	}
+	return s.batcher.Sequencer.Pause()
+}
+
+func (s *Server) admit(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Some connections past the limit are kept, just long enough to be told so.
+	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
+		_ = c.socket.Close()
+		return false
+	}
+	c.surplus = len(s.conns) >= s.cfg.MaxConnections
+	s.conns[c] = struct{}{}
+	s.serving.Add(1)
+	return true
+}
+
+func (s *Server) forget(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	s.serving.Done()
+}
+
+// Shutdown stops accepting, ends each connection with its next answer, and closes
+// those that stay idle. If ctx ends first, it cuts the requests in flight.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.draining.Store(true)
+	s.drain()
+	for _, ln := range s.listeners {
+		_ = ln.Close()
+	}
+	s.listeners = nil
+	s.mu.Unlock()
+
+	grace := time.AfterFunc(cmp.Or(s.cfg.Drain, DefaultDrain), s.closeIdle)
+	defer grace.Stop()
+	stop := context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for c := range s.conns {
+			_ = c.socket.Close()
+		}
+	})
+	s.serving.Wait()
+	s.workers.close()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (s *Server) closeIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing.Store(true)
+	for c := range s.conns {
+		c.closeIfIdle()
+	}
+}
+
+// A budget counts a resource in use. It refuses instead of queueing.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (b *budget) take(n int) bool {
+	if b.used.Add(int64(n)) > b.limit {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) give(n int) { b.used.Add(-int64(n)) }
+
+func overloaded() *api.Problem {
+	return api.Problemf(readgate.Overloaded, "This node is too busy and did nothing: wait a second, then send the same request again.")
+}

@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"net/url"
+	"strings"
+
+	"readgate/internal/server/api"
+)
+
+// A target is a request's URL in parts, all still percent-encoded.
+//
+// The path is never cleaned: "a//b" and "a/../b" must be refused as names, not
+// taken for other shards.
+type target struct {
+	base    string // the /s/{session} and /t/{token} that came first, in any order
+	session string
+	token   string
+	path    string // the rest
+	query   string
+}
+
+func parseTarget(uri string) (target, *api.Problem) {
+	var t target
+	uri, t.query, _ = strings.Cut(uri, "?")
+	if _, rest, ok := strings.Cut(uri, "://"); ok && !strings.HasPrefix(uri, "/") { // as sent to a proxy
+		_, path, _ := strings.Cut(rest, "/")
+		uri = "/" + path
+	}
+	for t.path = uri; ; {
+		for strings.HasPrefix(t.path, "//") { // from a base URL that ends in a slash
+			t.path = t.path[1:]
+		}
+		var part *string
+		switch {
+		case strings.HasPrefix(t.path, "/s/"):
+			part = &t.session
+		case strings.HasPrefix(t.path, "/t/"):
+			part = &t.token
+		default:
+			return t, nil
+		}
+		value, _, _ := strings.Cut(t.path[len("/s/"):], "/")
+		end := len("/s/") + len(value)
+		switch isSession := part == &t.session; {
+		case value == "" && isSession:
+			return t, api.Problemf(api.NoSession, "The session's name after /s/ is empty: use /s/{session}/v1/... as the path.")
+		case value != "" && *part == "":
+			*part, t.base = value, t.base+t.path[:end]
+		case value != "" && *part == value: // a link, which has the base, was added to the base URL
+		case isSession:
+			return t, api.Problemf(api.AmbiguousSession, "The URL names two different sessions: keep one /s/{session}.")
+		default:
+			return t, api.Problemf(api.BadRequest, "The URL has an empty token, or two different ones: keep one /t/{token}.")
+		}
+		t.path = t.path[end:]
+	}
+}
+
+func unescape(s string) (string, *api.Problem) {
+	plain, err := url.PathUnescape(s)
+	if err != nil {
+		return "", api.Problemf(api.BadName, "The URL has a %% that is not followed by two hex digits: write a percent sign as %%25.")
+	}
+	return plain, nil
+}

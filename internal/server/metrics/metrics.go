@@ -1,0 +1,173 @@
+// Package metrics serves one node's figures to Prometheus. It owns their names.
+//
+// It keeps no count of its own: a scrape reads the monitor and the node, and
+// asks no other node, so it costs requests nothing and works without a quorum.
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/server/monitor"
+)
+
+// Config says where the figures come from.
+type Config struct {
+	Node    *node.Node
+	Monitor *monitor.Monitor
+	Version string
+	// The node's directory, for the free space around it.
+	FS  vfs.FS
+	Dir string
+}
+
+// Handler serves the node's metrics, and those of its process and the Go runtime.
+func Handler(cfg Config) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+			s, status := scrape(out), cfg.Node.Status()
+			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
+			s.requests(cfg.Monitor)
+			s.cluster(&status, cfg.Node.Map())
+			if status.Leader == status.Node {
+				s.hotShards(cfg.Node.Gateway())
+			}
+			s.holdings(&status)
+			s.disk(cfg.FS, cfg.Dir)
+		}),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// waitBounds are some of the monitor's.
+var waitBounds = [...]time.Duration{
+	time.Millisecond, 2500 * time.Microsecond, 5 * time.Millisecond,
+	10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond,
+	100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond,
+	time.Second, 2500 * time.Millisecond, 5 * time.Second,
+}
+
+func (s scrape) requests(m *monitor.Monitor) {
+	totals := m.Totals()
+	for k, r := range totals.Kinds {
+		kind := string(k)
+		for code, n := range r.Codes {
+			s.counter("requests_total", "Requests answered, by the code of the problem or ok.", n, "kind", kind, "code", string(code))
+		}
+		s.counter("received_bytes_total", "Bytes in the bodies of requests.", r.ReceivedBytes, "kind", kind)
+		s.counter("sent_bytes_total", "Bytes in the bodies of answers.", r.SentBytes, "kind", kind)
+		buckets := map[float64]uint64{}
+		for _, bound := range waitBounds {
+			buckets[bound.Seconds()] = uint64(r.Waits.Within(bound))
+		}
+		waits := describe("request_duration_seconds", "Time from a request's first byte to its answer's last.", "kind", kind)
+		s <- prometheus.MustNewConstHistogram(waits, uint64(r.Waits.Count()), float64(r.WaitedMicros)/1e6, buckets)
+	}
+	for verdict, n := range totals.Verdicts {
+		s.counter("verdicts_total", "Commits decided and answered, without replays.", n, "verdict", string(verdict))
+	}
+	s.counter("replays_total", "Commits answered with their key's earlier outcome.", totals.Replays)
+	now, ever := m.BlockedSessions()
+	s.gauge("blocked_sessions", "Sessions that reads from before their last accept keep blocking. Remedies: a name per task, or scope commit.", int64(now))
+	s.counter("session_blocks_total", "Times that a session came to be blocked.", ever)
+}
+
+func (s scrape) cluster(status *node.Status, m *cluster.Map) {
+	s.gauge("has_leader", "Whether this node has lately heard from a leader.", oneIf(status.Leader != cluster.NoNode))
+	s.gauge("is_leader", "Whether this node orders commits.", oneIf(status.Leader == status.Node))
+	if status.Leader != cluster.NoNode {
+		s.gauge("term", "The leader's Raft term.", int64(status.Term))
+	}
+	s.gauge("position", "The latest position known to be committed.", int64(status.Position))
+
+	var up int64
+	for _, n := range status.Nodes {
+		up += oneIf(n.Up)
+	}
+	for state, n := range map[string]int64{"up": up, "down": int64(len(status.Nodes)) - up} {
+		s.gauge("nodes", "The cluster's nodes, by whether the leader hears from them.", n, "state", state)
+	}
+	partitions := map[monitor.Health]int64{monitor.Whole: 0, monitor.Moving: 0, monitor.Degraded: 0, monitor.NoMajority: 0}
+	for _, p := range monitor.Partitions(m, status.Nodes) {
+		partitions[p.Health]++
+	}
+	for health, n := range partitions {
+		s.gauge("partitions", "The cluster's partitions, by the state of their replicas.", n, "state", string(health))
+	}
+}
+
+// hotShardsTimeout matters only if the node has just lost the lead.
+const hotShardsTimeout = 100 * time.Millisecond
+
+func (s scrape) hotShards(g *gateway.Gateway) {
+	ctx, cancel := context.WithTimeout(context.Background(), hotShardsTimeout)
+	defer cancel()
+	hot, err := g.HotShards(ctx)
+	if err != nil {
+		return
+	}
+	var waiting int64
+	for _, h := range hot {
+		waiting += int64(h.Waiting)
+	}
+	s.gauge("hot_shards", "Shards whose writers take turns. Only the leader reports it.", int64(len(hot)))
+	s.gauge("hot_shard_waiters", "Sessions in their queues. Only the leader reports it.", waiting)
+}
+
+func (s scrape) holdings(status *node.Status) {
+	u := status.Usage
+	s.gauge("held_partitions", "Partitions that this node holds.", int64(u.Partitions))
+	s.gauge("applied_position", "The position up to which they have applied the log.", int64(u.Applied))
+	s.gauge("missing_bodies", "Bodies that they should have and are still fetching.", int64(u.MissingBlobs))
+	s.gauge("log_bytes", "Size of the log that this node keeps.", u.LogBytes)
+	s.gauge("database_bytes", "Size of the partitions' database.", u.DatabaseBytes)
+	s.gauge("blob_bytes", "Size of the files of bodies.", u.BlobBytes)
+	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
+	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
+}
+
+func (s scrape) disk(fs vfs.FS, dir string) {
+	if usage, err := fs.GetDiskUsage(dir); err == nil {
+		s.gauge("disk_size_bytes", "Size of the file system that holds the node's directory.", int64(usage.TotalBytes))
+		s.gauge("disk_free_bytes", "Space on it that the node may use.", int64(usage.AvailBytes))
+	}
+}
+
+// A scrape is where one collection's metrics go. Labels are given as pairs of
+// name and value.
+type scrape chan<- prometheus.Metric
+
+func (s scrape) gauge(name, help string, value int64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.GaugeValue, float64(value))
+}
+
+func (s scrape) counter(name, help string, value int64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(describe(name, help, labels...), prometheus.CounterValue, float64(value))
+}
+
+func describe(name, help string, pairs ...string) *prometheus.Desc {
+	labels := prometheus.Labels{}
+	for i := 0; i < len(pairs); i += 2 {
+		labels[pairs[i]] = pairs[i+1]
+	}
+	return prometheus.NewDesc("readgate_"+name, help, nil, labels)
+}
+
+func oneIf(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,137 @@
+package metrics_test
+
+import (
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"sigs.k8s.io/yaml"
+
+	"readgate"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/metrics"
+	"readgate/internal/server/monitor"
+)
+
+const alertsFile = "../../../docs/alerts.yml"
+
+// scrape returns the metrics of a cluster of one that has observed the events.
+func scrape(t *testing.T, events ...httpapi.Event) string {
+	t.Helper()
+	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
+	m := monitor.New(n, slog.New(slog.DiscardHandler))
+	for _, e := range events {
+		m.Observe(&e)
+	}
+	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Version: "v1", FS: vfs.Default, Dir: t.TempDir()})
+	w := httptest.NewRecorder()
+	handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
+	if w.Code != 200 {
+		t.Fatalf("status %d: %s", w.Code, w.Body)
+	}
+	return w.Body.String()
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestFigures(t *testing.T) {
+	rejected := httpapi.Event{
+		Kind: httpapi.KindCommit, Code: api.StaleRead, Session: "s",
+		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.Stale{{Read: readgate.Read{Carried: true}}}},
+	}
+	text := scrape(t,
+		httpapi.Event{Kind: httpapi.KindRead, Duration: 25 * time.Millisecond, SentBytes: 7},
+		httpapi.Event{Kind: httpapi.KindRead, Duration: 26 * time.Millisecond, Code: api.NotFound},
+		httpapi.Event{Kind: httpapi.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted}},
+		httpapi.Event{Kind: httpapi.KindCommit, Outcome: readgate.Outcome{Verdict: readgate.Accepted, Replayed: true}},
+		rejected, rejected, rejected,
+	)
+	for _, line := range []string{
+		`readgate_requests_total{code="ok",kind="read"} 1`,
+		`readgate_requests_total{code="not_found",kind="read"} 1`,
+		`readgate_requests_total{code="ok",kind="commit"} 2`,
+		`readgate_request_duration_seconds_bucket{kind="read",le="0.01"} 0`,
+		`readgate_request_duration_seconds_bucket{kind="read",le="0.025"} 1`,
+		`readgate_request_duration_seconds_bucket{kind="read",le="0.05"} 2`,
+		`readgate_request_duration_seconds_sum{kind="read"} 0.051`,
+		`readgate_sent_bytes_total{kind="read"} 7`,
+		`readgate_verdicts_total{verdict="accepted"} 1`,
+		`readgate_verdicts_total{verdict="stale_read"} 3`,
+		`readgate_replays_total 1`,
+		`readgate_blocked_sessions 1`,
+		`readgate_is_leader 1`,
+		`readgate_partitions{state="whole"} 16`,
+	} {
+		if !strings.Contains(text, "\n"+line+"\n") {
+			t.Errorf("there is no line %s", line)
+		}
+	}
+	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
+		t.Errorf("lint: %v, %v", problems, err)
+	}
+}
+
+// Every metric in an alert, and every label value that it selects, must be
+// served even by a node that has answered nothing.
+func TestAlertsSelectWhatIsServed(t *testing.T) {
+	var file struct {
+		Groups []struct {
+			Rules []struct{ Alert, Expr string }
+		}
+	}
+	if err := yaml.Unmarshal([]byte(readFile(t, alertsFile)), &file); err != nil || len(file.Groups) == 0 {
+		t.Fatalf("no rules: %v", err)
+	}
+	text := scrape(t)
+	selector, matcher := regexp.MustCompile(`(readgate_\w+)(\{.*?\})?`), regexp.MustCompile(`(\w+)[=!~]+"(.*?)"`)
+	for _, rule := range file.Groups[0].Rules {
+		for _, s := range selector.FindAllStringSubmatch(rule.Expr, -1) {
+			patterns := []string{s[1] + `[{ ]`}
+			for _, m := range matcher.FindAllStringSubmatch(s[2], -1) {
+				for value := range strings.SplitSeq(m[2], "|") {
+					patterns = append(patterns, s[1]+`\{.*`+m[1]+`="`+value+`"`)
+				}
+			}
+			for _, pattern := range patterns {
+				if !regexp.MustCompile(`(?m)^` + pattern).MatchString(text) {
+					t.Errorf("%s: nothing served matches %s", rule.Alert, pattern)
+				}
+			}
+		}
+	}
+}
+
+func TestPrometheusAcceptsTheAlerts(t *testing.T) {
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip(err)
+	}
+	if out, err := exec.CommandContext(t.Context(), promtool, "check", "rules", alertsFile).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestEveryMetricIsDocumented(t *testing.T) {
+	page := readFile(t, "../../../docs/monitoring.md")
+	for _, m := range regexp.MustCompile(`# TYPE readgate_(\w+)`).FindAllStringSubmatch(scrape(t), -1) {
+		if !strings.Contains(page, "`"+m[1]+"`") {
+			t.Errorf("monitoring.md does not name %s", m[1])
+		}
+	}
+}

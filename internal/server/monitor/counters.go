@@ -1,0 +1,157 @@
+package monitor
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// OK stands as the code of an answer that is no problem.
+const OK readgate.Code = "ok"
+
+// kinds has the most frequent first. The last also stands for any that is missing.
+var kinds = [...]httpapi.Kind{
+	httpapi.KindRead, httpapi.KindCommit, httpapi.KindList, httpapi.KindDiff, httpapi.KindSession,
+	httpapi.KindReset, httpapi.KindMCP, httpapi.KindPublic, httpapi.KindAdmin, httpapi.KindOther,
+}
+
+var verdictNames = [...]readgate.Code{
+	readgate.Accepted:     "accepted",
+	readgate.StaleRead:    api.StaleRead,
+	readgate.UnreadTarget: api.UnreadTarget,
+	readgate.NotYourTurn:  api.NotYourTurn,
+}
+
+// counters come in stripes, because most of what a count costs is taking a cache
+// line from another core. The pool only steers each core to a stripe of its own:
+// the counts are atomic, so they are right even when two cores share one.
+type counters struct {
+	stripes []stripe
+	mine    sync.Pool // of *stripe
+}
+
+type stripe struct {
+	byKind   [len(kinds)]kindCounters
+	verdicts [len(verdictNames)]atomic.Int64
+	replays  atomic.Int64
+	_        cpu.CacheLinePad
+}
+
+type kindCounters struct {
+	ok, waitMicros, receivedBytes, sentBytes atomic.Int64
+	waits                                    [waitBuckets]atomic.Int64
+	// problems is copied to add a code. Codes are constants, so that soon stops.
+	problems atomic.Pointer[map[readgate.Code]*atomic.Int64]
+}
+
+func (c *counters) init() {
+	c.stripes = make([]stripe, runtime.GOMAXPROCS(0))
+	var next atomic.Uint64
+	c.mine.New = func() any { return &c.stripes[next.Add(1)%uint64(len(c.stripes))] }
+	for i := range c.stripes {
+		for kind := range kinds {
+			c.stripes[i].byKind[kind].problems.Store(&map[readgate.Code]*atomic.Int64{})
+		}
+	}
+}
+
+func (c *counters) count(e *httpapi.Event) {
+	s := c.mine.Get().(*stripe)
+	s.count(e)
+	c.mine.Put(s)
+}
+
+func (s *stripe) count(e *httpapi.Event) {
+	k := &s.byKind[len(kinds)-1]
+	if i := slices.Index(kinds[:], e.Kind); i >= 0 {
+		k = &s.byKind[i]
+	}
+	if e.Code == "" {
+		k.ok.Add(1)
+	} else {
+		k.problem(e.Code).Add(1)
+	}
+	k.waitMicros.Add(e.Duration.Microseconds())
+	k.sentBytes.Add(int64(e.SentBytes))
+	if e.ReceivedBytes > 0 {
+		k.receivedBytes.Add(int64(e.ReceivedBytes))
+	}
+	k.waits[bucketOf(e.Duration)].Add(1)
+	if e.Outcome.Replayed {
+		s.replays.Add(1)
+	} else if e.Outcome.Verdict != 0 {
+		s.verdicts[e.Outcome.Verdict].Add(1)
+	}
+}
+
+func (k *kindCounters) problem(code readgate.Code) *atomic.Int64 {
+	for {
+		known := k.problems.Load()
+		if n := (*known)[code]; n != nil {
+			return n
+		}
+		more := maps.Clone(*known)
+		more[code] = new(atomic.Int64)
+		k.problems.CompareAndSwap(known, &more)
+	}
+}
+
+// Totals is what a node has answered since it started.
+type Totals struct {
+	Kinds    map[httpapi.Kind]*Requests
+	Verdicts map[readgate.Code]int64 // "accepted" and the codes of rejections; no replays
+	Replays  int64
+}
+
+// Requests is the total of one kind of request.
+type Requests struct {
+	Codes                    map[readgate.Code]int64
+	Waits                    Waits
+	WaitedMicros             int64
+	ReceivedBytes, SentBytes int64
+}
+
+// Totals reads the counters one by one, so they may disagree by the requests
+// that end meanwhile.
+func (m *Monitor) Totals() Totals {
+	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}}
+	for _, kind := range kinds {
+		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
+		t.Kinds[kind] = &Requests{Codes: map[readgate.Code]int64{readgate.Unavailable: 0, readgate.Overloaded: 0, readgate.SessionPruned: 0}}
+	}
+	for i := range m.counters.stripes {
+		m.counters.stripes[i].addTo(&t)
+	}
+	return t
+}
+
+func (s *stripe) addTo(t *Totals) {
+	for i, kind := range kinds {
+		s.byKind[i].addTo(t.Kinds[kind])
+	}
+	for verdict := readgate.Accepted; int(verdict) < len(verdictNames); verdict++ {
+		t.Verdicts[verdictNames[verdict]] += s.verdicts[verdict].Load()
+	}
+	t.Replays += s.replays.Load()
+}
+
+func (k *kindCounters) addTo(r *Requests) {
+	r.Codes[OK] += k.ok.Load()
+	for code, n := range *k.problems.Load() {
+		r.Codes[code] += n.Load()
+	}
+	for i := range k.waits {
+		r.Waits[i] += k.waits[i].Load()
+	}
+	r.WaitedMicros += k.waitMicros.Load()
+	r.ReceivedBytes += k.receivedBytes.Load()
+	r.SentBytes += k.sentBytes.Load()
+}

@@ -1,0 +1,85 @@
+package monitor
+
+import (
+	"sync"
+
+	"readgate"
+	"readgate/internal/server/httpapi"
+)
+
+// TimelineSeconds is how far back a node remembers.
+const TimelineSeconds = 300
+
+// Rates counts requests over some time, usually a second.
+type Rates struct {
+	Reads    int64 `json:"reads"`
+	Accepted int64 `json:"accepted"`
+	Rejected int64 `json:"rejected"`
+	// Failed counts agents' requests of any kind that got a 429 or a 503.
+	Failed int64 `json:"failed"`
+}
+
+// A sample is what the dashboard plots. Samples add up without loss over nodes,
+// which quantiles would not.
+type sample struct {
+	Rates
+	ReadWaits   Waits `json:"read_waits"`
+	CommitWaits Waits `json:"commit_waits"`
+}
+
+func (t Totals) sample() sample {
+	s := sample{ReadWaits: t.Kinds[httpapi.KindRead].Waits, CommitWaits: t.Kinds[httpapi.KindCommit].Waits}
+	s.Reads = s.ReadWaits.Count()
+	for verdict, n := range t.Verdicts {
+		if verdict == verdictNames[readgate.Accepted] {
+			s.Accepted = n
+		} else {
+			s.Rejected += n
+		}
+	}
+	for kind, r := range t.Kinds {
+		if kind != httpapi.KindPublic && kind != httpapi.KindAdmin {
+			s.Failed += r.Codes[readgate.Unavailable] + r.Codes[readgate.Overloaded]
+		}
+	}
+	return s
+}
+
+// add adds a multiple of another sample.
+func (s *sample) add(times int64, o *sample) {
+	s.Reads += times * o.Reads
+	s.Accepted += times * o.Accepted
+	s.Rejected += times * o.Rejected
+	s.Failed += times * o.Failed
+	for i := range waitBuckets {
+		s.ReadWaits[i] += times * o.ReadWaits[i]
+		s.CommitWaits[i] += times * o.CommitWaits[i]
+	}
+}
+
+// A timeline is a sample for each of the latest seconds.
+type timeline struct {
+	mu      sync.Mutex
+	total   sample // at the last advance
+	seconds ring[sample]
+}
+
+// advance ends some seconds. There are several only if the process stood still,
+// so all but the last are empty.
+func (t *timeline) advance(total sample, seconds int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for range min(seconds-1, TimelineSeconds) {
+		t.seconds.push(sample{}, TimelineSeconds)
+	}
+	second := total
+	second.add(-1, &t.total)
+	t.seconds.push(second, TimelineSeconds)
+	t.total = total
+}
+
+func (t *timeline) latest(n int) []sample {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seconds.latest(n)
+}

@@ -1,0 +1,63 @@
+package operator
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"readgate"
+	"readgate/internal/storage/archive"
+)
+
+func (o *routes) export(w http.ResponseWriter, r *http.Request) error {
+	prefix, err := prefixOf(r)
+	if err != nil {
+		return err
+	}
+	return o.dump(r.Context(), w, prefix, false)
+}
+
+func (o *routes) backup(w http.ResponseWriter, r *http.Request) error {
+	return o.dump(r.Context(), w, "", true)
+}
+
+// dump streams the shards under a prefix as they stood at one position. A backup
+// also has the system's shards and the spent keys. Once the archive has begun,
+// it carries any failure itself.
+func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string, backup bool) error {
+	if err := o.checkOpen(ctx); err != nil {
+		return err
+	}
+	snapshot, err := o.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	header := archive.Header{Position: snapshot.Position, WallMillis: time.Now().UnixMilli(), Partitions: snapshot.Partitions}
+	wanted := agentShardsUnder(prefix)
+	if header.Shards, header.Bytes, err = snapshot.Measure(ctx, wanted); err != nil {
+		return err
+	}
+	if backup {
+		header.ID, wanted = rand.Uint64()|1, func(string) bool { return true }
+	}
+	w.Header().Set("Content-Type", archive.ContentType)
+	out := archive.NewWriter(w, header)
+	err = snapshot.EachShard(ctx, wanted, func(name string, doc readgate.Document) error {
+		return out.Write(&archive.Shard{Name: name, ContentType: doc.ContentType, Content: doc.Content})
+	})
+	if err == nil && backup {
+		err = snapshot.EachSpent(ctx, func(partition int, keys []readgate.ID) error {
+			record := archive.Keys{Partition: partition}
+			record.Keys = keys
+			return out.Write(&record)
+		})
+	}
+	_ = out.End(err) // without an end, the reader knows that it is cut short
+	return nil
+}
+
+func agentShardsUnder(prefix string) func(string) bool {
+	return func(shard string) bool { return strings.HasPrefix(shard, prefix) && !readgate.IsSystemShard(shard) }
+}

@@ -1,0 +1,112 @@
+// Package operator serves the admin routes behind the commands that look at and
+// move data: get, put, ls, history, why, import, export, backup and restore.
+//
+// Nothing here is recorded as a read, and nothing written here rests on one. To
+// agents an operator's write is like any other: it makes their reads stale.
+package operator
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"readgate"
+	"readgate/internal/consensus"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// The routes. Names go in the query, where any text is safe.
+const (
+	ShardPath      = "/v1/admin/shard"   // GET ?name=&version=, PUT ?name=&if-version=
+	NamesPath      = "/v1/admin/names"   // GET ?prefix=&after=
+	HistoryPath    = "/v1/admin/history" // GET ?name=
+	SessionPath    = "/v1/admin/session" // GET ?name=
+	ImportPath     = "/v1/admin/import"  // POST an archive
+	ExportPath     = "/v1/admin/export"  // GET ?prefix=
+	BackupPath     = "/v1/admin/backup"  // GET
+	RestorePath    = "/v1/admin/restore" // POST an archive
+	OpenPath       = "/v1/admin/restore/open"
+	QuarantinePath = "/v1/admin/quarantine" // DELETE
+)
+
+// patience is the deadline of a request that streams nothing. People can wait
+// longer than agents, and a batch is far larger than a commit.
+const patience = 25 * time.Second
+
+type routes struct {
+	*gateway.Gateway
+	advance func(context.Context, consensus.RestoreStep) error
+}
+
+// Mount adds the routes to a node's server.
+func Mount(server *httpapi.Server, n *node.Node) {
+	o := &routes{n.Gateway(), n.Advance}
+	for pattern, serve := range map[string]func(*http.Request) (any, error){
+		"PUT " + ShardPath:         o.put,
+		"GET " + NamesPath:         o.names,
+		"GET " + HistoryPath:       o.history,
+		"GET " + SessionPath:       o.session,
+		"POST " + ImportPath:       o.importBatch,
+		"POST " + RestorePath:      o.restoreBatch,
+		"POST " + OpenPath:         o.open,
+		"DELETE " + QuarantinePath: o.liftQuarantine,
+	} {
+		server.MountJSON(pattern, func(r *http.Request) (any, error) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)
+			defer cancel()
+			return serve(r.WithContext(ctx))
+		})
+	}
+	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"GET " + ShardPath:  o.get,
+		"GET " + ExportPath: o.export,
+		"GET " + BackupPath: o.backup,
+	} {
+		server.Mount(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if err := serve(w, r); err != nil {
+				httpapi.WriteProblem(w, err)
+			}
+		}))
+	}
+}
+
+func shardOf(r *http.Request) (string, error) {
+	name := r.URL.Query().Get("name")
+	return name, checkShard(name)
+}
+
+func checkShard(name string) error {
+	if !readgate.ValidShard(name) {
+		return api.Problemf(api.BadName, `%.80q is not a shard name: use 1 to %d bytes of UTF-8, with single slashes between folders and no empty, "." or ".." part.`, name, readgate.MaxNameBytes)
+	}
+	return nil
+}
+
+func checkContentType(contentType string) error {
+	if len(contentType) > readgate.MaxContentTypeBytes || !httpguts.ValidHeaderFieldValue(contentType) {
+		return api.Problemf(api.BadRequest, "A content type must be one line of at most %d bytes, such as text/markdown.", readgate.MaxContentTypeBytes)
+	}
+	return nil
+}
+
+func prefixOf(r *http.Request) (string, error) {
+	prefix := r.URL.Query().Get("prefix")
+	if !readgate.ValidPrefix(prefix) {
+		return "", api.Problemf(api.BadName, "%.80q is not a folder: give one such as plans/, or none.", prefix)
+	}
+	return prefix, nil
+}
+
+func parseVersion(text string) (readgate.Position, error) {
+	version, err := strconv.ParseUint(text, 10, 53)
+	if err != nil {
+		return 0, api.Problemf(api.BadRequest, "%.40q is not a version: take one from the shard's history.", text)
+	}
+	return readgate.Position(version), nil
+}

@@ -1,0 +1,111 @@
+package operator
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"readgate"
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/archive"
+)
+
+// A restore begins when its cluster is founded, so there is no moment at which an
+// earlier agent could find that cluster empty, unguarded or at a low position.
+
+const (
+	// floorGap is the positions that the old cluster may have used after its
+	// backup: four years' worth at 140,000 a second.
+	floorGap = 1 << 44
+	// positionsPerMilli is faster than any cluster, and reaches 2^53 in 2096.
+	positionsPerMilli = 4000
+	clockStartMillis  = 1_735_689_600_000 // 2025 began
+)
+
+// Await makes settings those of a cluster that is to be loaded from a backup.
+// The floor also rises with the clock, so that a second restore of one backup
+// begins above all that the first has reached.
+func Await(settings *cluster.Settings, backup archive.Header, now time.Time) {
+	byClock := readgate.Position(max(0, now.UnixMilli()-clockStartMillis) * positionsPerMilli)
+	settings.Restored, settings.Awaits, settings.Floor = true, backup.ID, max(backup.Position+floorGap, byClock)
+}
+
+// settings returns the cluster's, or those of a moment ago.
+func (o *routes) settings(ctx context.Context) (cluster.Settings, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	m, err := o.Directory.Serving(ctx)
+	if err != nil {
+		return cluster.Settings{}, err
+	}
+	return m.Settings, nil
+}
+
+// checkOpen refuses what must not meet half a backup.
+func (o *routes) checkOpen(ctx context.Context) error {
+	settings, err := o.settings(ctx)
+	if settings.Awaits != 0 {
+		return api.Problemf(readgate.PreconditionFailed, "This cluster is waiting for its backup: run readgate restore first.")
+	}
+	return err
+}
+
+// awaitedBatch returns the request's batch, if it is of the backup that the cluster awaits.
+func (o *routes) awaitedBatch(r *http.Request) (*batch, error) {
+	b, err := readBatch(r.Body, true)
+	if err != nil {
+		return nil, err
+	}
+	switch settings, err := o.settings(r.Context()); {
+	case err != nil:
+		return nil, err
+	case settings.Awaits == 0 && settings.Floor != 0:
+		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster has been restored already, and serves agents.")
+	case settings.Awaits == 0:
+		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster was not founded for a restore: found a new one, with --for-restore FILE on readgate up or readgate cluster init.")
+	case settings.Awaits != b.ID || len(o.Directory.Map().Partitions) != b.Partitions:
+		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster was founded for another backup: restore that one, or found a new cluster for this one.")
+	}
+	return b, nil
+}
+
+func (o *routes) restoreBatch(r *http.Request) (any, error) {
+	b, err := o.awaitedBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	for _, k := range b.keys {
+		if err := o.Partitions.Spend(r.Context(), k.Partition, k.Keys); err != nil {
+			return nil, err
+		}
+	}
+	return o.load(r.Context(), "restore", b.writes)
+}
+
+// open ends a restore, if the cluster has as much as the backup's header says.
+func (o *routes) open(r *http.Request) (any, error) {
+	b, err := o.awaitedBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := o.Snapshot(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	switch shards, bytes, err := snapshot.Measure(r.Context(), agentShardsUnder("")); {
+	case err != nil:
+		return nil, err
+	case shards != b.Shards || bytes != b.Bytes:
+		return nil, api.Problemf(readgate.PreconditionFailed, "The cluster has %d shards of %d bytes, and the backup %d of %d: run the restore again.", shards, bytes, b.Shards, b.Bytes)
+	}
+	return nil, o.advance(r.Context(), consensus.Open)
+}
+
+func (o *routes) liftQuarantine(r *http.Request) (any, error) {
+	if err := o.checkOpen(r.Context()); err != nil {
+		return nil, err
+	}
+	return nil, o.advance(r.Context(), consensus.LiftQuarantine)
+}

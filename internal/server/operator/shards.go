@@ -1,0 +1,133 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/api"
+)
+
+func (o *routes) get(w http.ResponseWriter, r *http.Request) error {
+	name, err := shardOf(r)
+	if err != nil {
+		return err
+	}
+	version, err := parseVersion(cmp.Or(r.URL.Query().Get("version"), "0"))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	doc, err := o.Peek(ctx, name, version)
+	switch {
+	case err != nil:
+		return err
+	case doc.Version == 0:
+		return errNoShard(name)
+	case !doc.Exists:
+		return api.Problemf(api.NotFound, "%q was deleted at version %d: its history may have earlier ones.", name, doc.Version)
+	}
+	w.Header().Set("Content-Type", doc.ContentType)
+	w.Header().Set("Content-Security-Policy", "sandbox")
+	w.Header().Set("Shard-Version", fmt.Sprint(doc.Version))
+	_, _ = w.Write(doc.Content) // a client that has gone cannot be told
+	return nil
+}
+
+func errNoShard(name string) error { return api.Problemf(api.NotFound, "There is no shard %q.", name) }
+
+// Written is the answer to a put.
+type Written struct {
+	Position readgate.Position `json:"position"`
+}
+
+func (o *routes) put(r *http.Request) (any, error) {
+	name, err := shardOf(r)
+	write := readgate.Write{Shard: name, ContentType: r.Header.Get("Content-Type")}
+	if err = cmp.Or(err, checkContentType(write.ContentType), o.checkOpen(r.Context())); err != nil {
+		return nil, err
+	}
+	if query := r.URL.Query(); query.Has("if-version") {
+		version, err := parseVersion(query.Get("if-version"))
+		if err != nil {
+			return nil, err
+		}
+		if write.Condition = (&readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}}}); version == 0 {
+			write.Condition = &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}
+		}
+	}
+	if write.Content, err = io.ReadAll(r.Body); err != nil {
+		return nil, err
+	}
+	position, err := o.overwrite(r.Context(), "put", []readgate.Write{write})
+	return Written{position}, err
+}
+
+// overwrite commits writes whatever their shards hold. History shows by as their author.
+func (o *routes) overwrite(ctx context.Context, by string, writes []readgate.Write) (readgate.Position, error) {
+	outcome, err := o.Commit(ctx, gateway.CommitRequest{
+		Session: readgate.SystemSession(by), Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
+	})
+	if err == nil && outcome.Verdict != readgate.Accepted {
+		err = fmt.Errorf("a blind commit got verdict %d", outcome.Verdict)
+	}
+	return outcome.Position, err
+}
+
+// Names is a page of a listing.
+type Names struct {
+	Shards []string `json:"shards"`
+	More   bool     `json:"more"`
+}
+
+func (o *routes) names(r *http.Request) (any, error) {
+	const pageShards = 10_000
+	prefix, err := prefixOf(r)
+	if err != nil {
+		return nil, err
+	}
+	page, err := o.Names(r.Context(), prefix, r.URL.Query().Get("after"), pageShards)
+	return Names(page), err
+}
+
+// History is the versions of a shard that are kept, newest first.
+type History struct {
+	Versions []Change `json:"versions"`
+}
+
+// A Change is a readgate.Change as people are told it.
+type Change struct {
+	Version readgate.Position `json:"version"`
+	By      string            `json:"by"`
+	Time    time.Time         `json:"time,omitzero"`
+	Bytes   int               `json:"bytes"`
+	Deleted bool              `json:"deleted,omitzero"`
+}
+
+func (o *routes) history(r *http.Request) (any, error) {
+	name, err := shardOf(r)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := o.changesAfter(r.Context(), name, 0)
+	if err == nil && changes == nil {
+		err = errNoShard(name)
+	}
+	return History{changes}, err
+}
+
+func (o *routes) changesAfter(ctx context.Context, shard string, version readgate.Position) (changes []Change, err error) {
+	history, err := o.History(ctx, shard)
+	for _, c := range history {
+		if c.Version > version {
+			changes = append(changes, Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted})
+		}
+	}
+	return changes, err
+}

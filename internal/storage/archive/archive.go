@@ -1,0 +1,257 @@
+// Package archive is the format in which shards travel in bulk: in a backup, an
+// export, or one batch of an import.
+//
+// An archive is a line that names the format and its version, and then records:
+// a Header, any number of Shards and Keys, and an end. A record is its kind (1
+// byte), the length of its body (4), the body, and the CRC-32C of the archive so
+// far (4). So a Reader yields nothing that is damaged or out of place, and
+// succeeds only on an archive that is whole.
+package archive
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+	"sync"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+const (
+	magic   = "readgate archive "
+	version = "1\n"
+
+	maxBodyBytes = readgate.MaxShardBytes + 4<<10
+	frameBytes   = 1 + 4
+	sumBytes     = 4
+)
+
+type kind byte
+
+const (
+	kindHeader kind = 'H'
+	kindShard  kind = 'S'
+	kindKeys   kind = 'K'
+	kindEnd    kind = 'E' // its body is empty, or says why the writer gave up
+)
+
+// ContentType is that of an archive sent over HTTP.
+const ContentType = "application/vnd.readgate.archive"
+
+// A Header says where an archive came from. It is zero in an import.
+type Header struct {
+	// ID is random, and set only in a backup.
+	ID         uint64
+	Position   readgate.Position
+	WallMillis int64
+	Partitions int
+	// Shards and Bytes measure the shards at Position, less the system's own.
+	Shards int
+	Bytes  int64
+}
+
+// Fields implements wire.Message.
+func (h *Header) Fields(c *wire.Codec) {
+	wire.Int(c, &h.ID)
+	wire.Int(c, &h.Position)
+	wire.Int(c, &h.WallMillis)
+	wire.Int(c, &h.Partitions)
+	wire.Int(c, &h.Shards)
+	wire.Int(c, &h.Bytes)
+}
+
+// A Record is a *Shard or a *Keys.
+type Record interface {
+	wire.Message
+	kind() kind
+}
+
+// A Shard is one document.
+type Shard struct {
+	Name, ContentType string
+	Content           []byte
+}
+
+func (*Shard) kind() kind { return kindShard }
+
+// Fields implements wire.Message.
+func (s *Shard) Fields(c *wire.Codec) {
+	c.String(&s.Name)
+	c.String(&s.ContentType)
+	c.Bytes(&s.Content)
+}
+
+// Keys are the fingerprints of some idempotency keys that have been used.
+type Keys struct {
+	Partition int
+	event.Spent
+}
+
+func (*Keys) kind() kind { return kindKeys }
+
+// Fields implements wire.Message.
+func (k *Keys) Fields(c *wire.Codec) {
+	wire.Int(c, &k.Partition)
+	k.Spent.Fields(c)
+}
+
+type ending struct{ failure string }
+
+func (e *ending) Fields(c *wire.Codec) { c.String(&e.failure) }
+
+func update(sum uint32, p []byte) uint32 {
+	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), p) // the table is made once
+}
+
+// A Writer is safe for concurrent use. After an error it writes nothing more.
+type Writer struct {
+	mu  sync.Mutex
+	out io.Writer
+	buf []byte
+	sum uint32
+	err error
+}
+
+// NewWriter starts an archive.
+func NewWriter(out io.Writer, header Header) *Writer {
+	w := &Writer{out: out}
+	_, w.err = io.WriteString(out, magic+version)
+	_ = w.write(kindHeader, &header) // the next write reports it
+	return w
+}
+
+// Write adds a record.
+func (w *Writer) Write(r Record) error { return w.write(r.kind(), r) }
+
+// End finishes the archive. If failure is not nil, the archive is marked as
+// incomplete, and its reader is given the reason.
+func (w *Writer) End(failure error) error {
+	var end ending
+	if failure != nil {
+		end.failure = "the archive was abandoned: " + failure.Error()
+	}
+	return w.write(kindEnd, &end)
+}
+
+func (w *Writer) write(k kind, body wire.Message) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err != nil {
+		return w.err
+	}
+	w.buf = wire.Append(append(w.buf[:0], byte(k), 0, 0, 0, 0), body)
+	binary.BigEndian.PutUint32(w.buf[1:], uint32(len(w.buf)-frameBytes))
+	w.sum = update(w.sum, w.buf)
+	w.buf = binary.BigEndian.AppendUint32(w.buf, w.sum)
+	_, w.err = w.out.Write(w.buf)
+	return w.err
+}
+
+// Why an archive cannot be read.
+var (
+	ErrFormat  = errors.New("it is not a Readgate archive")
+	ErrDamaged = errors.New("the archive is damaged")
+	ErrShort   = errors.New("the archive is cut short")
+)
+
+// A Reader steps through an archive.
+type Reader struct {
+	Header Header
+	in     *bufio.Reader
+	sum    uint32
+}
+
+// NewReader reads an archive's header.
+func NewReader(in io.Reader) (*Reader, error) {
+	r := &Reader{in: bufio.NewReaderSize(in, 64<<10)}
+	line, err := r.in.ReadSlice('\n')
+	got, ok := strings.CutPrefix(string(line), magic)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull):
+		return nil, err
+	case !ok:
+		return nil, ErrFormat
+	case got != version:
+		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads format %s", strings.TrimSpace(got), strings.TrimSpace(version))
+	}
+	k, body, err := r.read()
+	if err == nil && (k != kindHeader || wire.Unmarshal(body, &r.Header) != nil) {
+		err = ErrDamaged
+	}
+	return r, err
+}
+
+// Each calls visit on the records, which it may keep. It returns nil only if the
+// archive was whole.
+func (r *Reader) Each(visit func(Record) error) error {
+	for {
+		k, body, err := r.read()
+		var record Record
+		switch {
+		case err != nil:
+			return err
+		case k == kindEnd:
+			return r.end(body)
+		case k == kindShard:
+			record = new(Shard)
+		case k == kindKeys:
+			record = new(Keys)
+		}
+		if record == nil || wire.Unmarshal(body, record) != nil {
+			return ErrDamaged
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Reader) end(body []byte) error {
+	var end ending
+	if wire.Unmarshal(body, &end) != nil {
+		return ErrDamaged
+	}
+	if end.failure != "" {
+		return errors.New(end.failure)
+	}
+	switch _, err := r.in.ReadByte(); {
+	case err == nil:
+		return ErrDamaged
+	case !errors.Is(err, io.EOF):
+		return err
+	}
+	return nil
+}
+
+func (r *Reader) read() (kind, []byte, error) {
+	var frame [frameBytes]byte
+	if err := r.fill(frame[:]); err != nil {
+		return 0, nil, err
+	}
+	n := binary.BigEndian.Uint32(frame[1:])
+	if n > maxBodyBytes {
+		return 0, nil, ErrDamaged
+	}
+	body := make([]byte, n+sumBytes)
+	if err := r.fill(body); err != nil {
+		return 0, nil, err
+	}
+	if r.sum = update(update(r.sum, frame[:]), body[:n]); r.sum != binary.BigEndian.Uint32(body[n:]) {
+		return 0, nil, ErrDamaged
+	}
+	return kind(frame[0]), body[:n], nil
+}
+
+func (r *Reader) fill(p []byte) error {
+	_, err := io.ReadFull(r.in, p)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return ErrShort
+	}
+	return err
+}

@@ -1,0 +1,352 @@
+// Package blob keeps byte strings that never change: the whole bodies that gateways
+// stage on this node and, in a store of their own, the records of the Raft log.
+//
+// It promises that a blob whose Put succeeded survives a power loss, and that
+// Get never returns bytes other than those that were put. Damage to a file
+// loses only the blobs that it touches. A Delete is not durable: Open may bring
+// deleted blobs back, and the caller sweeps them again.
+//
+// Blobs are appended to segment files and found through a map in memory. Two
+// goroutines do all the writing: the writer (writer.go) appends and syncs in
+// groups, and the compactor (compact.go) empties the sparsest segments through it.
+package blob
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// The errors of a store that is working as it should.
+var (
+	ErrNotFound = errors.New("blob: not found")
+	ErrBusy     = errors.New("blob: too many puts are waiting for the disk")
+	ErrTooLarge = errors.New("blob: too large")
+	ErrClosed   = errors.New("blob: the store is closed")
+)
+
+const (
+	defaultSegmentBytes = 32 << 20
+	maxSegmentBytes     = 1 << 30 // so that offsets fit 32 bits
+
+	// The bounds on puts that have not been answered.
+	maxWaitingPuts  = 16 << 10
+	maxWaitingBytes = 128 << 20
+)
+
+// An ID names a blob. The same ID always stands for the same bytes.
+type ID struct {
+	Shard readgate.ID
+	Born  time.Duration
+	Nonce uint64
+}
+
+// Fields implements wire.Message.
+func (id *ID) Fields(c *wire.Codec) {
+	c.Array(id.Shard[:])
+	wire.Int(c, &id.Born)
+	wire.Int(c, &id.Nonce)
+}
+
+// Options configure a store.
+type Options struct {
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	// Fatal is called once if the disk fails, after which every Put fails. It
+	// runs on one of the store's goroutines, so it must not wait for Close.
+	Fatal func(error)
+	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
+	// The store takes 1.5 times its live bytes and up to SlackSegments more.
+	SegmentBytes int64
+	// Sequential suits a log, whose one writer waits for each Put, and which deletes
+	// its oldest blobs first. A sync is then never put off, and a blob never moved.
+	Sequential bool
+}
+
+// A location is where a blob's record is. It holds no pointer, so the garbage
+// collector does not walk the map of them.
+type location struct {
+	segment uint64
+	extent
+}
+
+// A Store is the blobs in one directory. It is safe for concurrent use.
+type Store struct {
+	opts Options
+	dir  directory
+	// running counts the writer, the compactor and the calls of Get.
+	running sync.WaitGroup
+
+	mu    sync.Mutex      // guards what follows; never held across I/O or a callback
+	blobs map[ID]location // only what is synced
+	// segments holds every segment that a location may name.
+	segments map[uint64]*segment
+	spares   []*segment // emptied, for the writer to overwrite
+
+	queue        []*write
+	unsynced     map[ID]*write // the puts that are queued or being written
+	waitingPuts  int
+	waitingBytes int64
+	putBytes     int64 // ever queued by Put; it sets the compactor's pace
+
+	// The sums of fileBytes and liveBytes over the sealed segments.
+	sealedBytes, sealedLiveBytes int64
+
+	err         error // why the store has stopped
+	writable    sync.Cond
+	compactable sync.Cond
+}
+
+// Open opens the store in opts.Dir, creating it if need be.
+func Open(opts Options) (*Store, error) {
+	opts.SegmentBytes = min(cmp.Or(opts.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
+	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{
+		opts:     opts,
+		dir:      directory{opts.FS, opts.Dir},
+		blobs:    map[ID]location{},
+		segments: map[uint64]*segment{},
+		unsynced: map[ID]*write{},
+	}
+	s.writable.L, s.compactable.L = &s.mu, &s.mu
+	last, err := s.load()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("blob: open %s: %w", opts.Dir, err), s.closeFiles())
+	}
+	w := &writer{Store: s, lastNumber: last}
+	s.running.Go(func() { s.fail(w.run()) })
+	s.running.Go(func() { s.fail(s.compact()) })
+	return s, nil
+}
+
+// load fills the map from the directory and returns the last segment's number.
+// Segments load oldest first, so of two copies of a blob the newer wins: the
+// older may be the damaged one that it replaced.
+func (s *Store) load() (last uint64, err error) {
+	names, err := s.dir.open()
+	if err != nil {
+		return 0, err
+	}
+	for i, name := range names {
+		seg, entries, err := s.dir.recover(name, i == len(names)-1)
+		if err != nil {
+			return 0, err
+		}
+		s.segments[seg.number] = seg
+		for _, e := range entries {
+			s.place(e.id, location{seg.number, e.extent})
+		}
+		s.markSealed(seg)
+		last = seg.number
+	}
+	return last, nil
+}
+
+// Put stores data, which must not change until done is called. It does not
+// block. It calls done exactly once, with nil only when the blob is synced.
+//
+// If the blob is refused or already stored, done runs before Put returns.
+// Otherwise it runs on the writer's goroutine and must not block.
+func (s *Store) Put(id ID, data []byte, done func(error)) {
+	if queued, err := s.enqueue(id, data, done); !queued {
+		done(err)
+	}
+}
+
+func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, stored := s.blobs[id]
+	switch {
+	case s.err != nil:
+		return false, s.err
+	case len(data) > maxWaitingBytes:
+		return false, ErrTooLarge
+	case stored:
+		return false, nil
+	case s.waitingPuts >= maxWaitingPuts || s.waitingBytes+int64(len(data)) > maxWaitingBytes:
+		return false, ErrBusy
+	}
+	w := s.unsynced[id]
+	if w == nil {
+		w = &write{id: id, data: data}
+		s.unsynced[id] = w
+		s.queue = append(s.queue, w)
+		s.waitingBytes += int64(len(data))
+		s.putBytes += int64(len(data))
+		s.writable.Signal()
+	}
+	w.deleted = false
+	w.done = append(w.done, done)
+	s.waitingPuts++
+	return true, nil
+}
+
+// Get returns a blob in memory that is the caller's. A blob that turns out to
+// be damaged is dropped and reported as ErrNotFound, so that it can be put again.
+func (s *Store) Get(id ID) ([]byte, error) {
+	s.mu.Lock()
+	at, ok := s.blobs[id]
+	if err := s.err; err != nil || !ok {
+		s.mu.Unlock()
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	seg := s.segments[at.segment]
+	seg.readers.Add(1)
+	s.running.Add(1)
+	s.mu.Unlock()
+	defer s.running.Done()
+	defer seg.readers.Done()
+	return s.read(seg, entry{id, at.extent}, make([]byte, at.recordBytes()))
+}
+
+// read reads a blob into buf, and drops it if it is damaged.
+func (s *Store) read(seg *segment, e entry, buf []byte) ([]byte, error) {
+	data, err := seg.read(e, buf)
+	if !errors.Is(err, errDamaged) {
+		return data, err
+	}
+	s.opts.Logger.Warn("dropping a damaged blob", "segment", seg.stem(), "offset", e.offset)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.blobs[e.id] == (location{seg.number, e.extent}) {
+		s.drop(e.id)
+	}
+	return nil, ErrNotFound
+}
+
+// Has reports whether the blob is stored and synced.
+func (s *Store) Has(id ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, ok := s.blobs[id]
+	return ok
+}
+
+// Delete forgets a blob, even one whose Put has not been answered yet.
+func (s *Store) Delete(id ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.unsynced[id]; w != nil {
+		w.deleted = true
+	}
+	s.drop(id)
+}
+
+// IDs returns the stored blobs, in no order. The store goes on serving, and blobs
+// that are put or deleted meanwhile may or may not be listed.
+func (s *Store) IDs() (ids []ID) {
+	const idsPerLock = 1024
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.blobs {
+		if len(ids)%idsPerLock == 0 {
+			s.mu.Unlock()
+			ids = slices.Grow(ids, idsPerLock)
+			s.mu.Lock()
+		}
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// DiskBytes returns the size of the store's files.
+func (s *Store) DiskBytes() (n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		n += seg.fileBytes + seg.indexBytes
+	}
+	for _, seg := range s.spares {
+		n += seg.fileBytes
+	}
+	return n
+}
+
+// Close answers the puts that are waiting and closes the files.
+func (s *Store) Close() error {
+	s.stop(ErrClosed)
+	s.running.Wait()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() (err error) {
+	s.mu.Lock()
+	open := slices.AppendSeq(s.spares, maps.Values(s.segments))
+	s.blobs, s.segments, s.spares = nil, nil, nil
+	s.mu.Unlock()
+	for _, seg := range open {
+		err = errors.Join(err, seg.file.Close())
+	}
+	return err
+}
+
+// stop makes the store refuse new work, and reports whether it was running.
+func (s *Store) stop(why error) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return false
+	}
+	s.err = why
+	s.writable.Signal()
+	s.compactable.Signal()
+	return true
+}
+
+// fail stops the store if err is not nil. There is no retry: after a failed
+// sync the kernel may have dropped the pages, and the next one would succeed.
+func (s *Store) fail(err error) {
+	if err == nil {
+		return
+	}
+	if err = fmt.Errorf("blob: %w", err); s.stop(err) && s.opts.Fatal != nil {
+		s.opts.Fatal(err)
+	}
+}
+
+// place records where a blob is. One that moves never leaves the map, or IDs could miss it. It requires s.mu.
+func (s *Store) place(id ID, at location) {
+	s.vacate(id)
+	s.blobs[id] = at
+	s.segments[at.segment].liveBytes += at.recordBytes()
+}
+
+// drop forgets where a blob is. It requires s.mu.
+func (s *Store) drop(id ID) {
+	s.vacate(id)
+	delete(s.blobs, id)
+}
+
+// vacate counts a blob's present record, if it has one, as garbage. It requires s.mu.
+func (s *Store) vacate(id ID) {
+	at, ok := s.blobs[id]
+	if !ok {
+		return
+	}
+	seg := s.segments[at.segment]
+	seg.liveBytes -= at.recordBytes()
+	if seg.sealed {
+		s.sealedLiveBytes -= at.recordBytes()
+		s.wakeCompactor(seg)
+	}
+}
+
+// markSealed hands a segment over to the compactor. It requires s.mu.
+func (s *Store) markSealed(seg *segment) {
+	seg.sealed = true
+	s.sealedBytes += seg.fileBytes
+	s.sealedLiveBytes += seg.liveBytes
+	s.wakeCompactor(seg)
+}

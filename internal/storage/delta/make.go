@@ -1,0 +1,143 @@
+package delta
+
+import (
+	"bytes"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+const (
+	// anchorBytes is the shortest passage worth keeping between two edits.
+	anchorBytes = 32
+	// nearBytes is how far from its expected place an anchor is sought first.
+	nearBytes = 128
+	// maxCandidates bounds the occurrences of one anchor that are compared.
+	maxCandidates = 8
+	// blockBytes is the stride at which equal text is skipped.
+	blockBytes = 512
+)
+
+// Make returns a delta that turns base into target, or false if it found none
+// within maxBytes. The delta shares no memory with the inputs.
+func Make(base, target []byte, maxBytes int) (d []byte, ok bool) {
+	if max(len(base), len(target)) > readgate.MaxShardBytes {
+		return nil, false
+	}
+	m := maker{spareBytes: min(maxBytes, 2*readgate.MaxShardBytes)}
+	if !m.diff(base, target) {
+		return nil, false
+	}
+	const maxHeaderBytes = 10
+	c := wire.Writer(make([]byte, 0, maxHeaderBytes+len(m.edits.Buffer())))
+	h := header{targetBytes: uint32(len(target)), checksum: checksum(target)}
+	h.Fields(&c)
+	c.Array(m.edits.Buffer())
+	if len(c.Buffer()) > maxBytes {
+		return nil, false
+	}
+	return c.Buffer(), true
+}
+
+type maker struct {
+	edits      wire.Codec
+	keepBytes  int // of the base, since the last edit
+	spareBytes int // that may still be inserted
+}
+
+// diff trims what the two texts share at either end, splits the rest at a
+// passage that both hold, and does the same to each side. It builds no index of
+// the base, so its cost follows the number of edits more than the text's size.
+func (m *maker) diff(base, target []byte) bool {
+	head := commonPrefix(base, target)
+	base, target = base[head:], target[head:]
+	tail := commonSuffix(base, target)
+	base, target = base[:len(base)-tail], target[:len(target)-tail]
+	if len(target)-len(base) > m.spareBytes {
+		return false
+	}
+
+	m.keepBytes += head
+	var ok bool
+	if b, t, found := m.split(base, target); found {
+		ok = m.diff(base[:b], target[:t]) && m.diff(base[b:], target[t:])
+	} else {
+		ok = m.replace(len(base), target)
+	}
+	m.keepBytes += tail
+	return ok
+}
+
+func (m *maker) replace(dropBytes int, insert []byte) bool {
+	if dropBytes == 0 && len(insert) == 0 {
+		return true
+	}
+	if m.spareBytes -= len(insert); m.spareBytes < 0 {
+		return false
+	}
+	e := edit{uint32(m.keepBytes), uint32(dropBytes), insert}
+	e.Fields(&m.edits)
+	m.keepBytes = 0
+	return true
+}
+
+// split finds offsets at which base and target hold the same passage. It tries
+// only a few anchors, which is what makes it give up quickly on a rewrite.
+func (m *maker) split(base, target []byte) (b, t int, found bool) {
+	if min(len(base), len(target)) < anchorBytes {
+		return 0, 0, false
+	}
+	// An anchor is expected between where it would be if all of the change in
+	// length came after it and where it would be if all came before. Each byte
+	// further away takes one more inserted byte, so spareBytes bounds the search.
+	shrink := len(base) - len(target)
+	for _, eighths := range [...]int{4, 2, 6, 1, 7} {
+		t = (len(target) - anchorBytes) * eighths / 8
+		for _, reach := range [...]int{min(nearBytes, m.spareBytes), m.spareBytes} {
+			from := max(0, t+min(0, shrink)-reach)
+			to := min(len(base), t+max(0, shrink)+reach+anchorBytes)
+			if b, found = bestMatch(base, from, to, target, t); found {
+				return b, t, true
+			}
+		}
+	}
+	return 0, 0, false
+}
+
+// bestMatch finds the anchor at target[t:] in base[from:to]. In repetitive text
+// it prefers the occurrence whose surroundings agree the furthest.
+func bestMatch(base []byte, from, to int, target []byte, t int) (b int, found bool) {
+	longest := 0
+	for range maxCandidates {
+		i := bytes.Index(base[from:to], target[t:t+anchorBytes])
+		if i < 0 {
+			break
+		}
+		at := from + i
+		if n := commonSuffix(base[:at], target[:t]) + commonPrefix(base[at:], target[t:]); n > longest {
+			b, longest = at, n
+		}
+		from = at + 1
+	}
+	return b, longest > 0
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for step := blockBytes; step > 0; step /= 8 {
+		for n+step <= limit && bytes.Equal(a[n:n+step], b[n:n+step]) {
+			n += step
+		}
+	}
+	return n
+}
+
+func commonSuffix(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for step := blockBytes; step > 0; step /= 8 {
+		for n+step <= limit && bytes.Equal(a[len(a)-n-step:len(a)-n], b[len(b)-n-step:len(b)-n]) {
+			n += step
+		}
+	}
+	return n
+}

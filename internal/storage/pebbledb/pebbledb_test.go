@@ -1,0 +1,46 @@
+package pebbledb_test
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/storage/pebbledb"
+)
+
+func TestAManifestThatHasLostItsSequenceNumberIsDamage(t *testing.T) {
+	check := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	env := pebbledb.Env{FS: vfs.NewMem(), Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
+	open := func() (*pebble.DB, error) { return pebbledb.Open(env, &pebble.Options{DisableWAL: true}) }
+	db, err := open()
+	check(err)
+	check(db.Set([]byte("key"), []byte("old"), pebble.NoSync), db.Flush(), db.Close())
+	db, err = open() // starts a manifest whose second record has the number
+	check(err)
+	check(db.Close())
+
+	names, err := env.FS.List(env.Dir)
+	check(err)
+	path := "/db/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
+	f, err := env.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	check(err)
+	content, err := io.ReadAll(f)
+	check(err)
+	_, err = f.WriteAt([]byte{^content[len(content)-1]}, int64(len(content)-1))
+	check(err, f.Close())
+
+	if _, err := open(); !errors.Is(err, pebbledb.ErrDamaged) {
+		t.Fatalf("got %v, want damage", err)
+	}
+}

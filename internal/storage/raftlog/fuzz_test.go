@@ -1,0 +1,24 @@
+package raftlog
+
+import (
+	"testing"
+
+	"readgate/internal/net/wire"
+	"readgate/internal/net/wire/wiretest"
+)
+
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f,
+		new(Mark), new(Standing), new(loadedMeta),
+	)
+}
+
+// loadedMeta is a meta as load prepares it.
+type loadedMeta struct{ meta }
+
+func (m *loadedMeta) Fields(c *wire.Codec) {
+	if c.Reading() {
+		m.meta = newMeta()
+	}
+	m.meta.Fields(c)
+}

@@ -1,0 +1,79 @@
+package raftlog
+
+import (
+	"maps"
+	"slices"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
+)
+
+// A Mark says how far a node's disk has come. It only grows, so a node whose
+// peers remember a later mark than its disk has knows that the disk is old.
+type Mark struct {
+	Epoch uint64 // of the map that granted the node's seat
+	Syncs uint64 // in that seat
+}
+
+// Before reports whether m is earlier than other.
+func (m Mark) Before(other Mark) bool {
+	return m.Epoch < other.Epoch || m.Epoch == other.Epoch && m.Syncs < other.Syncs
+}
+
+// Fields implements wire.Message.
+func (m *Mark) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Syncs)
+}
+
+// Standing is what members compare to decide who may vote after a restart.
+type Standing struct {
+	Seat                      cluster.Seat
+	Mark                      Mark
+	Term, LastTerm, LastIndex uint64
+}
+
+// Behind reports whether the log would lose an election to the other.
+func (s Standing) Behind(other Standing) bool {
+	return s.LastTerm < other.LastTerm || s.LastTerm == other.LastTerm && s.LastIndex < other.LastIndex
+}
+
+// Fields implements wire.Message.
+func (s *Standing) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Seat)
+	s.Mark.Fields(c)
+	wire.Int(c, &s.Term)
+	wire.Int(c, &s.LastTerm)
+	wire.Int(c, &s.LastIndex)
+}
+
+// meta is rewritten with every record, so it always agrees with the entries.
+type meta struct {
+	seat               cluster.Seat
+	former             []cluster.Seat // whose promises the disk also keeps
+	mark               Mark
+	term, vote, commit uint64
+	last               uint64 // entries beyond it are leftovers
+	peers              map[cluster.NodeID]Mark
+	contacts           []string
+}
+
+func newMeta() meta { return meta{peers: map[cluster.NodeID]Mark{}} }
+
+func (m *meta) Fields(c *wire.Codec) {
+	wire.Int(c, &m.seat)
+	wire.Ints(c, &m.former)
+	m.mark.Fields(c)
+	wire.Int(c, &m.term)
+	wire.Int(c, &m.vote)
+	wire.Int(c, &m.commit)
+	wire.Int(c, &m.last)
+	c.Strings(&m.contacts)
+	ids := slices.Sorted(maps.Keys(m.peers))
+	wire.Ints(c, &ids)
+	for _, id := range ids {
+		mark := m.peers[id]
+		mark.Fields(c)
+		m.peers[id] = mark
+	}
+}

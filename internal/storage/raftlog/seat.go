@@ -1,0 +1,117 @@
+package raftlog
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/pebbledb"
+)
+
+// Standing returns how far the log has come.
+func (l *Log) Standing() Standing {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lastTerm, _ := l.term(l.last()) // the last index always has one
+	return Standing{Seat: l.meta.seat, Mark: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last()}
+}
+
+// TakeSeat makes this the log of a new seat, which the map of an epoch granted.
+// The entries, term and vote stay: a member that has promised nothing may hold
+// any. So the log also goes on keeping the promises of former seats.
+func (l *Log) TakeSeat(seat cluster.Seat, epoch uint64, former []cluster.Seat) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.meta.seat, l.meta.former, l.meta.mark = seat, former, Mark{Epoch: epoch}
+	l.enqueue(write{})
+}
+
+// Seats returns the seats whose promises the log keeps, the present one last.
+func (l *Log) Seats() []cluster.Seat {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return append(slices.Clone(l.meta.former), l.meta.seat)
+}
+
+// Resume goes back to one of Seats. It gives up the right to vote in any term up
+// to the one given, since a disk may have lost the record of such a vote.
+func (l *Log) Resume(seat cluster.Seat, term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.meta.former, seat); i >= 0 {
+		l.meta.seat, l.meta.former[i] = seat, l.meta.seat
+	}
+	if term > l.meta.term || l.meta.vote == raft.None {
+		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(seat)
+	}
+}
+
+// Commit raises the commit index to an entry that is known to have committed. It
+// reports false if the log lacks that entry or knew already. Raft must start anew.
+func (l *Log) Commit(index, term uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if own, err := l.term(index); err != nil || own != term || index <= l.meta.commit {
+		return false
+	}
+	l.meta.commit = index
+	return true
+}
+
+// Overtake moves the log's mark beyond another, unless it is there.
+func (l *Log) Overtake(mark Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.meta.mark.Before(mark) {
+		l.meta.mark = mark
+		l.enqueue(write{})
+	}
+}
+
+// Remember notes how far a peer's disk has come. It is stored with the next write.
+func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.meta.peers[peer].Before(mark) {
+		l.meta.peers[peer] = mark
+	}
+}
+
+// Salvage remembers what a log that was given up as damaged knew of its peers' disks.
+// This node may be the only one that can tell them that theirs are old.
+func (l *Log) Salvage(damaged pebbledb.Env) error {
+	blobs, err := openBlobs(damaged, segmentBytes(l.cacheBytes))
+	if err != nil {
+		return err
+	}
+	for peer, mark := range lastMeta(blobs).peers {
+		l.Remember(peer, mark)
+	}
+	return blobs.Close()
+}
+
+// Remembered returns the furthest that each peer's disk has been.
+func (l *Log) Remembered() map[cluster.NodeID]Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.meta.peers)
+}
+
+// SetContacts stores the addresses at which to look for the cluster at the next start.
+func (l *Log) SetContacts(addresses []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Equal(addresses, l.meta.contacts) {
+		l.meta.contacts = addresses
+		l.enqueue(write{})
+	}
+}
+
+// Contacts returns what SetContacts stored.
+func (l *Log) Contacts() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meta.contacts
+}

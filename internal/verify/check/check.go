@@ -1,0 +1,134 @@
+// Package check holds a history to the contract in docs/guarantees.md. It knows
+// nothing of how a server works: only what clients sent, what came back, and when.
+//
+// It is sound: it reports only what no correct server could have answered.
+// Wherever the history leaves room for doubt (a lost answer, overlapping
+// requests, clocks that differ) the server gets the benefit of it. It needs no
+// search, because positions give the order of commits away, so it takes
+// O(n log n) time for n ops.
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"readgate/internal/verify/history"
+)
+
+// Options tune a check.
+type Options struct {
+	// Strict is for runs without faults. A server that cannot tell whether an
+	// answer reached its agent must assume that it did not, which can cost a
+	// needless rejection. Strict makes such a rejection a violation.
+	Strict bool
+}
+
+// Ops checks a history that is held in memory, in any order.
+func Ops(h history.Header, ops []history.Op, options Options) *Report {
+	c := newChecker(options)
+	c.addAll(c.addSource(h), ops)
+	return c.run()
+}
+
+// Files checks the history files of one run, as one history.
+func Files(ctx context.Context, paths []string, options Options) (*Report, error) {
+	c := newChecker(options)
+	for _, path := range paths {
+		if err := c.load(ctx, path); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	// The check touches only memory, so it is safe to walk away from.
+	done := make(chan *Report, 1)
+	go func() { done <- c.run() }()
+	select {
+	case report := <-done:
+		return report, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type checker struct {
+	Options
+	table
+	sessions []session // by the session's number
+	shards   []shard   // by the name's number
+	order    order
+	folders  map[nameID]*folder // by prefix
+	findings findings
+}
+
+func newChecker(options Options) *checker {
+	c := &checker{Options: options, table: newTable()}
+	c.findings.found, c.findings.kept = map[Kind]int{}, map[Kind][]finding{}
+	return c
+}
+
+const batchOps = 1 << 12
+
+func (c *checker) load(ctx context.Context, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	r, err := history.NewReader(file)
+	if err != nil {
+		return err
+	}
+	source := c.addSource(r.Header)
+	// One batch is decoded while the one before it is added.
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	for batch, spare := make([]history.Op, batchOps), make([]history.Op, batchOps); err == nil; batch, spare = spare, batch {
+		n := 0
+		for ; n < len(batch); n++ {
+			if err = r.Read(&batch[n]); err != nil {
+				break
+			}
+		}
+		ops := batch[:n]
+		adding.Wait()
+		adding.Go(func() { c.addAll(source, ops) })
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return errors.Join(ctx.Err(), err)
+}
+
+// run first learns what happened to each shard, and then holds each session's
+// answers against that. Each step only reads what the ones before it built.
+func (c *checker) run() *Report {
+	c.splitSessions()
+	inParallel(c.sessions, c.gatherCommits)
+	c.buildOrder()
+	c.placeAccepted()
+	c.placeSightings()
+	c.explainVersions()
+	c.buildFolders()
+	inParallel(c.sessions, c.checkSession)
+	return c.report()
+}
+
+// inParallel calls do on each item, on all cores.
+func inParallel[T any](items []T, do func(*T)) {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range min(len(items), runtime.GOMAXPROCS(0)) {
+		wg.Go(func() {
+			for i := next.Add(1); i <= int64(len(items)); i = next.Add(1) {
+				do(&items[i-1])
+			}
+		})
+	}
+	wg.Wait()
+}

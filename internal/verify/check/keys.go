@@ -1,0 +1,228 @@
+package check
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A verdict is what is known of how a commit ended.
+type verdict uint8
+
+const (
+	unknown verdict = iota // it may have been decided either way, or may yet be
+	accepted
+	staleRead
+	unreadTarget
+	notYourTurn
+	unfit   // a 412 or an edit's 422: no outcome, but no rejection outranked it
+	pruned  // a 410 session_pruned
+	refused // any other answer that applied nothing
+)
+
+func (v verdict) rejection() bool { return staleRead <= v && v <= notYourTurn }
+func (v verdict) outcome() bool   { return v == accepted || v.rejection() }
+
+const maxPosition = 1<<53 - 1
+
+// A commit is one request, however many attempts carried it. Its span covers its
+// arrival and its verdict.
+type commit struct {
+	span
+	*detail
+	op       opID // the attempt that tells most
+	verdict  verdict
+	position readgate.Position // if accepted
+	session  *session
+}
+
+// everywhere returns the commit's span by the reference clock.
+func (cm *commit) everywhere() span { return cm.widen(cm.session.clock.uncertaintyNanos) }
+
+func (cm *commit) write(shard nameID) (write, bool) {
+	for _, w := range cm.writes {
+		if w.shard == shard {
+			return w, true
+		}
+	}
+	return write{}, false
+}
+
+func (c *checker) verdictOf(id opID) verdict {
+	r, code := c.row(id), c.code(id)
+	switch {
+	case r.unknown():
+		return unknown
+	case r.status == http.StatusOK:
+		return accepted
+	case code == "stale_read":
+		return staleRead
+	case code == "unread_target":
+		return unreadTarget
+	case code == "not_your_turn":
+		return notYourTurn
+	case r.status == http.StatusPreconditionFailed, code == string(readgate.EditMismatch):
+		return unfit
+	case code == string(readgate.SessionPruned):
+		return pruned
+	default:
+		return refused
+	}
+}
+
+// gatherCommits folds the session's attempts into commits and resets.
+func (c *checker) gatherCommits(s *session) {
+	var attempts, prunings []*commit
+	var resets []opID
+	for _, id := range s.ops {
+		c.checkForm(id)
+		switch r := c.row(id); r.kind {
+		case history.Commit:
+			a := &commit{c.spanOf(s, id), c.detail(id), id, c.verdictOf(id), r.version, s}
+			attempts = append(attempts, a)
+			if a.verdict == pruned {
+				prunings = append(prunings, a)
+			}
+		case history.Reset:
+			resets = append(resets, id)
+		}
+	}
+	s.resets, s.pruned = newTimeline(c.foldResets(s, resets)), newTimeline(prunings)
+
+	slices.SortFunc(attempts, func(a, b *commit) int {
+		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.start, b.start))
+	})
+	for len(attempts) > 0 {
+		n := 1
+		for n < len(attempts) && attempts[0].key != "" && attempts[n].key == attempts[0].key {
+			n++
+		}
+		c.foldKey(s, attempts[:n])
+		attempts = attempts[n:]
+	}
+}
+
+// foldResets returns a span for each reset that may have taken effect. Those
+// with the same key are one, so a replay cannot excuse a forgotten read.
+func (c *checker) foldResets(s *session, ids []opID) (resets []span) {
+	byKey := map[string]int{}
+	for _, id := range ids {
+		if r := c.row(id); r.status != http.StatusNoContent && !r.unknown() {
+			continue
+		}
+		during, key := c.spanOf(s, id), c.detail(id).key
+		if i, ok := byKey[key]; ok && key != "" {
+			resets[i] = span{min(resets[i].start, during.start), min(resets[i].end, during.end)}
+		} else {
+			byKey[key], resets = len(resets), append(resets, during)
+		}
+	}
+	return resets
+}
+
+// foldKey adds the commits of one key's attempts, which are in order of start.
+func (c *checker) foldKey(s *session, attempts []*commit) {
+	decided := c.checkOneOutcome(attempts)
+	var open []*commit // different requests, any of which may have taken the key
+	for _, a := range attempts {
+		switch {
+		case a.verdict == unfit:
+			s.commits = append(s.commits, a)
+		case a.verdict == unknown && decided == nil && !slices.ContainsFunc(open, a.sameRequest):
+			open = append(open, a)
+		}
+	}
+	if s.commits = append(s.commits, open...); decided == nil {
+		return
+	}
+	if c.row(decided.op).flag {
+		// Only replays arrived, so one of the lost attempts was decided.
+		i := slices.IndexFunc(attempts, func(a *commit) bool {
+			return a.verdict == unknown && a.start <= decided.end && a.sameRequest(decided)
+		})
+		if i < 0 {
+			c.violation(FalseReplay, ops(decided.op), "no earlier attempt can have had this outcome")
+		} else {
+			decided.start = attempts[i].start
+		}
+	}
+	s.commits = append(s.commits, decided)
+}
+
+// checkOneOutcome checks promise 5 on one key's attempts. It returns the one that
+// was decided, or else a replay of it, ending when the outcome was first heard.
+func (c *checker) checkOneOutcome(attempts []*commit) (decided *commit) {
+	for _, a := range attempts {
+		if !a.verdict.outcome() {
+			continue
+		}
+		if decided == nil {
+			decided = a
+			continue
+		}
+		both, original := ops(decided.op, a.op), !c.row(a.op).flag
+		switch {
+		case !a.sameRequest(decided):
+			c.violation(TwoOutcomes, both, "two different requests with one key were both given an outcome")
+		case !a.sameOutcome(decided):
+			c.violation(TwoOutcomes, both, "a retry got another outcome")
+		case original && !c.row(decided.op).flag:
+			c.violation(FalseReplay, both, "neither of two answers is marked as a replay")
+		case original && decided.end < a.start:
+			c.violation(FalseReplay, both, "a replay came before its original was sent")
+		case original:
+			a.end, decided = min(a.end, decided.end), a
+		default:
+			decided.end = min(decided.end, a.end)
+		}
+	}
+	for _, a := range attempts {
+		if decided != nil && a.verdict == unfit && decided.end < a.start && a.sameRequest(decided) {
+			c.violation(TwoOutcomes, ops(decided.op, a.op), "a retry was judged again")
+		}
+	}
+	return decided
+}
+
+func (cm *commit) sameRequest(o *commit) bool { return slices.Equal(cm.writes, o.writes) }
+
+func (cm *commit) sameOutcome(o *commit) bool {
+	return cm.verdict == o.verdict && cm.position == o.position && sameSet(cm.stale, o.stale) && sameSet(cm.shards, o.shards)
+}
+
+func sameSet[T comparable](a, b []T) bool {
+	if slices.Equal(a, b) {
+		return true
+	}
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(item T) bool { return !slices.Contains(b, item) })
+}
+
+// checkForm checks what one answer must satisfy whatever else happened.
+func (c *checker) checkForm(id opID) {
+	r := c.row(id)
+	var fault string
+	switch r.kind {
+	case history.Get, history.Head, history.List:
+		switch {
+		case r.status == http.StatusGone || r.status == http.StatusConflict:
+			fault = "a read was rejected"
+		case r.showsVersion() && r.version == 0 && r.shown().presence == present:
+			fault = "a shard exists at version 0"
+		}
+	case history.Commit:
+		switch v, d := c.verdictOf(id), c.detail(id); {
+		case v == accepted && (r.version == 0 || r.version > maxPosition):
+			fault = "a position is out of range"
+		case v.rejection() != (r.status == http.StatusConflict):
+			fault = "the status does not go with the code"
+		case v == staleRead && len(d.stale) == 0, v.rejection() && v != staleRead && len(d.shards) == 0:
+			fault = "a rejection names nothing"
+		}
+	}
+	if fault != "" {
+		c.violation(Malformed, ops(id), "%s", fault)
+	}
+}

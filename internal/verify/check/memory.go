@@ -1,0 +1,175 @@
+package check
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A memory applies the read rules to one session. From outside one cannot always
+// tell which reads count for a commit, so it bounds them from both sides: those
+// that must count can convict an accept, and those that may count can justify a
+// rejection.
+type memory struct {
+	*checker
+	*session
+	subjects []subject // by id
+
+	deciding timeline[*commit] // may have had an outcome
+	retiring timeline[*commit] // may have been accepted, in scope commit
+	judged   []*commit         // were validated for sure; by end
+}
+
+// A subject is all of a session's reads of one shard or prefix.
+type subject struct {
+	id     subjectID
+	reads  timeline[*read] // with the writes
+	writes timeline[*read] // the reads that its own writes made (rule 5)
+}
+
+type read struct {
+	span
+	subject subjectID
+	op      opID
+	version readgate.Position
+	// sure is set if the agent got the answer, or if the write made a known
+	// version. Otherwise the read may or may not count, at any version.
+	sure bool
+	// whole marks a Get or a first page that the server may take to have arrived.
+	// Only these replace other reads (rule 4).
+	whole bool
+	write *commit
+}
+
+func (c *checker) buildMemory(s *session) *memory {
+	m := &memory{checker: c, session: s}
+	reads := make([]read, 0, len(s.ops))
+	for _, id := range s.ops {
+		if r, ok := m.fetch(id); ok {
+			reads = append(reads, r)
+		}
+	}
+	var deciding, retiring []*commit
+	for _, cm := range s.commits {
+		if cm.verdict != unknown {
+			m.judged = append(m.judged, cm)
+		}
+		if cm.verdict != unfit {
+			deciding = append(deciding, cm)
+		}
+		switch {
+		case cm.verdict != accepted && cm.verdict != unknown:
+		case s.scope == readgate.ScopeCommit:
+			retiring = append(retiring, cm)
+		default:
+			for _, w := range cm.writes {
+				_, made := c.shards[w.shard].search(cm.position)
+				reads = append(reads, read{
+					span: cm.span, subject: subjectOf(w.shard, false), op: cm.op,
+					version: cm.position, sure: made && cm.verdict == accepted, write: cm,
+				})
+			}
+		}
+	}
+	m.deciding, m.retiring, m.subjects = newTimeline(deciding), newTimeline(retiring), bySubject(reads)
+	slices.SortFunc(m.judged, func(a, b *commit) int { return cmp.Compare(a.end, b.end) })
+	return m
+}
+
+// fetch returns the read that an op made or may have made (rule 1).
+func (m *memory) fetch(id opID) (read, bool) {
+	op := m.row(id)
+	listing := op.kind == history.List
+	sure := op.showsVersion() || listing && op.status == http.StatusOK
+	if op.kind > history.List || !sure && !op.unknown() {
+		return read{}, false
+	}
+	r := read{span: m.spanOf(m.session, id), subject: subjectOf(op.shard, listing), op: id, sure: sure}
+	if sure {
+		r.version = op.version
+		m.counts.Reads++
+	}
+	// An answer can be written whole and still be lost on its way.
+	r.whole = (sure || op.status == history.NoAnswer) && (op.kind == history.Get || listing && m.detail(id).key == "")
+	return r, true
+}
+
+func bySubject(reads []read) (subjects []subject) {
+	// Sorting plain integers is several times faster than sorting the reads.
+	keys := make([]uint64, len(reads))
+	for i := range reads {
+		keys[i] = uint64(reads[i].subject)<<32 | uint64(i)
+	}
+	slices.Sort(keys)
+	for rest := convert(keys, func(key uint64) *read { return &reads[uint32(key)] }); len(rest) > 0; {
+		var writes []*read
+		id, n := rest[0].subject, 0
+		for ; n < len(rest) && rest[n].subject == id; n++ {
+			if rest[n].write != nil {
+				writes = append(writes, rest[n])
+			}
+		}
+		subjects, rest = append(subjects, subject{id, newTimeline(rest[:n]), newTimeline(writes)}), rest[n:]
+	}
+	return subjects
+}
+
+func (m *memory) subject(id subjectID) *subject {
+	if i, ok := slices.BinarySearchFunc(m.subjects, id, func(s subject, id subjectID) int { return cmp.Compare(s.id, id) }); ok {
+		return &m.subjects[i]
+	}
+	return &subject{id: id}
+}
+
+// mustCount reports whether a sure read, answered before cm was sent, counts for
+// it however the doubts in the history fall. The read went stale at a given step.
+func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
+	between := span{r.start, cm.end}
+	validated := func(d *commit) bool { // d may have been accepted with r among its reads
+		if d == cm || d == r.write {
+			return false
+		}
+		return d.verdict == accepted && d.position <= stale.position || d.verdict == unknown && d.start <= stale.nanos
+	}
+	replaces := func(g *read) bool {
+		return g != r && g.whole && m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm })
+	}
+	return !m.retiring.has(between, validated) && // rule 8
+		!sub.writes.has(between, func(w *read) bool { return validated(w.write) }) && // rule 5
+		!sub.reads.has(between, replaces) && // rule 4
+		!m.resets.has(between, anything) // rule 7
+}
+
+// unretired returns the span that a read of the subject must touch if it is to
+// count for cm. Those that ended earlier were surely reset or retired.
+func (m *memory) unretired(sub *subject, cm *commit) span {
+	s := span{dawn, cm.end}
+	if reset, ok := m.resets.lastBefore(cm.start, anything); ok {
+		s.start = reset.start
+	}
+	if d, ok := m.retiring.lastBefore(cm.start, anything); ok {
+		s.start = max(s.start, d.start)
+	}
+	if w, ok := sub.writes.lastBefore(cm.start, func(w *read) bool { return w.sure }); ok {
+		s.start = max(s.start, w.start)
+	}
+	return s
+}
+
+// mayCount reports whether a read that passes the test may count for cm under
+// all of the rules, rule 4 included.
+func (m *memory) mayCount(sub *subject, cm *commit, test func(*read) bool) bool {
+	s := m.unretired(sub, cm)
+	g, ok := sub.reads.lastBefore(cm.start, func(g *read) bool { return g.sure && g.whole })
+	if !ok {
+		return sub.reads.has(s, test)
+	}
+	if d, ok := m.deciding.lastBefore(g.start, anything); ok {
+		s.start = max(s.start, d.start)
+	}
+	// A write's read belongs to the commit that made it, so it needs no other.
+	return sub.reads.has(s, func(r *read) bool { return (r.write == nil || r.end >= g.start) && test(r) })
+}

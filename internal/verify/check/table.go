@@ -1,0 +1,295 @@
+package check
+
+import (
+	"iter"
+	"net/http"
+	"sync"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+type (
+	opID   uint32 // a row of the table
+	nameID uint32 // a shard's name, a prefix, a session's name or a code
+)
+
+// noOp stands where there is no op to show.
+const noOp = ^opID(0)
+
+// A table holds the history compactly. Most ops are reads, and each of those is
+// one row without pointers, which the garbage collector need not scan.
+type table struct {
+	chunks   [][]row // a slice that doubled would need twice the memory
+	rowCount int
+	details  []*detail
+	sources  []history.Header
+
+	names, sessionNames, codes dictionary
+}
+
+const chunkRows = 1 << 12
+
+type row struct {
+	span                      // by the clock of its source
+	version readgate.Position // or a commit's position
+	hash    uint64            // of a Get's content
+	extra   uint32            // a Get's bytes, or the index of the op's detail
+	session nameID
+	shard   nameID
+	code    nameID
+	source  uint32
+	status  uint16
+	kind    history.Kind
+	flag    bool // a commit or reset was replayed; a listing has more pages
+}
+
+// A detail is the rest of an op that is no Get or Head.
+type detail struct {
+	key    string // or a listing's cursor
+	writes []write
+	stale  []staleEntry
+	shards []nameID
+}
+
+type write struct {
+	shard nameID
+	state
+}
+
+// A state is what a shard holds at some version, as far as it is known.
+type state struct {
+	presence presence
+	content  history.Digest // zero if unknown
+}
+
+// A presence is the set of possible answers to whether a shard exists.
+type presence uint8
+
+const (
+	absent presence = 1 << iota
+	present
+	either = absent | present
+)
+
+// agrees reports whether both can describe the same version.
+func (s state) agrees(o state) bool {
+	unknown := history.Digest{}
+	return s.presence&o.presence != 0 && (s.content == o.content || s.content == unknown || o.content == unknown)
+}
+
+// A subjectID is a shard, or the listing of a prefix.
+type subjectID uint32
+
+func subjectOf(name nameID, listing bool) subjectID {
+	if listing {
+		return subjectID(name)<<1 | 1
+	}
+	return subjectID(name) << 1
+}
+
+func (s subjectID) name() nameID  { return nameID(s >> 1) }
+func (s subjectID) listing() bool { return s&1 != 0 }
+
+type staleEntry struct {
+	subject       subjectID
+	read, current readgate.Position
+}
+
+// A dictionary numbers strings.
+type dictionary struct {
+	ids  map[string]nameID
+	text []string
+}
+
+func (d *dictionary) id(s string) nameID {
+	id, ok := d.ids[s]
+	if !ok {
+		id = nameID(len(d.text))
+		d.ids[s], d.text = id, append(d.text, s)
+	}
+	return id
+}
+
+// idsOf numbers one string of each op. A lookup is mostly a wait for memory, so
+// those that are known already are looked up on all cores.
+func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []nameID {
+	const chunkOps, missing = 512, ^nameID(0)
+	ids := make([]nameID, len(ops))
+	starts := make([]int, (len(ops)+chunkOps-1)/chunkOps)
+	for i := range starts {
+		starts[i] = i * chunkOps
+	}
+	inParallel(starts, func(start *int) {
+		for i := *start; i < min(*start+chunkOps, len(ops)); i++ {
+			var known bool
+			if ids[i], known = d.ids[text(&ops[i])]; !known {
+				ids[i] = missing
+			}
+		}
+	})
+	for i, id := range ids {
+		if id == missing {
+			ids[i] = d.id(text(&ops[i]))
+		}
+	}
+	return ids
+}
+
+func newTable() table {
+	var t table
+	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
+		d.ids = map[string]nameID{}
+	}
+	return t
+}
+
+func (t *table) addSource(h history.Header) uint32 {
+	t.sources = append(t.sources, h)
+	return uint32(len(t.sources) - 1)
+}
+
+func (t *table) addAll(source uint32, ops []history.Op) {
+	var sessions []nameID
+	var numbering sync.WaitGroup
+	numbering.Go(func() { sessions = t.sessionNames.idsOf(ops, func(op *history.Op) string { return op.Session }) })
+	first := opID(t.rowCount)
+	for i, shard := range t.names.idsOf(ops, func(op *history.Op) string { return op.Shard }) {
+		t.add(source, shard, &ops[i])
+	}
+	numbering.Wait()
+	for i, session := range sessions {
+		t.row(first + opID(i)).session = session
+	}
+}
+
+// add leaves the row's session to its caller.
+func (t *table) add(source uint32, shard nameID, op *history.Op) {
+	r := row{
+		span: span{op.StartNanos, op.EndNanos}, source: source, kind: op.Kind, status: uint16(op.Status),
+		shard: shard, code: t.codes.id(op.Code),
+	}
+	switch op.Kind {
+	case history.Get, history.Head:
+		r.version, r.hash, r.extra = op.Version, op.Content.Hash, uint32(op.Content.Bytes)
+	case history.List:
+		r.flag, r.extra = op.More, t.addDetail(op.Cursor, op)
+	default:
+		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
+	}
+	if t.rowCount%chunkRows == 0 {
+		t.chunks = append(t.chunks, make([]row, chunkRows))
+	}
+	*t.row(opID(t.rowCount)) = r
+	t.rowCount++
+}
+
+func (t *table) addDetail(key string, op *history.Op) uint32 {
+	t.details = append(t.details, &detail{
+		key:    key,
+		shards: convert(op.Shards, t.names.id),
+		writes: convert(op.Writes, func(w history.Write) write {
+			if w.Delete {
+				return write{t.names.id(w.Shard), state{presence: absent}}
+			}
+			return write{t.names.id(w.Shard), state{present, w.After}}
+		}),
+		stale: convert(op.Stale, func(s history.Stale) staleEntry {
+			return staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}
+		}),
+	})
+	return uint32(len(t.details) - 1)
+}
+
+// op undoes add, for a report.
+func (t *table) op(id opID) history.Op {
+	r := t.row(id)
+	op := history.Op{
+		Kind: r.kind, Session: t.sessionNames.text[r.session], StartNanos: r.start, EndNanos: r.end,
+		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard),
+	}
+	switch r.kind {
+	case history.Get, history.Head:
+		op.Version, op.Content = r.version, r.digest()
+		return op
+	case history.List:
+		op.Cursor, op.More = t.detail(id).key, r.flag
+	default:
+		op.Key, op.Position, op.Replayed = t.detail(id).key, r.version, r.flag
+	}
+	d := t.detail(id)
+	op.Shards = convert(d.shards, t.name)
+	op.Writes = convert(d.writes, func(w write) history.Write {
+		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, After: w.content}
+	})
+	op.Stale = convert(d.stale, func(s staleEntry) history.Stale {
+		return history.Stale{Shard: t.name(s.subject.name()), Listing: s.subject.listing(), Read: s.read, Current: s.current}
+	})
+	return op
+}
+
+func (t *table) row(id opID) *row       { return &t.chunks[id/chunkRows][id%chunkRows] }
+func (t *table) detail(id opID) *detail { return t.details[t.row(id).extra] }
+func (t *table) name(id nameID) string  { return t.names.text[id] }
+func (t *table) code(id opID) string    { return t.codes.text[t.row(id).code] }
+
+func (t *table) rows() iter.Seq2[opID, *row] {
+	return func(yield func(opID, *row) bool) {
+		for id := range opID(t.rowCount) {
+			if !yield(id, t.row(id)) {
+				return
+			}
+		}
+	}
+}
+
+// groupRows sorts the rows that key picks into n groups.
+func (t *table) groupRows(n int, key func(*row) (nameID, bool)) [][]opID {
+	sizes := make([]int, n)
+	for _, r := range t.rows() {
+		if k, ok := key(r); ok {
+			sizes[k]++
+		}
+	}
+	groups := convert(sizes, func(size int) []opID { return make([]opID, 0, size) })
+	for id, r := range t.rows() {
+		if k, ok := key(r); ok {
+			groups[k] = append(groups[k], id)
+		}
+	}
+	return groups
+}
+
+func (r *row) digest() history.Digest { return history.Digest{Hash: r.hash, Bytes: int(r.extra)} }
+
+// unknown reports whether the answer leaves open if the request took effect.
+func (r *row) unknown() bool { return (&history.Op{Status: int(r.status)}).Unknown() }
+
+// showsVersion reports whether the row is a Get or a Head that revealed its shard.
+func (r *row) showsVersion() bool {
+	return (r.kind == history.Get || r.kind == history.Head) &&
+		(r.status == http.StatusOK || r.status == http.StatusNotModified || r.status == http.StatusNotFound)
+}
+
+// shown returns what a row that shows a version says of it.
+func (r *row) shown() state {
+	switch {
+	case r.status == http.StatusNotFound:
+		return state{presence: absent}
+	case r.kind == history.Get && r.status == http.StatusOK:
+		return state{present, r.digest()}
+	default:
+		return state{presence: present}
+	}
+}
+
+func convert[From, To any](list []From, f func(From) To) []To {
+	if len(list) == 0 {
+		return nil
+	}
+	out := make([]To, len(list))
+	for i, item := range list {
+		out[i] = f(item)
+	}
+	return out
+}

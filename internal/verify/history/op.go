@@ -1,0 +1,171 @@
+// Package history is the clients' own record of a run: one Op for each HTTP
+// request, as its sender saw it. It owns the record's file format. Nothing in
+// it comes from inside a server, so package check can hold a cluster to its
+// contract with no trust in either.
+//
+// A history must hold every request of each session that it names, failed ones
+// and retries too, and every commit made to its shards while it ran. Shards may
+// be older than the history; sessions may not. A retry of a commit records the
+// same Writes as its first attempt.
+package history
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// A Header holds what is true of every op in one file.
+type Header struct {
+	Scope readgate.Scope
+	// ClockUncertainty bounds how far the clock behind the file's times may be
+	// from the one that all files of the run are compared by. It is 0 if one
+	// clock stamped the whole run.
+	ClockUncertainty time.Duration
+}
+
+// A Kind says what a request asked for.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Get    Kind = iota // GET /v1/shards/{name}
+	Head               // HEAD /v1/shards/{name}
+	List               // GET /v1/shards?prefix=
+	Commit             // POST /v1/commits, or PUT, POST or DELETE of a shard
+	Reset              // DELETE /v1/session
+)
+
+// NoAnswer is the status of a request whose answer did not arrive whole.
+const NoAnswer = 0
+
+// An Op is one request and its answer. A retry is an Op of its own.
+type Op struct {
+	Kind    Kind
+	Session string
+	// StartNanos is a time before the request's first byte left, and EndNanos
+	// one after its answer arrived or its sender gave up. See Clock.
+	StartNanos, EndNanos int64
+	Status               int    // the HTTP status, or NoAnswer
+	Code                 string // the problem's code, if any
+
+	// Shard is what a Get or a Head asked for, or the prefix of a List.
+	Shard string
+	// Version is the Shard-Version of a Get or a Head, found or not.
+	Version readgate.Position
+	// Content is the body of a Get that was answered 200.
+	Content Digest
+	// Cursor is the last name of the page before, and empty on a first page.
+	// More says that the answer to a List had a next page.
+	Cursor string
+	More   bool
+
+	// Key is the idempotency key of a Commit or a Reset, if any.
+	Key      string
+	Writes   []Write
+	Position readgate.Position // of an accepted Commit
+	Stale    []Stale           // of a stale_read
+	// Shards is the page of a List, or what an unread_target or a
+	// not_your_turn names.
+	Shards   []string
+	Replayed bool // the answer had Idempotent-Replayed: true
+}
+
+// A Write is one shard's part of a commit.
+type Write struct {
+	Shard  string
+	Delete bool
+	// After is the content that the sender expects the shard to have if the
+	// commit is accepted. The zero Digest expects nothing in particular.
+	After Digest
+}
+
+// A Stale is one entry of a stale_read's list.
+type Stale struct {
+	Shard         string // or the prefix, if Listing
+	Listing       bool
+	Read, Current readgate.Position
+}
+
+// A Digest stands for a shard's content.
+type Digest struct {
+	Hash  uint64
+	Bytes int
+}
+
+// Sum returns the digest of content. It is never the zero Digest.
+func Sum(content []byte) Digest { return Digest{Hash: xxh3.Hash(content), Bytes: len(content)} }
+
+// Unknown reports whether the answer leaves open if the request took effect.
+func (op *Op) Unknown() bool {
+	return op.Status == NoAnswer || op.Status >= http.StatusInternalServerError
+}
+
+// Fields implements wire.Message.
+func (h *Header) Fields(c *wire.Codec) {
+	wire.Int(c, &h.Scope)
+	wire.Int(c, &h.ClockUncertainty)
+}
+
+// Fields implements wire.Message. It codes only the fields of the op's kind.
+func (op *Op) Fields(c *wire.Codec) {
+	wire.Int(c, &op.Kind)
+	c.String(&op.Session)
+	wire.Int(c, &op.StartNanos)
+	tookNanos := op.EndNanos - op.StartNanos
+	if wire.Int(c, &tookNanos); c.Reading() {
+		op.EndNanos = op.StartNanos + tookNanos
+	}
+	wire.Int(c, &op.Status)
+	c.String(&op.Code)
+	switch op.Kind {
+	case Get, Head:
+		c.String(&op.Shard)
+		wire.Int(c, &op.Version)
+		op.Content.Fields(c)
+	case List:
+		c.String(&op.Shard)
+		c.String(&op.Cursor)
+		c.Bool(&op.More)
+		c.Strings(&op.Shards)
+	case Commit:
+		c.String(&op.Key)
+		wire.Slice(c, &op.Writes)
+		wire.Int(c, &op.Position)
+		wire.Slice(c, &op.Stale)
+		c.Strings(&op.Shards)
+		c.Bool(&op.Replayed)
+	case Reset:
+		c.String(&op.Key)
+		c.Bool(&op.Replayed)
+	default:
+		if c.Reading() {
+			c.Fail()
+		}
+	}
+}
+
+// Fields implements wire.Message.
+func (w *Write) Fields(c *wire.Codec) {
+	c.String(&w.Shard)
+	c.Bool(&w.Delete)
+	w.After.Fields(c)
+}
+
+// Fields implements wire.Message.
+func (s *Stale) Fields(c *wire.Codec) {
+	c.String(&s.Shard)
+	c.Bool(&s.Listing)
+	wire.Int(c, &s.Read)
+	wire.Int(c, &s.Current)
+}
+
+// Fields implements wire.Message.
+func (d *Digest) Fields(c *wire.Codec) {
+	wire.Int(c, &d.Hash)
+	wire.Int(c, &d.Bytes)
+}

@@ -1,0 +1,266 @@
+package world
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// maxContentBytes bounds a shard, give or take an append.
+const maxContentBytes = 6 << 10
+
+var prefixes = []string{"", "a/", "a/b/", "c/"}
+
+func shardName(i int) string { return fmt.Sprint(prefixes[i%len(prefixes)], "shard", i) }
+
+// An agent reads, thinks and commits, with every habit good and bad.
+type agent struct {
+	client
+	memory map[string]readgate.Document
+	// unsure is set once the session may have read or written more than memory shows.
+	unsure bool
+}
+
+func (w *world) runAgent() {
+	a := &agent{client: client{world: w}}
+	if w.faults != nil {
+		a.flakiness = pick(0, 0.01, 0.1)
+	}
+	for a.forget(); !w.stopping; {
+		a.task()
+	}
+}
+
+// forget starts a new session.
+func (a *agent) forget() {
+	a.session, a.memory, a.unsure = a.unique("session"), map[string]readgate.Document{}, false
+}
+
+// shard returns a shard's name. The first few are far busier than the rest.
+func (a *agent) shard() string { return shardName(rand.IntN(1 + rand.IntN(a.shards))) }
+
+func (a *agent) task() {
+	if a.via = nil; chance(0.5) {
+		a.via = pick(a.hosts...)
+	}
+	var reads sync.WaitGroup
+	for range 1 + rand.IntN(3) {
+		if reads.Go(a.glanceOrFetch); chance(0.6) {
+			reads.Wait()
+		}
+	}
+	reads.Wait()
+	a.think()
+
+	// What else the session does while the commit is in flight must not be judged with it.
+	p := a.plan()
+	if chance(0.2) {
+		a.unsure = true
+		p = a.plan()
+		other := pick(a.glanceOrFetch, func() { a.fetch(p.writes[0].Shard) }, func() { a.commit(a.plan()) })
+		reads.Go(func() {
+			time.Sleep(spread(10*time.Microsecond, 20*time.Millisecond))
+			other()
+		})
+	}
+	op := a.submit(p)
+	reads.Wait()
+	a.react(p, op)
+
+	switch {
+	case chance(0.08):
+		a.forget()
+	case chance(0.06):
+		a.startAgain()
+	case chance(0.05) && len(a.keyed) > 0:
+		a.commit(pick(a.keyed...))
+	case chance(0.02) && p.key != "" && !op.Unknown():
+		a.reuseKey(p, op)
+	}
+}
+
+func (a *agent) think() {
+	d := spread(a.pace/30, 3*a.pace)
+	if chance(0.005) {
+		d = rand.N(a.duration / 2)
+	}
+	time.Sleep(d)
+}
+
+func (a *agent) glanceOrFetch() {
+	switch shard := a.shard(); {
+	case chance(0.05):
+		a.list(pick(prefixes...), pick(1, 3, 100))
+	case chance(0.1):
+		a.read(history.Head, shard)
+	case chance(0.01):
+		for range 12 { // more than a session keeps records of
+			a.fetch(shard)
+			time.Sleep(rand.N(a.pace))
+		}
+	default:
+		a.fetch(shard)
+	}
+}
+
+func (a *agent) fetch(shard string) {
+	op, content := a.read(history.Get, shard)
+	if op.Unknown() {
+		a.unsure = a.unsure || op.EndNanos != 0
+		return
+	}
+	a.contents.keep(content)
+	if old, ok := a.memory[shard]; !ok || old.Version < op.Version {
+		a.memory[shard] = readgate.Document{Version: op.Version, Exists: op.Status == http.StatusOK, Content: content}
+	}
+}
+
+// plan makes up a commit, mostly to shards that the agent has read.
+func (a *agent) plan() plan {
+	p := plan{session: a.session}
+	if chance(0.7) {
+		p.key = a.unique("key")
+	}
+	shards := some(pick(1, 1, 1, 2, 4), slices.Sorted(maps.Keys(a.memory)))
+	if unread := a.shard(); len(shards) == 0 || chance(0.1) && !slices.Contains(shards, unread) {
+		shards = append(shards, unread)
+	}
+	for _, shard := range shards {
+		w, after := a.write(shard)
+		expected := history.Write{Shard: shard, Delete: w.Kind == readgate.Delete}
+		if after != nil {
+			expected.After = a.contents.keep(after)
+		}
+		p.writes, p.expected = append(p.writes, w), append(p.expected, expected)
+	}
+	a.contents.note(p)
+	return p
+}
+
+// write returns a write, and the content after it if that is certain.
+func (a *agent) write(shard string) (w readgate.Write, after []byte) {
+	base, known := a.memory[shard]
+	line := []byte(a.unique("line") + ".\n")
+	w = readgate.Write{Shard: shard}
+	switch lines := slices.Collect(bytes.Lines(base.Content)); {
+	case chance(0.1):
+		return readgate.Write{Shard: shard, Kind: readgate.Delete}, nil
+	case len(lines) == 0 || len(base.Content) > maxContentBytes || chance(0.25):
+		w.Content = text(line, pick(0, 200, 1500, maxContentBytes/2))
+		return w, w.Content
+	case chance(0.3):
+		w.Content = slices.Concat(base.Content, line)
+		return w, w.Content
+	case chance(0.5):
+		w.Kind, w.Content = readgate.Append, text(line, pick(0, 0, 1500))
+		after = slices.Concat(base.Content, w.Content)
+	default:
+		old := pick(lines...)
+		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: string(old), New: string(line)}}
+		after = bytes.Replace(base.Content, old, line, 1)
+	}
+	// A commit that is delayed or sent again may meet later reads than it was planned
+	// on, unless it names its base.
+	if known && chance(0.6) {
+		w.Condition = &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{base.Version}}}
+		return w, after
+	}
+	if a.unsure || a.faults != nil {
+		return w, nil
+	}
+	return w, after
+}
+
+// text returns a first line and random ones after it, to about a size.
+func text(first []byte, size int) []byte {
+	content := slices.Clone(first)
+	for len(content) < size {
+		content = fmt.Appendf(content, "%x %x %x\n", rand.Uint64(), rand.Uint64(), rand.Uint64())
+	}
+	return content
+}
+
+// submit sends a commit, and one with a key again until it has an answer.
+func (a *agent) submit(p plan) history.Op {
+	anywhere := a.client
+	anywhere.via = nil
+	if p.key == "" {
+		return a.commit(p)
+	}
+	copied := chance(0.1)
+	if copied {
+		a.background.Go(func() {
+			time.Sleep(spread(10*time.Microsecond, 20*time.Millisecond))
+			anywhere.commit(p)
+		})
+	}
+	op := a.commit(p)
+	for op.Unknown() && !a.stopping && chance(0.9) {
+		time.Sleep(spread(time.Millisecond, a.pace))
+		op = anywhere.commit(p)
+	}
+	if !op.Unknown() && op.Status > http.StatusConflict {
+		a.unsure = a.unsure || copied // the key has no outcome, so its copy may yet be accepted
+		return op
+	}
+	a.keyed = append(a.keyed, p)
+	return op
+}
+
+func (a *agent) react(p plan, op history.Op) {
+	switch {
+	case op.Unknown():
+		a.unsure = true
+	case op.Status == http.StatusOK && a.scope == readgate.ScopeCommit:
+		clear(a.memory)
+	case op.Status == http.StatusOK:
+		for _, w := range p.writes {
+			if delete(a.memory, w.Shard); w.Kind == readgate.Put {
+				a.memory[w.Shard] = readgate.Document{Version: op.Position, Exists: true, Content: w.Content}
+			}
+		}
+	case op.Status == http.StatusGone && chance(0.6):
+		pick(a.forget, a.startAgain)()
+	case chance(0.85): // or else it tries again blindly
+		for _, s := range op.Stale {
+			if s.Listing {
+				a.list(s.Shard, 100)
+			} else {
+				a.fetch(s.Shard)
+			}
+		}
+	}
+}
+
+// startAgain resets the session, or takes a new one if that may have failed.
+func (a *agent) startAgain() {
+	key := pick("", a.unique("key"))
+	op := a.reset(key)
+	if key != "" && (op.Unknown() || chance(0.2)) {
+		op = a.reset(key)
+	}
+	if clear(a.memory); op.Unknown() {
+		a.forget()
+	}
+}
+
+// reuseKey sends another request under a key that has an outcome.
+func (a *agent) reuseKey(used plan, outcome history.Op) {
+	if outcome.Status > http.StatusConflict {
+		return
+	}
+	p := plan{session: used.session, key: used.key}
+	w := readgate.Write{Shard: a.shard(), Content: []byte(a.unique("line"))}
+	p.writes, p.expected = []readgate.Write{w}, []history.Write{{Shard: w.Shard, After: history.Sum(w.Content)}}
+	if op := a.commit(p); op.Status == http.StatusOK || op.Status == http.StatusConflict {
+		a.failf("a key was used for two requests:\n%v\n%v", outcome, op)
+	}
+}

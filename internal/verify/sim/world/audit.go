@@ -1,0 +1,91 @@
+package world
+
+import (
+	"context"
+	"net/http"
+	"reflect"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/verify/history"
+)
+
+// audit reads everything back through every node of a healed cluster. All of it
+// goes into the history, where the checker finds what was lost or differs.
+func (w *world) audit() {
+	for _, h := range w.hosts {
+		c := &client{world: w, session: w.unique("auditor"), via: h}
+		for i := range w.shards {
+			w.insist(func() history.Op {
+				op, _ := c.read(history.Get, shardName(i))
+				return op
+			})
+		}
+		w.await("a listing", func() bool { return c.list("", 100) })
+		shard := w.unique("audit/")
+		p := plan{session: w.unique("auditor"), key: "key", writes: []readgate.Write{{Shard: shard, Content: text(nil, 2000)}}}
+		p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
+		if op := w.insist(func() history.Op { return c.commit(p) }); op.Status != http.StatusOK {
+			w.failf("a commit that conflicts with nothing was not accepted: %v", op)
+		}
+	}
+	for _, p := range some(30, w.keyed) {
+		w.insist(func() history.Op { return client{world: w}.commit(p) })
+		w.compareReplicas(p.session)
+	}
+}
+
+// insist sends a request until it is answered. A healed cluster may still be shedding load.
+func (w *world) insist(send func() history.Op) (op history.Op) {
+	w.await("an answer", func() bool {
+		op = send()
+		return !op.Unknown()
+	})
+	return op
+}
+
+// compareReplicas checks that every node says the same of an idle session. A node
+// answers from its own replica if it has one.
+func (w *world) compareReplicas(session string) {
+	ask := func(h *host) (state gateway.SessionState) {
+		w.await("a session's state", func() bool {
+			var err error
+			return h.call(serverDeadline, func(ctx context.Context, n *node.Node) { state, err = n.Gateway().Session(ctx, session) }) && err == nil
+		})
+		return state
+	}
+	first := ask(w.hosts[0])
+	for _, h := range w.hosts[1:] {
+		// It may be pruned at any time, so a difference counts only if the first still stands.
+		if other := ask(h); !reflect.DeepEqual(first, other) && reflect.DeepEqual(first, ask(w.hosts[0])) {
+			w.failf("replicas differ on %s:\n%v has %+v\n%v has %+v", session, w.hosts[0], first, h, other)
+		}
+	}
+}
+
+// auditDisks waits until all garbage should have gone, and checks that it has.
+func (w *world) auditDisks() {
+	time.Sleep(2*event.Lifetime + 15*time.Second)
+	var liveBytes int64
+	latest := map[string]int{}
+	for _, op := range w.ops {
+		for _, write := range op.Writes {
+			latest[write.Shard] = max(latest[write.Shard], write.After.Bytes, 1)
+		}
+	}
+	for _, size := range latest {
+		liveBytes += int64(size) + 2<<10
+	}
+	for _, h := range w.hosts {
+		const idleLogBytes = 8 << 10
+		u := h.status().Usage
+		blobBytes := 2*(liveBytes+u.HistoryBytes) + 6*w.config.SegmentBytes
+		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > w.config.HistoryBytes || u.BlobBytes > blobBytes {
+			w.failf("%v has not come back within its budgets, or %d bytes of blobs: %+v", h, blobBytes, u)
+		}
+	}
+	w.reach("disks audited")
+}

@@ -1,0 +1,246 @@
+// Package world is one run of the simulation: production nodes on simulated hosts,
+// agents that use them, and faults. Command sim builds and runs it.
+//
+// One goroutine runs at a time, and only until it blocks, so the world's own state
+// needs no locks. Everything random follows from the seed.
+package world
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node"
+	"readgate/internal/verify/check"
+	"readgate/internal/verify/history"
+)
+
+// recoveryLimit is how long a cluster may take over anything, once faults have stopped.
+const recoveryLimit = 3 * time.Minute
+
+type world struct {
+	scenario
+	net    *memnet.Net
+	hosts  []*host // replaced, never changed, when one leaves
+	nextID cluster.NodeID
+	// missing counts the hosts that are gone for good and not yet made up for.
+	missing int
+	leaving bool // a removal is under way
+	twinned bool // two hosts have one number, or have had until lately
+
+	stopping   bool // the agents are to finish
+	background sync.WaitGroup
+	keyed      []plan // to send again, much later
+	names      int
+
+	clock    history.Clock
+	ops      []history.Op
+	contents contents
+	// announced has, for each announced fetch, a time by which the log knew of any failure.
+	announced map[fetch]int64
+	began     time.Time
+	trace     bool
+	logger    *slog.Logger
+	logged    chan struct{} // is told of each line that a node logs
+	swapped   chan struct{} // and of each change of voters
+	reached   map[string]int
+}
+
+// run plays out a seed inside a synctest bubble, and ends the program with its verdict.
+func run(seed uint64, trace bool) {
+	seedRuntime(seed)
+	w := &world{
+		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
+		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{},
+	}
+	w.logger = w.newLogger()
+	w.logf("seed %d: %v", seed, &w.scenario)
+	go collectGarbage()
+	w.found()
+
+	if w.faults != nil {
+		stallAtLocks(w.stallChance, 50*time.Millisecond)
+		w.background.Go(w.runChancer)
+	}
+	for range w.agents {
+		w.background.Go(w.runAgent)
+	}
+	w.torment()
+	w.heal()
+	if w.endsInDisaster {
+		w.disaster()
+	}
+	w.stopping = true
+	w.background.Wait()
+	stallAtLocks(0, 0)
+
+	if !w.endsInDisaster {
+		w.audit()
+		if w.lingers {
+			w.auditDisks()
+		}
+		// Again with nothing in memory.
+		w.outage(w.hosts, (*host).powerOff)
+		w.heal()
+		w.audit()
+	}
+	w.finish("")
+}
+
+func (w *world) found() {
+	w.net.SetConditions(w.network)
+	var founders []cluster.Node
+	for range w.nodes {
+		h := w.addHost()
+		founders = append(founders, cluster.Node{ID: h.id, Address: h.name, Seat: cluster.NewSeat(h.id, 0)})
+	}
+	genesis := placement.Genesis(founders, w.partitions, w.settings)
+	for _, h := range w.hosts {
+		must(0, node.Format(h.disk.files, dataDir, w.config.ClusterID, h.id, genesis))
+		h.start()
+	}
+	w.heal()
+	go func() {
+		for ; ; time.Sleep(50 * time.Millisecond) {
+			for _, h := range w.hosts {
+				if h.lost {
+					h.ready()
+				}
+			}
+		}
+	}()
+}
+
+// heal waits until the cluster is whole. No fault may be running.
+func (w *world) heal() {
+	w.await("every node to be ready", func() bool {
+		return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.disk.failNextSync }) && w.missing == 0 && !w.leaving && w.allReady()
+	})
+	w.logf("all are ready")
+}
+
+func (w *world) allReady() bool {
+	return !slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.ready() })
+}
+
+// await fails the run unless something comes about.
+func (w *world) await(what string, done func() bool) {
+	for start := time.Now(); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(start) < recoveryLimit {
+			continue
+		}
+		for _, h := range w.hosts {
+			w.logf("%v: ready %v, %+v", h, h.ready(), h.status())
+		}
+		w.failf("waited in vain for %s", what)
+	}
+}
+
+func (w *world) unique(kind string) string {
+	w.names++
+	return fmt.Sprint(kind, w.names)
+}
+
+func (w *world) record(op history.Op, via *host) {
+	w.ops = append(w.ops, op)
+	if op.Code != "" {
+		w.reach("answer: " + op.Code)
+	}
+	w.tracef("%v: %v", via, op)
+}
+
+func (w *world) reach(name string) { w.reached[name]++ }
+
+func (w *world) failf(format string, args ...any) { w.finish(fmt.Sprintf(format, args...)) }
+
+// finish checks the history, and ends the program: killed processes leave
+// goroutines behind, which the bubble would wait for.
+func (w *world) finish(failure string) {
+	enter(nil)
+	if failure != "" {
+		print("FAILED: ", failure, "\n")
+		os.Exit(1)
+	}
+	w.reached["writes predicted afterwards"] = w.contents.predict(w.ops)
+	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
+	if w.logf("%v", report); !report.OK() {
+		w.failf("%s", report.Violations[0].Kind)
+	}
+	w.checkUndelivered()
+	w.reached["requests"], w.reached["commits accepted"] = report.Ops, report.Accepted
+	w.reached["simulated seconds"] = int(time.Since(w.began).Seconds())
+	for _, name := range slices.Sorted(maps.Keys(w.reached)) {
+		print("reached: ", name, " ×", w.reached[name], "\n")
+	}
+	os.Exit(0)
+}
+
+// logf writes with the built-in print, which unlike a system call does not let
+// another goroutine run.
+func (w *world) logf(format string, args ...any) {
+	print(fmt.Sprintf("%10.6f ", time.Since(w.began).Seconds()), strings.TrimSpace(fmt.Sprintf(format, args...)), "\n")
+}
+
+// tracef formats its line whether or not it is wanted, so that tracing changes nothing.
+func (w *world) tracef(format string, args ...any) {
+	if line := fmt.Sprintf(format, args...); w.trace {
+		w.logf("%s", line)
+	}
+}
+
+// Write takes a line of a node's log.
+func (w *world) Write(line []byte) (int, error) {
+	if bytes.HasPrefix(line, []byte("level=DEBUG")) {
+		w.tracef("%s", line)
+		return len(line), nil
+	}
+	w.logf("%s", line)
+	if tell(w.logged); bytes.Contains(line, []byte("voters have changed")) {
+		tell(w.swapped)
+	}
+	return len(line), nil
+}
+
+// tell wakes one goroutine that is waiting on c, if there is any.
+func tell(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (w *world) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
+// collectGarbage runs the collector at set times while all else is at rest, so that
+// it cannot change the order in which goroutines run.
+func collectGarbage() {
+	for {
+		time.Sleep(8 * time.Second)
+		synctest.Wait()
+		runtime.GC()
+	}
+}
+
+func stacks() []byte {
+	buf := make([]byte, 8<<20)
+	return buf[:runtime.Stack(buf, true)]
+}

@@ -1,0 +1,290 @@
+package swarm
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// An agent stands in for a language model with an HTTP tool. It knows nothing
+// of Readgate but what the answers tell it.
+type agent struct {
+	client
+	group  *group
+	ledger *ledger
+	rng    *rand.Rand
+	seed   uint64
+	pace   pacer
+
+	name, session         string
+	sessions, tasks, keys int // how many it has used
+	accepts               int // while measured
+
+	// The current task. Its first len(drafts) shards are the ones to write.
+	shards []shard
+	names  []string
+	named  []string // other shards that the last rejection named
+	drafts []draft
+	writes []history.Write
+}
+
+// An ending says how an attempt left its task.
+type ending uint8
+
+const (
+	finished  ending = iota
+	rejected         // try again
+	abandoned        // the agent no longer knows what its session has read
+)
+
+func newAgent(s *Swarm, g *group, number int) *agent {
+	seed := s.Workload.Seed ^ xxh3.HashString(g.name+"."+strconv.Itoa(number))
+	a := &agent{
+		client: client{Swarm: s, habits: g.Group, home: number % len(s.nodes)},
+		group:  g, ledger: g.ledgers[number/s.Parts%len(g.ledgers)],
+		rng: rand.New(rand.NewPCG(seed, 1)), seed: seed,
+		name: g.name + "." + strconv.Itoa(number) + "." + s.id,
+	}
+	a.onFailure = func(kind string) { a.ledger.note(a.elapsed(), func(t *Tally) { t.fail(kind) }) }
+	a.pace = newPacer(s, g.Group, a.rng)
+	return a
+}
+
+// run takes on one task after another until the run ends.
+func (a *agent) run() {
+	defer a.close()
+	a.newSession()
+	for a.pace.awaitAttempt() {
+		a.chooseTask()
+		began := a.elapsed()
+		end := a.attempt()
+		for end == rejected && a.pace.awaitAttempt() {
+			end = a.attempt()
+		}
+		if len(a.drafts) > 0 { // an unfinished task counts too, or starving would look fast
+			now := a.elapsed()
+			a.ledger.note(now, func(t *Tally) { t.TaskWaits.add(now - began) })
+		}
+		if end == finished && a.habits.Reset && !a.reset() {
+			end = abandoned
+		}
+		if end != finished || a.namesEachTask() {
+			a.newSession()
+		}
+		a.pace.rest()
+	}
+}
+
+func (a *agent) attempt() ending {
+	switch {
+	case !a.readAll():
+		return abandoned
+	case len(a.drafts) == 0:
+		return finished
+	case a.chance(a.habits.WalkAways), !a.pace.awaitCommit():
+		return abandoned
+	}
+	end := a.commit()
+	for end == rejected && a.chance(a.habits.BlindRetries) && !a.over() {
+		end = a.commit()
+	}
+	return end
+}
+
+func (a *agent) chooseTask() {
+	g, rng, now := a.group, a.rng, a.elapsed()
+	if a.tasks++; g.WorkingSet > 0 {
+		rng = rand.New(rand.NewPCG(a.seed, uint64(2+a.tasks%g.WorkingSet)))
+	}
+	a.shards, a.names, a.named = a.shards[:0], a.names[:0], a.named[:0]
+	add := func(s shard) bool {
+		if slices.Contains(a.shards, s) {
+			return false
+		}
+		a.shards, a.names = append(a.shards, s), append(a.names, s.name())
+		return true
+	}
+	draw := func(count int, f *folder, skew float64) {
+		const maxDraws = 16 // a small folder may have no other shard to give
+		for range count {
+			for range maxDraws {
+				if add(f.pick(rng, skew, now)) {
+					break
+				}
+			}
+		}
+	}
+	draw(g.Writes, g.writeTo, g.WriteSkew)
+	a.drafts = slices.Grow(a.drafts[:0], len(a.shards))[:len(a.shards)]
+	if f := g.alwaysRead; f != nil {
+		for number := range f.Shards {
+			add(shard{f, number})
+		}
+	}
+	draw(int(g.Reads+rng.Float64())-max(len(a.shards), g.Writes), g.readFrom, g.ReadSkew)
+}
+
+// readAll fetches the task's shards, and drafts a change to each that it will write.
+func (a *agent) readAll() bool {
+	for _, name := range a.named {
+		if !a.read(name, nil) {
+			return false
+		}
+	}
+	for i, name := range a.names {
+		var onContent func([]byte)
+		if i < len(a.drafts) {
+			a.drafts[i].existed = false
+			onContent = func(base []byte) { a.revise(&a.drafts[i], a.shards[i], base) }
+		}
+		if !a.read(name, onContent) {
+			return false
+		}
+		if i < len(a.drafts) && !a.drafts[i].existed {
+			a.drafts[i].rewrite(a.corpus, a.rng, a.shards[i].bytes())
+		}
+	}
+	return true
+}
+
+func (a *agent) read(name string, onContent func([]byte)) bool {
+	if a.over() {
+		return false
+	}
+	r := getRequest(a.session, name)
+	r.onContent, r.hangUp = onContent, a.chance(a.habits.HangUps)
+	due := a.elapsed() - a.pace.late
+	a.send(&r)
+	now := a.elapsed()
+	a.ledger.note(now, func(t *Tally) { t.read(&r.op, now-due) })
+	return answered(&r.op)
+}
+
+func (a *agent) revise(d *draft, s shard, base []byte) {
+	d.existed = true
+	switch kind := a.habits.Write; {
+	case kind == writeDelete:
+	case kind == writeAppend:
+		d.extend(a.corpus, a.rng, base)
+	case a.chance(a.habits.Rewrites):
+		d.rewrite(a.corpus, a.rng, s.bytes())
+	default:
+		d.edit(a.corpus, a.rng, base, s.bytes())
+		d.whole = kind == writeEdits && !occursOnce(d.old, base)
+	}
+}
+
+func (a *agent) commit() ending {
+	r := a.commitRequest()
+	var twin sync.WaitGroup
+	if r.op.Key != "" && a.chance(a.habits.Duplicates) {
+		other, duplicate := client{Swarm: a.Swarm, habits: a.habits, home: a.home + 1, onFailure: a.onFailure}, r
+		twin.Go(func() {
+			defer other.close()
+			other.send(&duplicate)
+		})
+	}
+	r.hangUp = a.chance(a.habits.HangUps)
+	due := a.elapsed() - a.pace.late
+	a.send(&r)
+	now := a.elapsed()
+	a.ledger.note(now, func(t *Tally) { t.commit(&r.op, now, now-due) })
+	twin.Wait()
+
+	switch r.op.Status {
+	case http.StatusOK:
+		if a.measuring(now) {
+			a.accepts++
+		}
+		return finished
+	case http.StatusConflict:
+		a.named = a.named[:0]
+		for _, stale := range r.op.Stale {
+			if !slices.Contains(a.names, stale.Shard) && plainShard.MatchString(stale.Shard) {
+				a.named = append(a.named, stale.Shard)
+			}
+		}
+		return rejected
+	}
+	return abandoned
+}
+
+// commitRequest turns the drafts into a commit, with a new key or with none.
+func (a *agent) commitRequest() request {
+	var key string
+	if !a.chance(a.habits.NoKeys) {
+		key = a.newKey()
+	}
+	kind := a.habits.Write
+	a.writes = a.writes[:0]
+	for i, d := range a.drafts {
+		a.shards[i].markWritten()
+		w := history.Write{Shard: a.names[i], Delete: kind == writeDelete && d.existed}
+		// Without a key, a retried append may be applied twice.
+		if a.history != nil && !w.Delete && (key != "" || kind != writeAppend) {
+			w.After = history.Sum(d.text)
+		}
+		a.writes = append(a.writes, w)
+	}
+	r := postRequest(a.session, key, a.writes, a.drafts[0].text)
+	if kind != writePost || len(a.drafts) > 1 {
+		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", a.commitJSON()
+	}
+	return r
+}
+
+func (a *agent) commitJSON() []byte {
+	type object = map[string]any
+	writes := make([]object, len(a.drafts))
+	for i, d := range a.drafts {
+		w := object{"shard": a.names[i]}
+		switch kind := a.habits.Write; {
+		case a.writes[i].Delete:
+			w["delete"] = true
+		case kind == writeAppend && !d.whole:
+			w["append"] = string(d.text[d.from:d.to])
+		case kind == writeEdits && !d.whole:
+			w["edits"] = []object{{"old": string(d.old), "new": string(d.text[d.from:d.to])}}
+		default:
+			w["content"] = string(d.text)
+		}
+		writes[i] = w
+	}
+	body, _ := json.Marshal(object{"writes": writes}) // strings and booleans always encode
+	return body
+}
+
+func (a *agent) reset() bool {
+	r := resetRequest(a.session, a.newKey())
+	a.send(&r)
+	return answered(&r.op)
+}
+
+// namesEachTask reports whether a finished task ends the session. Left to
+// itself, an agent keeps its name only while accepts or resets retire its reads.
+func (a *agent) namesEachTask() bool {
+	if g := a.habits; g.Session == sessionAuto {
+		return !g.Reset && (a.scope != readgate.ScopeCommit || g.Writes == 0)
+	}
+	return a.habits.Session == sessionTask
+}
+
+func (a *agent) newSession() {
+	a.sessions++
+	a.session = a.name + "." + strconv.Itoa(a.sessions)
+}
+
+func (a *agent) newKey() string {
+	a.keys++
+	return strconv.Itoa(a.keys)
+}
+
+func (a *agent) chance(p float64) bool { return p > 0 && a.rng.Float64() < p }

@@ -1,0 +1,300 @@
+package swarm
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A request is what an agent sends. Each try of it fills in op's answer anew.
+type request struct {
+	op          history.Op
+	method      string
+	path, shard string // the URL's path is the two together
+	contentType string
+	body        []byte
+	hangUp      bool                 // close the connection in place of reading the first answer
+	onContent   func(content []byte) // sees the body of a GET's 200, and must not keep it
+}
+
+// A client sends one request at a time, and records every try.
+//
+// It writes requests itself and keeps its own connection. A general client's
+// pools, URL parsing and header maps would cost as much as the server under test.
+type client struct {
+	*Swarm
+	habits *Group
+	home   int // the node that it uses while that is up
+	// onFailure is told of each try that decided nothing.
+	onFailure func(kind string)
+
+	conn       *connection
+	head       []byte
+	parts      [2][]byte
+	unsent     net.Buffers
+	retryAfter time.Duration // as the last answer asked
+	lastErr    error
+}
+
+// The problem codes that agents act on.
+const (
+	codeStaleRead    = "stale_read"
+	codeUnreadTarget = "unread_target"
+)
+
+var errHungUp = errors.New("hung up")
+
+const (
+	backoffStep = 20 * time.Millisecond
+	maxBackoff  = 500 * time.Millisecond
+)
+
+// send tries r until it has a final answer or the agent's patience ends. After
+// a lost connection, a 429 or a 503, it sends the same request to the next node.
+func (c *client) send(r *request) {
+	at := c.home
+	if c.habits.RandomNode {
+		at = rand.IntN(len(c.nodes))
+	}
+	began := c.clock.Nanos()
+	for tries := 0; ; tries++ {
+		at = c.firstUp(at)
+		c.try(c.nodes[at], r)
+		if !r.op.Unknown() && r.op.Status != http.StatusTooManyRequests ||
+			time.Duration(r.op.EndNanos-began) >= c.habits.GiveUp || c.interrupted.Load() {
+			return
+		}
+		at++
+		pause := min(time.Duration(tries)*backoffStep, maxBackoff)
+		if c.habits.ObeyRetryAfter {
+			pause = max(pause, c.retryAfter)
+		}
+		time.Sleep(pause)
+	}
+}
+
+// firstUp returns the first node from i on that is up, or i if none is.
+func (c *client) firstUp(i int) int {
+	for step := range c.nodes {
+		if at := (i + step) % len(c.nodes); !c.nodes[at].down.Load() {
+			return at
+		}
+	}
+	return i % len(c.nodes)
+}
+
+func (c *client) try(n *node, r *request) {
+	op := &r.op
+	*op = history.Op{Kind: op.Kind, Session: op.Session, Shard: op.Shard, Key: op.Key, Writes: op.Writes}
+	c.retryAfter = 0
+	if c.lastErr = c.connect(n); c.lastErr != nil {
+		n.down.Store(true)
+		op.EndNanos = c.clock.Nanos()
+		c.onFailure("unreachable") // nothing left, so there is nothing to record
+		return
+	}
+	op.StartNanos = c.clock.Nanos()
+	reusable, err := c.exchange(r)
+	op.EndNanos, c.lastErr = c.clock.Nanos(), err
+	c.release(reusable)
+	if c.history != nil {
+		c.history.record(op)
+	}
+	switch {
+	case errors.Is(err, errHungUp):
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):
+		n.down.Store(true)
+		c.onFailure("timeout")
+	case err != nil:
+		c.onFailure("lost")
+	case !answered(op):
+		c.onFailure(cmp.Or(op.Code, strconv.Itoa(op.Status)))
+	}
+}
+
+// answered reports whether op got one of the answers that a healthy cluster gives.
+func answered(op *history.Op) bool {
+	return op.Status == http.StatusOK || op.Status == http.StatusNoContent ||
+		op.Kind == history.Get && op.Status == http.StatusNotFound ||
+		op.Kind == history.Commit && op.Status == http.StatusConflict
+}
+
+func (c *client) connect(n *node) (err error) {
+	if c.conn != nil && c.conn.node == n && !c.conn.closedByServer() {
+		return nil
+	}
+	c.close()
+	if c.habits.RandomNode && !c.habits.NewConnections {
+		select {
+		case c.conn = <-n.spare:
+			return c.connect(n)
+		default:
+		}
+	}
+	c.conn, err = n.dial()
+	return err
+}
+
+// release keeps the connection for the next request. Agents that roam share
+// theirs, because one from every agent to every node would be too many.
+func (c *client) release(reusable bool) {
+	switch {
+	case !reusable:
+		c.close()
+	case c.habits.RandomNode:
+		select {
+		case c.conn.node.spare <- c.conn:
+			c.conn = nil
+		default:
+		}
+	}
+}
+
+func (c *client) close() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// exchange sends r on the open connection and fills in its answer.
+func (c *client) exchange(r *request) (reusable bool, err error) {
+	c.conn.used = time.Now()
+	if err := c.conn.SetDeadline(c.conn.used.Add(c.habits.Timeout)); err != nil {
+		return false, err
+	}
+	if err := c.write(r); err != nil {
+		return false, err
+	}
+	if r.hangUp {
+		r.hangUp = false
+		time.Sleep(rand.N(2 * time.Millisecond)) // to catch the server at different steps
+		return false, errHungUp
+	}
+	// Take a buffer only once the answer is here, so that a few warm ones serve all agents.
+	if _, err := c.conn.in.Peek(1); err != nil {
+		return false, err
+	}
+	answer := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseResponse(answer)
+	if err := answer.ReadLimitBody(c.conn.in, readgate.MaxCommitBytes); err != nil {
+		return false, err
+	}
+	c.interpret(r, answer)
+	return !answer.ConnectionClose() && !c.habits.NewConnections, nil
+}
+
+func (c *client) write(r *request) error {
+	u := c.conn.node.url
+	h := appendAll(c.head[:0], r.method, " ", u.EscapedPath(), r.path, r.shard, " HTTP/1.1\r\nHost: ", u.Host,
+		"\r\nAgent-Session: ", r.op.Session)
+	if c.Token != "" {
+		h = appendAll(h, "\r\nAuthorization: Bearer ", c.Token)
+	}
+	if r.op.Key != "" {
+		h = appendAll(h, "\r\nIdempotency-Key: ", r.op.Key)
+	}
+	if c.habits.NewConnections {
+		h = append(h, "\r\nConnection: close"...)
+	}
+	if r.contentType != "" {
+		h = appendAll(h, "\r\nContent-Type: ", r.contentType, "\r\nContent-Length: ")
+		h = strconv.AppendInt(h, int64(len(r.body)), 10)
+	}
+	c.head = append(h, "\r\n\r\n"...)
+	if len(r.body) == 0 {
+		_, err := c.conn.Write(c.head)
+		return err
+	}
+	c.parts = [2][]byte{c.head, r.body}
+	c.unsent = c.parts[:]
+	_, err := c.unsent.WriteTo(c.conn.Conn)
+	return err
+}
+
+func appendAll(dst []byte, parts ...string) []byte {
+	for _, part := range parts {
+		dst = append(dst, part...)
+	}
+	return dst
+}
+
+// interpret copies an answer into r.op. What is missing or malformed stays
+// zero, for the checker to object to.
+func (c *client) interpret(r *request, answer *fasthttp.Response) {
+	op := &r.op
+	number := func(header string) int {
+		n, _ := fasthttp.ParseUint(answer.Header.Peek(header))
+		return max(n, 0)
+	}
+	op.Status = answer.StatusCode()
+	if op.Kind == history.Get {
+		op.Version = readgate.Position(number("Shard-Version"))
+		if op.Status == http.StatusOK {
+			if c.history != nil {
+				op.Content = history.Sum(answer.Body())
+			}
+			if r.onContent != nil {
+				r.onContent(answer.Body())
+			}
+			return
+		}
+	}
+	var body struct {
+		Position readgate.Position
+		Code     string
+		Stale    []history.Stale
+		Shards   []string
+	}
+	_ = json.Unmarshal(answer.Body(), &body)
+	op.Position, op.Code, op.Stale, op.Shards = body.Position, body.Code, body.Stale, body.Shards
+	op.Replayed = string(answer.Header.Peek("Idempotent-Replayed")) == "true"
+	if op.Status >= http.StatusBadRequest {
+		c.retryAfter = time.Duration(number("Retry-After")) * time.Second
+	}
+}
+
+// failure explains why r did not get the answer that its sender needed.
+func (c *client) failure(r *request) error {
+	if c.lastErr != nil {
+		return c.lastErr
+	}
+	return errors.New(r.method + " " + r.path + r.shard + " got " + strconv.Itoa(r.op.Status) + " " + r.op.Code)
+}
+
+const (
+	shardsPath = "/v1/shards/"
+	markdown   = "text/markdown"
+)
+
+func getRequest(session, shard string) request {
+	return request{
+		op:     history.Op{Kind: history.Get, Session: session, Shard: shard},
+		method: http.MethodGet, path: shardsPath, shard: shard,
+	}
+}
+
+func postRequest(session, key string, w []history.Write, text []byte) request {
+	return request{
+		op:     history.Op{Kind: history.Commit, Session: session, Key: key, Writes: w},
+		method: http.MethodPost, path: shardsPath, shard: w[0].Shard, contentType: markdown, body: text,
+	}
+}
+
+func resetRequest(session, key string) request {
+	return request{
+		op:     history.Op{Kind: history.Reset, Session: session, Key: key},
+		method: http.MethodDelete, path: "/v1/session",
+	}
+}

@@ -1,0 +1,112 @@
+package swarm
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/wait"
+	"readgate/internal/net/socket"
+)
+
+const (
+	// headerBytes holds an answer's header. It is small so that the body is
+	// read past it, straight into a pooled buffer.
+	headerBytes      = 2048
+	spareConnections = 4096 // per node, for agents that keep none of their own
+	dialTimeout      = 2 * time.Second
+	probeInterval    = 250 * time.Millisecond
+	// trustedIdle is how long a connection is taken to be open without a look.
+	trustedIdle = 500 * time.Millisecond
+)
+
+// A node is one server that agents may use.
+type node struct {
+	url   *url.URL
+	tls   *tls.Config // nil for plain HTTP
+	spare chan *connection
+	// down steers requests away, as a load balancer would, from the moment the
+	// node is out of reach until it says that it is ready.
+	down atomic.Bool
+}
+
+type connection struct {
+	net.Conn
+	in     *bufio.Reader
+	node   *node
+	hungUp func() bool
+	used   time.Time // when its last request began
+}
+
+// closedByServer looks for the end of a connection that has lain idle, as HTTP
+// libraries do before they use one again.
+func (c *connection) closedByServer() bool {
+	return time.Since(c.used) >= trustedIdle && c.hungUp()
+}
+
+func newNode(rawURL string, config *tls.Config) (*node, error) {
+	u, err := url.Parse(strings.TrimSuffix(rawURL, "/"))
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an http:// or https:// URL", rawURL)
+	}
+	n := &node{url: u, spare: make(chan *connection, spareConnections)}
+	if u.Scheme == "https" {
+		n.tls = cmp.Or(config, &tls.Config{})
+	}
+	return n, nil
+}
+
+func (n *node) dial() (*connection, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	address := net.JoinHostPort(n.url.Hostname(), cmp.Or(n.url.Port(), n.url.Scheme))
+	var conn net.Conn
+	var err error
+	if n.tls != nil {
+		conn, err = tls.DialWithDialer(dialer, "tcp", address, n.tls)
+	} else {
+		conn, err = dialer.Dial("tcp", address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: conn, in: bufio.NewReaderSize(conn, headerBytes), node: n, used: time.Now()}
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	c.hungUp = socket.HangUpProbe(conn)
+	return c, nil
+}
+
+func (n *node) closeSpares() {
+	for {
+		select {
+		case c := <-n.spare:
+			c.Close()
+		default:
+			return
+		}
+	}
+}
+
+// watch clears down whenever the node is ready again, until ctx ends.
+func (n *node) watch(ctx context.Context) {
+	prober := &http.Client{Timeout: dialTimeout, Transport: &http.Transport{TLSClientConfig: n.tls.Clone(), DisableKeepAlives: true}}
+	for wait.For(ctx, probeInterval) {
+		if !n.down.Load() {
+			continue
+		}
+		n.closeSpares()
+		if answer, err := prober.Get(n.url.JoinPath("readyz").String()); err == nil {
+			answer.Body.Close()
+			n.down.Store(answer.StatusCode != http.StatusOK)
+		}
+	}
+}
