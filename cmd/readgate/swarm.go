@@ -61,10 +61,10 @@ func swarmCommand() *cobra.Command {
 	}
 	setting("duration", `"`, "`time` to measure for (default 60s, or the workload's)")
 	setting("warmup", `"`, "`time` to run before measuring (default 10s, or the workload's)")
-	setting("load", "", "run the paced agents `factor` times as fast")
+	setting("load", "", "run the agents `factor` times as fast, by dividing their think time")
 	setting("seed", "", "`number` that decides the text and the agents' choices")
 	setting("prefix", `"`, "`folder/` that holds the swarm's shards (default swarm/)")
-	f.Float64Var(&o.scale, "scale", 1, "multiply the paced agents, their rate and their shards by `factor`")
+	f.Float64Var(&o.scale, "scale", 1, "multiply the agents, their rate and their shards by `factor`")
 	f.IntVar(&o.agents, "agents", 0, "agents in the largest group")
 	f.IntVar(&o.shards, "shards", 0, "shards in the largest folder")
 	f.Func("set", "override any `key=value` of the workload, such as group.agents.reads=20; may be repeated", func(s string) error {

@@ -177,7 +177,7 @@ func (a *agent) revise(d *draft, s shard, base []byte) {
 	case a.chance(a.habits.Rewrites):
 		d.rewrite(a.corpus, a.rng, s.bytes())
 	default:
-		d.edit(a.corpus, a.rng, base, s.bytes())
+		d.edit(a.corpus, a.rng, base, s.bytes(), a.habits)
 		d.whole = kind == writeEdits && !occursOnce(d.old, base)
 	}
 }

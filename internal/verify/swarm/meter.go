@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -25,6 +26,8 @@ type Member struct {
 	Dir     string   `json:"dir"`
 	Command []string `json:"command"`
 }
+
+func (m Member) plain() bool { return !strings.HasPrefix(m.URL, "https://") }
 
 // ReadCluster reads a cluster.json.
 func ReadCluster(path string) (c Cluster, err error) {

@@ -17,18 +17,24 @@ const maxThinkShare = 0.75
 // that should report it.
 type pacer struct {
 	swarm  *Swarm
-	habits *Group
 	rng    *rand.Rand
 	period time.Duration // mean time between attempts, or 0 if unpaced
 	share  float64       // of a period that passes before the commit
+
+	// An unpaced agent's mean pauses, before a commit and between tasks.
+	thinking, resting time.Duration
 
 	attemptDue, commitDue time.Duration // since the start of the run
 	late                  time.Duration // how far behind its timetable the agent is
 }
 
 func newPacer(s *Swarm, g *Group, rng *rand.Rand) pacer {
-	p := pacer{swarm: s, habits: g, rng: rng}
-	spread := min(g.Think+g.Rest, max(s.Workload.Warmup, time.Second))
+	p := pacer{swarm: s, rng: rng, thinking: g.Think, resting: g.Rest}
+	if g.scales() {
+		p.thinking = time.Duration(float64(g.Think) / s.Workload.Load)
+		p.resting = time.Duration(float64(g.Rest) / s.Workload.Load)
+	}
+	spread := min(p.thinking+p.resting, max(s.Workload.Warmup, time.Second))
 	if g.Rate > 0 {
 		periodSeconds := float64(g.Agents) / g.Rate
 		p.share = min(g.Think.Seconds()/periodSeconds, maxThinkShare)
@@ -52,7 +58,7 @@ func (p *pacer) awaitAttempt() bool {
 // awaitCommit thinks, and reports whether the run is still on.
 func (p *pacer) awaitCommit() bool {
 	if p.period == 0 {
-		p.commitDue = p.swarm.elapsed() + p.around(p.habits.Think)
+		p.commitDue = p.swarm.elapsed() + p.around(p.thinking)
 	}
 	return p.await(p.commitDue)
 }
@@ -60,7 +66,7 @@ func (p *pacer) awaitCommit() bool {
 // rest puts off an unpaced agent's next task.
 func (p *pacer) rest() {
 	if p.period == 0 {
-		p.attemptDue = p.swarm.elapsed() + p.around(p.habits.Rest)
+		p.attemptDue = p.swarm.elapsed() + p.around(p.resting)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,10 @@ type Config struct {
 	// Progress, if set, is given a line of text about once a second.
 	Progress func(line string)
 }
+
+// MeasuringLine is the line of progress that marks the end of the warm-up. A
+// program that runs the swarm can time its own measurements by it.
+const MeasuringLine = "measuring"
 
 // A Swarm is one process's part of a run. Its methods are the run's steps: call
 // them one at a time, and each at most once.
@@ -83,6 +88,8 @@ func Open(ctx context.Context, c Config) (*Swarm, error) {
 		return nil, fmt.Errorf("part %d is not one of 0 to %d", c.Part, c.Parts-1)
 	case strings.ContainsAny(c.Token, "\r\n"):
 		return nil, errors.New("the token has a line break in it")
+	case c.Workload.Secure && (c.Token == "" || slices.ContainsFunc(c.Cluster.Nodes, Member.plain)):
+		return nil, fmt.Errorf("workload %s needs https:// URLs and a token", c.Workload.Name)
 	}
 	if err := c.Workload.validate(); err != nil {
 		return nil, err
@@ -224,6 +231,9 @@ func (s *Swarm) observe(groups map[*group][]*agent) *Report {
 			}
 			s.Progress(progressLine(r.Seconds, int(w.Duration/time.Second), &t))
 			s.finished.Store(s.finishing.Load())
+		}
+		if r.Seconds == 0 {
+			s.Progress(MeasuringLine)
 		}
 	}
 	return r

@@ -90,11 +90,12 @@ func (d *draft) rewrite(c corpus, rng *rand.Rand, sizeBytes int) {
 	d.text, d.whole = c.appendText(d.text[:0], rng, sizeBytes), true
 }
 
-// edit swaps a sentence or two of base for new ones of another length, chosen
+// edit swaps a passage of base for a new one of another length, chosen
 // so that the document stays near sizeBytes however often it is edited.
-func (d *draft) edit(c corpus, rng *rand.Rand, base []byte, sizeBytes int) {
-	cut := min(len(base), 40+rng.IntN(320))
-	added := min(max(cut+sizeBytes-len(base)+rng.IntN(121)-60, 20), 600)
+func (d *draft) edit(c corpus, rng *rand.Rand, base []byte, sizeBytes int, g *Group) {
+	const maxGrowthBytes = 240
+	cut := min(len(base), g.MinEditBytes+rng.IntN(g.MaxEditBytes-g.MinEditBytes))
+	added := min(max(cut+sizeBytes-len(base)+rng.IntN(121)-60, 20), g.MaxEditBytes+maxGrowthBytes)
 	d.splice(c, rng, base, rng.IntN(len(base)-cut+1), cut, added)
 }
 

@@ -28,8 +28,10 @@ type Workload struct {
 	Duration time.Duration `toml:"duration"` // measured, after the warm-up
 	Warmup   time.Duration `toml:"warmup"`
 	Seed     uint64        `toml:"seed"`
-	// Load runs the paced groups this many times as fast. Their thinking
-	// shrinks in step, so the share of conflicts stays the same.
+	// Secure makes the swarm refuse to run without TLS and a token.
+	Secure bool `toml:"secure"`
+	// Load runs the groups that scale this many times as fast, by dividing their
+	// thinking and resting. A paced group's rate grows in step.
 	Load    float64            `toml:"load"`
 	Prefix  string             `toml:"prefix"` // of every shard's name
 	Folders map[string]*Folder `toml:"-"`
@@ -56,6 +58,9 @@ type Group struct {
 	Rate  float64       `toml:"rate"`
 	Think time.Duration `toml:"think"` // mean time before a commit
 	Rest  time.Duration `toml:"rest"`  // mean time between the tasks of an unpaced agent
+	// Scales subjects an unpaced group to Workload.Load and Workload.Scale, as a
+	// paced one always is. Without it, a hot shard's writers stay the same beside any load.
+	Scales bool `toml:"scales"`
 
 	Reads      float64 `toml:"reads"` // mean per attempt, the written shards included
 	ReadFrom   string  `toml:"read_from"`
@@ -67,6 +72,9 @@ type Group struct {
 	Write      string  `toml:"write"`
 	Rewrites   float64 `toml:"rewrites"`    // share of writes that keep none of the text
 	WorkingSet int     `toml:"working_set"` // if set, each agent repeats this many tasks
+	// An edit replaces a passage whose length is uniform between these two.
+	MinEditBytes int `toml:"min_edit_bytes"`
+	MaxEditBytes int `toml:"max_edit_bytes"`
 
 	Session        string        `toml:"session"`
 	Reset          bool          `toml:"reset"` // after each task
@@ -83,6 +91,8 @@ type Group struct {
 	HangUps      float64 `toml:"hang_ups"`
 	WalkAways    float64 `toml:"walk_aways"`
 }
+
+func (g *Group) scales() bool { return g.Scales || g.Rate > 0 }
 
 // The values of Group.Write.
 const (
@@ -179,7 +189,7 @@ func (w *Workload) overlay(text, dir string, depth int) error {
 	err = errors.Join(
 		overlayTables(&meta, file.Folder, w.Folders, Folder{MinBytes: 2000, MaxBytes: 50000}),
 		overlayTables(&meta, file.Group, w.Groups, Group{
-			Writes: 1, Write: writePost, Rewrites: 0.1, Session: sessionAuto,
+			Writes: 1, Write: writePost, Rewrites: 0.1, MinEditBytes: 40, MaxEditBytes: 360, Session: sessionAuto,
 			Timeout: 5 * time.Second, GiveUp: 20 * time.Second,
 		}))
 	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
@@ -200,13 +210,13 @@ func overlayTables[T any](meta *toml.MetaData, tables map[string]toml.Primitive,
 	return nil
 }
 
-// Scale multiplies the agents and rates of the paced groups, and the folders
+// Scale multiplies the agents and rates of the groups that scale, and the folders
 // that they write to, so that each agent and each shard is as busy as before.
 func (w *Workload) Scale(factor float64) {
 	scaled := func(n int) int { return max(1, int(math.Round(float64(n)*factor))) }
 	written := map[*Folder]bool{}
 	for _, g := range w.Groups {
-		if g.Rate > 0 && g.Agents > 0 {
+		if g.scales() && g.Agents > 0 {
 			g.Agents, g.Rate = scaled(g.Agents), g.Rate*factor
 			if f := w.Folders[g.WriteTo]; f != nil && !written[f] {
 				f.Shards, written[f] = scaled(f.Shards), true
@@ -271,6 +281,7 @@ func (w *Workload) validate() error {
 			"group %s: write must be post, content, append, edits or delete", name)
 		need(slices.Contains([]string{sessionAuto, sessionAgent, sessionTask}, g.Session),
 			"group %s: session must be auto, agent or task", name)
+		need(0 < g.MinEditBytes && g.MinEditBytes < g.MaxEditBytes, "group %s: need 0 < min_edit_bytes < max_edit_bytes", name)
 		chances := []float64{g.Rewrites, g.BlindRetries, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
 		need(slices.Min(chances) >= 0 && slices.Max(chances) <= 1, "group %s: a chance must be from 0 to 1", name)
 	}

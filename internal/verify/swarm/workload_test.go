@@ -47,6 +47,30 @@ func TestLaterLayersChangeOnlyTheirOwnKeys(t *testing.T) {
 	}
 }
 
+func TestLoadAndScaleReachTheClosedLoopButNotHotWriters(t *testing.T) {
+	w := load(t, "closed", "include=['hot']", "load=4")
+	hot := *w.Groups["writers"]
+	w.Scale(2)
+	thinking := func(group string) time.Duration {
+		return newPacer(&Swarm{Config: Config{Workload: w}}, w.Groups[group], rand.New(rand.NewPCG(1, 2))).thinking
+	}
+	if g := w.Groups["agents"]; g.Agents != 10000 || g.Rate != 0 || w.LargestFolder().Shards != 400000 || thinking("agents") != 125*time.Millisecond {
+		t.Errorf("the closed loop is %+v, and thinks for %v", g, thinking("agents"))
+	}
+	if *w.Groups["writers"] != hot || thinking("writers") != hot.Think {
+		t.Errorf("the hot writers are %+v, and think for %v", w.Groups["writers"], thinking("writers"))
+	}
+}
+
+func TestASecureWorkloadRefusesToRunInTheClear(t *testing.T) {
+	for url, token := range map[string]string{"http://127.0.0.1:0": "secret", "https://127.0.0.1:0": ""} {
+		_, err := Open(t.Context(), Config{Workload: load(t, "closed-tls"), Cluster: Cluster{Nodes: []Member{{URL: url}}}, Token: token})
+		if err == nil || !strings.Contains(err.Error(), "needs https:// URLs and a token") {
+			t.Errorf("%s with token %q: got %v", url, token, err)
+		}
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for setting, want := range map[string]string{
 		"group.agents.thnk=1s":      "unknown key group.agents.thnk",
@@ -83,13 +107,13 @@ func TestPeakHasTheCustomersShape(t *testing.T) {
 }
 
 func TestEditsAreSmallAndKeepTheSize(t *testing.T) {
-	c, rng := newCorpus(1), rand.New(rand.NewPCG(1, 2))
+	c, rng, g := newCorpus(1), rand.New(rand.NewPCG(1, 2)), load(t, "peak").LargestGroup()
 	for _, size := range []int{1, 2000} {
 		var d draft
 		d.rewrite(c, rng, size)
 		for range 5000 {
 			base := bytes.Clone(d.text)
-			d.edit(c, rng, base, size)
+			d.edit(c, rng, base, size, g)
 			undone := bytes.Join([][]byte{d.text[:d.from], d.old, d.text[d.to:]}, nil)
 			if !bytes.Equal(undone, base) || d.to-d.from > 600 || len(d.text) > size+100 {
 				t.Fatalf("an edit of %d bytes made %d, by adding %d", len(base), len(d.text), d.to-d.from)
