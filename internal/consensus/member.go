@@ -244,6 +244,7 @@ func (m *member) step(messages []*pb.Message) error {
 func (m *member) send(msg *pb.Message) {
 	to := msg.GetTo()
 	if msg.GetType() == pb.MsgSnap {
+		//sim:probe snapshot sent
 		// The snapshot is of the log's start, which may be from before the receiver
 		// was added; Raft would ignore it. Naming it as a learner changes no majority.
 		conf := msg.GetSnapshot().GetMetadata().GetConfState()

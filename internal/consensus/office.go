@@ -65,6 +65,7 @@ type answer struct {
 }
 
 func openOffice(m *member) *office {
+	//sim:probe leader elected
 	a := m.applied
 	s := sequencer.New(a.stamp.Position, a.lendWindow(), a.ledgers, max(2, m.WindowSize/activityShare))
 	for _, l := range slices.Backward(m.heard) {
@@ -163,6 +164,7 @@ func (o *office) order() (answers []answer, ordered load) {
 
 // release sends the results of the batches that have committed.
 func (o *office) release() {
+	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		for i := range o.flying[0].answers {
 			a := &o.flying[0].answers[i]

@@ -75,7 +75,9 @@ func (p *Peer) hear(from string, e *echo) {
 	if e.roll.index > s.roll.index {
 		s.roll = e.roll
 	}
+	//sim:plant trusted-old-disk false
 	if p.member == nil && !s.outdated && p.Log.Standing().Mark.Before(e.yours) {
+		//sim:probe old disk noticed
 		p.Logger.Warn("this disk is older than peers remember; waiting for a new seat")
 		s.outdated = true
 	}
@@ -145,6 +147,7 @@ func (p *Peer) reviewSeat() {
 		p.retakeSeat(known.Epoch)
 	case p.member == nil && granted == 0 && known != nil && known.Epoch >= p.Log.Standing().Mark.Epoch && p.search.forgotten(p.Self.ID):
 		if p.Log.Discard() {
+			//sim:probe former member's log dropped
 			p.Logger.Info("dropping the log, as this node is no longer a member of the sequencer")
 		}
 	}
@@ -208,6 +211,7 @@ func (p *Peer) idleVoter() cluster.Seat {
 }
 
 func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
+	//sim:probe new seat taken
 	p.Logger.Info("taking a new seat in the sequencer", "seat", seat)
 	var former []cluster.Seat
 	kept := p.keptSeats()
@@ -230,11 +234,13 @@ func (p *Peer) retakeSeat(epoch uint64) {
 }
 
 func (p *Peer) resume(seat cluster.Seat) {
+	//sim:probe old seat resumed
 	own := p.Log.Standing()
 	term, holdOff := own.Term, time.Duration(0)
 	for _, e := range p.search.echoes {
 		term = max(term, e.standing.Term)
 		if own.Behind(e.standing) && slices.Contains(p.search.roll.voters, e.standing.Seat) {
+			//sim:plant trusted-old-disk skip
 			holdOff = stragglerWait + time.Second
 		}
 	}

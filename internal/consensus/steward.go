@@ -84,6 +84,7 @@ func (o *office) tick() {
 	if o.ticks%(pulseTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
+	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
 	if !o.reconfigure() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
@@ -139,9 +140,11 @@ func (o *office) reconfigure() bool {
 // place of any other of its node; see seat.go.
 func promotion(r *cluster.Report, voters []cluster.Seat) pb.ConfChangeI {
 	seat, old := uint64(r.Node.Seat), seatOf(r.Node.ID, voters)
+	//sim:plant swap-beside-a-twin true
 	if old == 0 || slices.Contains(r.Kept, old) {
 		return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat}
 	}
+	//sim:probe joint swap proposed
 	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{
 		{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat},
 		{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},

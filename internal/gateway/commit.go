@@ -140,8 +140,10 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	case sequencer.Placed:
 		return nil // it was deferred
 	case sequencer.Behind:
+		//sim:probe stale view refreshed
 		return c.look(ctx, answer.Position)
 	case sequencer.Moved:
+		//sim:probe checks refreshed
 		c.checked = true
 		moved := make([]*subject, len(answer.Moved))
 		for i, index := range answer.Moved {
@@ -149,8 +151,10 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		}
 		return c.refresh(ctx, moved, answer.Position)
 	case sequencer.Unheard:
+		//sim:probe fetch not yet in a ledger
 		return c.awaitLedgers(ctx, answer.Moved)
 	case sequencer.Restage:
+		//sim:probe blob staged again
 		for _, t := range c.targets {
 			t.lives = nil
 		}

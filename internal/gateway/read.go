@@ -155,6 +155,7 @@ func (r *Reading) note(answer consensus.Answer, err error) {
 	r.tried, r.result, r.err = true, answer.Result, err
 	r.replaceable, r.decided = answer.Replaceable, answer.Decided
 	if answer.Status == sequencer.Shed {
+		//sim:probe read shed
 		r.err = errShed
 	}
 	// A version that stood before the read began, and still does, is that of any record in between.

@@ -175,6 +175,7 @@ func syncNames(files vfs.FS, dir string) error {
 // If it is cut short and runs again, it keeps what it has moved already.
 func setAside(files vfs.FS, dir string) error {
 	aside := files.PathJoin(dir, setAsideDir)
+	//sim:probe damaged files set aside
 	names, err := files.List(dir)
 	if err = errors.Join(err, files.MkdirAll(aside, 0o700)); err != nil {
 		return err

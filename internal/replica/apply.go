@@ -45,6 +45,7 @@ func (s *Store) follow(ctx context.Context) {
 		stretch, err := feed.Next(ctx, index, &partitions)
 		switch {
 		case errors.Is(err, consensus.ErrCut):
+			//sim:probe replica behind the cut
 			for _, r := range live {
 				if r != nil && r.at.index == index {
 					s.withdraw(r) // it will be copied from a peer

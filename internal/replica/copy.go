@@ -135,6 +135,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	}
 	// It catches up alone first: the live replicas wait for the last of them.
 	copied, feed := r.at.index, s.Peer.Feed()
+	//sim:probe partition copied
 	var alone replicaSet
 	alone[number] = r
 	for more := s.applied.Get() > r.position.Load(); more; {

@@ -72,6 +72,7 @@ func (s *Store) tidyFilters(r *replica) error {
 	_ = r.with(func() { // if it has gone, nothing asks
 		// Partitions wear at different times, so that the work is spread out.
 		if f := &r.stored; f.added*cluster.MaxPartitions > len(f.bitmap)*wornPerWord*(cluster.MaxPartitions+r.number) {
+			//sim:probe filter renewed
 			*f = filter{bitmap: make(bitmap, len(f.bitmap)), former: f.bitmap}
 		}
 	})

@@ -94,6 +94,7 @@ func (s *Store) repairBlob(ctx context.Context, partition int, b missingBlob, ro
 		return err
 	}
 	stored := make(chan error, 1)
+	//sim:probe blob repaired
 	s.put(fetched, func(err error) { stored <- err })
 	select {
 	case err = <-stored:

@@ -63,6 +63,7 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 	r.at.sessionBytes -= s.storedBytes
 	if s.Prune(r.cutoff.Position); s.Forgettable(r.cutoff) {
 		if r.delete(r.key(sessions, id[:]...)); s.Pruned() {
+			//sim:probe fingerprint of a session made
 			r.setFingerprint(prunedNames, id)
 		}
 		delete(r.sessions, id)
@@ -84,6 +85,7 @@ func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
 // unmark readies a session for a reset, by moving any fingerprint into its state.
 func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	if r.marked(id, s) {
+		//sim:probe fingerprint reset
 		s.State, s.unmarked = session.Lost(), true
 		key := r.key(prunedNames, id[:]...)
 		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.

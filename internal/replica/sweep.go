@@ -90,11 +90,13 @@ func (s *Store) sweep(ctx context.Context) {
 		if s.held.Load() == 0 {
 			now = s.Directory.Stamp().Time
 		}
+		//sim:plant early-sweep insert now += 2 * event.Lifetime
 		for _, id := range s.orphans.take(s.blobs, now-2*event.Lifetime) {
 			partition := m.PartitionOf(id.Shard)
 			named, err := s.isNamed(partition, id)
 			switch {
 			case err == nil && !named, errors.Is(err, ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
+				//sim:probe blob swept
 				s.blobs.Delete(id)
 			case err != nil:
 				s.orphans.suspect(id)
@@ -109,6 +111,7 @@ func (s *Store) isNamed(partition int, id blob.ID) (named bool, err error) {
 	if r == nil {
 		return false, ErrNotHere
 	}
+	//sim:plant early-sweep false
 	if time.Duration(r.logTime.Load()) <= id.Born+event.Lifetime {
 		return false, ErrBehind
 	}

@@ -87,6 +87,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 		reached.to = ended
 		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
 		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
+		//sim:probe history trimmed
 		for _, l := range chain.links {
 			keys = append(keys, r.revisionKey(shard, l.version))
 		}

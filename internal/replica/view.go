@@ -88,6 +88,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
+		//sim:plant ignored-fingerprint false
 		if s := r.session(q.Session, m.Settings.Restored); r.marked(q.Session, s) {
 			v.Pruned, kept = true, true
 		} else {

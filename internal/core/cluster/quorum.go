@@ -13,6 +13,7 @@ func (m *Map) Quorum(partition int, lives []uint64) bool {
 				acks++
 			}
 		}
+		//sim:plant one-copy-of-a-blob insert if acks > 0 { return true }
 		return acks > len(replicas)/2
 	}
 	p := &m.Partitions[partition]

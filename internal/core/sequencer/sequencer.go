@@ -125,6 +125,7 @@ func (s *Sequencer) read(r *Read) Result {
 		return Result{Version: version}
 	}
 	if r.AsOf < s.writes.horizon {
+		//sim:probe read older than the window
 		return Result{Status: Moved}
 	}
 	return Result{Version: r.Version}
@@ -145,7 +146,9 @@ func (s *Sequencer) check(c *Commit) Result {
 	}
 	// The view must hold all that the session was told before the commit arrived.
 	// It must also show every failed fetch, since ledgers account for those too.
+	//sim:plant unchecked-view true
 	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
+	//sim:plant unchecked-key false 3
 	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
 		return Result{Status: Behind}
 	}
@@ -159,6 +162,7 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Moved, Moved: moved}
 	}
 	for i, fetch := range c.Fetches {
+		//sim:plant unannounced-fetch skip if len(fetch.Tickets) > 0
 		if !slices.ContainsFunc(fetch.Tickets, s.ledgers.Has) {
 			moved = append(moved, i)
 		}

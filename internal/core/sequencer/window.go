@@ -44,5 +44,6 @@ func (w *Window) proves(c Check) bool {
 	if at, ok := w.last(c.Subject); ok {
 		return at <= c.AsOf
 	}
+	//sim:plant trusting-window true
 	return w.horizon <= c.AsOf
 }

@@ -42,6 +42,7 @@ type record struct {
 
 // replaces reports whether r, once delivered, takes the place of old.
 func (r *record) replaces(old *record) bool {
+	//sim:plant early-retirement true 2 3
 	return r.fetched && old.decided != 0 && old.decided <= r.began && old.last < r.first
 }
 
@@ -80,6 +81,7 @@ func (s *State) Active() cluster.Stamp { return s.active }
 
 // Read records that the session is about to see a version.
 func (s *State) Read(h *event.Header, at, version readgate.Position, read *event.Read) {
+	//sim:plant skipped-read-record insert if at%16 == 0 { return }
 	s.advance(h, at)
 	if s.pruned {
 		return
@@ -96,6 +98,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 // Settle records how the answer to a read ended.
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
+	//sim:plant ignored-withdrawal insert if kind == event.KindWithdrawn { return }
 	if kind != event.KindDelivered {
 		for i := range s.ended { // a commit in flight may still be judged by it
 			if r := &s.ended[i]; r.ticket == receipt.Ticket {
@@ -114,6 +117,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		if read.ticket == 0 || kind == event.KindWithdrawn {
 			return records
 		}
+		//sim:plant broken-fetch-replaces skip
 		read.fetched = read.fetched && kind == event.KindDelivered
 		records = s.end(records, read.first, read.replaces)
 		read.ticket, read.began = 0, 0
@@ -136,6 +140,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		return // it was meant for the memory that a reset has since ended
 	}
 	// A read recorded while the commit was in flight was not validated, and stays as it is.
+	//sim:plant retirement-by-position true
 	validated := func(r *record) bool { return r.last <= d.View }
 	switch d.Effect {
 	case event.Reset:
@@ -186,7 +191,11 @@ func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
 }
 
-func (s *State) prune() { s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true }
+func (s *State) prune() {
+	//sim:probe session pruned
+	//sim:plant silent-prune false
+	s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true
+}
 
 func (s *State) advance(h *event.Header, at readgate.Position) {
 	s.active = cluster.Stamp{Position: at, Time: h.Time}
@@ -284,6 +293,7 @@ func absorb(records []record, read record) []record {
 // mergeOldest makes one record of the oldest two that lose least by it. It has
 // the older version and lasts as long as either would have.
 func mergeOldest(records []record) []record {
+	//sim:probe records merged
 	i := 0
 	for j := range len(records) / 2 { // a commit in flight may have seen only some of the newer half
 		if mergeLoss(&records[j], &records[j+1]) < mergeLoss(&records[i], &records[i+1]) {

@@ -128,6 +128,8 @@ func (w *writer) append(group []*write) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
+	//sim:plant skipped-log-sync skip if w.opts.Sequential
+	//sim:plant skipped-blob-sync skip if !w.opts.Sequential
 	if err := seg.file.SyncData(); err != nil {
 		return err
 	}

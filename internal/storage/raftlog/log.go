@@ -130,6 +130,7 @@ func (l *Log) Compact(snapshot *pb.Snapshot) {
 		return
 	}
 	l.drop(0, int(index+1-l.first()))
+	//sim:probe log cut
 	l.snapshot, l.evicted = snapshot, max(l.evicted, index)
 	l.enqueue(write{snapshot: snapshot})
 }

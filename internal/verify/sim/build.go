@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -22,16 +21,20 @@ var (
 	hooksFile string
 )
 
-// An edit replaces text that occurs exactly once in a package. The compiler sees
-// it through an overlay, so no source file changes and none has a switch for it.
+// An edit replaces text that occurs exactly once in a package of Go's own. The compiler
+// sees it through an overlay, so no source file changes.
 type edit struct{ pkg, old, new string }
 
 func after(pkg, anchor, addition string) edit { return edit{pkg, anchor, anchor + addition} }
 
-// build compiles package world's test with some edits, and returns the binary's path.
-func build(ctx context.Context, dir string, edits []edit) (string, error) {
+// build compiles package world's test with the markers of some probes and plants in effect,
+// and returns the binary's path.
+func build(ctx context.Context, dir string, names []string) (string, error) {
 	sources := newSources(ctx)
-	for _, e := range slices.Concat(runtimeEdits, edits) {
+	if err := sources.activate(names); err != nil {
+		return "", err
+	}
+	for _, e := range runtimeEdits {
 		if err := sources.apply(e); err != nil {
 			return "", err
 		}

@@ -32,8 +32,8 @@ type result struct {
 	reached map[string]int
 }
 
-// run builds the simulation with some edits, and yields results as they come.
-func (c *campaign) run(ctx context.Context, edits []edit) iter.Seq2[result, error] {
+// run builds the simulation with the named probes or plant, and yields results as they come.
+func (c *campaign) run(ctx context.Context, names []string) iter.Seq2[result, error] {
 	return func(yield func(result, error) bool) {
 		dir, err := os.MkdirTemp("", "readgate-sim")
 		if err != nil {
@@ -41,7 +41,7 @@ func (c *campaign) run(ctx context.Context, edits []edit) iter.Seq2[result, erro
 			return
 		}
 		defer os.RemoveAll(dir)
-		binary, err := build(ctx, dir, edits)
+		binary, err := build(ctx, dir, names)
 		if err != nil {
 			yield(result{}, err)
 			return

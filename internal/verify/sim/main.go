@@ -51,10 +51,10 @@ func main() {
 func (c *campaign) verify(ctx context.Context) error {
 	start, ran, failed := time.Now(), 0, 0
 	times, seeds := map[string]int{}, map[string]int{}
-	for _, p := range probes {
-		times[p.name] = 0
+	for _, name := range probes {
+		times[name] = 0
 	}
-	for r, err := range c.run(ctx, c.probeEdits(ctx)) {
+	for r, err := range c.run(ctx, probes) {
 		if err == nil && (r.failure != "" || c.trace) {
 			err = c.keep(r)
 		}
@@ -82,10 +82,10 @@ func (c *campaign) verify(ctx context.Context) error {
 
 // hunt plants a bug, and runs seeds until one fails.
 func (c *campaign) hunt(ctx context.Context, name string) error {
-	if plants[name] == nil {
+	if plants[name] == 0 {
 		return fmt.Errorf("no such bug; there are %q", slices.Sorted(maps.Keys(plants)))
 	}
-	for r, err := range c.run(ctx, plants[name]) {
+	for r, err := range c.run(ctx, []string{name}) {
 		if err != nil {
 			return err
 		}

@@ -22,24 +22,13 @@ func TestAFewSeedsPass(t *testing.T) {
 func TestASeedRepeatsExactly(t *testing.T) {
 	c := newCampaign(t, 1)
 	c.trace = true
-	binary, err := build(t.Context(), t.TempDir(), c.probeEdits(t.Context()))
+	binary, err := build(t.Context(), t.TempDir(), probes)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for seed := range uint64(4) {
 		if first, second := c.runSeed(t.Context(), binary, seed+1), c.runSeed(t.Context(), binary, seed+1); !bytes.Equal(first.log, second.log) {
 			t.Errorf("two runs of seed %d have different logs", seed+1)
-		}
-	}
-}
-
-func TestEveryPlantStillFitsTheCode(t *testing.T) {
-	for name, edits := range plants {
-		s := newSources(t.Context())
-		for _, e := range edits {
-			if err := s.apply(e); err != nil {
-				t.Errorf("%s: %v", name, err)
-			}
 		}
 	}
 }

@@ -1,70 +1,32 @@
 package main
 
-// plants are bugs that the simulation has to find.
-var plants = map[string][]edit{
-	"swap-beside-a-twin": { // in one entry, though the old seat may be running on another host
-		{consensusPackage, "old == 0 || slices.Contains(r.Kept, old)", "true"},
-	},
-	"skipped-read-record": {
-		after(sessionPackage, "version readgate.Position, read *event.Read) {\n", "if at%16 == 0 { return }\n"),
-	},
-	"skipped-log-sync": {
-		skipSync("w.opts.Sequential"),
-	},
-	"skipped-blob-sync": {
-		skipSync("!w.opts.Sequential"),
-	},
-	"early-retirement": { // a fetch replaces reads that no commit has been judged by
-		{sessionPackage, "old.decided != 0 && old.decided <= r.began && ", ""},
-	},
-	"retirement-by-position": { // of reads that were recorded while the commit was in flight
-		{sessionPackage, "return r.last <= d.View", "return true"},
-	},
-	"broken-fetch-replaces": {
-		{sessionPackage, "read.fetched = read.fetched && kind == event.KindDelivered\n", ""},
-	},
-	"silent-prune": {
-		{sessionPackage, "= nil, 0, nil, true }", "= nil, 0, nil, false }"},
-	},
-	"ignored-fingerprint": { // a pruned session passes for new
-		{replicaPackage, "m.Settings.Restored); r.marked(q.Session, s) {", "m.Settings.Restored); false {"},
-	},
-	"trusting-window": { // what the window has forgotten passes
-		{sequencerPackage, "return w.horizon <= c.AsOf", "return true"},
-	},
-	"unchecked-key": {
-		{sequencerPackage, " || !s.activity.proves(c.Key)", ""},
-	},
-	"unchecked-view": {
-		{sequencerPackage, "complete := c.Fenced ||", "complete := true ||"},
-	},
-	"early-verdict": { // before its batch has committed
-		{consensusPackage, "o.flying[0].index <= o.applied.index", "true"},
-	},
-	"early-cut": { // behind what has been applied, saved or not
-		{consensusPackage, "o.cut = max(o.cut, o.cutIndex())", "o.cut = o.applied.index"},
-	},
-	"trusted-old-disk": {
-		{consensusPackage, ".Mark.Before(e.yours) {", ".Mark.Before(e.yours) && false {"},
-		{consensusPackage, "holdOff = stragglerWait + time.Second", "holdOff = 0"},
-	},
-	"one-copy-of-a-blob": {
-		{"readgate/internal/core/cluster", "return acks > len(replicas)/2", "return acks > 0"},
-	},
-	"early-sweep": { // of blobs that a commit may still name
-		{replicaPackage, "now-2*event.Lifetime)", "now)"},
-		{replicaPackage, "<= id.Born+event.Lifetime", "< 0"},
-	},
-	"unannounced-fetch": { // a record alone lets its session write
-		{sequencerPackage, "!slices.ContainsFunc(fetch.Tickets, s.ledgers.Has)", "len(fetch.Tickets) == 0"},
-	},
-	"ignored-withdrawal": {
-		{sessionPackage, "s.advance(h, at)\n\tif kind != event.KindDelivered {", "if kind == event.KindWithdrawn {\nreturn\n}\ns.advance(h, at)\nif kind != event.KindDelivered {"},
-	},
-}
+// plants names the bugs that the simulation has to find, and says how many markers in the
+// product's source make up each; see markers.go.
+var plants = map[string]int{
+	// The read rules.
+	"skipped-read-record":    1, // one read in sixteen is not recorded
+	"early-retirement":       1, // a fetch replaces reads that no commit has been judged by
+	"retirement-by-position": 1, // a commit retires reads that were recorded while it was in flight
+	"broken-fetch-replaces":  1, // a fetch that failed replaces older reads
+	"ignored-withdrawal":     1, // a fetch that failed still lets its session write
+	"unannounced-fetch":      1, // a record alone lets its session write
+	"silent-prune":           1, // a session loses its reads and may still commit
+	"ignored-fingerprint":    1, // a pruned session passes for new
 
-// skipSync has the blob stores that meet a condition acknowledge what they have not synced.
-func skipSync(condition string) edit {
-	const sync = "if err := seg.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\n\tw.mu.Lock()"
-	return edit{"readgate/internal/storage/blob", sync, "if " + condition + " {} else " + sync}
+	// The sequencer.
+	"trusting-window": 1, // what the window has forgotten passes
+	"unchecked-key":   1, // a key may have got an outcome since the gateway looked
+	"unchecked-view":  1, // a session may have read more since the gateway looked
+
+	// Consensus.
+	"early-verdict":      1, // a commit is answered before its batch has committed
+	"early-cut":          1, // the log is cut behind what has been applied, saved or not
+	"swap-beside-a-twin": 1, // a seat is swapped in one entry, though it may be running on another host
+	"trusted-old-disk":   2, // a node votes with a disk that has forgotten something
+
+	// Storage.
+	"skipped-log-sync":   1, // the log acknowledges what it has not synced
+	"skipped-blob-sync":  1, // the blob store does so
+	"one-copy-of-a-blob": 1, // one replica's word is enough
+	"early-sweep":        2, // blobs that a commit may still name are deleted
 }
