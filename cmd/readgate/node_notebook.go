@@ -5,14 +5,19 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"readgate/internal/consensus"
+	"readgate/internal/node"
 )
 
 // openNotebook maps a file in a node's directory, so that a note costs no system call.
 // It stays mapped until the process ends.
 func openNotebook(dir string) ([]byte, error) {
+	if err := node.CheckFormat(vfs.Default, dir); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -174,7 +174,8 @@ func (s *state) Fields(c *wire.Codec) {
 	wire.Slice(c, (*[]event.Ledger)(&s.ledgers))
 }
 
-// decode also takes a snapshot from disk format 1, which ends before the count of ledgers.
+// decode also takes a snapshot that ends before the count of ledgers. Format 1 wrote those,
+// and a directory that was migrated to format 4 keeps its last one until the log is next cut.
 func (s *state) decode(data []byte) error {
 	if wire.Unmarshal(data, s) == nil {
 		return nil

@@ -19,9 +19,13 @@ import (
 	"readgate/internal/storage/raftlog"
 )
 
-// diskFormat is the version of everything in a node's directory. Format 2 added
-// ledgers to the log, format 3 moved the log out of Pebble, and format 4 added partitions' cutoffs.
-const diskFormat = 4
+// diskFormat is the version of everything in a node's directory. A directory of any format
+// from oldestFormat on opens as it is, because those formats only added to what can be stored.
+// Its label is raised first, so that an earlier build refuses it from then on.
+const (
+	diskFormat   = 5
+	oldestFormat = 4
+)
 
 // What a node's directory holds, besides the stores.
 const (
@@ -31,10 +35,10 @@ const (
 	// setAsideDir keeps the last damaged stores, in case they are the only copy.
 	setAsideDir = "damaged"
 	logDir      = "raft"
-	oldLogDir   = "log" // in formats 1 and 2
 )
 
-// A label says whose directory this is.
+// A label says whose directory this is. In every format it is a JSON object with a number
+// named "format", so that any build can tell a directory that it must leave alone.
 type label struct {
 	Format  int            `json:"format"`
 	Cluster string         `json:"cluster"`
@@ -46,6 +50,18 @@ type label struct {
 func (l label) summed() label {
 	l.Sum = crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Cluster, l.Node))
 	return l
+}
+
+// knownFormat reports whether this build can read the label's directory. A label that names
+// another format, but has the checksum of a known one, is a known one with a damaged number.
+func (l label) knownFormat() bool {
+	for format := oldestFormat; format <= diskFormat; format++ {
+		known := label{Format: format, Cluster: l.Cluster, Node: l.Node}.summed()
+		if l.Format == format || l.Sum == known.Sum {
+			return true
+		}
+	}
+	return false
 }
 
 func (l label) write(files vfs.FS, dir string) error {
@@ -75,38 +91,59 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 	return errors.Join(log.Close(), replica.Found(env, id, genesis))
 }
 
-// claim labels a directory that has no label, upgrades one in an older format, and
-// refuses one that is another's.
-func claim(env pebbledb.Env, want label) error {
-	files, dir := env.FS, env.Dir
+// readLabel returns a directory's label. It fails with fs.ErrNotExist if there is none,
+// and with pebbledb.ErrDamaged only if the directory may be set aside.
+func readLabel(files vfs.FS, dir string) (got label, err error) {
 	path := files.PathJoin(dir, labelFile)
 	f, err := files.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return want.write(files, dir)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return got, err
 	}
 	encoded, err := io.ReadAll(f)
-	var got label
-	switch err = errors.Join(err, f.Close()); {
+	if err = errors.Join(err, f.Close()); err != nil {
+		return got, err
+	}
+	if !json.Valid(encoded) {
+		return got, pebbledb.Damaged(fmt.Errorf("%s is not JSON", path))
+	}
+	_ = json.Unmarshal(encoded, &got) // a field of another type stays zero, which fails below
+	switch {
+	case !got.knownFormat():
+		return got, fmt.Errorf("%s is in %w (format %d; this version of Readgate reads formats %d to %d), and has been left as it is: run the version that wrote it",
+			dir, ErrUnknownFormat, got.Format, oldestFormat, diskFormat)
+	case got != got.summed():
+		return got, pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
+	}
+	return got, nil
+}
+
+// ErrUnknownFormat is the error for a directory that this build cannot read.
+var ErrUnknownFormat = errors.New("an unknown format")
+
+// CheckFormat fails if dir holds a node's data in an unknown format. It changes nothing.
+// Start checks this too, so it is for callers that write to the directory before that.
+func CheckFormat(files vfs.FS, dir string) error {
+	if _, err := readLabel(files, dir); errors.Is(err, ErrUnknownFormat) {
+		return err
+	}
+	return nil // any other fault is Start's to deal with
+}
+
+// claim labels a directory that has no label or an earlier format's, and refuses one that is another's.
+func claim(env pebbledb.Env, want label) error {
+	files, dir := env.FS, env.Dir
+	got, err := readLabel(files, dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return want.write(files, dir)
 	case err != nil:
 		return err
-	case json.Unmarshal(encoded, &got) == nil && got.summed() == want:
-		return syncNames(files, dir) // the start that wrote it may have been killed before it did
-	case got != got.summed():
-		return pebbledb.Damaged(fmt.Errorf("%s fails its checksum", path))
-	case got.Format < want.Format && got.Cluster == want.Cluster && got.Node == want.Node:
-		if got.Format < 3 {
-			if err := moveLog(env); err != nil {
-				return err
-			}
-		}
-		return want.write(files, dir) // last, so that an upgrade may be cut short at any step
-	case got.Format > want.Format:
-		return fmt.Errorf("%s is in format %d, and this version of Readgate reads formats up to %d", dir, got.Format, want.Format)
-	default:
+	case got.Cluster != want.Cluster || got.Node != want.Node:
 		return fmt.Errorf("%s belongs to node %d of cluster %s, not node %d of cluster %s", dir, got.Node, got.Cluster, want.Node, want.Cluster)
+	case got.Format < want.Format:
+		return want.write(files, dir)
 	}
+	return syncNames(files, dir) // the start that wrote the label may have been killed before it did
 }
 
 // openLog opens the log in a node's directory.
@@ -121,26 +158,6 @@ func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
 		}
 	}
 	return log, nil
-}
-
-// moveLog takes the log out of Pebble. The old one counts for as long as it has its name.
-func moveLog(env pebbledb.Env) error {
-	old, copied := env.In(oldLogDir), env.In(oldLogDir+".copied").Dir
-	_, err := env.FS.Stat(old.Dir)
-	if err == nil {
-		if err = raftlog.Upgrade(old, env.In(logDir)); err == nil {
-			err = env.FS.Rename(old.Dir, copied)
-		}
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	if err == nil {
-		err = pebbledb.SyncDir(env.FS, env.Dir)
-	}
-	if err == nil {
-		err = errors.Join(env.FS.RemoveAll(copied), pebbledb.SyncDir(env.FS, env.Dir))
-	}
-	return err
 }
 
 func exists(files vfs.FS, path string) bool {

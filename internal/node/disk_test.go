@@ -1,15 +1,9 @@
 package node
 
 import (
-	"archive/zip"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
-	"math"
-	"math/rand/v2"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,89 +12,56 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// diskWithOldLog returns a disk that has one node's log in format 2.
-func diskWithOldLog(t *testing.T) *vfs.MemFS {
-	z, err := zip.OpenReader("testdata/format2.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer z.Close()
-	disk := vfs.NewCrashableMem()
-	files, err := fs.ReadDir(z, "0/data/log")
-	for _, f := range files {
-		content, readErr := fs.ReadFile(z, "0/data/log/"+f.Name())
-		err = errors.Join(err, readErr, writeFile(disk, "/data/log", f.Name(), content))
-	}
-	old := label{Format: 2, Cluster: "test"}.summed()
-	if err = errors.Join(err, old.write(disk, "/data"), pebbledb.SyncDir(disk, "/")); err != nil {
+func labelled(t *testing.T, text string) vfs.FS {
+	t.Helper()
+	disk := vfs.NewMem()
+	if err := errors.Join(writeFile(disk, "/data", labelFile, []byte(text)), writeFile(disk, "/data/partitions", "table", nil)); err != nil {
 		t.Fatal(err)
 	}
 	return disk
 }
 
-// logOn opens the log as a node does, and spells out what it has.
-func logOn(t *testing.T, disk vfs.FS) string {
-	t.Helper()
-	env := pebbledb.Env{FS: disk, Dir: "/data", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }}
-	if err := claim(env, labelOf("test", 0)); err != nil {
-		t.Fatal(err)
-	}
-	log, err := openLog(env, 64<<10)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer log.Close()
-	first, _ := log.FirstIndex()
-	hard, voters, _ := log.InitialState()
-	standing := log.Standing()
-	entries, err := log.Entries(first, standing.LastIndex+1, math.MaxUint64)
-	if err != nil || len(entries) == 0 {
-		t.Fatalf("it has %d entries: %v", len(entries), err)
-	}
-	return fmt.Sprint(hard, voters, standing.Seat, standing.Mark.Epoch, log.Remembered(), log.Contacts(), entries)
+func labelText(format int) string {
+	text, _ := json.Marshal(label{Format: format, Cluster: "test"}.summed())
+	return string(text)
 }
 
-// lockless does without MemFS.Lock, which deadlocks with a CrashClone on another goroutine.
-type lockless struct{ vfs.FS }
-
-func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-func TestUpgradeOutlivesAPowerLossBeforeEachDiskOperation(t *testing.T) {
-	var mu sync.Mutex
-	var left []*vfs.MemFS
-	disk, random := diskWithOldLog(t), rand.New(rand.NewPCG(1, 0))
-	want := logOn(t, errorfs.Wrap(lockless{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			for _, percent := range []int{0, 50, 100} {
-				left = append(left, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+func TestADirectoryInAnUnknownFormatIsRefusedUnchanged(t *testing.T) {
+	for _, text := range []string{
+		`{"format":1,"cluster":"test","node":0}`, // the first labels had no checksum
+		labelText(1), labelText(oldestFormat - 1), labelText(diskFormat + 1),
+		`{"format":60,"cluster":"test","node":0,"sum":"of another kind"}`,
+		`{"name":"another program's"}`,
+	} {
+		readOnly := errorfs.Wrap(labelled(t, text), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				t.Errorf("with the label %s, %s was written to", text, op.Path)
 			}
-		}
-		return nil
-	})))
-	for i, disk := range left {
-		if logOn(t, disk) != want {
-			t.Fatalf("power loss %d of %d left another log", i, len(left))
-		}
-		if names, _ := disk.List("/data"); len(names) != len([]string{labelFile, logDir}) {
-			t.Fatalf("power loss %d left %v", i, names)
-		}
-		if logOn(t, disk.CrashClone(vfs.CrashCloneCfg{})) != want {
-			t.Fatalf("a second power loss after number %d left another log", i)
+			return nil
+		}))
+		_, err := Start(Config{ClusterID: "test", Seeds: []string{"peer"}, FS: readOnly, Dir: "/data", Logger: slog.New(slog.DiscardHandler)})
+		if !errors.Is(err, ErrUnknownFormat) || !errors.Is(CheckFormat(readOnly, "/data"), ErrUnknownFormat) {
+			t.Errorf("with the label %s: %v", text, err)
 		}
 	}
 }
 
-// An operator may keep the node's output there.
-func TestADirectoryNamedLikeTheOldLogIsLeftAlone(t *testing.T) {
-	disk := diskWithOldLog(t)
-	want := logOn(t, disk)
-	if err := writeFile(disk, "/data/log", "stderr.txt", []byte("hello")); err != nil {
-		t.Fatal(err)
+func TestNoFlippedBitInALabelPassesForAnUnknownFormat(t *testing.T) {
+	for bit := range 8 * len(labelText(diskFormat)) {
+		text := []byte(labelText(diskFormat))
+		text[bit/8] ^= 1 << (bit % 8)
+		got, err := readLabel(labelled(t, string(text)), "/data")
+		if harmless := err == nil && got == labelOf("test", 0); !harmless && !errors.Is(err, pebbledb.ErrDamaged) {
+			t.Errorf("%s: %v", text, err)
+		}
 	}
-	if logOn(t, disk) != want || !exists(disk, "/data/log/stderr.txt") {
-		t.Error("the Raft log has changed, or the operator's file is gone")
+}
+
+func TestAnEarlierFormatsLabelIsRaised(t *testing.T) {
+	disk := labelled(t, labelText(oldestFormat))
+	err := claim(pebbledb.Env{FS: disk, Dir: "/data"}, labelOf("test", 0))
+	if got, _ := readLabel(disk, "/data"); err != nil || got.Format != diskFormat {
+		t.Errorf("the label is %+v: %v", got, err)
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *stage) hasSetAside(node int) bool {
 	return err == nil
 }
 
-// The archives have the disks of three nodes, at commits 6b01f96, a1e11cc, a4e9af4 and 5c1d777, which lost power after this:
+// The archives have the disks of three nodes, at commits 5c1d777 (format 4) and 6b01f96 (format 1), which lost power after this:
 //
 //	owner put plan LONG + put notes 1 key=k
 //	owner append plan .2
@@ -58,14 +58,10 @@ func (s *stage) hasSetAside(node int) bool {
 //	owner put notes 2
 //	late get notes
 //
-// In format3.zip node 2 was only killed, so it alone has a number in its log's tally.
+// The disks in format 1 were then migrated by 3862369, where "fresh" got the plan again.
+// Such a directory is in format 4, but still holds records as format 1 wrote them.
 func TestDisksInEveryFormatOpenWhole(t *testing.T) {
-	for archive, write := range map[string]string{
-		"format1.zip": "fresh append plan .3 => unread_target plan \n fresh get plan => v2 LONG.2 \n", // it had no ledgers
-		"format2.zip": "",
-		"format3.zip": "",
-		"format4.zip": "",
-	} {
+	for _, archive := range []string{"format4.zip", "format4-from-1.zip"} {
 		t.Run(archive, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 				s.Crash(s.all()...)
@@ -83,7 +79,7 @@ func TestDisksInEveryFormatOpenWhole(t *testing.T) {
 					owner put other x key=k => key_reused
 					auditor get notes       => v3 2
 					fresh put other x       => accepted v4`)
-				s.Run(write + "fresh append plan .3 => accepted v5")
+				s.Run("fresh append plan .3 => accepted v5")
 				s.Crash(s.all()...)
 				s.restart(s.all()...)
 				for _, i := range s.all() {

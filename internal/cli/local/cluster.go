@@ -22,6 +22,7 @@ import (
 
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
+	"readgate/internal/node"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -128,6 +129,11 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 			ID: cluster.NodeID(i), Address: loopback(c.Port + peerPortOffset + i),
 			Listen: listen, URL: "http://" + listen, Dir: name, Log: name + ".log",
 		})
+	}
+	for _, n := range c.Nodes {
+		if err := node.CheckFormat(vfs.Default, n.Dir); err != nil {
+			return err
+		}
 	}
 	if !old.Founded {
 		if err := c.found(found, old.Version != 0); err != nil {

@@ -94,6 +94,8 @@ type Settings struct {
 	// Floor is the position at which the cluster began. A restored one begins above
 	// every position of the cluster that it replaces.
 	Floor readgate.Position
+	// Rules are the settings that an operator may change while the cluster runs.
+	Rules Rules
 }
 
 // A Map is the cluster's membership and placement.
@@ -153,10 +155,32 @@ func (m *Map) Fields(c *wire.Codec) {
 	c.Bool(&m.Settings.Restored)
 	wire.Int(c, &m.Settings.Awaits)
 	wire.Int(c, &m.Settings.Floor)
-	c.Bool(&m.Formed)
+	// Format 4 had a plain flag here, and nothing after Removed.
+	const formed, hasAdditions = 1, 2
+	flags := uint8(hasAdditions)
+	if m.Formed {
+		flags |= formed
+	}
+	wire.Int(c, &flags)
+	if c.Reading() {
+		m.Formed = flags&formed != 0
+	}
 	wire.Slice(c, &m.Nodes)
 	wire.Slice(c, &m.Partitions)
 	wire.Ints(c, &m.Removed)
+	if flags&hasAdditions != 0 {
+		c.Nested((*mapAdditions)(m))
+	}
+}
+
+// mapAdditions codes what the map has gained since format 4, each part with wire.Codec.Added.
+// They are nested because a map is stored with other fields after it.
+type mapAdditions Map
+
+func (m *mapAdditions) Fields(c *wire.Codec) {
+	if c.Added(1, m.Settings.Rules != Rules{}) {
+		m.Settings.Rules.Fields(c)
+	}
 }
 
 // Fields implements wire.Message.

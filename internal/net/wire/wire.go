@@ -3,7 +3,7 @@
 // A type lists its fields once, in a Fields method, and the same method both
 // writes and reads them, so the two directions cannot drift apart. The encoding
 // has no tags: the connection or the directory that holds it carries the
-// format's version.
+// format's version. A stored type can gain fields only through Codec.Added.
 package wire
 
 import (
@@ -109,6 +109,43 @@ func (c *Codec) Bool(v *bool) {
 	}
 	if Int(c, &b); c.reading {
 		*v = b != 0
+	}
+}
+
+// Added reports whether to code a group of fields that was added to a stored message, after
+// all its other fields. Data written before the group existed lacks it, and so does a message
+// whose writer passes false for present, which then costs no byte:
+//
+//	if c.Added(1, m.Note != "") {
+//		c.String(&m.Note)
+//	}
+//
+// A message numbers its groups from 1 up, and never uses a number again. It must be the last
+// thing in its input, or be coded with Nested. Reading leaves an absent group's fields as
+// they are, so a message that is used again must clear them.
+func (c *Codec) Added(number uint8, present bool) bool {
+	if !c.reading {
+		if present {
+			c.buf = append(c.buf, number)
+		}
+		return present
+	}
+	if len(c.buf) == 0 || c.buf[0] != number {
+		return false
+	}
+	c.buf = c.buf[1:]
+	return true
+}
+
+// Nested codes a message with its length, so that it can have Added fields though others follow it.
+func (c *Codec) Nested(m Message) {
+	var encoded []byte
+	if !c.reading {
+		encoded = Marshal(m)
+	}
+	c.Bytes(&encoded)
+	if c.reading && Unmarshal(encoded, m) != nil {
+		c.Fail()
 	}
 }
 
