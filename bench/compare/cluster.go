@@ -2,15 +2,18 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"readgate/bench/internal/rig"
+	"readgate/internal/base/wait"
+	"readgate/internal/cli/admin"
 	"readgate/internal/verify/swarm"
 )
 
@@ -33,60 +36,107 @@ func parseSystem(spec, program string) system {
 	return system{name: spec}
 }
 
+// A cluster is a running system, and what it takes to talk to it.
 type cluster struct {
 	*rig.Cluster
 	seeded bool
+	// These are empty unless the nodes need TLS and tokens.
+	caFile, adminToken string
+	swarmArgs          []string
 }
 
-func (c *comparison) start(ctx context.Context, s system) (*cluster, error) {
+// start returns a cluster that suits the workloads.
+func (c *comparison) start(ctx context.Context, s system, workloads []string) (*cluster, error) {
+	secure := false
+	for _, name := range workloads {
+		w, err := swarm.Load(name)
+		if err != nil {
+			return nil, err
+		}
+		secure = secure || w.Secure
+	}
+	if secure && s.program == "" {
+		return nil, errors.New("the baselines have no TLS")
+	}
 	started, err := c.Start(ctx, s.name, func(dir string) []string {
-		argv := []string{"bench/peers/up.sh", s.name, dir, fmt.Sprint(c.Port)}
-		if s.program != "" {
-			argv = c.Up(s.program, dir)
+		if s.program == "" {
+			return []string{"bench/peers/up.sh", s.name, dir, fmt.Sprint(c.Port), "--read-scope", c.scope}
 		}
-		return append(argv, "--read-scope", c.scope)
+		return slices.Concat(c.Up(s.program, dir), []string{"--read-scope", c.scope}, c.serverArgs)
 	})
-	return &cluster{Cluster: started}, err
+	if err != nil {
+		return nil, err
+	}
+	cl := &cluster{Cluster: started}
+	if secure {
+		if err := c.secure(ctx, cl, s.program); err != nil {
+			cl.Stop()
+			return nil, err
+		}
+	}
+	return cl, nil
 }
 
-// swarm makes one run. If its history breaks the contract, there is both a report and an error.
-func (c *comparison) swarm(ctx context.Context, cl *cluster, r run, load float64) (*swarm.Report, error) {
-	base := filepath.Join(c.OutDir, fmt.Sprintf("%s-%s-round%d-load%g", filepath.Base(r.workload), r.system, r.round, load))
-	argv := []string{
-		c.Program, "swarm", "--cluster", cl.File(), "--workload", r.workload, "--load", fmt.Sprint(load),
-		"--duration", c.duration.String(), "--warmup", c.warmup.String(), "--seed", fmt.Sprint(r.round), "--json", base + ".json",
+// startNode runs a node's command until the cluster is halted.
+func (c *comparison) startNode(ctx context.Context, cl *cluster, node int) error {
+	logFile, err := c.Log("restarted")
+	if err != nil {
+		return err
 	}
-	if r.system == floor {
-		argv = append(argv, "--history", os.DevNull) // the agents do the same work as against the others
-	} else {
-		argv = append(argv, "--check")
+	defer logFile.Close()
+	cmd := rig.Pinned(ctx, c.ServerCPUs, cl.Nodes[node].Command...)
+	cmd.Stdout, cmd.Stderr = logFile, logFile
+	if err := cmd.Start(); err != nil {
+		return err
 	}
-	failure := make(chan error, 1)
-	if c.fail && !cl.seeded {
-		// Seeding takes an unknown time, and the kill must fall at a known one.
-		seed := []string{c.Program, "swarm", "--cluster", cl.File(), "--workload", r.workload, "--seed", fmt.Sprint(r.round), "--seed-only"}
-		if output, err := rig.Pinned(ctx, c.AgentCPUs, slices.Concat(seed, c.swarmArgs)...).CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("seeding: %w\n%s", err, output)
+	cl.Nodes[node].PID = cmd.Process.Pid
+	haltOthers := cl.Halt
+	cl.Halt = func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+		haltOthers()
+	}
+	return nil
+}
+
+// get asks a node as an operator would, and returns the body of its answer.
+func (cl *cluster) get(ctx context.Context, node int, path string) ([]byte, error) {
+	client, err := admin.New(cl.Nodes[node].URL, cl.adminToken, cl.caFile)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	answer, err := client.Open(ctx, http.MethodGet, path, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	return io.ReadAll(answer.Body)
+}
+
+// leader returns the node that leads, or a negative number if none does.
+func (cl *cluster) leader(ctx context.Context) (int, error) {
+	text, err := cl.get(ctx, 0, "/v1/cluster")
+	if err != nil {
+		return 0, err
+	}
+	var status struct{ Leader int }
+	err = json.Unmarshal(text, &status)
+	return status.Leader, err
+}
+
+const readyTimeout = time.Minute
+
+func (cl *cluster) awaitReady(ctx context.Context, node int) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		_, err := cl.get(ctx, node, "/readyz")
+		if err == nil {
+			return nil
 		}
-		start := time.Now().Add(rig.SwarmSetUp)
-		argv, cl.seeded = append(argv, "--start-at", start.Format(time.RFC3339Nano)), true
-		go func() { failure <- c.killLeader(ctx, cl, start) }()
-	} else {
-		failure <- nil
+		if !wait.For(ctx, 50*time.Millisecond) {
+			return fmt.Errorf("node %d did not become ready: %w", node, err)
+		}
 	}
-	if cl.seeded {
-		argv = append(argv, "--no-seed")
-	}
-	cl.seeded = true
-	_ = os.Remove(base + ".json") // an earlier comparison's report must not pass for this one's
-	output, err := rig.Pinned(ctx, c.AgentCPUs, slices.Concat(argv, c.swarmArgs)...).CombinedOutput()
-	if err = errors.Join(err, os.WriteFile(base+".txt", output, 0o644)); err != nil {
-		err = fmt.Errorf("%w; see %s.txt", err, base)
-	}
-	err = errors.Join(err, <-failure)
-	report, readErr := swarm.ReadReport(base + ".json")
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return report, errors.Join(err, readErr)
 }

@@ -29,7 +29,9 @@ type comparison struct {
 	duration, warmup   time.Duration
 	loads              []float64
 	swarmArgs          []string
+	serverArgs         []string
 	reuse, fail        bool
+	check, profile     bool
 
 	runs []run
 }
@@ -38,12 +40,16 @@ func main() {
 	log.SetFlags(log.Ltime)
 	var c comparison
 	pflag.CommandLine.SortFlags = false
+	quick := pflag.Bool("quick", false, "make one short run of readgate with closed-loop agents, unless other flags say otherwise")
 	pflag.StringSliceVar(&c.systems, "systems", []string{"readgate", "postgres", "valkey", "etcd", "floor"},
 		"what to run; NAME=PATH is another build of readgate")
 	pflag.StringSliceVar(&c.workloads, "workloads", []string{"peak"}, "what to run on each")
 	pflag.Float64SliceVar(&c.loads, "loads", nil, "run these load factors, in place of the search for the highest")
 	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first")
 	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
+	pflag.BoolVar(&c.check, "check", true, "check each history; it is recorded either way")
+	pflag.BoolVar(&c.profile, "profile", false, "save a CPU profile of each of readgate's nodes over the measured time")
+	pflag.StringArrayVar(&c.serverArgs, "server-flag", nil, "pass a `flag` such as --memory=1GiB to readgate up; may be repeated")
 	pflag.IntVar(&c.rounds, "rounds", 3, "how often to run everything")
 	pflag.DurationVar(&c.duration, "duration", 30*time.Second, "measured time of each run")
 	pflag.DurationVar(&c.warmup, "warmup", 10*time.Second, "time before it")
@@ -55,12 +61,38 @@ func main() {
 	}
 	pflag.Parse()
 	c.swarmArgs = pflag.Args()
+	if *quick {
+		setUnlessGiven(quickFlags)
+	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := c.run(ctx)
 	stop()
-	if err = errors.Join(err, writeTable(os.Stdout, c.runs)); err != nil {
-		log.Fatal(err)
+	if err != nil {
+		log.Print(err)
+	}
+	write := writeTable
+	if *quick {
+		write = writeLines
+	}
+	if errors.Join(err, write(os.Stdout, c.runs)) != nil {
+		os.Exit(1)
+	}
+}
+
+// quickFlags are what --quick stands for.
+var quickFlags = map[string]string{
+	"systems": "readgate", "workloads": "closed", "loads": "1", "rounds": "1", "duration": "10s", "warmup": "3s",
+}
+
+func setUnlessGiven(values map[string]string) {
+	for name, value := range values {
+		if pflag.Lookup(name).Changed {
+			continue
+		}
+		if err := pflag.Set(name, value); err != nil {
+			log.Fatal(err)
+		}
 	}
 }
 
@@ -95,11 +127,11 @@ func (c *comparison) run(ctx context.Context) error {
 
 // onFreshCluster starts a system on an empty disk and runs the workloads in turn.
 func (c *comparison) onFreshCluster(ctx context.Context, s system, workloads []string, round int) error {
-	cluster, err := c.start(ctx, s)
+	cluster, err := c.start(ctx, s, workloads)
 	if err != nil {
 		return err
 	}
-	defer func() { cluster.Stop() }()
+	defer cluster.Stop()
 	for _, workload := range workloads {
 		err = errors.Join(err, c.series(ctx, cluster, s, workload, round))
 	}
@@ -110,8 +142,8 @@ func (c *comparison) onFreshCluster(ctx context.Context, s system, workloads []s
 func (c *comparison) series(ctx context.Context, cluster *cluster, s system, workload string, round int) error {
 	measure := func(load float64) (bool, error) {
 		r := run{system: s.name, workload: workload, round: round}
-		var err error
-		if r.Report, err = c.swarm(ctx, cluster, r, load); r.Report == nil {
+		err := c.measure(ctx, cluster, &r, load)
+		if r.Report == nil {
 			return false, err
 		}
 		r.diskBytes = rig.DiskBytes(cluster.Dir)

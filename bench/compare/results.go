@@ -54,8 +54,22 @@ func readP99(r run) float64   { return r.Total.Read.P99Millis }
 func commitP99(r run) float64 { return r.Total.Commit.P99Millis }
 
 func (r run) String() string {
-	return fmt.Sprintf("round %d, %s, %s at load %g: %.0f accepts/s, %.0f µs each, p99 %.1f / %.1f ms, holds: %t",
-		r.round, r.workload, r.system, r.Load, accepts(r), cpuMicros(r), readP99(r), commitP99(r), r.holds())
+	t, seconds := r.Total, float64(r.Seconds)
+	return fmt.Sprintf("round %d, %s, %s at load %g: %.0f accepts/s, %.0f attempts/s, %.0f µs per accept, "+
+		"p50/p99 read %.1f/%.1f ms, commit %.1f/%.1f ms, longest gap %d ms, %d errors, cores %.1f servers %.1f swarm, holds: %t, %s",
+		r.round, r.workload, r.system, r.Load, accepts(r), t.AttemptsPerSecond, cpuMicros(r),
+		t.Read.P50Millis, readP99(r), t.Commit.P50Millis, commitP99(r), t.LongestGapMillis, sum(t.Errors),
+		r.Servers.CPUSeconds/seconds, r.Swarm.CPUSeconds/seconds, r.holds(), verdict([]run{r}))
+}
+
+// writeLines prints one line for each run.
+func writeLines(w io.Writer, runs []run) error {
+	for _, r := range runs {
+		if _, err := fmt.Fprintln(w, r); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type cell struct {

@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -34,24 +33,31 @@ type Rig struct {
 	ServerCPUs, AgentCPUs string
 	OutDir, DataDir       string
 
-	Program string // the readgate of this checkout, after Build
+	Program string // the readgate that runs the swarm: this checkout's after Build, unless a flag named another
+
+	serverCores int
+	used        bool // whether a cluster has run
 }
 
 // AddFlags lets the command line set up the rig.
 func (r *Rig) AddFlags(f *pflag.FlagSet) {
-	split := min(12, max(runtime.NumCPU()/2, 1))
 	f.IntVar(&r.Nodes, "nodes", 3, "nodes of readgate")
-	f.StringVar(&r.ServerCPUs, "server-cpus", fmt.Sprintf("0-%d", split-1), "CPUs for all server processes")
-	f.StringVar(&r.AgentCPUs, "agent-cpus", fmt.Sprintf("%d-%d", split, runtime.NumCPU()-1), "CPUs for the swarm")
+	f.IntVar(&r.serverCores, "server-cores", 0, "`number` of this process's CPUs for the servers; the swarm gets the rest (default half, and at most 12)")
+	f.StringVar(&r.ServerCPUs, "server-cpus", "", "`list` of CPUs for all server processes, in place of those")
+	f.StringVar(&r.AgentCPUs, "agent-cpus", "", "`list` of CPUs for the swarm")
+	f.StringVar(&r.Program, "program", "", "`path` of a readgate to use, in place of building this checkout's")
 	f.IntVar(&r.Port, "port", 7000, "the first of 400 free ports")
 	f.StringVar(&r.OutDir, "out", "bench/results", "`folder` for the results and logs")
 	f.StringVar(&r.DataDir, "data", os.TempDir(), "`folder` under which the servers keep their data, on the disk to measure")
 }
 
-// Build makes the rig's folders and compiles Program.
+// Build chooses the rig's CPUs, makes its folders and compiles Program.
 func (r *Rig) Build(ctx context.Context) error {
-	if err := errors.Join(os.MkdirAll(r.OutDir, 0o755), os.MkdirAll(r.DataDir, 0o755)); err != nil {
+	if err := errors.Join(r.chooseCPUs(), os.MkdirAll(r.OutDir, 0o755), os.MkdirAll(r.DataDir, 0o755)); err != nil {
 		return err
+	}
+	if r.Program != "" {
+		return nil
 	}
 	r.Program = filepath.Join(r.OutDir, "readgate")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", r.Program, "./cmd/readgate").CombinedOutput(); err != nil {
@@ -77,7 +83,13 @@ func Pinned(ctx context.Context, cpus string, argv ...string) *exec.Cmd {
 type Cluster struct {
 	swarm.Cluster
 	Dir  string
-	Stop func() // ends its processes and deletes its data
+	Halt func() // ends its processes
+}
+
+// Stop ends the cluster's processes and deletes its data.
+func (c *Cluster) Stop() {
+	c.Halt()
+	_ = os.RemoveAll(c.Dir)
 }
 
 // File returns the path of the cluster's cluster.json.
@@ -90,6 +102,10 @@ func (r *Rig) Up(program, dir string) []string {
 
 // Start runs a command on an empty folder, and waits for it to write cluster.json there.
 func (r *Rig) Start(ctx context.Context, name string, command func(dir string) []string) (*Cluster, error) {
+	if r.used {
+		syscall.Sync() // or this system pays for the last one's dirty pages
+	}
+	r.used = true
 	logFile, err := r.Log(name)
 	if err != nil {
 		return nil, err
@@ -110,11 +126,9 @@ func (r *Rig) Start(ctx context.Context, name string, command func(dir string) [
 			exitErr = cmd.Run()
 		}
 	}()
-	c := &Cluster{Dir: dir, Stop: func() {
+	c := &Cluster{Dir: dir, Halt: func() {
 		cancel()
 		<-exited
-		_ = os.RemoveAll(dir)
-		syscall.Sync() // or the next system pays for this one's dirty pages
 	}}
 	for deadline := time.After(startTimeout); err == nil; {
 		select {
