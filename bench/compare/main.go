@@ -32,6 +32,7 @@ type comparison struct {
 	serverArgs         []string
 	reuse, fail        bool
 	check, profile     bool
+	traffic            bool
 
 	runs []run
 }
@@ -49,6 +50,7 @@ func main() {
 	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
 	pflag.BoolVar(&c.check, "check", true, "check each history; it is recorded either way")
 	pflag.BoolVar(&c.profile, "profile", false, "save a CPU profile of each of readgate's nodes over the measured time")
+	pflag.BoolVar(&c.traffic, "traffic", false, "with --quick, print what readgate's nodes send each other for each attempt")
 	pflag.StringArrayVar(&c.serverArgs, "server-flag", nil, "pass a `flag` such as --memory=1GiB to readgate up; may be repeated")
 	pflag.IntVar(&c.rounds, "rounds", 3, "how often to run everything")
 	pflag.DurationVar(&c.duration, "duration", 30*time.Second, "measured time of each run")
@@ -61,6 +63,9 @@ func main() {
 	}
 	pflag.Parse()
 	c.swarmArgs = pflag.Args()
+	if c.traffic && (c.fail || !*quick) {
+		log.Fatal("--traffic needs --quick, and cannot go with --kill-leader, since a restart resets a node's counters")
+	}
 	if *quick {
 		setUnlessGiven(quickFlags)
 	}

@@ -26,6 +26,7 @@ type run struct {
 	system, workload string
 	round            int
 	diskBytes        int64
+	traffic          traffic // in a second; empty unless it was asked for
 	*swarm.Report
 }
 
@@ -55,15 +56,24 @@ func commitP99(r run) float64 { return r.Total.Commit.P99Millis }
 
 func (r run) String() string {
 	t, seconds := r.Total, float64(r.Seconds)
+	var peerWrites string
+	if len(r.traffic) > 0 {
+		peerWrites = fmt.Sprintf("%.2f peer writes per attempt, ", r.traffic.total().writes/t.AttemptsPerSecond)
+	}
 	return fmt.Sprintf("round %d, %s, %s at load %g: %.0f accepts/s, %.0f attempts/s, %.0f µs per accept, "+
-		"p50/p99 read %.1f/%.1f ms, commit %.1f/%.1f ms, longest gap %d ms, %d errors, cores %.1f servers %.1f swarm, holds: %t, %s",
+		"p50/p99 read %.1f/%.1f ms, commit %.1f/%.1f ms, longest gap %d ms, %d errors, cores %.1f servers %.1f swarm, %sholds: %t, %s",
 		r.round, r.workload, r.system, r.Load, accepts(r), t.AttemptsPerSecond, cpuMicros(r),
 		t.Read.P50Millis, readP99(r), t.Commit.P50Millis, commitP99(r), t.LongestGapMillis, sum(t.Errors),
-		r.Servers.CPUSeconds/seconds, r.Swarm.CPUSeconds/seconds, r.holds(), verdict([]run{r}))
+		r.Servers.CPUSeconds/seconds, r.Swarm.CPUSeconds/seconds, peerWrites, r.holds(), verdict([]run{r}))
 }
 
-// writeLines prints one line for each run.
+// writeLines prints the runs' tables of traffic, and then one line for each run.
 func writeLines(w io.Writer, runs []run) error {
+	for _, r := range runs {
+		if err := r.traffic.write(w, r.Total.AttemptsPerSecond); err != nil {
+			return err
+		}
+	}
 	for _, r := range runs {
 		if _, err := fmt.Fprintln(w, r); err != nil {
 			return err

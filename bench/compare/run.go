@@ -40,6 +40,12 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 		if c.fail && !cl.seeded {
 			beside.Go(func() error { return c.killLeader(ctx, cl) })
 		}
+		if c.traffic {
+			beside.Go(func() (err error) {
+				r.traffic, err = c.watchTraffic(ctx, cl)
+				return err
+			})
+		}
 		if c.profile {
 			beside.Go(func() error { return c.saveProfiles(ctx, cl, base) })
 		}

@@ -156,7 +156,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)
 	operator.Mount(server, n)
-	o.mountMonitoring(ctx, n, server, logger)
+	o.mountMonitoring(ctx, n, network.Traffic(), server, logger)
 	err = o.serve(ctx, n, server, logger)
 	if errors.Is(err, errNodeFailed) {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.

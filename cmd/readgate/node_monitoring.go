@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/server/dashboard"
 	"readgate/internal/server/httpapi"
@@ -15,10 +16,12 @@ import (
 
 // mountMonitoring has the server's requests watched until ctx ends, and serves
 // the metrics and the dashboard.
-func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, server *httpapi.Server, logger *slog.Logger) {
+func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic *transport.Traffic, server *httpapi.Server, logger *slog.Logger) {
 	m := monitor.New(n, logger)
 	go m.Run(ctx)
 	server.Observe(m.Observe)
-	server.Mount("GET /metrics", metrics.Handler(metrics.Config{Node: n, Monitor: m, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir)}))
+	server.Mount("GET /metrics", metrics.Handler(metrics.Config{
+		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
+	}))
 	dashboard.Mount(server, m, n.Gateway())
 }

@@ -69,6 +69,9 @@ func playOn(t *testing.T, sizes []int, configure func(*node.Config), test func(*
 	}
 }
 
+// replies is the kind under which a stage counts the answers to all calls.
+const replies rpc.Kind = 0
+
 type lossy struct {
 	transport.Network
 	stage *stage
@@ -78,6 +81,9 @@ type lossy struct {
 func (l lossy) Send(to string, lane transport.Lane, frame []byte) bool {
 	l.stage.mu.Lock()
 	kind := rpc.Kind(frame[0])
+	if kind.IsReply() {
+		kind = replies
+	}
 	l.stage.sent[kind] = traffic{l.stage.sent[kind].frames + 1, l.stage.sent[kind].bytes + len(frame)}
 	lost := slices.ContainsFunc(l.stage.drops, func(d drop) bool {
 		return d.kind == kind && (d.from == anyNode || d.from == l.node) && (d.to == anyNode || nodetest.Address(d.to) == to)

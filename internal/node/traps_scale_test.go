@@ -40,7 +40,6 @@ func TestFeedCarriesOnlyANodesOwnPartitions(t *testing.T) {
 			s.Run("agent " + strings.Join(writes, " + ") + " => accepted v1 \n sleep 50ms")
 		})
 		// The feed comes in replies. Each node holds a quarter of the partitions.
-		const replies rpc.Kind = 0
 		if whole := (nodes - members) * shards * contentBytes; sent[replies].bytes > whole/2 || sent[replies].bytes < whole/20 {
 			s.t.Errorf("%d bytes were sent, and the whole log to every node would be %d", sent[replies].bytes, whole)
 		}

@@ -8,7 +8,7 @@ type Kind uint8
 
 // Every message that nodes send.
 const (
-	reply   Kind = iota // the answer to a call
+	beat    Kind = iota // left to the transport, which counts its own frames under it
 	failure             // the error of a call
 
 	Raft       // between members of the sequencer
@@ -46,6 +46,15 @@ const (
 
 	kinds
 )
+
+// reply is the bit that marks the answer to a call. The other bits repeat the
+// call's kind, so that answers are counted by their purpose too.
+const reply Kind = 64
+
+const _ = reply - kinds // fails to compile once a kind would need that bit
+
+// IsReply reports whether k marks the answer to a call.
+func (k Kind) IsReply() bool { return k&reply != 0 }
 
 func (k Kind) lane() transport.Lane {
 	switch k {

@@ -190,7 +190,7 @@ func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(reques
 			if err != nil {
 				e.send(from, kind.lane(), append(encode(failure, id, &None{}), err.Error()...))
 			} else {
-				e.send(from, kind.lane(), encode(reply, id, m))
+				e.send(from, kind.lane(), encode(kind|reply, id, m))
 			}
 		}
 		request := new(M)
@@ -229,8 +229,8 @@ func (e *Endpoint) Receive(from string, frame []byte) {
 	c := wire.Reader(frame)
 	h.Fields(&c)
 	switch payload := c.Buffer(); {
-	case payload == nil || h.kind >= kinds: // malformed, or from a later version
-	case h.kind == reply:
+	case payload == nil || h.kind&^reply >= kinds: // malformed, or from a later version
+	case h.kind.IsReply():
 		e.finish(h.id, Reply{From: from, payload: payload})
 	case h.kind == failure:
 		e.finish(h.id, Reply{From: from, err: Error(payload)})

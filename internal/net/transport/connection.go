@@ -26,24 +26,27 @@ const (
 type connection struct {
 	framing
 	raw    net.Conn
+	socket *countedConn // raw, as it is written to
 	theirs hello
 	r      *bufio.Reader
 
 	writing sync.Mutex
 	w       *bufio.Writer
+	traffic *Traffic
 }
 
 // greet trades hellos over raw, and closes it if that fails. secure is tls.Client or tls.Server.
 func (t *TCP) greet(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, lane Lane) (*connection, error) {
 	// Only Close interrupts a greeting: the peer would take that for a loss.
 	defer context.AfterFunc(t.ctx, func() { _ = raw.Close() })()
-	stream := socket.Quick(raw)
+	counted := &countedConn{Conn: socket.Quick(raw)}
+	var stream net.Conn = counted
 	if t.config.TLS != nil {
 		stream = secure(stream, t.config.TLS)
 	}
 	listener := &impatientReader{conn: stream}
 	c := &connection{
-		framing: t.framing, raw: raw,
+		framing: t.framing, raw: raw, socket: counted, traffic: &t.traffic,
 		r: bufio.NewReaderSize(listener, bufferBytes), w: bufio.NewWriterSize(stream, bufferBytes),
 	}
 	if err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}); err != nil {
@@ -78,9 +81,11 @@ func (c *connection) tradeHellos(ours hello) error {
 func (c *connection) send(frames [][]byte) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	before := c.socket.writes.Load()
 	if c.write(c.w, frames...) != nil {
 		c.close()
 	}
+	c.traffic.add(frames, c.socket.writes.Load()-before)
 }
 
 // close frees a blocked read or write, and never blocks itself, as closing TLS would.

@@ -43,6 +43,7 @@ type TCP struct {
 	listener net.Listener
 	receiver Receiver
 	gap      atomic.Int64 // see Pace
+	traffic  Traffic
 
 	ctx     context.Context // ends at Close, and every connection with it
 	cancel  context.CancelFunc
@@ -106,6 +107,9 @@ func (t *TCP) Flush(to string, lane Lane) <-chan struct{} {
 
 // Pace implements Network.
 func (t *TCP) Pace(gap time.Duration) { t.gap.Store(int64(gap)) }
+
+// Traffic returns the counts of what has been sent, which go on growing.
+func (t *TCP) Traffic() *Traffic { return &t.traffic }
 
 // Close implements Network. It may be called more than once.
 func (t *TCP) Close() error {

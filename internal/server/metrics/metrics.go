@@ -16,6 +16,8 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/server/monitor"
 )
@@ -24,6 +26,7 @@ import (
 type Config struct {
 	Node    *node.Node
 	Monitor *monitor.Monitor
+	Traffic *transport.Traffic
 	Version string
 	// The node's directory, for the free space around it.
 	FS  vfs.FS
@@ -45,6 +48,7 @@ func Handler(cfg Config) http.Handler {
 				s.hotShards(cfg.Node.Gateway())
 			}
 			s.holdings(&status)
+			s.peers(cfg.Traffic)
 			s.disk(cfg.FS, cfg.Dir)
 		}),
 	)
@@ -136,6 +140,20 @@ func (s scrape) holdings(status *node.Status) {
 	s.gauge("blob_bytes", "Size of the files of bodies.", u.BlobBytes)
 	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
 	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
+}
+
+// peers leaves out the purposes for which nothing has been sent.
+func (s scrape) peers(traffic *transport.Traffic) {
+	for i := range traffic {
+		counts := &traffic[i]
+		if counts.Frames.Load() == 0 {
+			continue
+		}
+		purpose := rpc.Purpose(byte(i))
+		s.counter("peer_messages_total", "Messages sent to other nodes.", counts.Frames.Load(), "purpose", purpose)
+		s.counter("peer_bytes_total", "Their bytes, without those of TLS and TCP.", counts.Bytes.Load(), "purpose", purpose)
+		s.counter("peer_writes_total", "Socket writes to other nodes, by their first message.", counts.Writes.Load(), "purpose", purpose)
+	}
 }
 
 func (s scrape) disk(fs vfs.FS, dir string) {

@@ -15,6 +15,8 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"readgate"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -32,7 +34,10 @@ func scrape(t *testing.T, events ...httpapi.Event) string {
 	for _, e := range events {
 		m.Observe(&e)
 	}
-	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Version: "v1", FS: vfs.Default, Dir: t.TempDir()})
+	var traffic transport.Traffic
+	traffic[rpc.Raft].Frames.Add(3)
+	traffic[rpc.Raft].Writes.Add(2)
+	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Traffic: &traffic, Version: "v1", FS: vfs.Default, Dir: t.TempDir()})
 	w := httptest.NewRecorder()
 	handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
 	if w.Code != 200 {
@@ -76,6 +81,8 @@ func TestFigures(t *testing.T) {
 		`readgate_replays_total 1`,
 		`readgate_blocked_sessions 1`,
 		`readgate_is_leader 1`,
+		`readgate_peer_messages_total{purpose="raft"} 3`,
+		`readgate_peer_writes_total{purpose="raft"} 2`,
 		`readgate_partitions{state="whole"} 16`,
 	} {
 		if !strings.Contains(text, "\n"+line+"\n") {

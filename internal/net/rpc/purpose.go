@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"cmp"
+	"strconv"
+)
+
+// Purpose names what a frame is for, given its first byte, by which the transport counts traffic.
+func Purpose(firstByte byte) string {
+	kind := Kind(firstByte)
+	if kind.IsReply() {
+		return Purpose(byte(kind&^reply)) + "_reply"
+	}
+	return cmp.Or(kindNames[kind], "kind_"+strconv.Itoa(int(kind)))
+}
+
+var kindNames = map[Kind]string{
+	beat:       "beat",
+	failure:    "failure",
+	Raft:       "raft",
+	Pulse:      "pulse",
+	Echo:       "echo",
+	Submission: "submission",
+	Verdicts:   "verdicts",
+	Feed:       "feed",
+	Remove:     "remove",
+	View:       "view",
+	Heads:      "heads",
+	Revisions:  "revisions",
+	History:    "history",
+	Names:      "names",
+	Stage:      "stage",
+	Blob:       "blob",
+	Copy:       "copy",
+	Turn:       "turn",
+	TurnNews:   "turn_news",
+	HotShards:  "hot_shards",
+	Queues:     "queues",
+	Hold:       "hold",
+	Snapshot:   "snapshot",
+	Spent:      "spent",
+	Advance:    "advance",
+	Survey:     "survey",
+	Ledger:     "ledger",
+	Contents:   "contents",
+}
