@@ -33,7 +33,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, api.Problemf(api.UnsupportedEncoding, "Content-Encoding %.40q is not supported: send the body uncompressed.", encoding)
 	}
 	if !x.unread {
-		return nil, nil
+		return nil, x.checkLength()
 	}
 	if length > limitBytes {
 		return nil, tooLarge(limitBytes)

@@ -27,11 +27,6 @@ func (x *exchange) commitOne() *api.Problem {
 	if len(x.header.Peek("Content-Range")) > 0 {
 		return api.Problemf(api.BadRequest, "A write replaces the whole shard: leave out Content-Range, or send edits to /v1/commits.")
 	}
-	// HTTP/1.0 requires a length. Taking none for zero would empty the shard.
-	if !x.header.IsHTTP11() && len(x.header.Peek("Content-Length")) == 0 && !x.unread {
-		x.unread, x.last = true, true
-		return api.Problemf(api.BadRequest, "A write over HTTP/1.0 needs a Content-Length: send it again with one.")
-	}
 	w.ContentType = string(x.header.ContentType())
 	if w.Content, p = x.readBody(readgate.MaxShardBytes); p != nil {
 		return p

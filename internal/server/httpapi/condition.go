@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"strings"
 
 	"readgate"
 )
@@ -30,13 +31,28 @@ func parseVersions(headers [][]byte) *readgate.Versions {
 		for tag := range bytes.SplitSeq(header, []byte(",")) {
 			tag = bytes.TrimSpace(tag)
 			versions.Any = versions.Any || string(tag) == "*"
-			tag = bytes.Trim(bytes.TrimPrefix(tag, []byte("W/")), `"`)
-			if n, err := strconv.ParseUint(string(tag), 10, 64); err == nil {
-				versions.List = append(versions.List, readgate.Position(n))
+			if version, ok := parseTag(string(tag)); ok {
+				versions.List = append(versions.List, version)
 			}
 		}
 	}
 	return versions
+}
+
+// codings are what proxies that compress add to a tag, as Apache makes "7-gzip" of "7".
+// No other ending is dropped: "7-b3a1" is some other server's tag, and not version 7.
+var codings = []string{"gzip", "br", "zstd", "deflate", "df", "compress"}
+
+func parseTag(tag string) (readgate.Position, bool) {
+	tag = strings.Trim(strings.TrimPrefix(tag, "W/"), `"\`)
+	ending := strings.TrimLeft(tag, "0123456789")
+	for word := range strings.FieldsFuncSeq(ending, func(r rune) bool { return strings.ContainsRune("-;:+_", r) }) {
+		if !slices.Contains(codings, strings.ToLower(word)) {
+			return 0, false
+		}
+	}
+	n, err := strconv.ParseUint(strings.TrimSuffix(tag, ending), 10, 64)
+	return readgate.Position(n), err == nil
 }
 
 func matches(versions *readgate.Versions, v readgate.Position) bool {

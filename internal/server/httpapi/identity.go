@@ -90,9 +90,13 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 		}
 	}
 	if cfg.SessionQuery != "" {
-		for _, value := range x.query.PeekMulti(cfg.SessionQuery) {
-			session.add("the query", string(value))
-			x.caller.LinkQuery = "&" + url.Values{cfg.SessionQuery: {string(value)}}.Encode()
+		name, p := parameter(x.target.query, cfg.SessionQuery)
+		if p != nil {
+			return api.Problemf(api.AmbiguousSession, "%s", p.Detail)
+		}
+		if name != "" {
+			session.add("the query", name)
+			x.caller.LinkQuery = "&" + strings.ReplaceAll(url.Values{cfg.SessionQuery: {name}}.Encode(), "+", "%20")
 		}
 	}
 	if cfg.SessionCookie != "" {

@@ -66,9 +66,13 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 	if p != nil {
 		return nil, p
 	}
+	query, p := standardQuery(x.target.query)
+	if p != nil {
+		return nil, p
+	}
 	r := &http.Request{
 		Method: string(x.header.Method()),
-		URL:    &url.URL{Path: path, RawPath: x.target.path, RawQuery: x.target.query},
+		URL:    &url.URL{Path: path, RawPath: x.target.path, RawQuery: query},
 		Proto:  "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header:     make(http.Header),
 		Host:       string(x.header.Host()),

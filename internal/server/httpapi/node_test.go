@@ -98,6 +98,12 @@ func TestConditionalWrites(t *testing.T) {
 	s.do("PUT", path, "2", "If-None-Match: *").want(412, readgate.PreconditionFailed)
 	s.do("POST", path, "2", "If-Match: W/"+tag).ok()
 	s.do("DELETE", path, "", "If-Match: "+tag).want(412, readgate.PreconditionFailed)
+	for _, rewritten := range []string{`"%s-gzip"`, `W/"%s--br"`, `"%s;gzip"`, `"%s-zstd-gzip"`} {
+		current := s.do("GET", path, "").ok().version()
+		s.do("PUT", path, "3", `If-Match: "`+current+`-b3a1"`).want(412, readgate.PreconditionFailed)
+		s.do("PUT", path, "3", "If-Match: "+fmt.Sprintf(rewritten, current)).ok()
+		s.do("PUT", path, "4", "If-Match: "+fmt.Sprintf(rewritten, current)).want(412, readgate.PreconditionFailed)
+	}
 
 	tag = s.do("HEAD", "/s/b/v1/shards/a", "").ok().header.Get("ETag")
 	s.do("DELETE", "/s/b/v1/shards/a", "").want(409, api.UnreadTarget)

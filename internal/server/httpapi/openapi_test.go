@@ -24,7 +24,7 @@ func (s *site) openAPI() *openapi3.T {
 	return doc
 }
 
-var parameter = regexp.MustCompile(`\{\w+\}`)
+var pathParameter = regexp.MustCompile(`\{\w+\}`)
 
 // conformTo returns a check that an answer is as the document describes it.
 // Every test on a real node applies it to every answer.
@@ -33,7 +33,7 @@ func conformTo(doc *openapi3.T) func(answer) {
 		a.t.Helper()
 		for path, item := range doc.Paths.Map() {
 			operation := item.GetOperation(a.request.Method)
-			pattern := regexp.MustCompile(`^(/[st]/[^/]+)*` + parameter.ReplaceAllString(path, ".+") + "$")
+			pattern := regexp.MustCompile(`^(/[st]/[^/]+)*` + pathParameter.ReplaceAllString(path, ".+") + "$")
 			if operation == nil || !pattern.MatchString(a.request.URL.EscapedPath()) {
 				continue
 			}
@@ -60,7 +60,7 @@ func TestEveryDocumentedOperationIsServed(t *testing.T) {
 	}
 	for path, item := range doc.Paths.Map() {
 		for method := range item.Operations() {
-			a := s.do(method, "/s/a"+parameter.ReplaceAllString(path, "x"), "")
+			a := s.do(method, "/s/a"+pathParameter.ReplaceAllString(path, "x"), "")
 			if a.problem.Code == api.NoRoute || a.status == http.StatusMethodNotAllowed || a.status >= 500 {
 				t.Errorf("%s %s: %s", method, path, a.body)
 			}

@@ -88,24 +88,6 @@ func (x *exchange) diff() *api.Problem {
 	return nil
 }
 
-func (x *exchange) list() *api.Problem {
-	limit := api.DefaultPageNames
-	if text := x.query.Peek("limit"); len(text) > 0 {
-		n, err := strconv.Atoi(string(text))
-		if err != nil || n < 1 {
-			return api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
-		}
-		limit = min(n, api.MaxPageNames)
-	}
-	listing, p := x.caller.List(x.ctx, string(x.query.Peek("prefix")), string(x.query.Peek("cursor")), limit)
-	if p != nil {
-		return p
-	}
-	x.begin(http.StatusOK)
-	x.sendJSON(jsonType, listing)
-	return nil
-}
-
 func (x *exchange) session() *api.Problem {
 	memory, p := x.caller.Memory(x.ctx)
 	if p != nil {

@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"readgate/internal/server/api"
+)
+
+func (x *exchange) list() *api.Problem {
+	limit := api.DefaultPageNames
+	if text := x.query.Peek("limit"); len(text) > 0 {
+		n, err := strconv.Atoi(string(text))
+		if err != nil || n < 1 {
+			return api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
+		}
+		limit = min(n, api.MaxPageNames)
+	}
+	prefixes, p := meaningsOf(x.target.query, "prefix")
+	if p != nil {
+		return p
+	}
+	listing, p := x.listWhicheverExists(prefixes, string(x.query.Peek("cursor")), limit)
+	if p != nil {
+		x.caller.Settle(false) // the agent has seen no names
+		return p
+	}
+	x.begin(http.StatusOK)
+	x.sendJSON(jsonType, listing)
+	return nil
+}
+
+// listWhicheverExists lists each folder that the prefix may mean, and returns the one
+// that holds shards. All are recorded, so a create is noticed in whichever was meant.
+// A folder that the token or the cursor rules out was not meant.
+func (x *exchange) listWhicheverExists(prefixes []string, cursor string, limit int) (api.Listing, *api.Problem) {
+	var found api.Listing
+	var refusals []*api.Problem
+	for _, prefix := range prefixes {
+		listing, p := x.caller.List(x.ctx, prefix, cursor, limit)
+		switch {
+		case p != nil && p.Status != http.StatusBadRequest && p.Status != http.StatusForbidden:
+			return found, p
+		case p != nil:
+			refusals = append(refusals, p)
+		case len(found.Shards) == 0:
+			found = listing
+		case len(listing.Shards) > 0:
+			return found, ambiguous("prefix", prefixes)
+		}
+	}
+	if len(refusals) == len(prefixes) {
+		return found, refusals[0]
+	}
+	return found, nil
+}
