@@ -78,6 +78,8 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if err != nil {
 		return nil, withoutURL(err)
 	}
+	// Query encoders write a space as a plus sign, which a node refuses where it could mean either.
+	req.URL.RawQuery = strings.ReplaceAll(req.URL.RawQuery, "+", "%20")
 	if header != nil {
 		req.Header = header.Clone()
 	}

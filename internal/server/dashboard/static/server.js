@@ -42,7 +42,8 @@ export const fetchDiff = (cause) => get("diff", { shard: cause.name, from: Strin
  */
 async function get(what, query) {
   // Not a relative URL: that would inherit user:password@, which fetch refuses.
-  const url = `${location.origin}${location.pathname}/${what}?${new URLSearchParams(query)}`;
+  // A space is %20, because a node refuses a plus sign that could mean either.
+  const url = `${location.origin}${location.pathname}/${what}?${String(new URLSearchParams(query)).replaceAll("+", "%20")}`;
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), TIMEOUT_MS);
   let answer, body;
