@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -28,6 +29,7 @@ func tokenCommand() *cobra.Command {
 
 func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	var grant access.Grant
+	var expires string
 	cmd := &cobra.Command{
 		Use:   "issue HOLDER",
 		Short: "Issue a token and print its secret, which is shown only this once",
@@ -42,6 +44,11 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 				return err
 			}
 			grant.Holder = args[0]
+			if cmd.Flags().Changed("expires") {
+				if grant.Expires, err = parseExpiry(expires, time.Now()); err != nil {
+					return err
+				}
+			}
 			for _, folders := range [][]string{grant.Read, grant.Write} {
 				for i, folder := range folders {
 					// Not "" for everything: that is what an unset variable gives.
@@ -66,8 +73,29 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	f.StringVar(&grant.Session, "session", "", "the one session that it is for, so that requests need not name it")
 	f.StringVar(&grant.Scope, "read-scope", "", "session or commit (default: the node's)")
 	f.BoolVar(&grant.Reset, "reset", false, "let it reset its holder's sessions; for launchers, not agents")
+	f.BoolVar(&grant.Metrics, "metrics", false, "let it read /metrics")
+	f.StringVar(&expires, "expires", "", "`when` it stops working: after 90m, 12h or 30d, or at 2030-01-31 or an RFC 3339 time (default: never)")
 	f.BoolVar(&grant.Admin, "admin", false, "give it every right, over tokens and the cluster too")
 	return cmd
+}
+
+// parseExpiry reads a length of time from now, or a moment. A date is its first moment in UTC.
+func parseExpiry(text string, now time.Time) (time.Time, error) {
+	now = now.UTC().Round(time.Second)
+	if length, err := time.ParseDuration(text); err == nil {
+		return now.Add(length), nil
+	}
+	number, inDays := strings.CutSuffix(text, "d")
+	if days, err := strconv.ParseUint(number, 10, 16); err == nil && inDays {
+		return now.AddDate(0, 0, int(days)), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		// The zero time would stand for no expiry at all.
+		if at, err := time.Parse(layout, text); err == nil && !at.IsZero() {
+			return at.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("--expires %q: give a length of time, such as 12h or 30d, or a date, such as 2030-01-31", text)
 }
 
 func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
@@ -135,7 +163,10 @@ func rights(g *access.Grant) string {
 		add(true, "write %q", folder+"*")
 	}
 	add(g.Reset, "reset")
+	add(g.Metrics, "metrics")
 	add(g.Session != "", "session %q", g.Session)
 	add(g.Scope != "", "scope %s", g.Scope)
+	add(!g.Expires.IsZero(), "until %s", g.Expires.Format(time.RFC3339))
+	add(g.Expired(time.Now()), "expired")
 	return strings.Join(parts, ", ")
 }

@@ -49,4 +49,10 @@ func TestTokenCommands(t *testing.T) {
 	token("", "revoke", strings.Fields(row)[0])
 	token("unauthorized", "list", "--token", secret)
 	token(`{"tokens":[]}`, "list", "--json")
+
+	token("give a length of time", "issue", "prometheus", "--metrics", "--expires", "")
+	token("expired already", "issue", "prometheus", "--metrics", "--expires", "2001-01-01")
+	token(access.SecretPrefix, "issue", "prometheus", "--metrics", "--expires", "30d")
+	token(access.SecretPrefix, "issue", "prometheus", "--metrics", "--expires", "2999-01-31")
+	token("metrics, until 2999-01-31T00:00:00Z", "list")
 }

@@ -50,7 +50,7 @@ func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.O
 		return readgate.Outcome{Verdict: readgate.StaleRead}, nil
 	}
 	c.doc = readgate.Document{Version: c.doc.Version + 1, Exists: true, Content: r.Writes[0].Content}
-	return readgate.Outcome{Verdict: readgate.Accepted}, nil
+	return readgate.Outcome{Verdict: readgate.Accepted, Position: c.doc.Version}, nil
 }
 
 var errDown = errors.New("no quorum")
@@ -120,6 +120,65 @@ func TestCutOffNodeTrustsOnlyTheBootstrapTokenForLong(t *testing.T) {
 	})
 }
 
+func TestNodeThatIsCutOffAfterRevokingRefusesTheToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		s := access.NewStore(c, "")
+		token, secret := issue(t, s, "a")
+		authenticate(t, s, secret, nil)
+		c.down = true // for every fetch after the commit
+		if err := s.Revoke(t.Context(), token.ID); err != nil {
+			t.Fatal(err)
+		}
+		authenticate(t, s, secret, errDown)
+		if _, err := s.LastKnown(t.Context(), secret, time.Now()); err == nil {
+			t.Error("the revoked token can still watch the node")
+		}
+	})
+}
+
+func TestTokenExpiresAndIsLaterDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := access.NewStore(new(cluster), "")
+		_, secret, err := s.Issue(t.Context(), access.Grant{Holder: "a", Metrics: true, Expires: time.Now().Add(time.Hour)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Hour - 100*time.Millisecond)
+		authenticate(t, s, secret, nil)
+		time.Sleep(100 * time.Millisecond) // the copy of the table is still fresh
+		authenticate(t, s, secret, access.ErrExpiredToken)
+		time.Sleep(25 * time.Hour)
+		issue(t, s, "b")
+		authenticate(t, s, secret, access.ErrUnknownToken)
+	})
+}
+
+func TestIdleNodeKnowsTheTokensWhenItIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(cluster)
+		here, idle := access.NewStore(c, ""), access.NewStore(c, "")
+		go idle.Follow(t.Context())
+		_, kept := issue(t, here, "a")
+		token, revoked := issue(t, here, "b")
+		time.Sleep(access.MaxTableAge)
+		if err := here.Revoke(t.Context(), token.ID); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(access.MaxTableAge)
+		c.mu.Lock()
+		c.down = true
+		c.mu.Unlock()
+		time.Sleep(time.Hour)
+		for secret, want := range map[string]error{kept: nil, revoked: errDown} {
+			if _, err := idle.LastKnown(t.Context(), secret, time.Now()); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+		authenticate(t, idle, kept, errDown)
+	})
+}
+
 func TestUnknownSecretsShareFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := new(cluster)
@@ -154,6 +213,7 @@ func TestGrantsThatCannotBeIssued(t *testing.T) {
 		{Admin: true},
 		{Holder: "a/b", Admin: true},
 		{Holder: "a"},
+		{Holder: "a", Admin: true, Expires: time.Unix(1, 0)},
 		{Holder: "a", Read: []string{"plans"}},
 		{Holder: "a", Write: []string{"/"}},
 		{Holder: "a", Admin: true, Scope: "task"},

@@ -3,7 +3,8 @@
 //
 // It promises that no secret is stored, that the sessions of different holders
 // never share a name, and that no node honours a token for more than
-// MaxTableAge after its revocation was acknowledged.
+// MaxTableAge after its revocation was acknowledged. The one exception is
+// Store.LastKnown, which lets operators watch a cluster that has no quorum.
 package access
 
 import (
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -31,9 +33,16 @@ type Grant struct {
 	// Scope is "session", "commit", or empty for the node's default.
 	Scope string `json:"scope,omitempty"`
 	Reset bool   `json:"reset,omitempty"`
+	// Metrics allows /metrics, which holds no name and no content.
+	Metrics bool `json:"metrics,omitempty"`
 	// Admin includes every other right.
 	Admin bool `json:"admin,omitempty"`
+	// Expires, if set, is when the token stops working, by the clock of the node that is asked.
+	Expires time.Time `json:"expires,omitzero"`
 }
+
+// Expired reports whether the token's time has run out.
+func (g *Grant) Expired(now time.Time) bool { return !g.Expires.IsZero() && !now.Before(g.Expires) }
 
 // MayRead reports whether the grant covers a shard, or all of a folder.
 func (g *Grant) MayRead(name string) bool { return g.MayWrite(name) || under(g.Read, name) }
@@ -108,8 +117,10 @@ func (g *Grant) Validate() error {
 		return fmt.Errorf(`the scope must be "session" or "commit", not %q`, g.Scope)
 	case len(folders) > maxFolders:
 		return fmt.Errorf("a token can name at most %d folders", maxFolders)
-	case len(folders) == 0 && !g.MayReset():
-		return fmt.Errorf("the token for %q would allow nothing: give it read, write, reset or admin", g.Holder)
+	case len(folders) == 0 && !g.MayReset() && !g.Metrics:
+		return fmt.Errorf("the token for %q would allow nothing: give it read, write, reset, metrics or admin", g.Holder)
+	case g.Expired(time.Now()):
+		return fmt.Errorf("the token would have expired already, at %s", g.Expires.Format(time.RFC3339))
 	}
 	for _, folder := range folders {
 		if !readgate.ValidPrefix(folder) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +25,16 @@ const (
 	minFetchGap = 50 * time.Millisecond
 	// refreshTimeout bounds the delay to a request that has no need to wait.
 	refreshTimeout = 250 * time.Millisecond
+	// expiredRetention is how long an expired token stays in the table, so that
+	// its bearer and its operator can be told what became of it.
+	expiredRetention = 24 * time.Hour
 )
 
 // ErrUnknownToken reports a secret or an ID that was never issued, or is revoked.
 var ErrUnknownToken = errors.New("no such token")
+
+// ErrExpiredToken reports a secret whose time has run out.
+var ErrExpiredToken = errors.New("the token has expired")
 
 // Shards is the part of the gateway that keeps the table.
 type Shards interface {
@@ -39,14 +46,15 @@ type Shards interface {
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 }
 
-// A Store issues, revokes and recognises tokens. Its copy of the table is
-// refreshed by the requests that use it, so a tokenless node pays nothing.
+// A Store issues, revokes and recognises tokens. Its copy of the table is refreshed
+// by the requests that use it, or by Follow, so a tokenless node pays nothing.
 type Store struct {
 	shards Shards
 	shard  string
 	root   map[digest]*Grant // the bootstrap token, which needs no quorum
 
 	cache    atomic.Pointer[snapshot]
+	adopting sync.Mutex    // held while replacing the cache
 	fetching chan struct{} // a lock, held while fetching; it guards fetched
 	fetched  time.Time     // when the last fetch began, whatever came of it
 }
@@ -74,7 +82,19 @@ func (s *Store) Known(secret string, now time.Time) *Grant {
 	if grant := s.root[sum]; grant != nil || now.Sub(cached.asOf) >= refreshAge {
 		return grant
 	}
-	return cached.grants[sum]
+	grant, _ := cached.lookUp(sum, now)
+	return grant
+}
+
+func (s *snapshot) lookUp(sum digest, now time.Time) (*Grant, error) {
+	grant := s.grants[sum]
+	switch {
+	case grant == nil:
+		return nil, ErrUnknownToken
+	case grant.Expired(now):
+		return nil, ErrExpiredToken
+	}
+	return grant, nil
 }
 
 func digestOf(secret string) digest {
@@ -93,16 +113,43 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 		s.tryRefresh(ctx)
 	}
 	cached := s.cache.Load()
-	if grant := cached.grants[sum]; grant != nil && now.Sub(cached.asOf) < MaxTableAge {
-		return grant, nil
+	if cached.grants[sum] != nil && now.Sub(cached.asOf) < MaxTableAge {
+		return cached.lookUp(sum, now)
 	}
 	if err := s.refresh(ctx, now); err != nil {
 		return nil, err
 	}
-	if grant := s.cache.Load().grants[sum]; grant != nil {
-		return grant, nil
+	return s.cache.Load().lookUp(sum, now)
+}
+
+// LastKnown is Authenticate for requests that matter most when the cluster cannot
+// answer. After a short wait for the table it trusts the last copy, however old.
+func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*Grant, error) {
+	sum := digestOf(secret)
+	if s.cache.Load().grants[sum] == nil {
+		return s.Authenticate(ctx, secret, now)
 	}
-	return nil, ErrUnknownToken
+	if now.Sub(s.cache.Load().asOf) >= refreshAge {
+		ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
+		defer cancel()
+		_ = s.refresh(ctx, now)
+	}
+	return s.cache.Load().lookUp(sum, now)
+}
+
+// Follow keeps the copy of the table fresh until ctx ends, even if no request uses
+// it. Otherwise an idle node would have nothing recent for LastKnown to go by.
+func (s *Store) Follow(ctx context.Context) {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, refreshAge)
+		_ = s.refresh(attempt, time.Now().Add(-refreshAge))
+		cancel()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(refreshAge):
+		}
+	}
 }
 
 // Resembles reports whether a secret is meant for us, be it in force or not.
@@ -146,9 +193,19 @@ func (s *Store) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return s.adopt(doc, s.fetched)
+}
+
+// adopt takes a version of the table that was current at asOf or later. The copy
+// never goes back, since a slow fetch may end after a revocation that began later.
+func (s *Store) adopt(doc readgate.Document, asOf time.Time) error {
+	s.adopting.Lock()
+	defer s.adopting.Unlock()
 	next := *s.cache.Load()
-	next.asOf = s.fetched
-	if doc.Version != next.version {
+	if asOf.After(next.asOf) {
+		next.asOf = asOf
+	}
+	if doc.Version > next.version {
 		t, err := decodeTable(doc)
 		if err != nil {
 			return err
@@ -162,7 +219,7 @@ func (s *Store) fetch(ctx context.Context) error {
 	return nil
 }
 
-// List returns the tokens in force, oldest first.
+// List returns the tokens in force and those that have lately expired, oldest first.
 func (s *Store) List(ctx context.Context) ([]Token, error) {
 	doc, err := s.shards.Peek(ctx, s.shard, 0)
 	if err != nil {
@@ -183,6 +240,8 @@ func (s *Store) List(ctx context.Context) ([]Token, error) {
 func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
 	e, secret := newEntry(grant)
 	err = s.update(ctx, func(t *table) error {
+		longAgo := time.Now().Add(-expiredRetention)
+		t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
 		t.Entries = append(t.Entries, e)
 		return nil
 	})
@@ -194,7 +253,7 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 
 // Revoke withdraws a token: at once on this node, within MaxTableAge elsewhere.
 func (s *Store) Revoke(ctx context.Context, id string) error {
-	err := s.update(ctx, func(t *table) error {
+	return s.update(ctx, func(t *table) error {
 		i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
 		if i < 0 {
 			return ErrUnknownToken
@@ -202,18 +261,17 @@ func (s *Store) Revoke(ctx context.Context, id string) error {
 		t.Entries = slices.Delete(t.Entries, i, i+1)
 		return nil
 	})
-	if err == nil {
-		_ = s.refresh(ctx, time.Now()) // revoked either way
-	}
-	return err
 }
 
 // update changes the table as an agent would: it reads, commits, and starts
 // again if another update came between. Each attempt has a session of its own,
 // so that no other attempt's read can vouch for it.
+//
+// The node adopts what it reads and writes here. To fetch the table afterwards
+// would not do: a node that is cut off just then would go on with the old one.
 func (s *Store) update(ctx context.Context, change func(*table) error) error {
 	for ctx.Err() == nil {
-		session := readgate.SystemSession("tokens " + rand.Text())
+		began, session := time.Now(), readgate.SystemSession("tokens "+rand.Text())
 		// A restored cluster trusts no session that it has not seen reset.
 		if _, err := s.shards.Reset(ctx, gateway.ResetRequest{Session: session}); err != nil {
 			return err
@@ -224,6 +282,9 @@ func (s *Store) update(ctx context.Context, change func(*table) error) error {
 		}
 		s.shards.Announce(receipt)
 		s.shards.Settle(receipt, true)
+		if err := s.adopt(doc, began); err != nil {
+			return err
+		}
 		t, err := decodeTable(doc)
 		if err != nil {
 			return err
@@ -240,8 +301,11 @@ func (s *Store) update(ctx context.Context, change func(*table) error) error {
 			Scope:   readgate.ScopeCommit,
 			Writes:  []readgate.Write{{Shard: s.shard, ContentType: "application/json", Content: content}},
 		})
-		if err != nil || outcome.Verdict == readgate.Accepted {
+		if err != nil {
 			return err
+		}
+		if outcome.Verdict == readgate.Accepted {
+			return s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, began)
 		}
 	}
 	return ctx.Err()

@@ -60,7 +60,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	}
 	x.unread = false
 	x.startClock()
-	return *x.body, nil
+	return *x.body, x.confirmToken()
 }
 
 func tooLarge(limitBytes int) *api.Problem {

@@ -42,6 +42,7 @@ type request struct {
 	ctx    context.Context
 	date   []byte
 	target target
+	token  presentedToken
 	body   *[]byte // see readBody
 	event  Event
 

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"net/url"
 	"strings"
 
@@ -32,7 +31,7 @@ func (c *claim) add(source, value string) {
 // identify finds out who sent the request, and for which session.
 func (x *exchange) identify() *api.Problem {
 	cfg := &x.server.cfg
-	required := cfg.Tokens == TokensRequired || cfg.Tokens == TokensOffLoopback && !x.conn.loopback
+	required := cfg.Tokens.requiresToken(x.conn.loopback)
 	var secret, session claim
 	if p := x.readClaims(&secret, &session, required); p != nil {
 		return p
@@ -133,18 +132,6 @@ func (x *exchange) authenticate(secret *claim, required bool) (*access.Grant, *a
 	case secret.value == "":
 		return x.server.anyone, x.checkHost()
 	}
-	if x.batched {
-		if grant := x.server.tokens.Known(secret.value, x.conn.began); grant != nil {
-			return grant, nil
-		}
-		return nil, overloaded() // which takes it out of the batch
-	}
-	grant, err := x.server.tokens.Authenticate(x.ctx, secret.value, x.conn.began)
-	if errors.Is(err, access.ErrUnknownToken) {
-		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", secret.source)
-	}
-	if err != nil {
-		return nil, api.ProblemOf(err)
-	}
-	return grant, nil
+	x.token.claim = *secret
+	return x.lookUpToken(x.conn.began)
 }

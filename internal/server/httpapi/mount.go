@@ -34,7 +34,7 @@ func (x *exchange) serveAdmin() *api.Problem {
 		x.event.Kind = KindOther
 		return api.Problemf(api.NoRoute, "Nothing answers %.20s at this path: shards are under /v1/shards/, and /v1/openapi.json describes the rest.", r.Method)
 	}
-	if !x.caller.Grant.Admin {
+	if !x.mayOperate() {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
 	if p := x.attachBody(r); p != nil {

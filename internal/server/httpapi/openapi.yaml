@@ -347,6 +347,8 @@ components:
         session: {type: string, description: The one session that the token is for.}
         scope: {type: string, enum: [session, commit]}
         reset: {type: boolean}
+        metrics: {type: boolean}
+        expires: {type: string, format: date-time}
         admin: {type: boolean}
     Token:
       allOf:

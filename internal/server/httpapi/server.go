@@ -41,6 +41,10 @@ const (
 	TokensOptional
 )
 
+func (p TokenPolicy) requiresToken(onLoopback bool) bool {
+	return p == TokensRequired || p == TokensOffLoopback && !onLoopback
+}
+
 // The defaults for a Config.
 const (
 	DefaultTimeout        = 3800 * time.Millisecond
@@ -163,6 +167,9 @@ func (s *Server) Serve(ln net.Listener) error {
 	s.mu.Unlock()
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
+	if s.cfg.Tokens.requiresToken(loopback) {
+		s.serving.Go(func() { s.tokens.Follow(s.streams) })
+	}
 	for {
 		accepted, err := ln.Accept()
 		switch {

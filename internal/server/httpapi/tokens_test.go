@@ -1,10 +1,20 @@
 package httpapi_test
 
 import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -95,4 +105,87 @@ func TestTokenCanNameTheSessionAndScope(t *testing.T) {
 	s.do("GET", "/v1/shards/a", "", ann).want(404, api.NotFound)
 	s.do("PUT", "/v1/shards/b", "", ann).ok()
 	equal(t, "reads", fmt.Sprint(decode[api.Memory](s.do("GET", "/s/task/v1/session", "", ann).ok()).Reads), "[]")
+}
+
+func TestUploadDoesNotOutliveItsToken(t *testing.T) {
+	s := serveGuarded(t)
+	token := s.issue(`{"holder": "ann", "write": [""]}`)
+	w := s.dial(head("PUT /s/a/v1/shards/a", "Content-Length: 2", "Expect: 100-continue", "Authorization: Bearer "+token.Secret))
+	if _, err := w.in.Discard(len("HTTP/1.1 100 Continue\r\n\r\n")); err != nil { // so the token has been checked once
+		t.Fatal(err)
+	}
+	s.do("DELETE", "/v1/admin/tokens/"+token.ID, "", asAdmin).want(204, "")
+	w.say("hi")
+	w.answer().want(401, api.Unauthorized)
+	s.do("GET", "/s/a/v1/shards/a", "", asAdmin).want(404, api.NotFound)
+}
+
+// A tokenTable is a stub that knows the token "rg_secret", and notes commits' deadlines.
+type tokenTable struct {
+	*stub
+	rights    string
+	delay     time.Duration
+	down      atomic.Bool
+	deadlines chan time.Time
+}
+
+func (g *tokenTable) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
+	if time.Sleep(g.delay); g.down.Load() {
+		return readgate.Document{}, errors.New("no quorum")
+	}
+	sum := sha256.Sum256([]byte("rg_secret"))
+	table := fmt.Appendf(nil, `{"format": 1, "tokens": [{"holder": "a", %s, "sha256": %q}]}`, g.rights, base64.StdEncoding.EncodeToString(sum[:]))
+	return readgate.Document{Version: 1, Exists: true, Content: table}, nil
+}
+
+func (g *tokenTable) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+	deadline, _ := ctx.Deadline()
+	g.deadlines <- deadline
+	return g.stub.Commit(ctx, r)
+}
+
+func TestWaitForTheTokenTableCountsAgainstTheDeadline(t *testing.T) {
+	g := &tokenTable{stub: newStub(), rights: `"admin": true`, delay: 300 * time.Millisecond, deadlines: make(chan time.Time, 1)}
+	const timeout = time.Minute
+	serve(t, httpapi.Config{Gateway: g, Timeout: timeout}).do("PUT", "/t/rg_secret/s/a/v1/shards/a", "text").ok()
+	if left := time.Until(<-g.deadlines); left > timeout-g.delay {
+		t.Errorf("the commit had %v left after waiting %v of %v", left, g.delay, timeout)
+	}
+}
+
+func mountOperatorsPages(server *httpapi.Server) {
+	for _, path := range []string{"/metrics", "/dashboard", "/dashboard/"} {
+		server.MountJSON("GET "+path, func(*http.Request) (any, error) { return "fine", nil })
+	}
+}
+
+func TestMetricsTokenAllowsNothingElse(t *testing.T) {
+	s := serve(t, httpapi.Config{Gateway: &tokenTable{stub: newStub(), rights: `"metrics": true`}}, mountOperatorsPages)
+	s.do("GET", "/t/rg_secret/metrics", "").ok()
+	for _, path := range []string{"/dashboard", "/v1/cluster", "/v1/admin/tokens", "/debug/pprof/", "/v1/shards/a", "/v1/shards"} {
+		s.do("GET", "/t/rg_secret/s/a"+path, "").want(403, api.Forbidden)
+	}
+}
+
+func TestExpiredTokenIsToldSo(t *testing.T) {
+	s := serve(t, httpapi.Config{Gateway: &tokenTable{stub: newStub(), rights: `"admin": true, "expires": "2001-01-01T00:00:00Z"`}})
+	for _, path := range []string{"/v1/shards/a", "/v1/shards/a", "/v1/cluster"} {
+		detail := s.do("GET", "/t/rg_secret/s/a"+path, "").want(401, api.Unauthorized).problem.Detail
+		equal(t, detail, strings.Contains(detail, "has expired"), true)
+	}
+}
+
+func TestIssuedTokenCanWatchANodeWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	g := &tokenTable{stub: newStub(), rights: `"admin": true`}
+	s := serve(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired, Timeout: time.Minute}, mountOperatorsPages)
+	s.do("GET", "/t/rg_secret/dashboard/diff", "").ok()
+	g.down.Store(true)
+	time.Sleep(access.MaxTableAge)
+	for _, path := range []string{"/metrics", "/v1/cluster", "/dashboard", "/dashboard/overview", "/dashboard/page.js"} {
+		s.do("GET", "/t/rg_secret"+path, "").ok()
+	}
+	for _, path := range []string{"/dashboard/diff", "/v1/admin/tokens", "/s/a/v1/shards/a"} {
+		s.do("GET", "/t/rg_secret"+path, "").want(503, readgate.Unavailable)
+	}
 }

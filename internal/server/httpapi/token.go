@@ -1,0 +1,78 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"time"
+
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// A presentedToken is a request's token, kept so that it can be checked again.
+type presentedToken struct {
+	claim
+	waited time.Duration // for the table of tokens
+}
+
+// lookUpToken returns what the request's token allows at a given time.
+func (x *exchange) lookUpToken(now time.Time) (*access.Grant, *api.Problem) {
+	tokens := x.server.tokens
+	if grant := tokens.Known(x.token.value, now); grant != nil {
+		return grant, nil
+	}
+	if x.batched {
+		return nil, overloaded() // which takes it out of the batch
+	}
+	authenticate := tokens.Authenticate
+	if x.header.IsGet() && showsHealth(x.target.path) {
+		authenticate = tokens.LastKnown
+	}
+	asked := time.Now()
+	grant, err := authenticate(x.ctx, x.token.value, now)
+	x.token.waited += time.Since(asked)
+	switch {
+	case errors.Is(err, access.ErrUnknownToken):
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", x.token.source)
+	case errors.Is(err, access.ErrExpiredToken):
+		return nil, api.Problemf(api.Unauthorized, "The token in %s has expired: stop and ask your operator for a new one.", x.token.source)
+	case err != nil:
+		return nil, api.ProblemOf(err)
+	}
+	return grant, nil
+}
+
+const metricsPath = "/metrics"
+
+// showsHealth reports whether a path is one that operators need while the cluster
+// has no quorum. None of them changes anything, or shows a shard's content.
+func showsHealth(p string) bool {
+	switch p {
+	case metricsPath, "/v1/cluster", "/dashboard", "/dashboard/", "/dashboard/overview":
+		return true
+	}
+	return strings.HasPrefix(p, "/dashboard/") && path.Ext(p) != "" // the page's files
+}
+
+// mayOperate reports whether the caller may use the operators' path that it asks for.
+func (x *exchange) mayOperate() bool {
+	return x.caller.Grant.Admin || x.caller.Grant.Metrics && x.target.path == metricsPath
+}
+
+// confirmToken runs once a body has arrived and the clock has been started again.
+// An upload may take a minute, in which its token may be revoked or expire.
+func (x *exchange) confirmToken() *api.Problem {
+	if x.token.value == "" {
+		return nil
+	}
+	// The upload's time is the client's, but the wait for the table was ours.
+	if x.token.waited > 0 {
+		deadline, _ := x.ctx.Deadline()
+		ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(-x.token.waited))
+		x.ctx, _ = ctx, cancel // the deadline frees the context, as it does the clock's
+	}
+	_, p := x.lookUpToken(time.Now())
+	return p
+}
