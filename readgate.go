@@ -31,6 +31,8 @@ const (
 	ScopeSession Scope = iota
 	// ScopeCommit retires them: the agent starts from scratch.
 	ScopeCommit
+	// ScopeOfCluster stands for whichever of those the cluster has when a commit is decided.
+	ScopeOfCluster
 )
 
 // A Document is one version of a shard. Content is shared with the cache and

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -17,8 +18,8 @@ import (
 )
 
 func clusterCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink and inspect a cluster that spans hosts"}
-	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterStatusCommand())
+	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink, inspect and set a cluster that spans hosts"}
+	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterStatusCommand(), clusterSetCommand())
 	return cmd
 }
 
@@ -95,7 +96,7 @@ cluster serves agents once it has as many nodes as replicas.`,
 			if err := e.complete(home, secret, first.ID); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, replicas, home.AdminToken)
+			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, e.sessionFlags(), replicas, home.AdminToken)
 			return nil
 		},
 	}
@@ -104,13 +105,25 @@ cluster serves agents once it has as many nodes as replicas.`,
 	return e.command(cmd)
 }
 
+// sessionFlags returns the given flags that say where agents name their sessions, quoted
+// for a shell. A node that lacks them would answer those agents with no_session.
+func (e *enrolment) sessionFlags() (text string) {
+	for _, argument := range givenArguments(e.nodeFlags) {
+		name, value, _ := strings.Cut(argument, "=")
+		if slices.Contains([]string{"--session-header", "--session-cookie", "--session-query"}, name) {
+			text += " " + name + " '" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+	}
+	return text
+}
+
 const initAdvice = `Founded cluster %s. Start this node:
 
   readgate node --config %s
 
 Take %s to each other host, and give each a number of its own:
 
-  readgate cluster join --secret cluster.secret --id 1 --address HOST
+  readgate cluster join --secret cluster.secret --id 1 --address HOST%s
 
 Agents are served once %d nodes are up. The admin token is in %s.
 Keep the secret safe: it admits nodes and holds that token. No running node needs it.
@@ -121,6 +134,7 @@ func clusterJoinCommand() *cobra.Command {
 		e          enrolment
 		secretFile pathValue
 		id         uint16
+		rules      = newRuleFlags()
 	)
 	cmd := &cobra.Command{
 		Use:   "join",
@@ -132,6 +146,10 @@ agents are served. To replace a host that is lost, give its number to the new on
 If node 0 may be down, name other nodes with --seeds.`,
 		Example: "  readgate cluster join --secret cluster.secret --id 1 --address 10.0.0.2 --zone b",
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := rules.choices(); err != nil {
+				return err
+			}
+			e.nodeFlags.AddFlagSet(rules.FlagSet) // the node checks them against the cluster's
 			text, err := os.ReadFile(string(secretFile))
 			if err != nil {
 				return err
@@ -153,6 +171,7 @@ If node 0 may be down, name other nodes with --seeds.`,
 	}
 	cmd.Flags().Var(&secretFile, "secret", "the cluster.secret `file` that readgate cluster init made")
 	cmd.Flags().Uint16Var(&id, "id", 0, "a `number` that no other node has or has been removed with")
+	cmd.Flags().AddFlagSet(rules.FlagSet)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("secret"), cmd.MarkFlagRequired("id")))
 	return e.command(cmd)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -15,34 +16,48 @@ import (
 	"readgate/internal/server/operator"
 )
 
-const defaultMaxReads = 10_000
-
-// founding holds the settings that are fixed when a cluster is founded.
+// founding holds what a new cluster is founded with.
 type founding struct {
-	maxReads int
-	backup   pathValue
+	rules  ruleFlags
+	backup pathValue
 }
 
 func (f *founding) addFlags(flags *pflag.FlagSet) {
-	flags.IntVar(&f.maxReads, "max-reads", defaultMaxReads, "distinct reads past which a session is pruned; fixed when the cluster is founded")
+	f.rules = newRuleFlags()
+	flags.AddFlagSet(f.rules.FlagSet)
 	flags.Var(&f.backup, "for-restore", "found the cluster for this backup `file`; it refuses agents until readgate restore has loaded it")
+}
+
+// settings returns a new cluster's. A flag beats the backup, which beats the default.
+func (f *founding) settings(replicas int) (cluster.Settings, error) {
+	settings, choices := cluster.Settings{Replicas: replicas}, cluster.Defaults()
+	if replicas < 1 {
+		return settings, fmt.Errorf("--replicas %d: it must be 1 at least", replicas)
+	}
+	if f.backup != "" {
+		header, err := transfer.ReadHeader(string(f.backup))
+		if err != nil {
+			return settings, err
+		}
+		operator.Await(&settings, header, time.Now())
+		maps.Copy(choices, header.Settings)
+	}
+	given, err := f.rules.choices()
+	if err != nil {
+		return settings, err
+	}
+	maps.Copy(choices, given)
+	return settings.With(choices)
 }
 
 // found writes a new cluster's first map into each of its nodes' directories.
 func (f *founding) found(clusterID string, replicas int, nodes []cluster.Node, dirs []string) error {
-	if replicas < 1 || f.maxReads < 1 {
-		return fmt.Errorf("--replicas %d --max-reads %d: both must be 1 at least", replicas, f.maxReads)
+	settings, err := f.settings(replicas)
+	if err != nil {
+		return err
 	}
 	for i := range nodes {
 		nodes[i].Seat = cluster.NewSeat(nodes[i].ID, rand.Uint64())
-	}
-	settings := cluster.Settings{Replicas: replicas, MaxReads: f.maxReads}
-	if f.backup != "" {
-		header, err := transfer.ReadHeader(string(f.backup))
-		if err != nil {
-			return err
-		}
-		operator.Await(&settings, header, time.Now())
 	}
 	genesis := placement.Genesis(nodes, cluster.MaxPartitions, settings)
 	for i, n := range nodes {

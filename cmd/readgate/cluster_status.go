@@ -28,7 +28,7 @@ func fetchStatus(ctx context.Context, client *admin.Client) (s node.Status, err 
 
 func clusterStatusCommand() *cobra.Command {
 	var asJSON bool
-	cmd := &cobra.Command{Use: "status", Short: "Show the nodes and what each holds", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "status", Short: "Show the nodes, what each holds, and the cluster's settings", Args: cobra.NoArgs}
 	connect := clientFlags(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -83,7 +83,9 @@ func printStatus(out io.Writer, s *node.Status) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL)
 	}
-	return table.Flush()
+	err := table.Flush()
+	printSettings(out, s.Settings)
+	return err
 }
 
 func clusterRemoveCommand() *cobra.Command {

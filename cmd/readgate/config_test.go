@@ -19,6 +19,7 @@ func configure(t *testing.T, dir, config string, args ...string) ([]string, erro
 	}
 	tuning := newTuning()
 	cmd := &cobra.Command{Run: func(*cobra.Command, []string) {}, SilenceErrors: true, SilenceUsage: true}
+	tuning.flags.AddFlagSet(newRuleFlags().FlagSet)
 	cmd.Flags().AddFlagSet(tuning.flags)
 	cmd.SetArgs(append(args, "--config", path))
 	err := configurable(cmd).Execute()

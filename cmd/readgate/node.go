@@ -32,6 +32,8 @@ import (
 // handOverTimeout bounds the wait for a successor, since all nodes may be stopping.
 const handOverTimeout = time.Second
 
+const replaceRulesFlag = "replace-settings"
+
 type nodeOptions struct {
 	place
 	*tuning
@@ -40,20 +42,29 @@ type nodeOptions struct {
 	clusterID                    string
 	insecurePeers                bool
 	peerTLS                      *tls.Config
+	rules                        cluster.Choices
+	replaceRules                 bool
 }
 
 func nodeCommand() *cobra.Command {
-	o := nodeOptions{tuning: newTuning()}
+	o, rules := nodeOptions{tuning: newTuning()}, newRuleFlags()
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
 
 It never founds a cluster; readgate up and readgate cluster init do. If its
-directory is empty or out of date, it catches up from the other nodes.`,
+directory is empty or out of date, it catches up from the other nodes.
+
+The settings that decide verdicts, such as --read-scope, are the cluster's. A node
+needs none of them, and exits if it is given one that the cluster does not have.
+readgate cluster set changes them.`,
 		Example: "  readgate node --config /var/lib/readgate/node.toml",
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.rules, err = rules.choices(); err != nil {
+				return err
+			}
 			if err := o.resolve(cmd.Flags().Changed("id")); err != nil {
 				return err
 			}
@@ -72,6 +83,10 @@ directory is empty or out of date, it catches up from the other nodes.`,
 	o.addFlags(f)
 	f.Var(&o.seedsFile, "seeds-file", "`file` outside --dir in which the node keeps more seeds, for when it has lost its data")
 	f.AddFlagSet(o.flags)
+	f.AddFlagSet(rules.FlagSet)
+	// This is how up changes a cluster's settings: it may have no token with which to ask.
+	f.BoolVar(&o.replaceRules, replaceRulesFlag, false, "store the cluster's settings that are given, in place of those that it has")
+	f.Lookup(replaceRulesFlag).Hidden = true
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
 	cmd.MarkFlagsMutuallyExclusive("identity", "id")
 	cmd.MarkFlagsMutuallyExclusive("identity", "cluster-id")
@@ -258,7 +273,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		SessionBytes: int64(o.sessionBytes),
 		HistoryBytes: int64(o.historyBytes),
 		LogBytes:     int64(o.logBytes),
-		KeyRetention: o.keyRetention,
-		NoTurns:      !o.turns,
+		Rules:        o.rules,
+		ReplaceRules: o.replaceRules,
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"readgate"
 	"readgate/internal/base/logqueue"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
@@ -22,16 +21,14 @@ import (
 type tuning struct {
 	flags *pflag.FlagSet
 
-	scope, tokens                              choiceValue
+	tokens                                     choiceValue
 	sessionHeader, sessionCookie, sessionQuery string
 	allowedHosts                               []string
 	adminTokenFile                             pathValue
 	timeout, drain                             time.Duration
-	turns                                      bool
 	maxConnections                             int
 
 	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
-	keyRetention                                      time.Duration
 	procs                                             int
 
 	logLevel, logFormat choiceValue
@@ -42,7 +39,6 @@ func newTuning() *tuning {
 	f.SortFlags = false
 	t := &tuning{
 		flags:     f,
-		scope:     choiceOf("session", "commit"),
 		tokens:    choiceOf("auto", "required", "optional"),
 		logLevel:  choiceOf("info", "debug", "warn", "error"),
 		logFormat: choiceOf("text", "json"),
@@ -51,7 +47,6 @@ func newTuning() *tuning {
 		historyBytes: node.DefaultHistoryBytes,
 		logBytes:     node.DefaultLogBytes,
 	}
-	f.Var(&t.scope, "read-scope", "how long a read counts: for its whole session, or until an accepted commit")
 	f.StringVar(&t.sessionHeader, "session-header", "", "`name` of a header that also names the session")
 	f.StringVar(&t.sessionCookie, "session-cookie", "", "`name` of a cookie that also names the session")
 	f.StringVar(&t.sessionQuery, "session-query", "", "`name` of a query parameter that also names the session")
@@ -60,13 +55,11 @@ func newTuning() *tuning {
 	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request without a token may use")
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
-	f.BoolVar(&t.turns, "turns", true, "give the writers of a contended shard turns")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
 	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
-	f.DurationVar(&t.keyRetention, "key-retention", node.DefaultKeyRetention, "how long the outcomes of idempotency keys are held")
 	f.IntVar(&t.procs, "procs", 0, "a fixed number of cores for a node to use (default: as many as its load needs)")
 	f.Var(&t.logLevel, "log-level", "the least that is logged")
 	f.Var(&t.logFormat, "log-format", "the form of log lines")
@@ -86,12 +79,10 @@ func (t *tuning) logger(out io.Writer) (logger *slog.Logger, flush func()) {
 
 // httpConfig returns the server's settings, still without the node behind it.
 func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
-	scopes := map[string]readgate.Scope{"session": readgate.ScopeSession, "commit": readgate.ScopeCommit}
 	policies := map[string]httpapi.TokenPolicy{"auto": httpapi.TokensOffLoopback, "required": httpapi.TokensRequired, "optional": httpapi.TokensOptional}
 	c := httpapi.Config{
 		Timeout:        o.timeout,
 		Drain:          o.drain,
-		Scope:          scopes[o.scope.String()],
 		SessionHeader:  o.sessionHeader,
 		SessionCookie:  o.sessionCookie,
 		SessionQuery:   o.sessionQuery,

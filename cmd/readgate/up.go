@@ -28,7 +28,8 @@ func upCommand() *cobra.Command {
 Node i serves agents on loopback port P+i, with no token needed, and other nodes
 on P+100+i. Once all are ready, cluster.json in the directory gives each one's URL,
 process, data and command. A node that dies is not restarted. Run again on the
-same directory, it brings the same cluster back, with more nodes if asked.`,
+same directory, it brings the same cluster back, with more nodes if asked. The
+cluster keeps its settings, such as --read-scope, except for any that are given.`,
 		Example: "  readgate up\n  readgate up --nodes 6 --dir /tmp/six --port 8400 --read-scope commit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -37,6 +38,10 @@ same directory, it brings the same cluster back, with more nodes if asked.`,
 					return fmt.Errorf("--%s must be 1 at least; leave it out for the default", name)
 				}
 			}
+			rules, err := founding.rules.choices()
+			if err != nil {
+				return err
+			}
 			c, err := local.Open(dir, shape, founding.foundLocal)
 			if err != nil {
 				return err
@@ -44,6 +49,10 @@ same directory, it brings the same cluster back, with more nodes if asked.`,
 			defer c.Close()
 			if err := setCommands(c, tuning); err != nil {
 				return err
+			}
+			// These stay out of the commands, which must still work after readgate cluster set.
+			if len(rules) > 0 && !c.IsNew() {
+				c.FirstArguments = append(rules.Flags(), "--"+replaceRulesFlag)
 			}
 			// The commands hold all that was meant for the nodes. The rest, such as
 			// a config file, was meant for up.

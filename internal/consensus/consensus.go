@@ -144,6 +144,9 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnCallAsync(p.RPC, rpc.Advance, func(s *RestoreStep, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRestoreStep(*s)) })
 	})
+	rpc.OnCallAsync(p.RPC, rpc.Rules, func(r *ruleChange, answer func(wire.Message, error)) {
+		p.post(func() { answer(&rpc.None{}, p.onRuleChange(r)) })
+	})
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	p.RPC.OnLost(func(peer string) {
 		p.post(func() {

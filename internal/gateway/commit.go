@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/replica"
@@ -46,6 +47,8 @@ type commit struct {
 	targets  []*target
 	// checked is set once the sequencer has looked at every subject.
 	checked bool
+	// judgedBy are the rules of the last judgement, or nil before the first.
+	judgedBy *cluster.Rules
 
 	// fetches are the claims on ledgers that the last judgement makes, and unheard
 	// the tickets that have been given up on.
@@ -76,7 +79,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		return readgate.Outcome{}, err
 	}
 	for c.view.Outcome == nil && !c.view.Expired {
-		judgement, err := c.judge(ctx)
+		judgement, err := c.judgeByRules(ctx)
 		if err != nil {
 			return readgate.Outcome{}, err
 		}
@@ -153,6 +156,8 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	case sequencer.Unheard:
 		//sim:probe fetch not yet in a ledger
 		return c.awaitLedgers(ctx, answer.Moved)
+	case sequencer.Outdated:
+		return c.awaitRules(ctx)
 	case sequencer.Restage:
 		//sim:probe blob staged again
 		for _, t := range c.targets {

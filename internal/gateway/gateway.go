@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,8 +28,6 @@ type Config struct {
 	Sequencer  *consensus.Client
 	Partitions *replica.Store
 	Turns      *turns.Client
-	// NoTurns leaves the writers of a hot shard to race.
-	NoTurns bool
 	// CacheBytes is the memory for shards' content.
 	CacheBytes int64
 }
@@ -38,6 +37,7 @@ type Config struct {
 type Gateway struct {
 	Config
 	bodies *bodies
+	held   atomic.Bool // see HoldCommits
 }
 
 // New returns a gateway.

@@ -24,7 +24,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 		Began:   c.began,
 		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
-		Fetches: c.fetches, Staged: j.staged,
+		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy),
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
@@ -45,7 +45,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 		decision.Effect = event.Reset
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
-	case c.Scope == readgate.ScopeCommit:
+	case c.scope() == readgate.ScopeCommit:
 		decision.Effect = event.AcceptedOnly
 	default:
 		decision.Effect = event.Accepted

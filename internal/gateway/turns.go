@@ -21,7 +21,7 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 
 // awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
 func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
-	if !g.NoTurns && !request.Glance {
+	if !g.rules().NoTurns && !request.Glance {
 		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
 	}
 }
@@ -31,7 +31,7 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
 // Waiting wastes less than rejecting at once. If the other session commits, the
 // sequencer finds this one stale; if it walks away, this one is still good.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
-	if c.NoTurns || c.Blind {
+	if !c.takesTurns() {
 		return c.accept(ctx)
 	}
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
@@ -51,7 +51,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 // report tells the queues how the commit ended, and holds a rejection for as long as they say.
 func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err error) {
 	switch {
-	case c.NoTurns || c.Blind || outcome.Replayed:
+	case !c.takesTurns() || outcome.Replayed:
 	case err != nil:
 		c.Turns.Failed(c.CommitRequest.Session, c.Writes)
 	default:

@@ -18,7 +18,6 @@ const (
 	DefaultSessionBytes = 16 << 30
 	DefaultHistoryBytes = 512 << 20
 	DefaultLogBytes     = 1 << 30
-	DefaultKeyRetention = time.Hour
 )
 
 // Config describes one node. A zero budget or setting means its default.
@@ -40,9 +39,12 @@ type Config struct {
 	SessionBytes int64 // of disk for read logs
 	HistoryBytes int64 // of disk for old versions
 	LogBytes     int64 // of log kept for absent nodes
-	KeyRetention time.Duration
 	Placement    placement.Policy
-	NoTurns      bool // leave the writers of a hot shard to race
+
+	// Rules are choices that the cluster must have too, or the node fails. It stores
+	// those for which it has no value yet, and all of them if ReplaceRules is set.
+	Rules        cluster.Choices
+	ReplaceRules bool
 
 	// Tests shrink these to reach the rare paths.
 	WindowSize      int
@@ -55,7 +57,6 @@ func (c *Config) setDefaults() {
 	c.SessionBytes = cmp.Or(c.SessionBytes, DefaultSessionBytes)
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
-	c.KeyRetention = cmp.Or(c.KeyRetention, DefaultKeyRetention)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	const bytesPerWindowEntry = 2 * 40 // in two generations
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))

@@ -37,6 +37,9 @@ type Node struct {
 	gateway   *gateway.Gateway
 	surveys   surveys
 
+	stopRules  func()
+	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
+
 	failOnce sync.Once
 	failing  atomic.Bool
 	failed   chan error
@@ -64,6 +67,7 @@ func Start(cfg Config) (*Node, error) {
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()
+	n.stopRules = n.startRules()
 	return n, nil
 }
 
@@ -115,7 +119,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: replica.Budgets{
 			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
-			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes, KeyRetention: cfg.KeyRetention,
+			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes,
 			CheckpointEvery: cfg.CheckpointEvery, SegmentBytes: cfg.SegmentBytes,
 		},
 	})
@@ -126,7 +130,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
 		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
-		Turns: turns.NewClient(n.endpoint, n.directory), NoTurns: cfg.NoTurns,
+		Turns: turns.NewClient(n.endpoint, n.directory),
 	})
 	return n, nil
 }
@@ -163,7 +167,7 @@ const readyTimeout = time.Second
 // Ready reports whether the node can serve and has everything that it should, so
 // that another may be taken down.
 func (n *Node) Ready() bool {
-	if _, alive := n.directory.Leader(); !alive || !n.inPlace() {
+	if _, alive := n.directory.Leader(); !alive || !n.inPlace() || !n.rulesAgree.Load() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
@@ -223,6 +227,7 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) stop() error {
+	n.stopRules()
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()

@@ -21,6 +21,8 @@ type Status struct {
 	// until an operator lifts it.
 	Restoring  bool `json:"restoring,omitempty"`
 	Quarantine bool `json:"quarantine,omitempty"`
+	// Settings are those that decide verdicts, as far as the cluster has stored them.
+	Settings cluster.Choices `json:"settings"`
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
@@ -67,6 +69,7 @@ func (n *Node) Status() Status {
 	}
 	s.Epoch, s.Formed, s.Replicas = m.Epoch, m.Formed, m.Settings.Replicas
 	s.Restoring, s.Quarantine = m.Settings.Awaits != 0, m.Settings.Restored && m.Settings.Awaits == 0
+	s.Settings = m.Settings.Stored()
 	held := map[cluster.NodeID]int{}
 	for _, p := range m.Partitions {
 		for _, id := range p.Replicas {

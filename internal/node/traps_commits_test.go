@@ -191,7 +191,9 @@ func TestDuplicateInFlightWaitsForTheOneOutcome(t *testing.T) {
 }
 
 func TestExpiredKeyIsRefusedAndNeverRunAgain(t *testing.T) {
-	short := func(cfg *node.Config) { cfg.KeyRetention, cfg.CheckpointEvery = time.Minute, time.Second }
+	short := func(cfg *node.Config) {
+		cfg.Rules, cfg.ReplaceRules, cfg.CheckpointEvery = map[string]string{"key-retention": "1m"}, true, time.Second
+	}
 	playOn(t, []int{3}, short, func(s *stage) {
 		s.Run(`agent append log x key=commit => accepted v1
 			agent reset key=reset           => done

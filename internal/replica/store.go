@@ -50,8 +50,6 @@ type Budgets struct {
 	SessionBytes int64
 	// HistoryBytes is the disk for versions that are no longer current.
 	HistoryBytes int64
-	// KeyRetention is how long an outcome is held before it shrinks to a fingerprint.
-	KeyRetention time.Duration
 	// CheckpointEvery is the longest that a replica goes without a checkpoint.
 	CheckpointEvery time.Duration
 	// SegmentBytes is the size of the blob store's files; 0 is its default.

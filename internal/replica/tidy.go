@@ -42,15 +42,29 @@ func (s *Store) tidy(r *replica) {
 	}
 	now := time.Duration(r.logTime.Load())
 	err := cmp.Or(s.tidyFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
-	// Partitions take turns, so that the work is spread over the time between searches.
-	retention := max(s.KeyRetention, 2*event.Lifetime)
-	every := retention / 4
-	if search := int64((now + every*time.Duration(r.number)/cluster.MaxPartitions) / every); err == nil && search != r.keySearch && now > retention {
-		r.keySearch, err = search, s.expireKeys(r, now-retention)
+	if err == nil {
+		err = s.tidyKeys(r, now)
 	}
 	if err != nil {
 		s.Env.Fatal(err)
 	}
+}
+
+// tidyKeys shrinks the outcomes that are past the cluster's retention, if it is the partition's turn.
+func (s *Store) tidyKeys(r *replica, now time.Duration) error {
+	m := s.Directory.Map()
+	if m == nil || m.Settings.Rules.KeyRetention == 0 {
+		return nil
+	}
+	// Partitions take turns, so that the work is spread over the time between searches.
+	retention := max(m.Settings.Rules.KeyRetention, 2*event.Lifetime)
+	every := retention / 4
+	search := int64((now + every/cluster.MaxPartitions*time.Duration(r.number)) / every)
+	if search == r.keySearch || now <= retention {
+		return nil
+	}
+	r.keySearch = search
+	return s.expireKeys(r, now-retention)
 }
 
 // each decodes the records of a range of keys, one after the other into the same

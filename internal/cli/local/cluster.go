@@ -68,6 +68,8 @@ type Cluster struct {
 	Nodes []Node
 	// Env is the nodes' environment, or nil for this process's.
 	Env []string
+	// FirstArguments follow each node's Command when Run starts it.
+	FirstArguments []string
 
 	// hadNodes is the number of nodes before Open: 0 for a new cluster.
 	hadNodes int
@@ -107,6 +109,9 @@ func Open(dir string, want Shape, found func(*Cluster) error) (*Cluster, error) 
 	}
 	return c, nil
 }
+
+// IsNew reports whether Open founded the cluster.
+func (c *Cluster) IsNew() bool { return c.hadNodes == 0 }
 
 // Close unlocks the directory.
 func (c *Cluster) Close() error { return c.lock.Close() }

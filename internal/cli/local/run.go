@@ -70,7 +70,7 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 	exits := make(chan exit, len(c.Nodes))
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
-		process, err := n.start(ctx, c.Env)
+		process, err := n.start(ctx, c.Env, c.FirstArguments)
 		if err != nil {
 			return fmt.Errorf("cannot start node %d: %w", n.ID, err)
 		}
@@ -105,13 +105,13 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 
 // start runs the node until ctx ends. It stays in our process group, so that
 // whatever kills the group leaves no node behind.
-func (n *Node) start(ctx context.Context, env []string) (*exec.Cmd, error) {
+func (n *Node) start(ctx context.Context, env, arguments []string) (*exec.Cmd, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	process := exec.CommandContext(ctx, n.Command[0], n.Command[1:]...)
+	process := exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], arguments)...)
 	process.Env, process.Stdout, process.Stderr, process.WaitDelay = env, log, log, stopTimeout
 	process.Cancel = func() error {
 		_ = process.Process.Signal(syscall.SIGCONT) // in case it was paused
@@ -145,7 +145,7 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 			if ctx.Err() != nil {
 				return nil
 			}
-			if alive--; c.hadNodes == 0 || alive <= c.Replicas/2 {
+			if alive--; c.IsNew() || alive <= c.Replicas/2 {
 				return e
 			}
 			fmt.Fprintln(out, e)

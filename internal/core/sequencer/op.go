@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -50,7 +51,12 @@ type Commit struct {
 	Staged  []Staged
 	// Retires is set if the decision retires every read in the view.
 	Retires bool
+	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
+	Rules uint64
 }
+
+// Under returns the claim that some rules are in force.
+func Under(rules *cluster.Rules) uint64 { return rules.Version + 1 }
 
 // A Fetch claims that a gateway has accounted for at least one of a session's
 // fetches of a shard, none of which had failed as of Commit.Key.AsOf.
@@ -67,13 +73,14 @@ type Status uint8
 
 // The statuses.
 const (
-	Placed  Status = iota
-	Behind         // the view of the session or the key is too old
-	Moved          // the window does not bear out some checks
-	Restage        // a blob is not on a majority of today's replicas
-	Expired        // the commit is older than event.Lifetime
-	Shed           // the log is at its budget
-	Unheard        // no ledger bears out some fetches
+	Placed   Status = iota
+	Behind          // the view of the session or the key is too old
+	Moved           // the window does not bear out some checks
+	Restage         // a blob is not on a majority of today's replicas
+	Expired         // the commit is older than event.Lifetime
+	Shed            // the log is at its budget
+	Unheard         // no ledger bears out some fetches
+	Outdated        // the cluster has other rules
 )
 
 // A Result answers an Op. It is true only once its batch has committed.
@@ -131,6 +138,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	wire.Slice(c, &m.Fetches)
 	wire.Slice(c, &m.Staged)
 	c.Bool(&m.Retires)
+	wire.Int(c, &m.Rules)
 }
 
 // Fields implements wire.Message.

@@ -152,6 +152,10 @@ func (s *Sequencer) check(c *Commit) Result {
 	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
 		return Result{Status: Behind}
 	}
+	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
+	if c.Rules != 0 && c.Rules != Under(&s.cluster.Settings.Rules) {
+		return Result{Status: Outdated}
+	}
 	var moved []int
 	for i, check := range c.Checks {
 		if !s.writes.proves(check) {

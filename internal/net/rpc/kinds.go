@@ -44,6 +44,8 @@ const (
 
 	Contents // what makes up several shards' current versions
 
+	Rules // a change of the cluster's rules, to the leader
+
 	kinds
 )
 

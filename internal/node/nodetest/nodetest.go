@@ -63,7 +63,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		id := cluster.NodeID(i)
 		founders = append(founders, cluster.Node{ID: id, Address: Address(i), Seat: cluster.NewSeat(id, 0)})
 	}
-	settings := cluster.Settings{Replicas: options.Replicas, MaxReads: options.MaxReads}
+	settings, err := cluster.Settings{Replicas: options.Replicas}.With(cluster.Defaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings.MaxReads = options.MaxReads
 	if options.Found != nil {
 		options.Found(&settings)
 	}

@@ -231,7 +231,7 @@ func (r *request) connect() func() bool {
 }
 
 func (r *request) commit(ctx context.Context) (answer []string, err error) {
-	commit := gateway.CommitRequest{Session: r.session, Key: r.options["key"], HungUp: r.connect()}
+	commit := gateway.CommitRequest{Session: r.session, Scope: readgate.ScopeOfCluster, Key: r.options["key"], HungUp: r.connect()}
 	if r.options["scope"] == "commit" {
 		commit.Scope = readgate.ScopeCommit
 	}

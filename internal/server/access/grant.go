@@ -30,7 +30,7 @@ type Grant struct {
 	Write []string `json:"write,omitempty"`
 	// Session, if set, is the one session that the token can be used for.
 	Session string `json:"session,omitempty"`
-	// Scope is "session", "commit", or empty for the node's default.
+	// Scope is "session", "commit", or empty for the cluster's.
 	Scope string `json:"scope,omitempty"`
 	Reset bool   `json:"reset,omitempty"`
 	// Metrics allows /metrics, which holds no name and no content.

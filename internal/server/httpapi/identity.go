@@ -52,7 +52,7 @@ func (x *exchange) identify() *api.Problem {
 		}
 		c.Session = grant.Qualify(session.value)
 	}
-	c.Gateway, c.Grant, c.Scope = cfg.Gateway, grant, grant.ScopeOr(cfg.Scope)
+	c.Gateway, c.Grant, c.Scope = cfg.Gateway, grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	c.LinkPrefix, c.HungUp = x.target.base, x.conn.hungUp
 	return nil
 }

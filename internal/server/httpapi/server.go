@@ -66,7 +66,6 @@ type Config struct {
 	// Drain is how long Shutdown leaves idle connections open. To close one loses the
 	// request that its client may be sending just then: it is better told with its next answer.
 	Drain time.Duration
-	Scope readgate.Scope // unless a token names another
 	// A session can also be named by this header, cookie or query parameter.
 	SessionHeader, SessionCookie, SessionQuery string
 

@@ -40,7 +40,11 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 		return err
 	}
 	if backup {
-		header.ID, wanted = rand.Uint64()|1, func(string) bool { return true }
+		settings, err := o.Settings(ctx)
+		if err != nil {
+			return err
+		}
+		header.ID, header.Settings, wanted = rand.Uint64()|1, settings.Stored(), func(string) bool { return true }
 	}
 	w.Header().Set("Content-Type", archive.ContentType)
 	out := archive.NewWriter(w, header)

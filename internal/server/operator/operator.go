@@ -14,7 +14,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"readgate"
-	"readgate/internal/consensus"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/server/api"
@@ -33,6 +32,7 @@ const (
 	RestorePath    = "/v1/admin/restore" // POST an archive
 	OpenPath       = "/v1/admin/restore/open"
 	QuarantinePath = "/v1/admin/quarantine" // DELETE
+	SettingsPath   = "/v1/admin/settings"   // PATCH
 )
 
 // patience is the deadline of a request that streams nothing. People can wait
@@ -41,12 +41,12 @@ const patience = 25 * time.Second
 
 type routes struct {
 	*gateway.Gateway
-	advance func(context.Context, consensus.RestoreStep) error
+	node *node.Node
 }
 
 // Mount adds the routes to a node's server.
 func Mount(server *httpapi.Server, n *node.Node) {
-	o := &routes{n.Gateway(), n.Advance}
+	o := &routes{n.Gateway(), n}
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
 		"GET " + NamesPath:         o.names,
@@ -56,6 +56,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"POST " + RestorePath:      o.restoreBatch,
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
+		"PATCH " + SettingsPath:    o.changeSettings,
 	} {
 		server.MountJSON(pattern, func(r *http.Request) (any, error) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)

@@ -100,12 +100,12 @@ func (o *routes) open(r *http.Request) (any, error) {
 	case shards != b.Shards || bytes != b.Bytes:
 		return nil, api.Problemf(readgate.PreconditionFailed, "The cluster has %d shards of %d bytes, and the backup %d of %d: run the restore again.", shards, bytes, b.Shards, b.Bytes)
 	}
-	return nil, o.advance(r.Context(), consensus.Open)
+	return nil, o.node.Advance(r.Context(), consensus.Open)
 }
 
 func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 	if err := o.checkOpen(r.Context()); err != nil {
 		return nil, err
 	}
-	return nil, o.advance(r.Context(), consensus.LiftQuarantine)
+	return nil, o.node.Advance(r.Context(), consensus.LiftQuarantine)
 }

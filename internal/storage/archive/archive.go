@@ -19,13 +19,15 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
 const (
-	magic   = "readgate archive "
-	version = "1\n"
+	magic = "readgate archive "
+	// Version 2 added the header's settings. An archive without them is still written as version 1.
+	firstVersion, version = "1\n", "2\n"
 
 	maxBodyBytes = readgate.MaxShardBytes + 4<<10
 	frameBytes   = 1 + 4
@@ -54,6 +56,8 @@ type Header struct {
 	// Shards and Bytes measure the shards at Position, less the system's own.
 	Shards int
 	Bytes  int64
+	// Settings are those that the cluster behind a backup had stored.
+	Settings cluster.Choices
 }
 
 // Fields implements wire.Message.
@@ -64,6 +68,9 @@ func (h *Header) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Partitions)
 	wire.Int(c, &h.Shards)
 	wire.Int(c, &h.Bytes)
+	if c.Added(1, h.Settings != nil) {
+		h.Settings.Fields(c)
+	}
 }
 
 // A Record is a *Shard or a *Keys.
@@ -121,7 +128,11 @@ type Writer struct {
 // NewWriter starts an archive.
 func NewWriter(out io.Writer, header Header) *Writer {
 	w := &Writer{out: out}
-	_, w.err = io.WriteString(out, magic+version)
+	line := magic + version
+	if header.Settings == nil {
+		line = magic + firstVersion
+	}
+	_, w.err = io.WriteString(out, line)
 	_ = w.write(kindHeader, &header) // the next write reports it
 	return w
 }
@@ -177,8 +188,8 @@ func NewReader(in io.Reader) (*Reader, error) {
 		return nil, err
 	case !ok:
 		return nil, ErrFormat
-	case got != version:
-		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads format %s", strings.TrimSpace(got), strings.TrimSpace(version))
+	case got != firstVersion && got != version:
+		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(version))
 	}
 	k, body, err := r.read()
 	if err == nil && (k != kindHeader || wire.Unmarshal(body, &r.Header) != nil) {

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	header  = archive.Header{ID: 7, Position: 99, WallMillis: 5, Partitions: 16, Shards: 2, Bytes: 4}
+	header  = archive.Header{ID: 7, Position: 99, WallMillis: 5, Partitions: 16, Shards: 2, Bytes: 4, Settings: map[string]string{"read-scope": "commit"}}
 	records = []archive.Record{
 		&archive.Shard{Name: "a/é", ContentType: "image/png", Content: []byte{0, 255, 1}},
 		&archive.Shard{Name: "b", Content: []byte("x")},
@@ -46,7 +46,7 @@ func read(file []byte) (h archive.Header, got []archive.Record, err error) {
 
 func TestAnArchiveReadsBack(t *testing.T) {
 	h, got, err := read(write(nil))
-	if err != nil || h != header || !reflect.DeepEqual(got, records) {
+	if err != nil || !reflect.DeepEqual(h, header) || !reflect.DeepEqual(got, records) {
 		t.Fatalf("got %+v, %+v, %v", h, got, err)
 	}
 }
@@ -73,7 +73,7 @@ func TestNoDamageGoesUnseenOrYieldsAWrongRecord(t *testing.T) {
 func TestAReaderSaysWhy(t *testing.T) {
 	for want, file := range map[string][]byte{
 		"no quorum":              write(errors.New("no quorum")),
-		`is in format "2"`:       bytes.Replace(write(nil), []byte("1\n"), []byte("2\n"), 1),
+		`is in format "3"`:       bytes.Replace(write(nil), []byte("2\n"), []byte("3\n"), 1),
 		"not a Readgate archive": []byte("hello\n"),
 	} {
 		if _, _, err := read(file); err == nil || !strings.Contains(err.Error(), want) {

@@ -46,7 +46,7 @@ func newScenario() scenario {
 			SessionBytes:    pick[int64](1<<10, 8<<10, 1<<30),
 			HistoryBytes:    pick[int64](1, 64<<10, 1<<30),
 			LogBytes:        pick[int64](64<<10, 256<<10, 1<<30),
-			KeyRetention:    pick(time.Second, time.Hour),
+			Rules:           cluster.Choices{cluster.KeyRetention: pick("1s", "1h")},
 			WindowSize:      pick(2, 8, 64, 4096),
 			CheckpointEvery: pick(200*time.Millisecond, time.Second, 5*time.Second),
 			SegmentBytes:    pick[int64](16<<10, 64<<10),
@@ -75,6 +75,6 @@ func (s *scenario) String() string {
 	return fmt.Sprintf("%d nodes, %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
 		"memory %d, sessions %d, history %d, log %d, keys %v, window %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
 		s.nodes, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
-		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.KeyRetention, c.WindowSize, c.CheckpointEvery, c.Placement,
+		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults)
 }

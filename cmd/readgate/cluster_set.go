@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/operator"
+)
+
+// ruleFlags are the flags for the settings that change a verdict, and so belong to the cluster.
+type ruleFlags struct{ *pflag.FlagSet }
+
+func newRuleFlags() ruleFlags {
+	f := pflag.NewFlagSet("rules", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.Var(new(choiceOf("session", "commit")), cluster.ReadScope, "the cluster's scope: a read counts for its whole session, or until an accepted commit")
+	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
+	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
+	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session")
+	return ruleFlags{f}
+}
+
+// choices returns the flags that were given.
+func (f ruleFlags) choices() (cluster.Choices, error) {
+	choices := cluster.Choices{}
+	for name, value := range givenSettings(f.FlagSet) {
+		choices[name] = fmt.Sprint(value)
+	}
+	_, err := cluster.Settings{}.With(choices)
+	return choices, err
+}
+
+func clusterSetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set",
+		Short: "Change the settings that decide verdicts, on every node at once",
+		Long: `Change the settings that decide verdicts, on every node at once.
+
+Those that are not given stay as they are. Agents are served meanwhile, and every
+commit that is decided after the command returns is judged by the new settings.
+A node whose flags or config file name another value will then refuse to start.`,
+		Example: "  readgate cluster set --read-scope commit\n  readgate cluster set --turns=false --key-retention 24h",
+		Args:    cobra.NoArgs,
+	}
+	rules := newRuleFlags()
+	cmd.Flags().AddFlagSet(rules.FlagSet)
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
+		choices, err := rules.choices()
+		if err != nil {
+			return err
+		}
+		if len(choices) == 0 {
+			return errors.New("name a setting to change, as in --read-scope commit; readgate cluster status shows them all")
+		}
+		var changed operator.Changed
+		if err := client.Call(ctx, http.MethodPatch, operator.SettingsPath, choices, &changed); err != nil {
+			return err
+		}
+		printChange(cmd.OutOrStdout(), choices, changed)
+		return nil
+	})
+}
+
+func printChange(out io.Writer, choices cluster.Choices, c operator.Changed) {
+	for _, name := range slices.Sorted(maps.Keys(choices)) {
+		before, stored := c.Before[name]
+		switch {
+		case before == c.After[name]:
+			fmt.Fprintf(out, "%s is %s, as it was.\n", name, before)
+		case stored:
+			fmt.Fprintf(out, "%s is now %s; it was %s.\n", name, c.After[name], before)
+		default:
+			fmt.Fprintf(out, "%s is now %s.\n", name, c.After[name])
+		}
+	}
+	if c.Before[cluster.ReadScope] != "commit" && c.After[cluster.ReadScope] == "commit" {
+		fmt.Fprintln(out, "What a session has read so far still counts, until its next accepted commit or a reset.")
+	}
+}
+
+// printSettings shows the rules that a cluster has stored, and the defaults that stand for the rest.
+func printSettings(out io.Writer, stored cluster.Choices) {
+	fmt.Fprintln(out, "\nSettings:", strings.Join(stored.Flags(), " "))
+	unstored := cluster.Defaults()
+	for name := range stored {
+		delete(unstored, name)
+	}
+	if len(unstored) > 0 {
+		fmt.Fprintln(out, "Not stored since the upgrade, and so at their defaults:", strings.Join(unstored.Flags(), " "))
+	}
+}

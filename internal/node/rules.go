@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
+)
+
+const (
+	// proposeEvery is how often a change of the rules is asked for until the map shows it.
+	proposeEvery = 20 * time.Millisecond
+	// storeDefaultsAfter is how long an upgraded cluster waits for a node whose flags choose
+	// a rule that it has not stored. From then on such a flag has to agree with the default.
+	storeDefaultsAfter = 5 * time.Minute
+)
+
+// Choose stores choices among the cluster's rules, and returns its settings. Every
+// commit that any node decides from then on is judged by them.
+func (n *Node) Choose(ctx context.Context, choices cluster.Choices) (cluster.Settings, error) {
+	return n.change(ctx, func(cluster.Settings) cluster.Choices { return choices })
+}
+
+// chooseUnstored is Choose for those rules only that the cluster has not stored.
+func (n *Node) chooseUnstored(ctx context.Context, choices cluster.Choices) (cluster.Settings, error) {
+	return n.change(ctx, func(s cluster.Settings) cluster.Choices { return s.Unstored(choices) })
+}
+
+// change proposes what choose makes of the current settings, until that changes nothing.
+func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster.Choices) (cluster.Settings, error) {
+	for {
+		current, err := n.gateway.Settings(ctx)
+		if err != nil {
+			return current, err
+		}
+		choices := choose(current)
+		next, err := current.With(choices)
+		if err != nil || next == current {
+			return current, err
+		}
+		n.peer.ProposeRules(ctx, current.Rules.Version, choices)
+		wait.For(ctx, proposeEvery)
+	}
+}
+
+// startRules brings the rules that the node was started with and the cluster's into line,
+// or else fails the node. The function that it returns ends that work.
+func (n *Node) startRules() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	release, done := func() {}, make(chan struct{})
+	if len(n.cfg.Rules) > 0 {
+		release = n.gateway.HoldCommits()
+	} else {
+		n.rulesAgree.Store(true)
+	}
+	go func() {
+		defer close(done)
+		if err := n.agreeOnRules(ctx); err != nil {
+			if ctx.Err() == nil {
+				n.fail(err)
+			}
+			return
+		}
+		release()
+		n.rulesAgree.Store(true)
+		n.storeDefaults(ctx)
+	}()
+	return func() { cancel(); <-done }
+}
+
+// agreeOnRules fails if the node was started with a rule for which the cluster has stored another value.
+func (n *Node) agreeOnRules(ctx context.Context) error {
+	if len(n.cfg.Rules) == 0 {
+		return nil
+	}
+	if n.cfg.ReplaceRules {
+		_, err := n.Choose(ctx, n.cfg.Rules)
+		return err
+	}
+	settings, err := n.chooseUnstored(ctx, n.cfg.Rules)
+	if err != nil {
+		return err
+	}
+	wanted, err := settings.With(n.cfg.Rules)
+	if err != nil || wanted == settings {
+		return err
+	}
+	ours, theirs := cluster.Choices{}, cluster.Choices{}
+	for name, value := range wanted.Stored() {
+		if stored := settings.Stored()[name]; stored != value {
+			ours[name], theirs[name] = value, stored
+		}
+	}
+	given := strings.Join(ours.Flags(), " ")
+	return fmt.Errorf("it was started with %s, but the cluster has %s: take that out of the node's flags, environment or config file; "+
+		"to change it for the whole cluster, then run: readgate cluster set %s", given, strings.Join(theirs.Flags(), " "), given)
+}
+
+// storeDefaults completes the rules of a cluster that has come from format 4.
+func (n *Node) storeDefaults(ctx context.Context) {
+	m, err := n.directory.Serving(ctx)
+	if err != nil || len(m.Settings.Unstored(cluster.Defaults())) == 0 {
+		return
+	}
+	if wait.For(ctx, storeDefaultsAfter) {
+		_, _ = n.chooseUnstored(ctx, cluster.Defaults()) // it fails only when the node stops
+	}
+}
