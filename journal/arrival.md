@@ -29,6 +29,28 @@ The barrier is consulted only if the sequencer finds that the session was active
 The timer woke the network poller for every commit, so `ed9387f` dropped it: a commit now takes the barrier just before
 it would wait for another node or a disk.
 
+## From the first byte (rule 11)
+All of that began when the gateway was handed a whole request. Three ways round it gave 200 for a stale plan at `3862369`: an upload that paused before
+its last byte while the session fetched the new version, a PUT pipelined behind that fetch, and a download that ended after the commit had arrived.
+
+| case | what was chosen | what lost, and why (reasoned, not built) |
+|---|---|---|
+| a slow upload | A barrier when a read of the socket would first wait. A request that arrives whole pays nothing. | A barrier for every commit at its first byte: a goroutine and an operation each. |
+| an upload that lasts longer than replicas remember replaced reads (1 s) | After 250 ms the gateway takes the reads at the barrier, settles which of them permit a write, and holds them. | Remembering for the minute that an upload may take: 470 MB at the peak. Answering 503: the retry is a new arrival, so the stale plan would pass. |
+| a fetch that is recorded before the commit arrives, and answered after | The gateway logs a `Late` event before the last byte, if the answer is over 64 KiB, has taken 50 ms, or has a request behind it. The fetch then replaces and permits only from that position. | Stamping every announcement: an event for each read. Asking the fetch's gateway: no answer if it is cut off. |
+| pipelining | One barrier for a whole run of pipelined requests. Such a commit arrived somewhere between it and now, so every read of that span counts, and only those from before it permit a write. | One barrier alone is unsafe for a client that keeps its pipeline full: later reads would not count. A barrier for each byte offset does not work under TLS, which hides offsets. |
+
+What remains is the 50 ms in which a prompt answer counts as given at its record. A commit that arrives in that moment, on another connection, may be judged as if the fetch had been answered.
+
+## Parallel commits (rule 12)
+With no other writer, 35 to 43 of 60 edits, sent six at a time, were rejected by their own session. The test now has none rejected.
+
+The sequencer needed no change, since it only proves that a subject is unchanged since the gateway last looked. When a subject has moved, the gateway asks who moved it anyway.
+If that is the asking session, after the commit's arrival, the replica walks back through the shard's history to the last version of which that is not so.
+
+My first version forgot the reads that rule 5 leaves behind. After two parallel edits of one shard, the first edit's read was stale and rejected the session's next commit.
+An accepted write now also replaces the session's earlier writes of that shard.
+
 ## What is left
 A gateway that is cut off cannot take a barrier either, so its commit arrives when the network heals. The check that
 the client is still connected covers that case.

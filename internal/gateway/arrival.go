@@ -2,65 +2,148 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"readgate"
-	"readgate/internal/consensus"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
-// An arrival finds where the order stood when a commit arrived.
+// A commit is judged by the reads that its session had when its first byte arrived (rule 11).
 //
-// Mostly the commit's first round tells. But one that first waits for another
-// node or a disk can be overtaken by its own session, and would be judged by
-// reads that its plan does not rest on. It takes a barrier meanwhile.
-type arrival struct {
+// Most commits arrive whole and go straight to the sequencer, and their first round tells
+// where the order stood. That fails for a commit that has to wait for anything first: the
+// rest of its upload, a token, a leader, another node or a disk. Its session could fetch the
+// new version of a stale read meanwhile, and the stale plan would pass. So whoever is about
+// to make a commit wait first asks the sequencer for a barrier, and that is its Arrival.
+//
+// The other half of the rule is the fetch's: see Gateway.Late.
+
+// An Arrival is where the order stood when a request began to arrive.
+type Arrival struct {
+	*barrier
+	// early is set if the request may have begun at any time since the barrier.
+	early bool
+	held  *heldReads
+}
+
+// A barrier is a position that is on its way from the sequencer.
+type barrier struct {
+	g      *Gateway
+	ctx    context.Context // a request's own may be reused once it is over
 	cancel context.CancelFunc
-	done   chan struct{} // nil without a barrier; closed once the fields below are final
+	done   chan struct{} // closed once the fields below are final
 
-	taken   bool
-	barrier readgate.Position
+	at  readgate.Position
+	err error
 }
 
-// beforeWaiting asks for the barrier, unless the commit's arrival is taken care of.
-func (c *commit) beforeWaiting() {
-	a := &c.arrival
-	if c.fenced || a.done != nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background()) // a request's own may be reused once it is over
-	a.cancel, a.done = cancel, make(chan struct{})
-	go func(client *consensus.Client) {
-		answer, err := client.Submit(ctx, &sequencer.Op{}, nil)
-		a.taken, a.barrier = err == nil, answer.Barrier
-		close(a.done)
-	}(c.Sequencer)
+// Arrive notes that a request has begun to arrive. It does not wait. Close the result.
+func (g *Gateway) Arrive() *Arrival {
+	b := &barrier{g: g, done: make(chan struct{})}
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	go func() {
+		defer close(b.done)
+		answer, err := g.Sequencer.Submit(b.ctx, &sequencer.Op{}, nil)
+		b.at, b.err = answer.Barrier, err
+	}()
+	return &Arrival{barrier: b}
 }
 
-func (a *arrival) close() {
-	if a.done != nil {
+// Pipelined returns the arrival of a request that was sent behind others, and may have begun
+// at any time since a. It needs no Close.
+func (a *Arrival) Pipelined() *Arrival { return &Arrival{barrier: a.barrier, early: true} }
+
+// Close ends the arrival's work. It may be called on nil.
+func (a *Arrival) Close() {
+	if a != nil && !a.early {
 		a.cancel()
 	}
 }
 
-// earliest returns a position, or the barrier if that has come back and is earlier.
-func (a *arrival) earliest(at readgate.Position) readgate.Position {
+// Await returns once the arrival's position is known, or why it is not.
+func (a *Arrival) Await(ctx context.Context) error {
 	select {
 	case <-a.done:
-		if a.taken {
-			return min(at, a.barrier)
+		return a.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// earliest returns a position, or the barrier if that has come back and is earlier.
+func (a *Arrival) earliest(at readgate.Position) readgate.Position {
+	if a == nil {
+		return at
+	}
+	select {
+	case <-a.done:
+		if a.err == nil {
+			return min(at, a.at)
 		}
 	default:
 	}
 	return at
 }
 
-// await waits for any barrier that is on its way.
-func (a *arrival) await(ctx context.Context) {
-	if a.done == nil {
+// heldReads are a session's reads at an arrival, kept for longer than its replicas keep them.
+type heldReads struct {
+	done chan struct{} // closed once view is final
+	view *session.View // nil if it could not be taken
+}
+
+// holdAfter leaves time to take the view while replicas still have it.
+const holdAfter = session.KeepEnded / 4
+
+// Hold keeps a session's reads as they were at the arrival, if its upload goes on for long.
+// It may be called again, and on nil.
+func (a *Arrival) Hold(name string) {
+	if a == nil || a.held != nil || a.early || name == "" {
 		return
 	}
+	held := &heldReads{done: make(chan struct{})}
+	a.held = held
+	go func(b *barrier) {
+		defer close(held.done)
+		select {
+		case <-b.ctx.Done():
+		case <-time.After(holdAfter):
+			if <-b.done; b.err == nil {
+				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.at) // without it the commit is refused
+			}
+		}
+	}(a.barrier)
+}
+
+// heldView returns the reads that Hold has kept, or nil.
+func (a *Arrival) heldView(ctx context.Context) *session.View {
+	if a == nil || a.held == nil {
+		return nil
+	}
 	select {
-	case <-a.done:
+	case <-a.held.done:
+		return a.held.view
 	case <-ctx.Done():
+		return nil
 	}
 }
+
+// beforeWaiting fixes the commit's arrival, unless that is taken care of.
+func (c *commit) beforeWaiting() {
+	if !c.fenced && c.arrival == nil {
+		c.arrival = c.Arrive()
+	}
+}
+
+// viewRequest asks for the reads at the commit's arrival, as far as that is known.
+func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
+	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
+	if c.pipelined != nil {
+		request.Early, request.Earliest = true, c.pipelined.at
+	}
+	return request
+}
+
+// arrived returns the earliest position at which the commit may have arrived.
+func (c *commit) arrived() readgate.Position { return c.pipelined.earliest(c.view.At) }

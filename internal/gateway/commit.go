@@ -36,7 +36,8 @@ type commit struct {
 	digest       [16]byte
 	ticket       event.Ticket
 	began        time.Duration
-	arrival      arrival
+	// arrival is set once the commit has had to wait, and pipelined if it was sent behind other requests.
+	arrival, pipelined *Arrival
 
 	view *replica.View
 	// fence is the position whose reads the commit is judged by, once the
@@ -62,11 +63,16 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		Gateway: g, CommitRequest: request, reset: reset,
 		session: readgate.SessionID(request.Session), ticket: newTicket(),
 	}
+	if request.Arrival != nil && request.Arrival.early {
+		c.pipelined = request.Arrival
+	} else {
+		c.arrival = request.Arrival
+	}
 	if request.Key == "" {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.key, c.digest = readgate.KeyID(c.session, request.Key), digest(request.Writes)
+		c.key, c.digest = readgate.KeyID(c.session, request.Key), digest(request.Writes, strongHash)
 	}
 	return c
 }
@@ -74,7 +80,11 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 // run judges the commit on what is known, and has the sequencer check that
 // knowledge and order the judgement in one step. Mostly that takes one round.
 func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
-	defer c.arrival.close()
+	defer func() {
+		if c.arrival != c.Arrival {
+			c.arrival.Close()
+		}
+	}()
 	if err := c.begin(ctx); err != nil {
 		return readgate.Outcome{}, err
 	}
@@ -99,8 +109,16 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 
 // begin waits for a leader, notes when the commit arrived, and looks at its session.
 func (c *commit) begin(ctx context.Context) error {
+	if _, alive := c.Directory.Leader(); !alive {
+		c.beforeWaiting()
+	}
 	if _, err := c.Directory.Serving(ctx); err != nil {
 		return err
+	}
+	if c.Arrival != nil {
+		if err := c.Arrival.Await(ctx); err != nil {
+			return err
+		}
 	}
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
@@ -123,8 +141,7 @@ func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
 // for a majority. So a retractable commit stays here until its barrier shows one.
 func (c *commit) submit(ctx context.Context, j *judgement) (consensus.Answer, error) {
 	if c.retractable() {
-		c.arrival.await(ctx)
-		if err := ctx.Err(); err != nil {
+		if err := c.arrival.Await(ctx); err != nil {
 			return consensus.Answer{}, err
 		}
 	}
@@ -134,8 +151,11 @@ func (c *commit) submit(ctx context.Context, j *judgement) (consensus.Answer, er
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	if !c.fenced {
-		if c.fenced, c.fence = true, c.view.At; answer.Status == sequencer.Behind {
-			c.arrival.await(ctx)
+		c.fenced, c.fence = true, c.view.At
+		if answer.Status == sequencer.Behind {
+			if c.arrival != nil {
+				_ = c.arrival.Await(ctx) // without it the answer's own barrier does
+			}
 			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
 		}
 	}

@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 	"readgate/internal/storage/delta"
 )
 
@@ -108,33 +105,4 @@ func (t *target) written(at readgate.Position) *document {
 		t.content = bytes.Clone(t.content) // it is the request's memory
 	}
 	return newDocument(at, at, t.revision, delta.Whole(t.content))
-}
-
-// digest tells one request from another that reuses its key.
-func digest(writes []readgate.Write) [16]byte {
-	c := wire.Writer(make([]byte, 0, 128))
-	for i := range writes {
-		w := &writes[i]
-		sum := xxh3.Hash128(w.Content).Bytes()
-		c.String(&w.Shard)
-		wire.Int(&c, &w.Kind)
-		c.String(&w.ContentType)
-		c.Array(sum[:])
-		for j := range wire.Len(&c, &w.Edits) {
-			c.String(&w.Edits[j].Old)
-			c.String(&w.Edits[j].New)
-		}
-		var condition readgate.Condition
-		if w.Condition != nil {
-			condition = *w.Condition
-		}
-		for _, versions := range []*readgate.Versions{condition.Match, condition.NoneMatch} {
-			given := versions != nil
-			if c.Bool(&given); given {
-				c.Bool(&versions.Any)
-				wire.Ints(&c, &versions.List)
-			}
-		}
-	}
-	return xxh3.Hash128(c.Buffer()).Bytes()
 }

@@ -53,10 +53,7 @@ func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgat
 	if settled || tickets == nil {
 		return settled, nil
 	}
-	answer, err := g.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{
-		Began: g.Directory.Stamp().Time, Session: sequencer.Check{Subject: id}, Fenced: true,
-		Key: sequencer.Check{AsOf: view.KeyAt}, Fetches: []sequencer.Fetch{{Tickets: tickets}},
-	}}, nil)
+	answer, err := g.announced(ctx, id, view, []sequencer.Fetch{{Tickets: tickets}})
 	return err == nil && answer.Status == sequencer.Placed, refusal(err)
 }
 
@@ -131,7 +128,7 @@ func (g *Gateway) Standing(ctx context.Context, name string) (reads []readgate.S
 		reads[i].Read, each[i] = r.Read, &reads[i]
 	}
 	err = forEach(each, func(r *readgate.Stale) error {
-		head, err := g.Partitions.Head(ctx, r.Subject, name, at)
+		head, err := g.Partitions.Head(ctx, r.Subject, replica.Asker{Session: name, Arrival: at}, at)
 		if err == nil {
 			r.Current, r.By = max(head.Version, r.Version), head.By
 		}

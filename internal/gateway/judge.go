@@ -18,12 +18,25 @@ type subject struct {
 	readgate.Read // the oldest that counts
 	id            readgate.ID
 	counted       bool // false for a shard that is written without having been read
+	replaced      bool // the commit replaces or deletes the whole of it
 	reads         []session.Counted
 	head          replica.Head // the latest that the gateway knows
 	known         bool         // head has been set
 }
 
-func (s *subject) stale() bool { return s.counted && s.head.Version > s.Version }
+// moved reports whether the subject is known to have changed since it was read.
+func (s *subject) moved() bool { return s.counted && s.head.Version > s.Version }
+
+// stale reports whether that rejects the commit. Under rule 12 it does not if only the
+// session's parallel commits have moved it, and this one does not throw their work away.
+func (s *subject) stale() bool {
+	parallel := s.head.Own && s.head.Before <= s.Version
+	return s.moved() && (!parallel || s.replaced)
+}
+
+// createdInParallel reports whether the commit adds to a shard that did not exist when it
+// arrived, and that only the session's parallel commits have written since.
+func (s *subject) createdInParallel() bool { return s.head.Own && !s.head.Existed && !s.replaced }
 
 // A judgement is what a commit comes to, if the gateway's knowledge is current.
 type judgement struct {
@@ -60,6 +73,7 @@ func (c *commit) gather() {
 			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
 		}
 		t.subject = &c.subjects[i]
+		t.subject.replaced = t.Kind == readgate.Put || t.Kind == readgate.Delete
 	}
 	// This node's own replicas are cheap to ask, and spare most rejections a round.
 	horizon := c.Sequencer.Horizon()
@@ -74,8 +88,9 @@ func (c *commit) gather() {
 
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.
 func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
+	asker := replica.Asker{Session: c.CommitRequest.Session, Arrival: c.arrived()}
 	return forEach(subjects, func(s *subject) error {
-		head, err := c.Partitions.Head(ctx, s.Subject, c.CommitRequest.Session, max(atLeast, s.head.AsOf))
+		head, err := c.Partitions.Head(ctx, s.Subject, asker, max(atLeast, s.head.AsOf))
 		if err == nil {
 			s.head, s.known = *head, true
 		}
@@ -119,7 +134,10 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) {
 	var ask []*subject
 	for i := range c.subjects {
-		if s := &c.subjects[i]; !s.known || s.stale() && s.head.By == "" {
+		s := &c.subjects[i]
+		// A target that was not read may have been created by a parallel commit.
+		needsWriter := s.moved() || s.head.Version > c.arrived()
+		if !s.known || needsWriter && s.head.By == "" {
 			ask = append(ask, s)
 		}
 	}

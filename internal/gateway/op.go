@@ -14,7 +14,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
 	}
 	decision := c.decision(j)
-	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly
+	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
 }
 
@@ -39,7 +39,8 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 // decision marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket
-	decision := event.Decision{View: c.view.At, Key: c.key, Outcome: wire.Marshal(&j.outcome)}
+	j.outcome.Strong = true
+	decision := event.Decision{View: c.arrived(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {
 	case c.reset:
 		decision.Effect = event.Reset

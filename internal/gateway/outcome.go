@@ -35,7 +35,7 @@ func (c *commit) replay() (readgate.Outcome, error) {
 	switch held := c.view.Outcome; {
 	case held == nil:
 		return readgate.Outcome{}, errKeyExpired
-	case held.Digest != c.digest:
+	case !c.matches(held):
 		return readgate.Outcome{}, errKeyReused
 	default:
 		return c.outcome(held, c.view.Decided), nil

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	"readgate"
 	"readgate/internal/consensus"
@@ -153,7 +154,7 @@ func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 func (r *Reading) note(answer consensus.Answer, err error) {
 	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
 	r.tried, r.result, r.err = true, answer.Result, err
-	r.replaceable, r.decided = answer.Replaceable, answer.Decided
+	r.replaceable, r.decided, r.recordedAt = answer.Replaceable, answer.Decided, time.Now()
 	if answer.Status == sequencer.Shed {
 		//sim:probe read shed
 		r.err = errShed

@@ -1,7 +1,11 @@
 package gateway
 
 import (
+	"context"
+	"time"
+
 	"readgate"
+	"readgate/internal/consensus"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -16,6 +20,27 @@ type Receipt struct {
 	// These are from the sequencer's result.
 	replaceable bool
 	decided     readgate.Position
+	recordedAt  time.Time
+}
+
+// promptAnswer is how soon after its record an answer must be complete to need no Late.
+const promptAnswer = 50 * time.Millisecond
+
+// Overdue reports whether the answer can no longer count as given when the read was recorded.
+func (r *Receipt) Overdue() bool { return time.Since(r.recordedAt) > promptAnswer }
+
+// Late tells the log that the answers to some reads are still incomplete.
+//
+// A fetch usually counts as answered at its record's position, since its answer follows at
+// once. One that has waited for its client, or has a request pipelined behind it, must not:
+// a commit that arrived meanwhile was planned without it. Call Late before Announce. If it
+// fails, the reads must be settled as not delivered.
+func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
+	var ops consensus.Ops
+	for _, r := range receipts {
+		ops.Add(r.op(event.KindLate))
+	}
+	return g.Sequencer.SubmitAll(ctx, &ops)
 }
 
 // Announce says that nothing but the network can now keep some reads' answers from their

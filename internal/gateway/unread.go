@@ -4,16 +4,19 @@ import (
 	"context"
 	"slices"
 
+	"readgate"
+	"readgate/internal/consensus"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/replica"
 )
 
 // unread returns the shards that exist, and that the session would write unseen.
 // Where only a gateway's ledger can tell, it notes the claim for the sequencer to check.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
-		if !t.base.Exists || c.Blind {
+		if !t.base.Exists || c.Blind || t.subject.createdInParallel() {
 			continue
 		}
 		switch settled, tickets := fetchesAmong(t.subject.reads, c.unheard); {
@@ -54,4 +57,44 @@ func (c *commit) awaitLedgers(ctx context.Context, fetches []int) error {
 		c.unheard = append(c.unheard, c.fetches[i].Tickets...)
 	}
 	return nil
+}
+
+// announced asks the sequencer whether each of some fetches is in a ledger. It returns the
+// sequencer's answer, whose Moved lists those that are not.
+func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.View, fetches []sequencer.Fetch) (consensus.Answer, error) {
+	return g.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{
+		Began: g.Directory.Stamp().Time, Session: sequencer.Check{Subject: id}, Fenced: true,
+		Key: sequencer.Check{AsOf: view.KeyAt}, Fetches: fetches,
+	}}, nil)
+}
+
+// settledView returns a session's reads at a position, with no doubt left about which
+// of them let it write. It stays true however long it is kept.
+func (g *Gateway) settledView(ctx context.Context, id readgate.ID, at readgate.Position) (*session.View, error) {
+	request := replica.ViewRequest{Session: id, AtLeast: at, Fenced: true, At: at}
+	for {
+		view, err := g.view(ctx, request, func() {})
+		if err != nil {
+			return nil, err
+		}
+		var doubtful []*session.Counted
+		var fetches []sequencer.Fetch
+		for i := range view.Reads {
+			if r := &view.Reads[i]; r.Fetched && r.Ticket != 0 && !r.Listing {
+				doubtful, fetches = append(doubtful, r), append(fetches, sequencer.Fetch{Tickets: []event.Ticket{r.Ticket}})
+				r.Ticket = 0
+			}
+		}
+		answer, err := g.announced(ctx, id, view, fetches)
+		if err != nil {
+			return nil, err
+		}
+		if answer.Status == sequencer.Placed || answer.Status == sequencer.Unheard {
+			for _, i := range answer.Moved { // they have had holdAfter to be heard of
+				doubtful[i].Fetched = false
+			}
+			return &view.View, nil
+		}
+		request.AtLeast = answer.Position
+	}
 }

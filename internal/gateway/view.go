@@ -25,17 +25,29 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
-	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
-	if errors.Is(err, replica.ErrGone) && c.fenced {
-		// The reads at its arrival are no longer known. Judging it by later ones could
-		// accept a stale plan, so its client has to send it again.
-		return errUnavailable
+	c.view, err = c.Gateway.view(ctx, c.viewRequest(atLeast), c.beforeWaiting)
+	if errors.Is(err, replica.ErrGone) {
+		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
 	if err == nil && !c.reset {
 		c.gather()
 	}
 	return err
+}
+
+// lookAtHeldReads is look when replicas no longer know the reads at the commit's arrival.
+func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
+	held := c.arrival.heldView(ctx)
+	if held == nil {
+		// Judging it by later reads could accept a stale plan, so its client has to send it again.
+		return nil, errUnavailable
+	}
+	view, err := c.Partitions.View(ctx, replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast})
+	if err != nil {
+		return nil, err
+	}
+	view.At, view.Reads, view.Pruned = c.arrival.at, held.Reads, view.Pruned || held.Pruned
+	return view, nil
 }
 
 // settleWait is how long a commit waits to hear whether a fetch was delivered. It

@@ -77,7 +77,7 @@ func TestTwoCommitsOfOneSessionInFlightDoNotBothWin(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		_, a, b := s.roles()
 		s.Run("agent put plan 1 => accepted v1 \n sleep 20ms")
-		first, second := s.Go(fmt.Sprint("agent append plan a node=", a)), s.Go(fmt.Sprint("agent append plan b node=", b))
+		first, second := s.Go(fmt.Sprint("agent put plan a node=", a)), s.Go(fmt.Sprint("agent put plan b node=", b))
 		answers := []string{first(), second()}
 		if slices.Sort(answers); !slices.Equal(answers, []string{"accepted v2", "stale_read plan:v1>v2"}) {
 			s.t.Fatal(answers)
@@ -88,7 +88,8 @@ func TestTwoCommitsOfOneSessionInFlightDoNotBothWin(t *testing.T) {
 // Staging waits for disks, and the session may do much in that time.
 func TestCommitIsJudgedByTheReadsAtItsArrival(t *testing.T) {
 	for name, c := range map[string]struct{ meanwhile, want string }{
-		"an own write": {"agent put plan 2 => accepted v2", "stale_read plan:v1>v2"},
+		"an own write":                     {"agent put out 2 => accepted v2", "unread_target out"},
+		"an own write of what it rests on": {"agent put plan 2 => accepted v2", "accepted v3"}, // rule 12
 		"a replacement": {`owner put plan 2 => accepted v2
 			agent put note x => stale_read plan:v1>v2
 			agent get plan   => v2 2`, "stale_read plan:v1>v2"},

@@ -55,7 +55,7 @@ func TestReplicaThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			s := amongReplicas[headQuery](t, 2, rpc.Heads, failure, func(uint64) wire.Message { return &Head{Version: 7} })
-			head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, "", 0)
+			head, err := s.Head(t.Context(), readgate.Subject{Name: "plan"}, Asker{}, 0)
 			if err != nil || head.Version != 7 || time.Since(began) > recovery+2*minHedge {
 				t.Errorf("%v: %+v, %v, after %v", failure, head, err, time.Since(began))
 			}

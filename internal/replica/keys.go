@@ -39,6 +39,11 @@ func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []by
 	return binary.BigEndian.AppendUint64(r.key(revisions, shard[:]...), uint64(version))
 }
 
+// versionOf returns the version in a revision's key.
+func versionOf(key []byte) readgate.Position {
+	return readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
+}
+
 // bounds returns the range of keys that holds a whole partition.
 func bounds(partition int) (lower, upper []byte) {
 	return []byte{byte(partition)}, []byte{byte(partition), 0xff}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"readgate"
@@ -47,7 +46,7 @@ func (s *Store) recall(r *replica) {
 			}
 			shard = next
 		}
-		from, version := len(stored.cached), readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
+		from, version := len(stored.cached), versionOf(key)
 		stored.cached = append(stored.cached, value...)
 		stored.links = append(stored.links, link{version, int32(from), int32(len(stored.cached))})
 		return true

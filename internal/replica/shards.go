@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -13,12 +12,20 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/pebbledb"
 )
 
 // A Head is a subject's version as of a position.
 type Head struct {
 	Version, AsOf readgate.Position
-	By            string // the session that made the version, if asked for
+
+	// The rest is set only by Store.Head.
+	By string // the session that made the version
+	// Own is set if By is the asker, and made it after the asking commit arrived. Before
+	// is then the last version of which that is not so, and Existed says whether it had content.
+	Own     bool
+	Before  readgate.Position
+	Existed bool
 }
 
 // Fields implements wire.Message.
@@ -26,6 +33,15 @@ func (h *Head) Fields(c *wire.Codec) {
 	wire.Int(c, &h.Version)
 	wire.Int(c, &h.AsOf)
 	c.String(&h.By)
+	c.Bool(&h.Own)
+	wire.Int(c, &h.Before)
+	c.Bool(&h.Existed)
+}
+
+// An Asker is the commit on whose behalf a Head is looked up.
+type Asker struct {
+	Session string
+	Arrival readgate.Position
 }
 
 // LocalHead returns a shard's version, if this node has an up-to-date replica of it.
@@ -47,7 +63,7 @@ func (r *replica) asOf(version readgate.Position) readgate.Position {
 
 // Head returns a subject's version and who made it, as of atLeast or later. A
 // listing's version is the last create or delete that the asking session did not make.
-func (s *Store) Head(ctx context.Context, subject readgate.Subject, asking string, atLeast readgate.Position) (*Head, error) {
+func (s *Store) Head(ctx context.Context, subject readgate.Subject, asking Asker, atLeast readgate.Position) (*Head, error) {
 	id := subject.ID()
 	return ask[Head](ctx, s, rpc.Heads, &headQuery{s.target(id, atLeast), id, subject.Listing, asking})
 }
@@ -56,14 +72,15 @@ type headQuery struct {
 	target
 	subject readgate.ID
 	listing bool
-	asking  string
+	asking  Asker
 }
 
 func (q *headQuery) Fields(c *wire.Codec) {
 	q.target.Fields(c)
 	c.Array(q.subject[:])
 	c.Bool(&q.listing)
-	c.String(&q.asking)
+	c.String(&q.asking.Session)
+	wire.Int(c, &q.asking.Arrival)
 }
 
 func (q *headQuery) answer(r *replica) (*Head, error) {
@@ -73,7 +90,7 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 			var f folder
 			r.get(r.key(folders, q.subject[:]...), &f)
 			t := f.last
-			if t.session == q.asking {
+			if t.session == q.asking.Session {
 				t = f.other
 			}
 			*h = Head{Version: t.at, AsOf: r.asOf(f.last.at), By: t.session}
@@ -85,7 +102,29 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 			r.revision(q.subject, &current, h.Version, &rev)
 		}
 		h.AsOf, h.By = r.asOf(h.Version), rev.Session
+		if h.By == q.asking.Session && h.Version > q.asking.Arrival {
+			q.lookBehindOwnWrites(r, h)
+		}
 	})
+}
+
+// lookBehindOwnWrites fills in what rule 12 needs, unless the history is too short to tell.
+// History is trimmed from its old end, so the versions that are kept have no gaps.
+func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
+	lower, upper := r.revisionKey(q.subject, 0), r.revisionKey(q.subject, h.Version)
+	r.check(pebbledb.ScanBackward(r.reader(), lower, upper, func(key, value []byte) bool {
+		var rev Revision
+		version := versionOf(key)
+		if r.decode(value, &rev) && (rev.Session != q.asking.Session || version <= q.asking.Arrival) {
+			h.Own, h.Before, h.Existed = true, version, rev.Form != event.Deleted
+		}
+		return !h.Own
+	}))
+	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed
+		var t trimmed
+		r.get(r.key(horizon), &t)
+		h.Own = t.to <= q.asking.Arrival
+	}
 }
 
 // Content is what a gateway needs to build one version of a shard.
@@ -217,7 +256,7 @@ func (r *replica) eachRevision(shard readgate.ID, visit func(readgate.Position, 
 	r.scan(r.reader(), r.revisionKey(shard, 0), r.revisionKey(shard, 1<<63), func(key, value []byte) bool {
 		var rev Revision
 		if r.decode(bytes.Clone(value), &rev) {
-			visit(readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:])), &rev)
+			visit(versionOf(key), &rev)
 		}
 		return r.err == nil
 	})

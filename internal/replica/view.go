@@ -43,6 +43,18 @@ type ViewRequest struct {
 	// Otherwise they are the replica's latest.
 	Fenced bool
 	At     readgate.Position
+	// Early is set for a commit that may have arrived as early as position Earliest.
+	// See session.State.Between.
+	Early    bool
+	Earliest readgate.Position
+}
+
+// Arrival returns the earliest position at which the commit may have arrived, given the latest.
+func (r *ViewRequest) Arrival(latest readgate.Position) readgate.Position {
+	if r.Early {
+		return min(r.Earliest, latest)
+	}
+	return latest
 }
 
 // View returns a session's reads and a key's outcome. It fails with ErrGone if
@@ -75,6 +87,8 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	c.Array(q.Key[:])
 	c.Bool(&q.Fenced)
 	wire.Int(c, &q.At)
+	c.Bool(&q.Early)
+	wire.Int(c, &q.Earliest)
 }
 
 func (q *viewQuery) answer(r *replica) (*View, error) {
@@ -92,7 +106,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if s := r.session(q.Session, m.Settings.Restored); r.marked(q.Session, s) {
 			v.Pruned, kept = true, true
 		} else {
-			v.View, kept = s.View(v.At)
+			v.View, kept = s.Between(q.Arrival(v.At), v.At)
 		}
 		if held := new(heldOutcome); r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
@@ -104,7 +118,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	switch {
 	case err != nil || kept || v.Outcome != nil || v.Expired:
 		return v, err
-	case q.Fenced:
+	case q.Fenced, q.Early:
 		return nil, ErrGone
 	default:
 		return nil, ErrBehind // it is in the middle of a batch

@@ -64,6 +64,7 @@ const (
 	KindTouch                     // a Touch, of a folder
 	KindSpent                     // a Spent, of a partition
 	KindLedger                    // a Ledger, of no partition; these come first in a batch
+	KindLate                      // a Receipt, of a session: the answer is completed only after this position
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

@@ -82,6 +82,8 @@ type Outcome struct {
 	Verdict  readgate.Verdict
 	Stale    []readgate.Stale
 	Shards   []string
+	// Strong is set if Digest is SHA-256. In format 4 it was XXH3.
+	Strong bool
 }
 
 // Fields implements wire.Message.
@@ -99,6 +101,9 @@ func (o *Outcome) Fields(c *wire.Codec) {
 		c.String(&s.By)
 	}
 	c.Strings(&o.Shards)
+	if c.Added(1, o.Strong) {
+		c.Bool(&o.Strong)
+	}
 }
 
 // A Prune drops the reads of all of a partition's sessions that have had no event after Idle.

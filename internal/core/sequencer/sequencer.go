@@ -29,7 +29,7 @@ type Sequencer struct {
 	// decided has each session's last decision, and emptied its last that left no
 	// read to be replaced. They only save gateways work: see Result.Replaceable.
 	decided, emptied *Window
-	// failed has each session's last read whose answer did not arrive.
+	// failed has each session's last read whose answer did not arrive, or was late.
 	failed *Window
 	// pruned has each partition's last prune in this term.
 	pruned   [cluster.MaxPartitions]readgate.Position
@@ -209,6 +209,9 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 			// waits for it where it matters.
 		case event.KindBroken, event.KindWithdrawn:
 			s.failed.Write(e.Owner, s.position)
+		case event.KindLate:
+			s.failed.Write(e.Owner, s.position)
+			s.activity.Write(e.Owner, s.position)
 		case event.KindPrune:
 			s.pruned[e.Partition] = s.position
 		default:

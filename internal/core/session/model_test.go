@@ -19,10 +19,10 @@ type model struct {
 }
 
 type modelRead struct {
-	subject            readgate.Subject
-	version, at, began readgate.Position
-	decided, until     readgate.Position // 0 until it happens
-	fetch, delivered   bool
+	subject              readgate.Subject
+	version, at, began   readgate.Position
+	decided, until, late readgate.Position // 0 until it happens
+	fetch, delivered     bool
 }
 
 func (m *model) counting(at readgate.Position, subject readgate.Subject) (reads []*modelRead) {
@@ -49,7 +49,7 @@ func (m *model) settle(read *modelRead, kind event.Kind) {
 	case kind == event.KindWithdrawn:
 		read.until = read.at
 	case read.fetch: // rule 4
-		m.retire(read.at, func(r *modelRead) bool { return r.subject == read.subject && r.decided != 0 && r.decided <= read.began })
+		m.retire(max(read.at, read.late), func(r *modelRead) bool { return r.subject == read.subject && r.decided != 0 && r.decided <= read.began })
 	}
 }
 
@@ -70,7 +70,8 @@ func (m *model) decide(at readgate.Position, d *event.Decision) {
 		}
 		for _, shard := range d.Written { // rule 5
 			subject := readgate.Subject{Name: shard}
-			m.retire(at, func(r *modelRead) bool { return r.subject == subject && validated(r) })
+			parallel := func(r *modelRead) bool { return r.version == r.at } // rule 12
+			m.retire(at, func(r *modelRead) bool { return r.subject == subject && (validated(r) || parallel(r)) })
 			m.add(&modelRead{subject: subject, version: at, at: at, decided: at, fetch: true, delivered: true})
 		}
 	}
@@ -138,6 +139,15 @@ func (m *machine) settle(t *rapid.T) {
 	}
 }
 
+func (m *machine) late(t *rapid.T) {
+	if len(m.open) == 0 {
+		t.Skip()
+	}
+	r := m.open[rapid.IntRange(0, len(m.open)-1).Draw(t, "which")]
+	r.late = m.next()
+	m.state.Late(&m.header, r.late, new(receiptOf(r)))
+}
+
 func (m *machine) decide(t *rapid.T) {
 	effects := []event.Effect{event.Rejected, event.Rejected, event.Accepted, event.Accepted, event.AcceptedOnly, event.Reset}
 	d := &event.Decision{Effect: rapid.SampledFrom(effects).Draw(t, "effect"), View: m.recent(t)}
@@ -197,7 +207,7 @@ func (m *machine) check(t *rapid.T) {
 func (m *machine) compare(t *rapid.T, at readgate.Position, subject readgate.Subject, got []Counted) {
 	want := m.model.counting(at, subject)
 	gotFetch := slices.ContainsFunc(got, func(r Counted) bool { return r.Fetched })
-	wantFetch := slices.ContainsFunc(want, func(r *modelRead) bool { return r.fetch })
+	wantFetch := slices.ContainsFunc(want, func(r *modelRead) bool { return r.fetch && r.late <= at }) // rule 11
 	everSent := slices.ContainsFunc(m.model.reads, func(r *modelRead) bool { return r.subject == subject && r.fetch && r.delivered })
 	switch {
 	case len(want) > 0 && (len(got) == 0 || got[0].Version > want[0].version):
@@ -220,9 +230,10 @@ func TestStateAgreesWithTheModel(t *testing.T) {
 				"":       m.check,
 				"read":   func(t *rapid.T) { m.read(t, rapid.SampledFrom(subjects).Draw(t, "subject")) },
 				"settle": m.settle,
+				"late":   m.late,
 				"decide": m.decide,
 				"reload": m.reload,
-				"wait":   func(*rapid.T) { m.header.Time += keepEnded * 2 / 3 },
+				"wait":   func(*rapid.T) { m.header.Time += KeepEnded * 2 / 3 },
 				"fetch": func(t *rapid.T) {
 					m.read(t, rapid.SampledFrom(subjects).Draw(t, "subject"))
 					m.settle(t)

@@ -20,9 +20,9 @@ const (
 	maxPerSubject = 8
 	// usualRecords is the room that a new session starts with.
 	usualRecords = 8
-	// keepEnded is how long, in log time, a view can still be taken from before a
+	// KeepEnded is how long, in log time, a view can still be taken from before a
 	// record ended. A gateway asks within a round trip or two.
-	keepEnded = time.Second
+	KeepEnded = time.Second
 )
 
 // A record is one read, or several that were merged.
@@ -35,10 +35,19 @@ type record struct {
 	decided readgate.Position
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched bool
+	// late is set if the answer was completed only after that position. It is not
+	// stored: a state that has been read back gives no view from before its last event.
+	late readgate.Position
 	// ticket is set until the read is settled, and began is then its barrier.
 	ticket event.Ticket
 	began  readgate.Position
 }
+
+// answered returns the position from which the read may replace others and let its session write.
+func (r *record) answered() readgate.Position { return max(r.first, r.late) }
+
+// written reports whether the record is nothing but the session's own write, under rule 5.
+func (r *record) written() bool { return r.version == r.last }
 
 // replaces reports whether r, once delivered, takes the place of old.
 func (r *record) replaces(old *record) bool {
@@ -119,10 +128,27 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.fetched = read.fetched && kind == event.KindDelivered
-		records = s.end(records, read.first, read.replaces)
+		records = s.end(records, read.answered(), read.replaces)
 		read.ticket, read.began = 0, 0
 		return absorb(records, read)
 	})
+}
+
+// Late records that the answer to a read has yet to be completed. Commits that have
+// arrived by now were planned without it, under rule 11.
+func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
+	s.advance(h, at)
+	from, to := s.span(receipt.Subject)
+	for i := from; i < to; i++ {
+		if r := &s.records[i]; r.ticket == receipt.Ticket {
+			r.late = at
+		}
+	}
+	for i := range s.ended {
+		if r := &s.ended[i]; r.ticket == receipt.Ticket {
+			r.late = at
+		}
+	}
 }
 
 // Alone reports whether the session has no record of a read's subject, unless it
@@ -168,11 +194,13 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	}
 }
 
-// wrote replaces the validated reads of each shard with a read of the new version.
+// wrote replaces the validated reads of each shard with a read of the new version. The
+// writes of parallel commits go too: under rule 12 the new version was made from theirs.
 func (s *State) wrote(at readgate.Position, shards []string, validated func(*record) bool) {
+	superseded := func(r *record) bool { return validated(r) || r.written() }
 	for _, shard := range shards {
 		subject := readgate.Subject{Name: shard}
-		s.edit(subject, func(records []record) []record { return s.end(records, at, validated) })
+		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
 		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true})
 	}
 }
@@ -204,7 +232,7 @@ func (s *State) advance(h *event.Header, at readgate.Position) {
 // forgetEnded drops the records that ended a while ago.
 func (s *State) forgetEnded() {
 	n := 0
-	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > keepEnded; n++ {
+	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > KeepEnded; n++ {
 		s.floor = max(s.floor, s.ended[n].until)
 	}
 	s.ended = slices.Delete(s.ended, 0, n)
@@ -282,7 +310,8 @@ func absorb(records []record, read record) []record {
 	})
 	if i > 0 {
 		before := &records[i-1]
-		if before.ticket == 0 && before.version == read.version && before.decided == read.decided && before.fetched == read.fetched {
+		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
+		if alike && before.ticket == 0 && before.answered() <= read.answered() {
 			before.last = max(before.last, read.last)
 			return records
 		}
@@ -306,7 +335,9 @@ func mergeOldest(records []record) []record {
 	} else {
 		a.decided = max(a.decided, b.decided)
 	}
-	a.fetched = a.fetched && a.ticket == 0 || b.fetched && b.ticket == 0
+	if !a.fetched || a.ticket != 0 {
+		a.fetched, a.late = b.fetched && b.ticket == 0, b.answered()
+	}
 	a.last, a.ticket, a.began = max(a.last, b.last), 0, 0
 	return slices.Delete(records, i+1, i+2)
 }

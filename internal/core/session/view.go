@@ -33,21 +33,25 @@ type Counted struct {
 //
 // A commit is judged by the reads at its arrival, though its gateway may look a
 // little later: what was replaced or retired in between still counts for it.
-func (s *State) View(at readgate.Position) (View, bool) {
-	if at < s.floor {
+func (s *State) View(at readgate.Position) (View, bool) { return s.Between(at, at) }
+
+// Between is View for a commit that arrived somewhere between two positions. A read
+// counts if it did at any of them, and lets the session write only if it did at the first.
+func (s *State) Between(from, to readgate.Position) (View, bool) {
+	if from < s.floor {
 		return View{}, false
 	}
 	v := View{Pruned: s.pruned, Reads: make([]Counted, 0, len(s.records))}
 	for i := range s.records {
-		if r := &s.records[i]; r.first <= at {
-			v.Reads = append(v.Reads, s.counted(r))
-			v.Unsettled = v.Unsettled || r.ticket != 0 && s.wouldReplace(i)
+		if r := &s.records[i]; r.first <= to {
+			v.Reads = append(v.Reads, s.counted(r, from))
+			v.Unsettled = v.Unsettled || r.ticket != 0 && r.answered() <= from && s.wouldReplace(i)
 		}
 	}
 	live := len(v.Reads)
 	for i := range s.ended {
-		if r := &s.ended[i]; r.first <= at && at < r.until {
-			v.Reads = append(v.Reads, s.counted(&r.record))
+		if r := &s.ended[i]; r.first <= to && from < r.until {
+			v.Reads = append(v.Reads, s.counted(&r.record, from))
 		}
 	}
 	if len(v.Reads) > live {
@@ -58,9 +62,9 @@ func (s *State) View(at readgate.Position) (View, bool) {
 	return v, true
 }
 
-func (s *State) counted(r *record) Counted {
+func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
-	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched, Ticket: r.ticket}
+	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket}
 }
 
 // wouldReplace reports whether delivering records[i] would retire an older version.

@@ -140,6 +140,9 @@ func (d *descriptor) Park(owner any) {
 	}
 }
 
+// HasInput implements Conn.
+func (d *descriptor) HasInput() bool { return !d.in.exhausted || d.in.state.Load() == changed }
+
 // SetImpatient implements Conn.
 func (d *descriptor) SetImpatient(impatient bool) { d.impatient = impatient }
 

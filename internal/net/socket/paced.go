@@ -21,6 +21,8 @@ type Conn interface {
 	// Park leaves the connection with no goroutine until a read would not wait, and
 	// then gives owner to Pacing.Ready.
 	Park(owner any)
+	// HasInput reports whether anything had come, at the last poll, that has not been read.
+	HasInput() bool
 	// SetImpatient makes reads and writes fail with ErrWouldWait instead of waiting.
 	SetImpatient(bool)
 }

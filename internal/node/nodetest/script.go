@@ -35,6 +35,7 @@ import (
 //	answer=broken    of a read whose answer is cut short; "stalled" if it is never
 //	                 completed; "lost" if it is, but its gateway never says so
 //	after=N limit=N  of a listing
+//	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
 //	key=K scope=commit if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -43,12 +44,13 @@ type Script struct {
 	turn      int
 	versions  []readgate.Position             // v1, v2, ...
 	positions map[[2]string]readgate.Position // of each session's keys
-	hungUp    map[string]bool                 // by session
+	arrivals  map[string]*gateway.Arrival
+	hungUp    map[string]bool // by session
 }
 
 // Script returns a script that has seen no version.
 func (c *Cluster) Script() *Script {
-	return &Script{cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{}}
+	return &Script{cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{}, arrivals: map[string]*gateway.Arrival{}}
 }
 
 // Run plays lines in order, and ends the test at the first wrong answer.
@@ -106,6 +108,8 @@ func (s *Script) Do(line string) string {
 		do = r.reads
 	case "reset":
 		do = r.reset
+	case "arrive":
+		do = r.arrive
 	}
 	answer, err := do(ctx)
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
@@ -216,6 +220,16 @@ func (r *request) reset(ctx context.Context) ([]string, error) {
 	return []string{"done"}, err
 }
 
+func (r *request) arrive(ctx context.Context) ([]string, error) {
+	arrival := r.gateway.Arrive()
+	arrival.Hold(r.session)
+	r.cluster.t.Cleanup(arrival.Close)
+	r.mu.Lock()
+	r.arrivals[r.words[1]] = arrival
+	r.mu.Unlock()
+	return nil, arrival.Await(ctx)
+}
+
 // connect returns the request's HungUp. A request that starts after HangUp has a
 // connection of its own.
 func (r *request) connect() func() bool {
@@ -232,6 +246,9 @@ func (r *request) connect() func() bool {
 
 func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	commit := gateway.CommitRequest{Session: r.session, Scope: readgate.ScopeOfCluster, Key: r.options["key"], HungUp: r.connect()}
+	r.mu.Lock()
+	commit.Arrival = r.arrivals[r.options["arrival"]]
+	r.mu.Unlock()
 	if r.options["scope"] == "commit" {
 		commit.Scope = readgate.ScopeCommit
 	}

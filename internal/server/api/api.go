@@ -17,6 +17,7 @@ import (
 // Gateway is the part of a *gateway.Gateway that serves agents.
 type Gateway interface {
 	access.Shards
+	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Session(ctx context.Context, name string) (gateway.SessionState, error)
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
@@ -33,6 +34,8 @@ type Caller struct {
 	// and session, so that a link in the answer is followed as the same caller.
 	LinkPrefix, LinkQuery string
 	HungUp                func() bool
+	// Arrival is set if the request had to wait for anything after its first byte.
+	Arrival *gateway.Arrival
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
 	Outcome readgate.Outcome
@@ -42,6 +45,12 @@ type Caller struct {
 
 // Unsettled reports whether the answer reveals something that was read.
 func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
+
+// Overdue reports whether the answer has taken so long that it needs Late.
+func (c *Caller) Overdue() bool { return c.Unsettled() && c.receipts[0].Overdue() }
+
+// Late tells the gateway that the answer was still incomplete just now. It comes before Announce.
+func (c *Caller) Late(ctx context.Context) error { return c.Gateway.Late(ctx, c.receipts...) }
 
 // Announce tells the gateway that the answer is about to be completed. Only then
 // may the agent write what it has fetched.

@@ -88,14 +88,14 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 // answer may stall, that waits until only its last byte is left.
 func (x *exchange) complete(head []byte, body delta.Body) {
 	if x.caller.Unsettled() && !x.batched {
-		if content, _ := body.Flat(); len(content) > 0 && socket.MayStall(x.conn.socket, len(content)) { // only a batch sends pieces
+		content, _ := body.Flat() // only a batch sends pieces
+		mayStall := len(content) > 0 && socket.MayStall(x.conn.socket, len(content))
+		if mayStall {
 			x.transmit(head, delta.Whole(content[:len(content)-1]))
 			head, body = nil, delta.Whole(content[len(content)-1:])
 		}
-		// A write to a client that has gone succeeds, so look first. Looking
-		// afterwards would mistake a client that read and left for one that did not.
-		if x.broken = x.broken || x.conn.hungUp(); !x.broken {
-			x.caller.Announce()
+		if x.broken || !x.announce(mayStall) {
+			x.caller.Settle(false)
 		}
 	}
 	x.transmit(head, body)

@@ -124,7 +124,7 @@ func (b *batch) announce() {
 		if f.reading.AtHand() {
 			f.finish()
 		}
-		if !f.finished || socket.MayStall(f.conn.socket, f.reading.Body().Len()) || f.conn.hungUp() {
+		if !f.finished || socket.MayStall(f.conn.socket, f.reading.Body().Len()) || f.reading.Overdue() || f.conn.hungUp() || f.conn.paced.HasInput() {
 			b.detach(f)
 		} else {
 			b.receipts = append(b.receipts, f.reading.Receipt)

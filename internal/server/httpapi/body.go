@@ -59,6 +59,8 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, p
 	}
 	x.unread = false
+	x.conn.lookAhead()
+	x.notePipeline()
 	x.startClock()
 	return *x.body, x.confirmToken()
 }

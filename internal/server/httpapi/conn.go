@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/gateway"
 	"readgate/internal/net/socket"
 )
 
@@ -43,6 +44,9 @@ type conn struct {
 	surplus  bool        // over the limit on connections
 	state    atomic.Int32
 	hungUp   func() bool
+	// serving has the request that is being read, and pipeline the arrival of those behind it.
+	serving  *exchange
+	pipeline *gateway.Arrival
 
 	checkedHost string // the last to pass checkHost
 
@@ -104,9 +108,12 @@ func (c *conn) serve() {
 
 // park leaves a paced connection to wait for its next request, if it may have one, and else ends it.
 func (c *conn) park(keep bool) {
-	if keep && c.rest() {
+	switch {
+	case keep && len(c.pending) > 0:
+		c.server.workers.run(c)
+	case keep && c.rest():
 		c.paced.Park(c)
-	} else {
+	default:
 		c.end()
 	}
 }
@@ -139,6 +146,7 @@ func (c *conn) receive() error {
 }
 
 func (c *conn) end() {
+	c.endPipeline()
 	_ = c.stream.Close()
 	c.server.forget(c)
 }
@@ -156,6 +164,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		n := copy(p, c.pending)
 		c.pending = c.pending[n:]
 		return n, nil
+	}
+	if !socket.Readable(c.socket) {
+		c.serving.arrive()
 	}
 	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
 	n, err := c.stream.Read(p)

@@ -25,6 +25,7 @@ func TestBytesThatHaveComeAreNotTooSlow(t *testing.T) {
 	defer client.Close()
 	defer accepted.Close()
 	c := newConn(New(Config{}), accepted, true)
+	c.serving = newExchange(c.server)
 	c.began = time.Now().Add(-2 * receiveTimeout)
 
 	if _, err := c.Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {

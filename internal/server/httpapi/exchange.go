@@ -66,33 +66,43 @@ func newExchange(s *Server) *exchange {
 // it. It reports whether the connection can be used again.
 func (x *exchange) serve(c *conn) bool {
 	x.in.Reset(c)
-	_, _ = x.in.Peek(1) // takes what is pending
+	c.serving = x
 	keep := true
-	for keep && x.requestBuffered() {
+	for keep && x.requestBuffered(c) {
 		keep = x.serveOne(c)
 	}
 	x.in.Reset(nil)
+	c.endPipeline()
+	c.serving = nil
 	return keep
 }
 
 // requestBuffered skips the blank line that some clients send after a body.
-func (x *exchange) requestBuffered() bool {
-	buffered, _ := x.in.Peek(x.in.Buffered())
+func (x *exchange) requestBuffered(c *conn) bool {
+	buffered, _ := x.in.Peek(min(x.in.Buffered()+len(c.pending), MaxHeaderBytes))
 	_, _ = x.in.Discard(len(buffered) - len(bytes.TrimLeft(buffered, "\r\n")))
 	return x.in.Buffered() > 0
 }
 
 func (x *exchange) serveOne(c *conn) (keep bool) {
 	x.conn = c
+	if c.pipeline != nil {
+		x.caller.Arrival = c.pipeline.Pipelined()
+	}
 	p := x.readHeader()
 	if p == nil {
+		x.notePipeline()
 		p = x.route()
 	}
 	if p != nil {
 		x.refuse(p)
 	}
 	keep = x.conclude()
+	if keep && c.pipeline != nil {
+		c.lookAhead() // the pipeline lasts while more has come
+	}
 
+	x.caller.Arrival.Close()
 	x.caller.Clear()
 	x.own, x.write = request{caller: x.caller}, [1]readgate.Write{}
 	if x.text.Cap() > maxKeptTextBytes {

@@ -203,7 +203,7 @@ func TestConditionalReads(t *testing.T) {
 	} {
 		a := s.do("GET", "/s/a/v1/shards/a", "", header)
 		equal(t, header, a.status, status)
-		equal(t, header+": delivered", <-g.settled, status != 412)
+		equal(t, header+": delivered", <-g.settled, status != 412 && header != "If-None-Match: *")
 		if status != 412 {
 			equal(t, "ETag", a.header.Get("ETag"), `"7"`)
 		}

@@ -17,13 +17,18 @@ import (
 // serveNode serves a real node, and holds every answer against the OpenAPI document.
 func serveNode(t *testing.T, cfg httpapi.Config) *site {
 	t.Helper()
+	s := serveUnchecked(t, cfg)
+	s.check = conformTo(s.openAPI())
+	return s
+}
+
+func serveUnchecked(t *testing.T, cfg httpapi.Config) *site {
+	t.Helper()
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	cfg.Gateway, cfg.Ready, cfg.Remove = n.Gateway(), n.Ready, n.Remove
 	cfg.Status = func() any { return n.Status() }
 	cfg.Timeout = time.Minute // however slow the machine
-	s := serve(t, cfg)
-	s.check = conformTo(s.openAPI())
-	return s
+	return serve(t, cfg)
 }
 
 func (a answer) version() string { return a.header.Get("Shard-Version") }

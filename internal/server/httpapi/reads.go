@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,9 @@ func (x *exchange) read() *api.Problem {
 		x.caller.Settle(false) // it counts, but the agent has not seen the content
 		return api.Problemf(readgate.PreconditionFailed, "%q is not at a version named in If-Match: fetch it without that header.", shard)
 	case doc.Exists && condition != nil && condition.NoneMatch != nil && matches(condition.NoneMatch, doc.Version):
+		if !slices.Contains(condition.NoneMatch.List, doc.Version) {
+			x.caller.Settle(false) // "*" proves no content held, and none is shown
+		}
 		x.beginShard(http.StatusNotModified, doc.Version)
 		x.send("", nil)
 	default:

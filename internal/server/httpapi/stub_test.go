@@ -231,3 +231,5 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 		t.Errorf("%s: got %.300v, want %.300v", what, got, want)
 	}
 }
+
+func (*stub) Late(context.Context, ...gateway.Receipt) error { return nil }

@@ -127,12 +127,21 @@ func Get(from Getter, key []byte) (value []byte, found bool, err error) {
 // Scan calls visit on each key from lower up to upper, until it returns false.
 // The key and the value are valid only during the call.
 func Scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	return scan(from, lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanBackward is Scan from the last key to the first.
+func ScanBackward(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	return scan(from, lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func scan(from pebble.Reader, lower, upper []byte, start, step func(*pebble.Iterator) bool, visit func(key, value []byte) bool) error {
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return Classify(err)
 	}
-	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
-		ok = it.Next()
+	for ok := start(it); ok && visit(it.Key(), it.Value()); {
+		ok = step(it)
 	}
 	if err := it.Close(); err != nil {
 		return Classify(err)

@@ -1,0 +1,216 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/session"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+const bobsBudget, bobsPlan = "/s/bob/v1/shards/budget", "/s/bob/v1/shards/plan"
+
+// leaveBobStale has bob read the budget and commit, and ann then change it.
+func (s *site) leaveBobStale(budget string) {
+	s.do("PUT", "/s/ann/v1/shards/budget", "900").ok()
+	s.do("GET", bobsBudget, "").ok()
+	s.do("PUT", "/s/bob/v1/shards/notes", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/budget", budget).ok()
+}
+
+// put returns a whole PUT.
+func put(path, body string) string {
+	return head("PUT "+path, fmt.Sprint("Content-Length: ", len(body))) + body
+}
+
+// begin sends the head of a request, and returns once the server is waiting for its body.
+func (s *site) begin(line, body string) (finish func() answer) {
+	w := s.dial(head(line, fmt.Sprint("Content-Length: ", len(body)), "Expect: 100-continue"))
+	_, err := http.ReadResponse(w.in, nil)
+	equal(s.t, "the error before the body", err, nil)
+	s.awaitArrivals()
+	return func() answer {
+		w.say(body)
+		return w.answer()
+	}
+}
+
+// awaitArrivals leaves the server time to notice the bytes that have been sent.
+func (s *site) awaitArrivals() {
+	for range 20 {
+		s.do("GET", "/s/bystander/v1/session", "").ok()
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestFetchDuringAnUploadReplacesNothingForIt(t *testing.T) {
+	request := put(bobsPlan, "fly")
+	for name, sent := range map[string]int{"one byte": 1, "the head": len(request) - 3, "all but a byte": len(request) - 1} {
+		t.Run(name, func(t *testing.T) {
+			s := serveNode(t, httpapi.Config{})
+			s.leaveBobStale("300")
+			w := s.dial(request[:sent])
+			s.awaitArrivals()
+			s.do("GET", bobsBudget, "").ok()
+			w.say(request[sent:])
+			w.answer().want(http.StatusConflict, api.StaleRead)
+			s.do("PUT", bobsPlan, "take the train").ok()
+		})
+	}
+}
+
+func TestUploadThatOutlastsTheReplicasMemoryIsJudgedByItsArrival(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.leaveBobStale("300")
+	s.do("GET", "/s/eve/v1/shards/budget", "").ok()
+	stale, fresh := s.begin("PUT "+bobsPlan, "fly"), s.begin("PUT /s/eve/v1/shards/budget", "200")
+	for i := range 3 { // each round replaces reads, so the older ones are forgotten
+		time.Sleep(session.KeepEnded * 3 / 4)
+		for _, name := range []string{"bob", "eve"} {
+			s.do("GET", "/s/"+name+"/v1/shards/budget", "").ok()
+			s.do("PUT", "/s/"+name+"/v1/shards/by-"+name, fmt.Sprint(i)).ok()
+		}
+	}
+	stale().want(http.StatusConflict, api.StaleRead)
+	fresh().ok()
+}
+
+func TestFetchDuringAnUploadPermitsItNoWrite(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.do("PUT", "/s/ann/v1/shards/budget", "900").ok()
+	finish := s.begin("PUT "+bobsBudget, "unseen")
+	s.do("GET", bobsBudget, "").ok()
+	finish().want(http.StatusConflict, api.UnreadTarget)
+}
+
+func TestDownloadThatEndsDuringAnUploadDoesNothingForIt(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.leaveBobStale(strings.Repeat("x", readgate.MaxShardBytes))
+	bobs, eves := s.stall("GET "+bobsBudget), s.stall("GET /s/eve/v1/shards/budget")
+	stale, unseen := s.begin("PUT "+bobsPlan, "fly"), s.begin("PUT /s/eve/v1/shards/budget", "0")
+	bobs.answer().ok()
+	eves.answer().ok()
+	stale().want(http.StatusConflict, api.StaleRead)
+	unseen().want(http.StatusConflict, api.UnreadTarget)
+	s.do("PUT", bobsPlan, "take the train").ok()
+	s.do("PUT", "/s/eve/v1/shards/budget", "0").ok()
+}
+
+func TestPipelinedFetchDoesNothingForTheCommitBehindIt(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
+			var cfg httpapi.Config
+			var client *tls.Config
+			if secure {
+				cfg.TLS, client = testTLS()
+			}
+			s := serveUnchecked(t, cfg)
+			// send puts requests in one packet, and under TLS in a record each.
+			send := func(requests ...string) (next func() answer) {
+				w := s.dial("")
+				packet := &gathering{TCPConn: w.TCPConn}
+				var stream io.ReadWriter = packet
+				if secure {
+					config := client.Clone()
+					config.ServerName = "127.0.0.1"
+					stream = tls.Client(packet, config)
+				}
+				for _, request := range requests {
+					_, _ = io.WriteString(stream, request) // reading the answer would fail too
+				}
+				w.in = bufio.NewReader(stream)
+				return w.answer
+			}
+			if secure {
+				s.url, s.client.Transport = "https://"+s.addr, &http.Transport{TLSClientConfig: client}
+			}
+			s.check = conformTo(s.openAPI())
+			s.leaveBobStale("300")
+			next := send(head("GET "+bobsBudget), head("GET /s/bob/v1/session"), put(bobsPlan, "fly"))
+			equal(t, "the fetch", next().ok().body, "300")
+			next().ok()
+			next().want(http.StatusConflict, api.StaleRead)
+			s.do("PUT", bobsPlan, "take the train").ok()
+
+			next = send(head("GET /s/eve/v1/shards/budget"), put("/s/eve/v1/shards/budget", "unseen"))
+			next().ok()
+			next().want(http.StatusConflict, api.UnreadTarget)
+
+			// What was fetched earlier is as good as ever.
+			next = send(head("GET /s/eve/v1/shards/budget"), put("/s/eve/v1/shards/budget", "seen"))
+			next().ok()
+			next().ok()
+		})
+	}
+}
+
+func TestConnectionThatHasPipelinedIsUsableAfterwards(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.do("PUT", "/s/ann/v1/shards/budget", "900").ok()
+	w := s.dial(head("GET "+bobsPlan) + head("GET "+bobsBudget) + "\r\n")
+	w.answer().want(http.StatusNotFound, api.NotFound)
+	w.answer().ok()
+	w.say(put(bobsBudget, "seen"))
+	w.answer().ok()
+}
+
+func TestNotModifiedForAnyVersionShowsNothing(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.leaveBobStale("300")
+	version := s.do("GET", bobsBudget, "", "If-None-Match: *").want(http.StatusNotModified, "").version()
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+	s.do("GET", "/s/eve/v1/shards/budget", "", "If-None-Match: *").want(http.StatusNotModified, "")
+	s.do("PUT", "/s/eve/v1/shards/budget", "unseen").want(http.StatusConflict, api.UnreadTarget)
+
+	s.do("GET", bobsBudget, "", `If-None-Match: "`+version+`"`).want(http.StatusNotModified, "")
+	s.do("PUT", bobsPlan, "take the train").ok()
+}
+
+func TestParallelCommitsOfASessionDoNotRejectEachOther(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	const shards, rounds = 6, 10
+	for i := range shards {
+		s.do("PUT", fmt.Sprint("/s/bob/v1/shards/", i), "").ok()
+	}
+	for range rounds {
+		var calls sync.WaitGroup
+		for i := range shards {
+			calls.Go(func() {
+				body := fmt.Sprintf(`{"writes": [{"shard": "%d", "append": "x"}, {"shard": "log", "append": "x"}]}`, i)
+				equal(t, "status", s.do("POST", "/s/bob/v1/commits", body).status, http.StatusOK)
+			})
+		}
+		calls.Wait()
+	}
+	equal(t, "a shard", s.do("GET", "/s/eve/v1/shards/0", "").ok().body, strings.Repeat("x", rounds))
+	equal(t, "the log", s.do("GET", "/s/eve/v1/shards/log", "").ok().body, strings.Repeat("x", shards*rounds))
+}
+
+// A gathering holds back what is written until the next read.
+type gathering struct {
+	*net.TCPConn
+	held []byte
+}
+
+func (g *gathering) Write(p []byte) (int, error) {
+	g.held = append(g.held, p...)
+	return len(p), nil
+}
+
+func (g *gathering) Read(p []byte) (int, error) {
+	if _, err := g.TCPConn.Write(g.held); err != nil {
+		return 0, err
+	}
+	g.held = nil
+	return g.TCPConn.Read(p)
+}
