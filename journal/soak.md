@@ -70,10 +70,25 @@ The swarm took 2.2 cores in the first and 2.7 in the second, so the host was slo
 
 What is left above a short run is compaction (6%), shrinking and searching for old keys (4%), and more frequent collections (3%). The small budgets exaggerate the second.
 
-## Open: the log's row failed in a shorter run
+## The log's row failed in a shorter run
 
 At `d390113`, a run of 18 minutes with a new session for each task checked 74.6 million requests with no violation. Memory, sessions and blobs were level, at 1,084 µs and a p99 of 30 / 40 ms on a slow host.
 **One row failed:** the log's files were at most 218 MiB before the last third and 241 in it, where 5% more is allowed.
 
 The series shows no growth. From 90 s on it is 194 or 195 MiB, to the last sample, but for four single samples of 213 to 241. The figure is what is left of the directory after the database and the blobs,
-which are read at other moments, so a compaction's files can land in it. That cause is not proved. The soak should measure the log's own directory, and then run again for 30 minutes.
+which are read at other moments, so a compaction's files can land in it.
+
+To find out, one node's three directories were walked every 60 ms under the peak's rate, on 20,000 shards, beside the two metrics. The build was `7c6a585`.
+
+| settings | samples | the remainder is over 4 MiB from the log's directory | by | the log's directory |
+|---|---|---|---|---|
+| the soak's, 50 s | 865 | 21, in bursts of 0.2 s about every 9 s | up to +31 MiB | 160 MiB for 25 s, then it began a sixth file of 32 MiB |
+| 1 GiB of memory, 40 s | 684 | 26 | -113 to +9 MiB | 57 to 76 MiB |
+
+In each of those samples the difference equalled, within 1 MiB, what the database's directory held beyond its metric; that of the blobs was exact. The bursts have the
+pace of the flushes: a table is on disk while it is written, and in Pebble's figure only afterwards. The one burst below zero was probably a compaction, counted as it goes. So the check was wrong,
+in both directions: it could also hide 31 MiB of real growth behind an early burst. The samples of the failed run itself cannot be taken apart any more.
+
+The row now walks the log's own files, with the same limit. The old one would also have caught files that the database or the blobs leak, so
+a new row judges those, by their mean, against the same 5% of the log.
+The log itself can also take one more file for a while, when a checkpoint is late. If that is what the failed run met, the new row will show it. It has not had a 30-minute run yet.

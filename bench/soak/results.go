@@ -32,8 +32,12 @@ func database(n node) float64 { return n.databaseBytes / mib }
 func blobs(n node) float64    { return n.blobBytes / mib }
 func sessions(n node) float64 { return n.sessionBytes / mib }
 
-// raftLog is the rest of the disk: the log's files, which still hold entries that it has dropped.
-func raftLog(n node) float64 { return disk(n) - database(n) - blobs(n) }
+// raftLog is the log's files, which still hold entries that it has dropped, and the node's few others.
+func raftLog(n node) float64 { return n.logBytes / mib }
+
+// uncounted is what the database and the blobs have on disk beyond what the node reports. It
+// jumps while the database writes a table, which is reported only once it is complete.
+func uncounted(n node) float64 { return disk(n) - database(n) - blobs(n) - raftLog(n) }
 
 // each returns every node's figure.
 func (s sample) each(m measure) string {
@@ -110,6 +114,8 @@ func (s *soak) judgeSamples() {
 	// The log's files go all at once, so seldom that a mean would depend on where the third falls.
 	earlier, lately := highest(s.samples[:len(s.samples)-third], raftLog), highest(last, raftLog)
 	s.findings.add(lately <= earlier*(1+maxGrowth), "the log's files: at most %.0f MiB before the last third, %.0f in it", earlier, lately)
+	leaked := mean(last, uncounted) - mean(middle, uncounted)
+	s.findings.add(leaked <= earlier*maxGrowth, "files that no metric counts: %.0f MiB more in the last third, of %.0f", leaked, earlier*maxGrowth)
 	before, after := mean(middle, database), mean(last, database)
 	perAttempt := (after - before) * mib / (s.agents().Summary.AttemptsPerSecond * (last[0].at - middle[0].at).Seconds())
 	s.findings.add(perAttempt <= maxFingerprintBytes,

@@ -18,16 +18,20 @@ func TestEachKindOfGrowthFailsItsOwnFinding(t *testing.T) {
 		"memory":                   func(n *node, minute float64) { n.residentBytes += minute * 10 * mib },
 		"sessions":                 func(n *node, minute float64) { n.sessionBytes += minute * mib },
 		"blobs":                    func(n *node, minute float64) { n.blobBytes += minute * 10 * mib },
-		"the log's files":          func(n *node, minute float64) { n.diskBytes += minute * 10 * mib },
+		"the log's files":          func(n *node, minute float64) { n.logBytes += minute * 3 * mib },
+		"files that no metric":     func(n *node, minute float64) { n.diskBytes += minute * 3 * mib },
 	} {
 		agents := &swarm.GroupReport{Summary: swarm.Summary{AttemptsPerSecond: 8000}}
 		s := soak{memoryBytes: 2000 * mib, report: &swarm.Report{Groups: map[string]*swarm.GroupReport{"agents": agents}}}
 		for minute := range 31 {
-			level := node{term: 2, residentBytes: 1000 * mib, sessionBytes: 16 * mib, blobBytes: 1000 * mib, diskBytes: 500 * mib}
+			level := node{term: 2, residentBytes: 1000 * mib, sessionBytes: 16 * mib, blobBytes: 1000 * mib, logBytes: 200 * mib}
 			grown := level
 			grow(&grown, float64(minute))
-			level.diskBytes += level.blobBytes
-			grown.diskBytes += grown.blobBytes + grown.databaseBytes
+			level.diskBytes += level.blobBytes + level.logBytes
+			grown.diskBytes += grown.blobBytes + grown.databaseBytes + grown.logBytes
+			if minute == 25 {
+				grown.diskBytes += 46 * mib // the database is in the middle of writing a table
+			}
 			s.samples = append(s.samples, sample{at: time.Duration(minute) * time.Minute, nodes: []node{level, grown}})
 		}
 		s.judgeSamples()

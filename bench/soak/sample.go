@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -34,6 +36,7 @@ type node struct {
 	term                                   float64 // 0 without a leader
 	residentBytes, diskBytes, freeBytes    float64
 	databaseBytes, blobBytes, sessionBytes float64
+	logBytes                               float64 // of all files outside the database's and the blobs' directories
 }
 
 // watch takes samples from start until the run's time is up. It fails only if the run must stop.
@@ -88,8 +91,14 @@ func scrape(ctx context.Context, member swarm.Member) (node, error) {
 		freeBytes: gauge("readgate_disk_free_bytes"), databaseBytes: gauge("readgate_database_bytes"),
 		blobBytes: gauge("readgate_blob_bytes"), sessionBytes: gauge("readgate_session_bytes"),
 	}
+	entries, listErr := os.ReadDir(member.Dir)
+	for _, entry := range entries {
+		if name := entry.Name(); name != "partitions" && name != "blobs" {
+			n.logBytes += float64(rig.DiskBytes(filepath.Join(member.Dir, name)))
+		}
+	}
 	if gauge("readgate_has_leader") == 1 {
 		n.term = gauge("readgate_term")
 	}
-	return n, err
+	return n, errors.Join(err, listErr)
 }
