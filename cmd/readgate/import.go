@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/server/operator"
 )
 
 func importCommand() *cobra.Command {
@@ -16,15 +17,17 @@ func importCommand() *cobra.Command {
 		Short: "Make a shard of each file in a directory",
 		Long: `Make a shard of each file in a directory, named by its path there.
 
-A shard that differs is replaced, one that is the same is left alone, and none is
-deleted. So an import that was cut short can be run again. It takes many commits,
-and agents see each as it lands.`,
+A shard that is the same is left alone, and none is deleted. One that differs is
+replaced if an import made it so. If anyone else has written or deleted it since,
+it is named and left as it is, unless --overwrite is given. So an import can be
+run again. It takes many commits, and agents see each as it lands.`,
 		Example: "  readgate import ./docs\n  readgate import ./repo --prefix code/ --exclude .git",
 		Args:    cobra.ExactArgs(1),
 	}
 	prefix := cmd.Flags().String("prefix", "", "the `folder` to put the shards in")
 	exclude := cmd.Flags().StringArray("exclude", nil, "leave out files and directories whose last name matches a `pattern`; repeatable")
 	skip := cmd.Flags().Bool("skip-unfit", false, "go on without links, and files whose size or name is past the limits")
+	overwrite := cmd.Flags().Bool("overwrite", false, "also replace shards that agents or operators have changed")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		progress := newProgress(cmd.ErrOrStderr())
 		tree, err := transfer.Scan(ctx, args[0], folder(*prefix), *exclude)
@@ -34,14 +37,28 @@ and agents see each as it lands.`,
 		if printSkips(cmd, tree.Skips); len(tree.Skips) > 0 && !*skip {
 			return fmt.Errorf("nothing was imported, since %s cannot be: use --exclude or --skip-unfit", count(len(tree.Skips), "file"))
 		}
-		written, err := tree.Import(ctx, client, progress)
+		loaded, err := tree.Import(ctx, client, *overwrite, progress)
 		took := progress.end()
+		printLeft(cmd, loaded.Left)
 		if err != nil {
-			return fmt.Errorf("the import stopped after writing %s, and can be run again: %w", count(written, "shard"), err)
+			return fmt.Errorf("the import stopped after writing %s, and can be run again: %w", count(loaded.Written, "shard"), err)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(written, "shard"))
+		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(loaded.Written, "shard"))
+		if len(loaded.Left) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "Left %s that others have changed. To replace those too, add --overwrite.\n", count(len(loaded.Left), "shard"))
+		}
 		return nil
 	})
+}
+
+func printLeft(cmd *cobra.Command, left []operator.Left) {
+	for _, l := range left {
+		verb := "written"
+		if l.Deleted {
+			verb = "deleted"
+		}
+		cmd.PrintErrf("%s: %s by %s at version %d, and left so\n", plain(l.Shard), verb, plain(l.By), l.Version)
+	}
 }
 
 func exportCommand() *cobra.Command {

@@ -76,7 +76,7 @@ func putCommand() *cobra.Command {
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	contentType := cmd.Flags().String("type", "", "the content `type` (default: the shard's own, or plain text for a new one)")
-	ifVersion := cmd.Flags().Uint64("if-version", 0, "write only if the shard is at this `version`; 0 if it must not exist")
+	condition := ifVersionFlag(cmd, "write only if the shard is at this `version`; 0 if it must not exist")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		in := cmd.InOrStdin()
 		if len(args) == 2 && args[1] != "-" {
@@ -91,10 +91,7 @@ func putCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		path := named(operator.ShardPath, args[0])
-		if cmd.Flags().Changed("if-version") {
-			path += fmt.Sprint("&if-version=", *ifVersion)
-		}
+		path := named(operator.ShardPath, args[0]) + condition()
 		answer, err := client.Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {*contentType}}, bytes.NewReader(content))
 		if err != nil {
 			return err

@@ -10,13 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"readgate"
 	"readgate/internal/cli/admin"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
 
@@ -42,13 +45,65 @@ func readTree(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-func (s *site) importDir(dir, prefix string) (written int) {
+func (s *site) importAs(dir, prefix string, overwrite bool) operator.Loaded {
 	s.t.Helper()
 	tree, err := transfer.Scan(s.t.Context(), dir, prefix, nil)
 	must(s.t, err)
-	written, err = tree.Import(s.t.Context(), s.admin, quiet{})
+	loaded, err := tree.Import(s.t.Context(), s.admin, overwrite, quiet{})
 	must(s.t, err)
-	return written
+	return loaded
+}
+
+func (s *site) importDir(dir, prefix string) (written int) {
+	s.t.Helper()
+	return s.importAs(dir, prefix, false).Written
+}
+
+func TestImportRunAgainLeavesWhatAgentsHaveChanged(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	writeTree(t, dir, map[string]string{"edited": "1", "deleted": "1", "updated": "1"})
+	s.importDir(dir, "")
+	s.want("", "ann", "GET", "edited", "")
+	s.want("", "ann", "GET", "deleted", "")
+	s.want("", "ann", "PUT", "edited", "ann's")
+	s.want("", "ann", "DELETE", "deleted", "")
+	s.want("", "(import)", "PUT", "created", "not an import's")
+	writeTree(t, dir, map[string]string{"updated": "2", "created": "2"})
+
+	loaded := s.importAs(dir, "", false)
+	var left []string
+	for _, l := range loaded.Left {
+		left = append(left, fmt.Sprint(l.Shard, " ", l.Deleted))
+	}
+	equal(t, "written and left", fmt.Sprint(loaded.Written, left), "1 [created false deleted true edited false]")
+	equal(t, "edited", s.want("", "bob", "GET", "edited", "").body, "ann's")
+	equal(t, "updated", s.want("", "bob", "GET", "updated", "").body, "2")
+	s.want(api.NotFound, "bob", "GET", "deleted", "")
+
+	loaded = s.importAs(dir, "", true)
+	equal(t, "written and left, with overwrite", fmt.Sprint(loaded.Written, len(loaded.Left)), "3 0")
+	equal(t, "edited", s.want("", "bob", "GET", "edited", "").body, "1")
+}
+
+// The edit may come second and be rejected. If it is accepted, it must be what remains.
+func TestImportDoesNotUndoAnEditThatRacesWithIt(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	for round := range 40 {
+		name := fmt.Sprint("round", round, "/")
+		writeTree(t, dir, map[string]string{"plan": "first"})
+		s.importDir(dir, name)
+		writeTree(t, dir, map[string]string{"plan": strings.Repeat("second ", 50_000)})
+		s.want("", name[:len(name)-1], "GET", name+"plan", "")
+		var edit answer
+		var agent sync.WaitGroup
+		agent.Go(func() {
+			time.Sleep(time.Duration(round) * 100 * time.Microsecond)
+			edit = s.do(name[:len(name)-1], "PUT", name+"plan", "edited")
+		})
+		s.importDir(dir, name)
+		agent.Wait()
+		equal(t, "an accepted edit remains", s.want("", "auditor", "GET", name+"plan", "").body == "edited", edit.code == "")
+	}
 }
 
 func TestADirectoryComesBackByteForByte(t *testing.T) {
@@ -82,7 +137,7 @@ func TestImportMakesStaleOnlyWhatItChanges(t *testing.T) {
 	s.want("", "bob", "GET", "changed", "")
 	s.want("", "cy", "GET", "/v1/shards?prefix=new/", "")
 	writeTree(t, dir, map[string]string{"same": "1", "changed": "2", "new/one": "3"})
-	equal(t, "written", s.importDir(dir, ""), 2)
+	equal(t, "written", s.importAs(dir, "", true).Written, 2)
 	equal(t, "written again", s.importDir(dir, ""), 0)
 
 	s.want("", "ann", "PUT", "x", "")

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,15 +93,16 @@ func (t *Tree) add(name string, entry fs.DirEntry) error {
 	return nil
 }
 
-// Import makes each file a shard, and returns how many were new or different.
-func (t *Tree) Import(ctx context.Context, client *admin.Client, progress Progress) (written int, err error) {
+// Import makes each file a shard. It returns how many it wrote, and which it left because
+// their last change was not an import's. With overwrite it leaves none.
+func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool, progress Progress) (total operator.Loaded, err error) {
 	root, err := os.OpenRoot(t.dir)
 	if err != nil {
-		return 0, err
+		return total, err
 	}
 	defer root.Close()
 	progress.Begin("Importing", t.Shards, t.Bytes)
-	var total atomic.Int64
+	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for rest := t.files; len(rest) > 0 && running.Err() == nil; {
@@ -112,16 +113,19 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, progress Progre
 			if err != nil {
 				return err
 			}
-			written, err := b.send(running, client, operator.ImportPath, archive.Header{})
+			loaded, err := b.send(running, client, fmt.Sprint(operator.ImportPath, "?overwrite=", overwrite), archive.Header{})
 			if err == nil {
-				total.Add(int64(written))
+				mu.Lock()
+				defer mu.Unlock()
+				total.Written, total.Left = total.Written+loaded.Written, append(total.Left, loaded.Left...)
 				progress.Add(b.shards, b.bytes)
 			}
 			return err
 		})
 	}
 	err = cmp.Or(group.Wait(), ctx.Err())
-	return int(total.Load()), err
+	slices.SortFunc(total.Left, func(a, b operator.Left) int { return strings.Compare(a.Shard, b.Shard) })
+	return total, err
 }
 
 func batchLength(files []file) (n int) {

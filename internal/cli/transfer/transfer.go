@@ -46,8 +46,8 @@ type batch struct {
 	bytes   int64
 }
 
-// send posts a batch until it is taken, and returns how many shards it changed.
-func (b *batch) send(ctx context.Context, client *admin.Client, path string, header archive.Header) (written int, err error) {
+// send posts a batch until it is taken, and returns what came of it.
+func (b *batch) send(ctx context.Context, client *admin.Client, path string, header archive.Header) (loaded operator.Loaded, err error) {
 	var body bytes.Buffer
 	body.Grow(int(b.bytes) + 64<<10)
 	out := archive.NewWriter(&body, header)
@@ -56,26 +56,25 @@ func (b *batch) send(ctx context.Context, client *admin.Client, path string, hea
 	}
 	_ = out.End(nil)
 	for attempt := 1; ; attempt++ {
-		written, err = post(ctx, client, path, body.Bytes())
+		loaded, err = post(ctx, client, path, body.Bytes())
 		p, refused := errors.AsType[*api.Problem](err)
 		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
-			return written, err
+			return loaded, err
 		}
 		if !wait.For(ctx, resendAfter) {
-			return 0, ctx.Err()
+			return loaded, ctx.Err()
 		}
 	}
 }
 
-func post(ctx context.Context, client *admin.Client, path string, body []byte) (written int, err error) {
+func post(ctx context.Context, client *admin.Client, path string, body []byte) (loaded operator.Loaded, err error) {
 	answer, err := client.Open(ctx, http.MethodPost, path, http.Header{"Content-Type": {archive.ContentType}}, bytes.NewReader(body))
 	if err != nil {
-		return 0, err
+		return loaded, err
 	}
 	defer answer.Body.Close()
-	var loaded operator.Loaded
 	if answer.StatusCode != http.StatusNoContent {
 		err = json.NewDecoder(answer.Body).Decode(&loaded)
 	}
-	return loaded.Written, err
+	return loaded, err
 }

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +19,14 @@ import (
 // Loaded is the answer to a batch of an import or a restore.
 type Loaded struct {
 	Written int `json:"written"`
+	// Left are the shards that differ from the batch, and were left as another had made them.
+	Left []Left `json:"left,omitzero"`
+}
+
+// A Left is a shard's last change, which an import did not undo.
+type Left struct {
+	Shard string `json:"shard"`
+	Change
 }
 
 // A batch is an archive that fits in one commit.
@@ -64,30 +72,69 @@ func (o *routes) importBatch(r *http.Request) (any, error) {
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
 		return nil, err
 	}
-	return o.load(r.Context(), "import", b.writes)
+	return o.load(r.Context(), importer, b.writes, r.URL.Query().Get("overwrite") == "true")
 }
 
+// importer is the author of what an import writes.
+const importer = "import"
+
 // load writes, in one commit, the shards that differ from what is there. So a
-// batch can be sent again, and makes no read stale for nothing. A shard that
-// exists keeps its content type, of which a file says little.
-func (o *routes) load(ctx context.Context, by string, writes []readgate.Write) (Loaded, error) {
+// batch can be sent again, and makes no read stale for nothing. Unless it is to
+// overwrite, it leaves each shard whose last change was not an import's.
+func (o *routes) load(ctx context.Context, by string, batch []readgate.Write, overwrite bool) (Loaded, error) {
+	for {
+		writes, left, err := o.compare(ctx, batch, overwrite)
+		if err == nil && len(writes) > 0 {
+			_, err = o.overwrite(ctx, by, writes)
+		}
+		// A failed condition means that someone has written a shard since it was compared.
+		refusal, refused := errors.AsType[*readgate.Refusal](err)
+		if !refused || refusal.Code != readgate.PreconditionFailed {
+			return Loaded{len(writes), left}, err
+		}
+	}
+}
+
+// compare returns those of a batch's writes that are to be made, and the shards that are to be left.
+func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite bool) (writes []readgate.Write, left []Left, err error) {
+	var mu sync.Mutex
 	var group errgroup.Group
-	for i := range writes {
+	for _, w := range batch {
 		group.Go(func() error {
-			w := &writes[i]
 			doc, err := o.Peek(ctx, w.Shard, 0)
+			if err != nil || doc.Exists && bytes.Equal(doc.Content, w.Content) {
+				return err
+			}
 			if doc.Exists {
-				if w.ContentType = ""; bytes.Equal(doc.Content, w.Content) {
-					w.Shard = ""
-				}
+				w.ContentType = "" // it keeps its own, since a file says little of that
+			}
+			var theirs *Change
+			if !overwrite {
+				w.Condition = unchanged(doc.Version, doc.Exists)
+				theirs, err = o.changeByAnother(ctx, w.Shard, doc.Version)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if theirs != nil {
+				left = append(left, Left{w.Shard, *theirs})
+			} else {
+				writes = append(writes, w)
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	writes = slices.DeleteFunc(writes, func(w readgate.Write) bool { return w.Shard == "" })
-	if err == nil && len(writes) > 0 {
-		_, err = o.overwrite(ctx, by, writes)
+	err = group.Wait()
+	return writes, left, err
+}
+
+// changeByAnother returns the last change of a shard that has reached a version, unless an import made it.
+func (o *routes) changeByAnother(ctx context.Context, shard string, version readgate.Position) (*Change, error) {
+	if version == 0 {
+		return nil, nil
 	}
-	return Loaded{len(writes)}, err
+	history, err := o.History(ctx, shard)
+	if err != nil || len(history) == 0 || history[0].Session == readgate.SystemSession(importer) {
+		return nil, err
+	}
+	return new(changeOf(history[0])), nil
 }

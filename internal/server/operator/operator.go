@@ -1,5 +1,5 @@
 // Package operator serves the admin routes behind the commands that look at and
-// move data: get, put, ls, history, why, import, export, backup and restore.
+// move data: get, put, rm, revert, ls, history, why, import, export, backup and restore.
 //
 // Nothing here is recorded as a read, and nothing written here rests on one. To
 // agents an operator's write is like any other: it makes their reads stale.
@@ -22,11 +22,12 @@ import (
 
 // The routes. Names go in the query, where any text is safe.
 const (
-	ShardPath      = "/v1/admin/shard"   // GET ?name=&version=, PUT ?name=&if-version=
+	ShardPath      = "/v1/admin/shard"   // GET ?name=&version=, PUT and DELETE ?name=&if-version=
+	RevertPath     = "/v1/admin/revert"  // POST ?name=&version=&if-version=
 	NamesPath      = "/v1/admin/names"   // GET ?prefix=&after=
 	HistoryPath    = "/v1/admin/history" // GET ?name=
 	SessionPath    = "/v1/admin/session" // GET ?name=
-	ImportPath     = "/v1/admin/import"  // POST an archive
+	ImportPath     = "/v1/admin/import"  // POST an archive, ?overwrite=true
 	ExportPath     = "/v1/admin/export"  // GET ?prefix=
 	BackupPath     = "/v1/admin/backup"  // GET
 	RestorePath    = "/v1/admin/restore" // POST an archive
@@ -54,6 +55,8 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"GET " + SessionPath:       o.session,
 		"POST " + ImportPath:       o.importBatch,
 		"POST " + RestorePath:      o.restoreBatch,
+		"DELETE " + ShardPath:      o.remove,
+		"POST " + RevertPath:       o.revert,
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
 		"PATCH " + SettingsPath:    o.changeSettings,

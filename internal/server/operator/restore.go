@@ -81,7 +81,7 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	return o.load(r.Context(), "restore", b.writes)
+	return o.load(r.Context(), "restore", b.writes, true)
 }
 
 // open ends a restore, if the cluster has as much as the backup's header says.

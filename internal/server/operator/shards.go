@@ -42,7 +42,7 @@ func (o *routes) get(w http.ResponseWriter, r *http.Request) error {
 
 func errNoShard(name string) error { return api.Problemf(api.NotFound, "There is no shard %q.", name) }
 
-// Written is the answer to a put.
+// Written is the answer to a put or a delete.
 type Written struct {
 	Position readgate.Position `json:"position"`
 }
@@ -53,20 +53,31 @@ func (o *routes) put(r *http.Request) (any, error) {
 	if err = cmp.Or(err, checkContentType(write.ContentType), o.checkOpen(r.Context())); err != nil {
 		return nil, err
 	}
-	if query := r.URL.Query(); query.Has("if-version") {
-		version, err := parseVersion(query.Get("if-version"))
-		if err != nil {
-			return nil, err
-		}
-		if write.Condition = (&readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}}}); version == 0 {
-			write.Condition = &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}
-		}
+	if write.Condition, err = conditionOf(r); err != nil {
+		return nil, err
 	}
 	if write.Content, err = io.ReadAll(r.Body); err != nil {
 		return nil, err
 	}
 	position, err := o.overwrite(r.Context(), "put", []readgate.Write{write})
 	return Written{position}, err
+}
+
+// conditionOf returns what a request's if-version asks of its shard, or nil.
+func conditionOf(r *http.Request) (*readgate.Condition, error) {
+	if !r.URL.Query().Has("if-version") {
+		return nil, nil
+	}
+	version, err := parseVersion(r.URL.Query().Get("if-version"))
+	return unchanged(version, version != 0), err
+}
+
+// unchanged returns the condition that a shard is still at a version, or still does not exist.
+func unchanged(version readgate.Position, exists bool) *readgate.Condition {
+	if !exists {
+		return &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}
+	}
+	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}}}
 }
 
 // overwrite commits writes whatever their shards hold. History shows by as their author.
@@ -110,6 +121,10 @@ type Change struct {
 	Deleted bool              `json:"deleted,omitzero"`
 }
 
+func changeOf(c readgate.Change) Change {
+	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted}
+}
+
 func (o *routes) history(r *http.Request) (any, error) {
 	name, err := shardOf(r)
 	if err != nil {
@@ -126,7 +141,7 @@ func (o *routes) changesAfter(ctx context.Context, shard string, version readgat
 	history, err := o.History(ctx, shard)
 	for _, c := range history {
 		if c.Version > version {
-			changes = append(changes, Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted})
+			changes = append(changes, changeOf(c))
 		}
 	}
 	return changes, err

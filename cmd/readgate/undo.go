@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/operator"
+)
+
+// ifVersionFlag gives cmd --if-version. The function that it returns spells that as part of a query.
+func ifVersionFlag(cmd *cobra.Command, usage string) func() string {
+	version := cmd.Flags().Uint64("if-version", 0, usage)
+	return func() string {
+		if !cmd.Flags().Changed("if-version") {
+			return ""
+		}
+		return fmt.Sprint("&if-version=", *version)
+	}
+}
+
+func rmCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rm SHARD...",
+		Short: "Delete shards",
+		Long: `Delete shards, each in a commit of its own. Agents that have read one must read it
+again before they can commit. readgate revert brings it back, while its history is kept.`,
+		Example: "  readgate rm plans/q2.md\n  readgate rm budget --if-version 1041",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	condition := ifVersionFlag(cmd, "delete only if the shard is at this `version`")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, shards []string) (failed error) {
+		for _, shard := range shards {
+			var deleted operator.Written
+			if err := client.Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition(), nil, &deleted); err != nil {
+				failed = errors.Join(failed, fmt.Errorf("%s: %w", plain(shard), err))
+				continue
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Deleted %s at version %d.\n", plain(shard), deleted.Position)
+		}
+		return failed
+	})
+}
+
+func revertCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revert SHARD [VERSION]",
+		Short: "Give a shard the content of an earlier version again",
+		Long: `Give a shard the content and type of an earlier version again: by default, of the one
+before the last. That makes a new version, so agents that have read the shard must
+read it again, and a revert can itself be reverted. If the earlier version is a
+deletion, the shard is deleted.`,
+		Example: "  readgate revert budget\n  readgate revert budget 1041 --if-version 1187",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	condition := ifVersionFlag(cmd, "revert only if the shard is at this `version`; 0 if it must be deleted")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		path := named(operator.RevertPath, args[0]) + condition()
+		if len(args) == 2 {
+			path += "&version=" + url.PathEscape(args[1])
+		}
+		var reverted operator.Reverted
+		if err := client.Call(ctx, http.MethodPost, path, nil, &reverted); err != nil {
+			return err
+		}
+		format := "%s is at version %d, with the content of version %d.\n"
+		if reverted.Deleted {
+			format = "%s is deleted at version %d, as it was at version %d.\n"
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), format, plain(args[0]), reverted.Position, reverted.To)
+		return err
+	})
+}

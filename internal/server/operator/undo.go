@@ -1,0 +1,98 @@
+package operator
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// remove deletes a shard that exists.
+func (o *routes) remove(r *http.Request) (any, error) {
+	name, err := shardOf(r)
+	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
+		return nil, err
+	}
+	condition, err := conditionOf(r)
+	if err != nil {
+		return nil, err
+	}
+	doc, err := o.Peek(r.Context(), name, 0)
+	if err != nil {
+		return nil, err
+	}
+	if !doc.Exists {
+		return nil, errNoShard(name)
+	}
+	position, err := o.overwrite(r.Context(), "rm", []readgate.Write{{Shard: name, Kind: readgate.Delete, Condition: condition}})
+	return Written{position}, err
+}
+
+// Reverted is the answer to a revert.
+type Reverted struct {
+	Written
+	// To is the version whose content the shard has again, or that had Deleted it.
+	To      readgate.Position `json:"to"`
+	Deleted bool              `json:"deleted,omitzero"`
+}
+
+// revert makes a new version of a shard that is like an earlier one: by default, the one before the last.
+func (o *routes) revert(r *http.Request) (any, error) {
+	name, err := shardOf(r)
+	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
+		return nil, err
+	}
+	condition, err := conditionOf(r)
+	if err != nil {
+		return nil, err
+	}
+	history, err := o.History(r.Context(), name)
+	if err != nil {
+		return nil, err
+	}
+	to, err := revertTarget(r, name, history)
+	if err != nil {
+		return nil, err
+	}
+	// A write that lands meanwhile is one that the operator has not seen, so it is not undone.
+	last := history[0]
+	write := readgate.Write{Shard: name, Kind: readgate.Delete, Condition: cmp.Or(condition, unchanged(last.Version, !last.Deleted))}
+	if !to.Deleted {
+		doc, err := o.Peek(r.Context(), name, to.Version)
+		if err != nil {
+			return nil, err
+		}
+		write.Kind, write.ContentType, write.Content = readgate.Put, doc.ContentType, doc.Content
+	}
+	position, err := o.overwrite(r.Context(), "revert", []readgate.Write{write})
+	return Reverted{Written{position}, to.Version, to.Deleted}, err
+}
+
+// revertTarget returns the earlier version that a request names, from a shard's history.
+func revertTarget(r *http.Request, name string, history []readgate.Change) (readgate.Change, error) {
+	if len(history) == 0 {
+		return readgate.Change{}, errNoShard(name)
+	}
+	if !r.URL.Query().Has("version") {
+		if len(history) == 1 {
+			return readgate.Change{}, api.Problemf(readgate.VersionGone, "No earlier version of %q is kept: to delete it, use readgate rm.", name)
+		}
+		return history[1], nil
+	}
+	version, err := parseVersion(r.URL.Query().Get("version"))
+	if err != nil {
+		return readgate.Change{}, err
+	}
+	switch i := slices.IndexFunc(history, func(c readgate.Change) bool { return c.Version == version }); {
+	case i == 0:
+		return readgate.Change{}, api.Problemf(api.BadRequest, "%q is at version %d already: take an earlier one from readgate history.", name, version)
+	case i > 0:
+		return history[i], nil
+	case version == 0:
+		return readgate.Change{}, api.Problemf(api.BadRequest, "Version 0 of %q is its absence: use readgate rm.", name)
+	default:
+		return readgate.Change{Version: version}, nil // a long history is cut short, so it may be kept all the same
+	}
+}
