@@ -2,6 +2,11 @@
 version: 2
 project_name: readgate
 
+before:
+  hooks:
+    - rm -rf bin/release-docs
+    - go run ./packaging/docs bin/release-docs
+
 builds:
   - main: ./cmd/readgate
     env: [CGO_ENABLED=0]
@@ -12,7 +17,8 @@ builds:
 
 archives:
   - wrap_in_directory: true
-    files: [README*, LICENSE*, CHANGELOG.md, docs/*, packaging/readgate.service, packaging/node.toml]
+    files:
+      - { src: bin/release-docs, dst: . }
 
 nfpms:
   - formats: [deb]
@@ -22,9 +28,7 @@ nfpms:
     dependencies: [passwd]
     contents:
       - { src: packaging/readgate.service, dst: /usr/lib/systemd/system/readgate.service }
-      - { src: packaging/node.toml, dst: /usr/share/doc/readgate/examples/node.toml }
-      - { src: CHANGELOG.md, dst: /usr/share/doc/readgate/CHANGELOG.md }
-      - { src: docs/*.md, dst: /usr/share/doc/readgate/ }
+      - { src: bin/release-docs, dst: /usr/share/doc/readgate, type: tree }
     scripts:
       postinstall: packaging/postinst
       preremove: packaging/prerm
