@@ -148,6 +148,13 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	config.FitTo(memory.Usable(int64(o.memoryBytes)))
+	certificate, err := o.watchCertificate(ctx, logger)
+	if err != nil {
+		return err
+	}
+	if certificate != nil {
+		config.TLS = certificate.TLS()
+	}
 	network, err := o.openNetwork(logger)
 	if err != nil {
 		return err

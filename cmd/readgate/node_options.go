@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -32,6 +30,9 @@ type tuning struct {
 	procs                                             int
 
 	logLevel, logFormat choiceValue
+
+	mounts      mountsValue
+	sessionFrom choiceValue
 }
 
 func newTuning() *tuning {
@@ -44,15 +45,18 @@ func newTuning() *tuning {
 		logFormat: choiceOf("text", "json"),
 
 		sessionBytes: node.DefaultSessionBytes,
+		sessionFrom:  choiceOf("request", "address", "certificate"),
 		historyBytes: node.DefaultHistoryBytes,
 		logBytes:     node.DefaultLogBytes,
 	}
 	f.StringVar(&t.sessionHeader, "session-header", "", "`name` of a header that also names the session")
 	f.StringVar(&t.sessionCookie, "session-cookie", "", "`name` of a cookie that also names the session")
 	f.StringVar(&t.sessionQuery, "session-query", "", "`name` of a query parameter that also names the session")
+	f.Var(&t.sessionFrom, "session-from", "what names the session of a request that names none: nothing, the client's IP address, or its certificate")
+	f.Var(&t.mounts, "mount", "serve shards at a path of your own, such as /docs=plans/ or wiki.internal/pages=wiki/; repeatable")
 	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
-	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request without a token may use")
+	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request may use without a token, or through the node as its proxy")
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
@@ -97,12 +101,5 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 		}
 		c.AdminToken = strings.TrimSpace(string(token))
 	}
-	if o.tlsCert != "" || o.tlsKey != "" {
-		pair, err := tls.LoadX509KeyPair(string(o.tlsCert), string(o.tlsKey))
-		if err != nil {
-			return c, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-		}
-		c.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
-	}
-	return c, nil
+	return c, o.configureFixedURLs(&c)
 }

@@ -20,6 +20,7 @@ type place struct {
 	zone                string
 	seeds               []string
 	tlsCert, tlsKey     pathValue
+	tlsClientCA         pathValue
 }
 
 func (p *place) addFlags(f *pflag.FlagSet) {
@@ -31,6 +32,7 @@ func (p *place) addFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&p.seeds, "seeds", nil, "`addresses` of nodes through which to find the cluster")
 	f.Var(&p.tlsCert, "tls-cert", "PEM `file` of the certificate with which to serve agents over TLS")
 	f.Var(&p.tlsKey, "tls-key", "PEM `file` of its key")
+	f.Var(&p.tlsClientCA, "tls-client-ca", "PEM `file` of the authorities that sign agents' certificates, for --session-from certificate")
 }
 
 // resolve checks the place and fills in its defaults.

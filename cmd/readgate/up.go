@@ -57,7 +57,9 @@ cluster keeps its settings, such as --read-scope, except for any that are given.
 			// The commands hold all that was meant for the nodes. The rest, such as
 			// a config file, was meant for up.
 			c.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, environmentPrefix) })
-			return c.Run(cmd.Context(), cmd.OutOrStdout())
+			ctx, stop := untilTerminalCloses(cmd.Context())
+			defer stop()
+			return c.Run(ctx, cmd.OutOrStdout())
 		},
 	}
 	f := cmd.Flags()

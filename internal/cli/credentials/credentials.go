@@ -4,6 +4,9 @@
 // cluster's ID. A node's identity is a key and a certificate from that authority.
 // Nodes trust no other authority, so no certificate from elsewhere gets in, and a
 // node holds no key with which to admit another. Both are kept as PEM.
+//
+// The package also loads the certificate with which a node serves agents. That one
+// is the operator's, and expires, so it is reloaded while the node runs.
 package credentials
 
 import (

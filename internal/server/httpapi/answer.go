@@ -136,6 +136,8 @@ func (x *exchange) beginProblem(p *api.Problem) {
 	case p.Status == http.StatusUnauthorized:
 		x.set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
 		x.set("WWW-Authenticate", `Bearer realm="Readgate"`)
+	case p.Status == http.StatusProxyAuthRequired:
+		x.set("Proxy-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
 	case retryable(p.Status):
 		x.set("Retry-After", "1")
 	}

@@ -48,7 +48,8 @@ type conn struct {
 	serving  *exchange
 	pipeline *gateway.Arrival
 
-	checkedHost string // the last to pass checkHost
+	checkedHost string  // the last to pass checkHost
+	tunnel      *tunnel // if the client has sent a CONNECT
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.

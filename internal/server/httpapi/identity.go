@@ -38,9 +38,12 @@ func (x *exchange) identify() *api.Problem {
 	}
 	grant, p := x.authenticate(&secret, required)
 	if p != nil {
-		return p
+		return x.challenge(p)
 	}
 	session.add("the token", grant.Session)
+	if session.value == "" && cfg.SessionFrom != SessionFromRequest {
+		session.add("the connection", x.connectionsSession())
+	}
 	if session.contradicts != "" {
 		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
 	}
@@ -71,15 +74,7 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 	}
 	secret.add("the URL", token)
 
-	for _, value := range x.header.PeekAll("Authorization") {
-		user, password := parseAuthorization(value)
-		session.add("the Basic user name", user)
-		// Agents send keys and passwords that are meant for other services,
-		// or for none. Only what looks like ours, or has to be, is judged.
-		if tokenRequired && token == "" || x.server.tokens.Resembles(password) {
-			secret.add("the Authorization header", password)
-		}
-	}
+	x.readCredentials(secret, session, tokenRequired)
 	for _, header := range [...]string{"Agent-Session", cfg.SessionHeader} {
 		if header == "" {
 			continue
@@ -106,6 +101,34 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 		}
 	}
 	return nil
+}
+
+// readCredentials takes the token from a password, and the session from a user name.
+//
+// Agents send keys and passwords that are meant for other services, or for none. Only
+// what looks like ours, or has to be, is judged. Likewise, where the proxy's credentials
+// or the connection name the session, the agent's own user name is the one that its whole
+// fleet had for the service that was here before.
+func (x *exchange) readCredentials(secret, session *claim, tokenRequired bool) {
+	addSecret := func(source, password string, mustBeOurs bool) {
+		if password != "" && (mustBeOurs || x.server.tokens.Resembles(password)) {
+			secret.add(source, password)
+		}
+	}
+	var proxyUser, proxyPassword string
+	if x.target.authority != "" {
+		proxyUser, proxyPassword = parseAuthorization(x.proxyAuthorization())
+		session.add("the proxy's user name", proxyUser)
+		addSecret("the proxy's credentials", proxyPassword, tokenRequired && secret.value == "")
+	}
+	mustBeOurs := tokenRequired && secret.value == ""
+	for _, value := range x.header.PeekAll("Authorization") {
+		user, password := parseAuthorization(value)
+		if proxyUser == "" && x.server.cfg.SessionFrom == SessionFromRequest {
+			session.add("the Basic user name", user)
+		}
+		addSecret("the Authorization header", password, mustBeOurs)
+	}
 }
 
 // parseAuthorization returns a Bearer token as a password without a user.

@@ -83,6 +83,7 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 		r.Header.Add(string(name), string(value))
 	}
 	r.Header.Del("Authorization")
+	r.Header.Del("Proxy-Authorization")
 	return r.WithContext(ctx), nil
 }
 

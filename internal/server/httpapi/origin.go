@@ -3,9 +3,6 @@ package httpapi
 import (
 	"bytes"
 	"net/netip"
-	"net/url"
-	"slices"
-	"strings"
 
 	"readgate/internal/server/api"
 )
@@ -17,14 +14,12 @@ func (x *exchange) checkHost() *api.Problem {
 	if !c.loopback || string(x.header.Host()) == c.checkedHost {
 		return nil
 	}
-	address := url.URL{Host: string(x.header.Host())}
-	host := strings.ToLower(address.Hostname())
+	host := hostOf(string(x.header.Host()))
 	_, notIP := netip.ParseAddr(host)
-	allowed := slices.ContainsFunc(x.server.cfg.AllowedHosts, func(h string) bool { return strings.EqualFold(h, host) })
-	if notIP != nil && host != "localhost" && !strings.HasSuffix(host, ".localhost") && !allowed {
+	if notIP != nil && !isLocalhost(host) && !x.server.cfg.isNamed(host) {
 		return api.Problemf(api.Forbidden, "This cluster has no tokens and does not answer to the host %.80q: use 127.0.0.1 or localhost, or have the operator allow that name.", host)
 	}
-	c.checkedHost = address.Host
+	c.checkedHost = string(x.header.Host())
 	return nil
 }
 

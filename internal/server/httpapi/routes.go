@@ -43,11 +43,18 @@ func (x *exchange) dismiss() {
 
 // match takes the request's URL apart, and returns its handler.
 func (x *exchange) match() (handle handler, p *api.Problem) {
-	if x.target, p = parseTarget(string(x.header.RequestURI())); p == nil {
-		x.query.Parse(x.target.query)
-		x.event.Kind, handle = x.handler()
+	if x.target, p = parseTarget(string(x.header.RequestURI())); p != nil {
+		return nil, p
 	}
-	return handle, p
+	if p := x.checkProxied(); p != nil {
+		return nil, p
+	}
+	if p := x.followMount(); p != nil {
+		return nil, p
+	}
+	x.query.Parse(x.target.query)
+	x.event.Kind, handle = x.handler()
+	return handle, nil
 }
 
 func (x *exchange) handler() (Kind, handler) {
@@ -93,6 +100,8 @@ func (x *exchange) handler() (Kind, handler) {
 		return KindPublic, (*exchange).alive
 	case path == "/readyz":
 		return KindPublic, (*exchange).ready
+	case h.IsConnect():
+		return KindOther, (*exchange).openTunnel
 	}
 	return KindAdmin, (*exchange).serveAdmin
 }

@@ -73,7 +73,11 @@ type Config struct {
 	AdminToken string // honoured besides the issued tokens, even without a quorum
 	// AllowedHosts are the names, besides loopback's, by which a request
 	// without a token may address a listener on loopback.
+	// A request that uses the node as a proxy may ask for these, and for OwnHost.
 	AllowedHosts []string
+	OwnHost      string
+	ShardMounts  []ShardMount
+	SessionFrom  SessionSource
 	TLS          *tls.Config // nil for plain HTTP
 
 	MaxConnections int

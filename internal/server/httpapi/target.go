@@ -12,6 +12,9 @@ import (
 // The path is never cleaned: "a//b" and "a/../b" must be refused as names, not
 // taken for other shards.
 type target struct {
+	// authority is the host[:port] that the request asks a proxy for, or else empty.
+	authority string
+
 	base    string // the /s/{session} and /t/{token} that came first, in any order
 	session string
 	token   string
@@ -23,7 +26,8 @@ func parseTarget(uri string) (target, *api.Problem) {
 	var t target
 	uri, t.query, _ = strings.Cut(uri, "?")
 	if _, rest, ok := strings.Cut(uri, "://"); ok && !strings.HasPrefix(uri, "/") { // as sent to a proxy
-		_, path, _ := strings.Cut(rest, "/")
+		authority, path, _ := strings.Cut(rest, "/")
+		t.authority = authority[strings.LastIndex(authority, "@")+1:]
 		uri = "/" + path
 	}
 	for t.path = uri; ; {

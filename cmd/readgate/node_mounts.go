@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"readgate/internal/server/httpapi"
+)
+
+// configureFixedURLs passes on the settings for agents whose URLs cannot be changed.
+func (o *nodeOptions) configureFixedURLs(c *httpapi.Config) error {
+	sources := map[string]httpapi.SessionSource{"address": httpapi.SessionFromAddress, "certificate": httpapi.SessionFromCertificate}
+	c.ShardMounts, c.SessionFrom = o.mounts.parsed, sources[o.sessionFrom.String()]
+	if (c.SessionFrom == httpapi.SessionFromCertificate) != (o.tlsClientCA != "") {
+		return errors.New("--session-from certificate and --tls-client-ca go together: give both or neither")
+	}
+	own, err := url.Parse(o.url)
+	if err != nil {
+		return fmt.Errorf("--advertise-url: %w", err)
+	}
+	c.OwnHost = own.Host
+	return nil
+}
+
+// A mountsValue is the values of --mount, which may also be joined by commas.
+type mountsValue struct {
+	texts  []string
+	parsed []httpapi.ShardMount
+}
+
+func (*mountsValue) Type() string               { return "[host]/path[=folder]" }
+func (m *mountsValue) String() string           { return strings.Join(m.texts, ",") }
+func (m *mountsValue) GetSlice() []string       { return m.texts }
+func (m *mountsValue) Append(text string) error { return m.Set(text) }
+
+func (m *mountsValue) Replace(texts []string) error {
+	*m = mountsValue{}
+	return m.Set(strings.Join(texts, ","))
+}
+
+func (m *mountsValue) Set(list string) error {
+	for text := range strings.SplitSeq(list, ",") {
+		mount, err := httpapi.ParseShardMount(text)
+		if err != nil {
+			return err
+		}
+		for _, other := range m.parsed {
+			if other.Host == mount.Host && other.Path == mount.Path {
+				return fmt.Errorf("%s%s is mounted twice", mount.Host, mount.Path)
+			}
+		}
+		m.texts, m.parsed = append(m.texts, text), append(m.parsed, mount)
+	}
+	return nil
+}

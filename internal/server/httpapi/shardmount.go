@@ -1,0 +1,99 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// A ShardMount serves a folder's shards under a path of the operator's choosing, for
+// agents whose URLs cannot be changed. A request there is the same as one under /v1/shards/.
+type ShardMount struct {
+	Host   string // in lower case and without a port; empty for every host
+	Path   string // not percent-encoded, and with a slash at each end
+	Folder string // empty for the root
+}
+
+// agentsPaths are served on every host, since a rejection links to them. operatorsPaths
+// yield to a mount that names a host. An entry covers itself and all beneath it.
+var (
+	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/diffs", "/v1/session", "/mcp", "/s", "/t"}
+	operatorsPaths = []string{"/v1/admin", "/v1/cluster", "/v1/openapi.json", "/healthz", "/readyz", metricsPath, "/dashboard", "/debug"}
+)
+
+func beneathAny(path string, parents []string) bool {
+	return slices.ContainsFunc(parents, func(parent string) bool {
+		rest, ok := strings.CutPrefix(path, parent)
+		return ok && (rest == "" || rest[0] == '/')
+	})
+}
+
+// ParseShardMount reads [HOST]/PATH[=FOLDER], such as /docs or http://wiki.internal/pages=wiki/.
+func ParseShardMount(text string) (ShardMount, error) {
+	place, folder, _ := strings.Cut(text, "=")
+	if !strings.HasPrefix(place, "/") && !strings.Contains(place, "://") {
+		place = "http://" + place
+	}
+	u, err := url.Parse(place)
+	if err != nil || u.Host == "" && u.Path == "" || u.RawQuery != "" || u.User != nil {
+		return ShardMount{}, fmt.Errorf("%q is not a mount: write a path and a folder, such as /docs=plans/ or wiki.internal/pages=wiki/", text)
+	}
+	m := ShardMount{Host: hostOf(u.Host), Path: strings.TrimRight(u.Path, "/") + "/", Folder: strings.Trim(folder, "/")}
+	if m.Folder != "" {
+		m.Folder += "/"
+	}
+	switch {
+	case !readgate.ValidPrefix(m.Folder):
+		return m, fmt.Errorf("%q is not a folder: give one such as plans/, or none", folder)
+	case beneathAny(m.Path, agentsPaths), m.Host == "" && beneathAny(m.Path, operatorsPaths):
+		return m, fmt.Errorf("%s is one of Readgate's own paths: mount the shards elsewhere", m.Path)
+	}
+	return m, nil
+}
+
+// followMount rewrites the target, if it lies in a mount, to the one under /v1/shards
+// that it stands for. The longest path wins, and between equals one that names the host.
+func (x *exchange) followMount() *api.Problem {
+	mounts, t := x.server.cfg.ShardMounts, &x.target
+	if len(mounts) == 0 || beneathAny(t.path, agentsPaths) {
+		return nil
+	}
+	path, p := unescape(t.path)
+	if p != nil {
+		return p
+	}
+	host, ours := x.host(), beneathAny(path, operatorsPaths)
+	var best ShardMount
+	for _, m := range mounts {
+		applies := (m.Host == host || m.Host == "" && !ours) && strings.HasPrefix(path, m.Path)
+		if applies && (len(m.Path) > len(best.Path) || m.Path == best.Path && m.Host != "") {
+			best = m
+		}
+	}
+	if best.Path == "" {
+		return nil
+	}
+	name := best.Folder + path[len(best.Path):]
+	isFetch := x.header.IsGet() || x.header.IsHead()
+	switch {
+	case isFetch && strings.HasSuffix(path, "/"):
+		t.path, t.query = "/v1/shards", "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
+	case !isFetch && x.hasOwnQuery():
+		// The service that was here may have told /item?id=1 from /item?id=2.
+		return api.Problemf(api.BadRequest, "The path alone names the shard %.80q, and nothing was written: leave out the query.", name)
+	default:
+		t.path = shardsPath + url.PathEscape(name)
+	}
+	return nil
+}
+
+// hasOwnQuery reports whether the query holds anything but the session's name.
+func (x *exchange) hasOwnQuery() bool {
+	values, err := url.ParseQuery(x.target.query)
+	values.Del(x.server.cfg.SessionQuery)
+	return err != nil || len(values) > 0
+}
