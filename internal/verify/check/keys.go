@@ -37,6 +37,9 @@ type commit struct {
 	verdict  verdict
 	position readgate.Position // if accepted
 	session  *session
+	// pending is when the attempt that was judged is known to have been in the server's hands,
+	// unanswered: at some time within this span. Without such knowledge it is all of time.
+	pending span
 }
 
 // everywhere returns the commit's span by the reference clock.
@@ -81,7 +84,7 @@ func (c *checker) gatherCommits(s *session) {
 		c.checkForm(id)
 		switch r := c.row(id); r.kind {
 		case history.Commit:
-			a := &commit{c.spanOf(s, id), c.detail(id), id, c.verdictOf(id), r.version, s}
+			a := &commit{c.spanOf(s, id), c.detail(id), id, c.verdictOf(id), r.version, s, c.pendingOf(s, id)}
 			attempts = append(attempts, a)
 			if a.verdict == pruned {
 				prunings = append(prunings, a)
@@ -133,6 +136,9 @@ func (c *checker) foldKey(s *session, attempts []*commit) {
 			s.commits = append(s.commits, a)
 		case a.verdict == unknown && decided == nil && !slices.ContainsFunc(open, a.sameRequest):
 			open = append(open, a)
+			if len(attempts) > 1 {
+				a.pending = allTime // it stands for its retries too
+			}
 		}
 	}
 	if s.commits = append(s.commits, open...); decided == nil {
@@ -146,7 +152,7 @@ func (c *checker) foldKey(s *session, attempts []*commit) {
 		if i < 0 {
 			c.violation(FalseReplay, ops(decided.op), "no earlier attempt can have had this outcome")
 		} else {
-			decided.start = attempts[i].start
+			decided.start, decided.pending = attempts[i].start, allTime
 		}
 	}
 	s.commits = append(s.commits, decided)

@@ -21,6 +21,8 @@ type memory struct {
 	deciding timeline[*commit] // may have had an outcome
 	retiring timeline[*commit] // may have been accepted, in scope commit
 	judged   []*commit         // were validated for sure; by end
+	// longestNanos is the longest that any of the judged took.
+	longestNanos int64
 }
 
 // A subject is all of a session's reads of one shard or prefix.
@@ -55,7 +57,7 @@ func (c *checker) buildMemory(s *session) *memory {
 	var deciding, retiring []*commit
 	for _, cm := range s.commits {
 		if cm.verdict != unknown {
-			m.judged = append(m.judged, cm)
+			m.judged, m.longestNanos = append(m.judged, cm), max(m.longestNanos, cm.end-cm.start)
 		}
 		if cm.verdict != unfit {
 			deciding = append(deciding, cm)
@@ -93,7 +95,7 @@ func (m *memory) fetch(id opID) (read, bool) {
 		m.counts.Reads++
 	}
 	// An answer can be written whole and still be lost on its way.
-	r.whole = (sure || op.status == history.NoAnswer) && (op.kind == history.Get || listing && m.detail(id).key == "")
+	r.whole = (sure || op.status == history.NoAnswer) && (op.kind == history.Get && !op.flag || listing && m.detail(id).key == "")
 	return r, true
 }
 
@@ -127,20 +129,21 @@ func (m *memory) subject(id subjectID) *subject {
 // mustCount reports whether a sure read, answered before cm was sent, counts for
 // it however the doubts in the history fall. The read went stale at a given step.
 func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
-	between := span{r.start, cm.end}
-	validated := func(d *commit) bool { // d may have been accepted with r among its reads
+	between := span{r.start, cm.arrivedBy()} // what comes later takes no read from it (rule 11)
+	validated := func(d *commit) bool {      // d may have been accepted with r among its reads
 		if d == cm || d == r.write {
 			return false
 		}
 		return d.verdict == accepted && d.position <= stale.position || d.verdict == unknown && d.start <= stale.nanos
 	}
 	replaces := func(g *read) bool {
-		return g != r && g.whole && m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm })
+		return g != r && g.whole && !m.tooLate(g, cm) &&
+			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool { return d != cm })
 	}
 	return !m.retiring.has(between, validated) && // rule 8
 		!sub.writes.has(between, func(w *read) bool { return validated(w.write) }) && // rule 5
 		!sub.reads.has(between, replaces) && // rule 4
-		!m.resets.has(between, anything) // rule 7
+		!m.resets.has(span{r.start, cm.end}, anything) // rule 7
 }
 
 // unretired returns the span that a read of the subject must touch if it is to

@@ -23,7 +23,8 @@ type model struct {
 	position readgate.Position
 	shards   map[string]document
 	previous map[string]document
-	changes  []folderChange
+	changes  []change // the creates and deletes
+	writes   []change
 	memories map[string]*memory
 }
 
@@ -38,7 +39,7 @@ type document struct {
 	content history.Digest
 }
 
-type folderChange struct {
+type change struct {
 	position       readgate.Position
 	shard, session string
 }
@@ -53,6 +54,15 @@ type record struct {
 	version  readgate.Position
 	entitles bool
 	belonged bool // to a decided commit
+	written  bool // by rule 5
+}
+
+// An arrival is what held when a commit's first byte came.
+type arrival struct {
+	position readgate.Position
+	reads    []*record
+	fetched  map[string]bool // the shards that it may write
+	existed  map[string]bool // of those that it writes
 }
 
 func (m *model) memory(session string) *memory {
@@ -98,7 +108,8 @@ func (m *model) read(op *history.Op, whenSent map[string]document) (written func
 	if !m.strikes("skips a read record") && (!r.Listing || !m.strikes("skips a listing's record")) {
 		mem.reads = append(mem.reads, r)
 	}
-	whole := op.Kind != history.Head && op.Cursor == "" || m.bug == "takes a HEAD for a GET"
+	whole := op.Kind != history.Head && op.Cursor == "" && !op.Unseen ||
+		m.bug == "takes a HEAD for a GET" || op.Unseen && m.bug == "trusts a cancelled fetch"
 	return func() {
 		if whole && !m.strikes("never replaces") {
 			mem.forget(replaced)
@@ -133,10 +144,39 @@ func (m *model) reset(op *history.Op) {
 }
 
 // collect is a commit's first step, and decide its second.
-func (m *model) collect(op *history.Op) []*record { return slices.Clone(m.memory(op.Session).reads) }
+func (m *model) collect(op *history.Op) arrival {
+	a := arrival{m.position, slices.Clone(m.memory(op.Session).reads), map[string]bool{}, map[string]bool{}}
+	for _, r := range a.reads {
+		a.fetched[r.Name] = a.fetched[r.Name] || r.entitles
+	}
+	for _, w := range op.Writes {
+		a.existed[w.Shard] = m.shards[w.Shard].exists
+	}
+	return a
+}
 
-func (m *model) decide(op *history.Op, reads []*record) {
-	mem := m.memory(op.Session)
+// spares reports whether rule 12 lets a commit overlook all writes to a shard since a version.
+func (m *model) spares(op *history.Op, a arrival, shard string, since readgate.Position) bool {
+	whole := slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == shard && !w.Partial })
+	if whole && m.bug != "overwrites a parallel commit" || m.bug == "rejects parallel commits" {
+		return false
+	}
+	for _, w := range slices.Backward(m.writes) {
+		if w.position <= since {
+			break
+		}
+		if w.shard == shard && (w.session != op.Session && m.bug != "spares others' commits" || w.position <= a.position) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *model) decide(op *history.Op, a arrival) {
+	if m.bug == "takes the last byte for the arrival" {
+		a = m.collect(op)
+	}
+	mem, reads := m.memory(op.Session), a.reads
 	if first, ok := mem.outcomes[op.Key]; ok && op.Key != "" && !m.strikes("forgets a key") {
 		op.Status, op.Code, op.Position, op.Stale, op.Shards = first.Status, first.Code, first.Position, first.Stale, first.Shards
 		op.Replayed = true
@@ -144,9 +184,9 @@ func (m *model) decide(op *history.Op, reads []*record) {
 	}
 	m.position += readgate.Position(1 + m.rand.IntN(2))
 	op.Status = http.StatusConflict
-	if op.Stale = m.stale(op.Session, reads); len(op.Stale) > 0 {
+	if op.Stale = m.stale(op, a); len(op.Stale) > 0 {
 		op.Code = "stale_read"
-	} else if op.Shards = m.unread(op.Writes, reads); len(op.Shards) > 0 {
+	} else if op.Shards = m.unread(op, a); len(op.Shards) > 0 {
 		op.Code = "unread_target"
 	} else {
 		op.Status, op.Position = http.StatusOK, m.position
@@ -163,18 +203,18 @@ func (m *model) decide(op *history.Op, reads []*record) {
 	}
 }
 
-func (m *model) stale(session string, reads []*record) (stale []history.Stale) {
-	for _, r := range reads {
+func (m *model) stale(op *history.Op, a arrival) (stale []history.Stale) {
+	for _, r := range a.reads {
 		current := m.shards[r.Name].version
 		if r.Listing {
 			current = 0
 			for _, ch := range m.changes {
-				if ch.session != session && strings.HasPrefix(ch.shard, r.Name) {
+				if ch.session != op.Session && strings.HasPrefix(ch.shard, r.Name) {
 					current = ch.position
 				}
 			}
 		}
-		if current <= r.version {
+		if current <= r.version || !r.Listing && m.spares(op, a, r.Name, r.version) {
 			continue
 		}
 		if i := slices.IndexFunc(stale, func(s history.Stale) bool { return s.Shard == r.Name }); i >= 0 {
@@ -189,10 +229,10 @@ func (m *model) stale(session string, reads []*record) (stale []history.Stale) {
 	return stale
 }
 
-func (m *model) unread(writes []history.Write, reads []*record) (names []string) {
-	for _, w := range writes {
-		if m.shards[w.Shard].exists && !m.strikes("allows a blind write") &&
-			!slices.ContainsFunc(reads, func(r *record) bool { return r.Name == w.Shard && r.entitles }) {
+func (m *model) unread(op *history.Op, a arrival) (names []string) {
+	for _, w := range op.Writes {
+		creates := !m.shards[w.Shard].exists || !a.existed[w.Shard] && m.spares(op, a, w.Shard, a.position)
+		if !creates && !a.fetched[w.Shard] && !m.strikes("allows a blind write") {
 			names = append(names, w.Shard)
 		}
 	}
@@ -209,12 +249,15 @@ func (m *model) apply(op *history.Op, reads []*record) {
 			continue
 		}
 		if m.shards[w.Shard].exists == w.Delete {
-			m.changes = append(m.changes, folderChange{m.position, w.Shard, op.Session})
+			m.changes = append(m.changes, change{m.position, w.Shard, op.Session})
 		}
+		m.writes = append(m.writes, change{m.position, w.Shard, op.Session})
 		m.previous[w.Shard], m.shards[w.Shard] = m.shards[w.Shard], document{m.position, !w.Delete, w.After}
 		if m.scope == readgate.ScopeSession {
-			mem.forget(slices.DeleteFunc(slices.Clone(reads), func(r *record) bool { return r.Name != w.Shard }))
-			mem.reads = append(mem.reads, &record{readgate.Subject{Name: w.Shard}, m.position, true, true})
+			mem.reads = slices.DeleteFunc(mem.reads, func(r *record) bool {
+				return r.Name == w.Shard && (r.written || slices.Contains(reads, r))
+			})
+			mem.reads = append(mem.reads, &record{readgate.Subject{Name: w.Shard}, m.position, true, true, true})
 		}
 	}
 }
@@ -329,7 +372,7 @@ func (w *world) plan() (plan []history.Op) {
 	case 2, 3:
 		return []history.Op{{Kind: history.Head, Shard: pick()}}
 	case 4:
-		return []history.Op{{Shard: pick()}}
+		return []history.Op{{Shard: pick(), Unseen: w.rand.IntN(2) == 0}}
 	case 5, 6:
 		commit.Key = ""
 	case 7, 8:
@@ -342,7 +385,7 @@ func (w *world) plan() (plan []history.Op) {
 		if w.rand.IntN(5) == 0 {
 			commit.Writes = append(commit.Writes, history.Write{Shard: name, Delete: true})
 		} else {
-			commit.Writes = append(commit.Writes, history.Write{Shard: name, After: content})
+			commit.Writes = append(commit.Writes, history.Write{Shard: name, Partial: w.rand.IntN(2) == 0, After: content})
 		}
 	}
 	return append(plan, commit)
@@ -390,10 +433,16 @@ func (w *world) send(request history.Op, then func(*history.Op)) {
 		}
 	}
 	w.soon(func() {
+		if w.rand.IntN(2) == 0 {
+			answer.PendingNanos = w.now
+		}
 		switch request.Kind {
 		case history.Commit:
-			reads := w.collect(&answer)
-			w.soon(func() { w.decide(&answer, reads); reply() })
+			arrived := w.collect(&answer)
+			if answer.PendingNanos != 0 {
+				answer.PendingNanos++ // other events of this instant came before it
+			}
+			w.soon(func() { w.decide(&answer, arrived); reply() })
 		case history.Reset:
 			w.reset(&answer)
 			reply()

@@ -33,6 +33,9 @@ func (w *world) files(t *testing.T, offsets []int64, pick func(*history.Op) int)
 	w.run(func(op *history.Op) {
 		i, skewed := pick(op), *op
 		skewed.StartNanos, skewed.EndNanos = op.StartNanos+offsets[i], op.EndNanos+offsets[i]
+		if op.PendingNanos != 0 {
+			skewed.PendingNanos += offsets[i]
+		}
 		ops[i] = append(ops[i], skewed)
 	})
 	for i, offset := range offsets {
@@ -100,6 +103,27 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			if w.check(check.Options{}).Found[want] > 0 {
 				found++
 			}
+		}
+		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
+			t.Errorf("a server that %s was never caught", planted)
+		}
+	}
+}
+
+// These take several clients in one session.
+func TestBugsInParallelRequestsAreFound(t *testing.T) {
+	for planted, want := range map[bug]check.Kind{
+		"takes the last byte for the arrival": check.UnreadAccepted,
+		"trusts a cancelled fetch":            check.UnreadAccepted,
+		"overwrites a parallel commit":        check.StaleAccepted,
+		"spares others' commits":              check.StaleAccepted,
+		"rejects parallel commits":            check.SelfRejected,
+	} {
+		const runs = 40
+		found := 0
+		for seed := range uint64(runs) {
+			w := &world{seed: seed, scope: readgate.Scope(seed % 2), bug: planted, sessions: 2, names: 4, threads: 3, requests: 4000}
+			found += min(w.check(check.Options{Strict: true}).Found[want], 1)
 		}
 		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
 			t.Errorf("a server that %s was never caught", planted)

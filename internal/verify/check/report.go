@@ -33,6 +33,7 @@ const (
 	UnreadAccepted       Kind = "rules: an unread shard was changed"
 	UnjustifiedRejection Kind = "rules: a rejection has no grounds"
 	IncompleteRejection  Kind = "rules: a rejection is incomplete"
+	SelfRejected         Kind = "rules: a session's parallel commits rejected each other"
 	Malformed            Kind = "answers: an answer is malformed"
 )
 
@@ -54,6 +55,7 @@ type Counts struct {
 	// unread_target that rule 6 calls for.
 	Needless    int
 	NotYourTurn int
+	BySelf      int // the needless rejections that rule 12 forbids
 }
 
 // A Report is the result of a check.
@@ -77,7 +79,7 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&b, "%d ops of %d sessions: %d reads, %d commits accepted, %d rejected, %d of unknown outcome\n",
 		r.Ops, r.Sessions, r.Reads, r.Accepted, r.Rejected, r.Unknown)
-	fmt.Fprintf(&b, "%d needless rejections, %d of them not_your_turn\n", r.Needless, r.NotYourTurn)
+	fmt.Fprintf(&b, "%d needless rejections, %d of them not_your_turn and %d by a parallel commit\n", r.Needless, r.NotYourTurn, r.BySelf)
 	for _, kind := range slices.Sorted(maps.Keys(r.Found)) {
 		fmt.Fprintf(&b, "%8d  %s\n", r.Found[kind], kind)
 	}
@@ -139,6 +141,7 @@ func (c *checker) report() *Report {
 		r.Unknown += n.Unknown
 		r.Needless += n.Needless
 		r.NotYourTurn += n.NotYourTurn
+		r.BySelf += n.BySelf
 	}
 	kept := slices.Concat(slices.Collect(maps.Values(c.findings.kept))...)
 	slices.SortFunc(kept, finding.compare)

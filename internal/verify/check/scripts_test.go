@@ -17,6 +17,10 @@ import (
 type op struct {
 	history.Op
 	overlaps bool
+	// lasts is how many of the steps that follow begin and end while it is under way.
+	lasts int64
+	// pending is when it is known to be in the server's hands, in nanoseconds after its start.
+	pending int64
 }
 
 // text is what every script's commit at a position writes.
@@ -85,17 +89,48 @@ func (o op) notYourTurn(shards ...string) op {
 	return o.fails(http.StatusConflict, "not_your_turn", shards...)
 }
 
+// slow makes a request last for some more steps. Nobody knows when it arrived.
+func (o op) slow(steps int64) op { o.lasts = steps; return o }
+
+// uploading is slow, for a request that is known to have arrived at once.
+func (o op) uploading(steps int64) op { o.pending = 1; return o.slow(steps) }
+
+func (o op) unseen() op { o.Unseen = true; return o }
+
+func (o op) notModified() op {
+	o.Status, o.Content = http.StatusNotModified, history.Digest{}
+	return o
+}
+
+func edit(session string, p readgate.Position, shard string) op {
+	o := put(session, p, shard)
+	o.Writes[0].Partial = true
+	return o
+}
+
+// both is a start in which ann reads x and y at version 1.
+func both(then ...op) []op {
+	return append([]op{put("bob", 1, "x", "y"), get("ann", "x", 1), get("ann", "y", 1)}, then...)
+}
+
 func play(scope readgate.Scope, script []op) *check.Report {
+	return check.Ops(history.Header{Scope: scope}, schedule(script), check.Options{})
+}
+
+func schedule(script []op) []history.Op {
 	var ops []history.Op
 	var now int64
 	for _, o := range script {
 		if !o.overlaps {
 			now += 10
 		}
-		o.StartNanos, o.EndNanos = now, now+5
+		o.StartNanos, o.EndNanos = now, now+5+11*o.lasts
+		if o.pending > 0 {
+			o.PendingNanos = now + o.pending
+		}
 		ops = append(ops, o.Op)
 	}
-	return check.Ops(history.Header{Scope: scope}, ops, check.Options{})
+	return ops
 }
 
 // moved is a start in which ann reads x at version 1 and bob then moves it to 2.
@@ -110,6 +145,9 @@ var rejected = put("ann", 3, "y").stale("x", 1, 2)
 func twoCreates(shown ...string) []op {
 	return []op{list("ann", "d/"), put("bob", 1, "d/x"), put("cy", 2, "d/y").concurrent(), list("di", "d/", shown...).concurrent()}
 }
+
+// bySelf is a commit that is rejected for what a parallel one wrote.
+var bySelf = both(put("ann", 3, "y").stale("x", 1, 2).uploading(1), put("ann", 2, "x"))
 
 var scripts = []struct {
 	name     string
@@ -174,6 +212,37 @@ var scripts = []struct {
 	{name: "rule 10: nor an update", script: []op{put("bob", 1, "d/x"), list("ann", "d/", "d/x"), put("bob", 2, "d/x"), put("ann", 3, "y")}},
 	{name: "rule 10: a name is missing", want: check.WrongListing, script: []op{put("bob", 1, "d/x"), list("ann", "d/")}},
 	{name: "rule 10: a name is foreign", want: check.WrongListing, script: []op{list("ann", "d/", "e/x")}},
+	{name: "rule 4: a 304 that proves the content held replaces", script: moved(rejected, get("ann", "x", 2).notModified(), put("ann", 3, "y"))},
+	{name: "rule 4: one that proves nothing does not", want: check.StaleAccepted, script: moved(rejected, get("ann", "x", 2).notModified().unseen(), put("ann", 3, "y"))},
+	{name: "rule 4: nor does a cancelled fetch", want: check.StaleAccepted, script: moved(rejected, get("ann", "x", 2).lost().unseen(), put("ann", 3, "y"))},
+	{name: "rule 6: neither permits a write", want: check.UnreadAccepted, script: moved(get("cy", "x", 2).notModified().unseen(), put("cy", 3, "x"))},
+	{name: "rule 6: so its rejection is needed", script: moved(get("cy", "x", 2).unseen(), put("cy", 3, "x").unread("x"))},
+
+	{name: "rule 11: a fetch during an upload replaces nothing", want: check.StaleAccepted, script: moved(rejected, put("ann", 3, "y").uploading(1), get("ann", "x", 2))},
+	{name: "rule 11: unless the upload may have arrived later", script: moved(rejected, put("ann", 3, "y").slow(1), get("ann", "x", 2))},
+	{name: "rule 11: it does replace for the next commit", script: moved(rejected, rejected.uploading(2), get("ann", "x", 2), put("ann", 3, "z"))},
+	{name: "rule 11: and that commit hides nothing", want: check.StaleAccepted, script: moved(rejected, put("ann", 4, "y").uploading(2), get("ann", "x", 2), put("ann", 3, "z"))},
+	{name: "rule 11: it permits no write", want: check.UnreadAccepted, script: moved(put("cy", 3, "x").uploading(1), get("cy", "x", 2))},
+	{name: "rule 11: nor does a fetch that is pipelined ahead", want: check.UnreadAccepted, script: moved(get("cy", "x", 2).uploading(0), put("cy", 3, "x").uploading(0).concurrent())},
+	{name: "rule 11: a retry arrives anew", script: moved(put("cy", 3, "x").key("k").lost().uploading(0), get("cy", "x", 2), put("cy", 3, "x").key("k").lost(), get("di", "x", 3))},
+
+	{name: "rule 12: another shard", script: both(put("ann", 3, "y").uploading(1), put("ann", 2, "x"))},
+	{name: "rule 12: in scope commit", scope: readgate.ScopeCommit, script: both(put("ann", 3, "y").uploading(1), put("ann", 2, "x"))},
+	{name: "rule 12: an edit of the same shard", scope: readgate.ScopeCommit, script: both(edit("ann", 3, "x").uploading(1), put("ann", 2, "x"))},
+	{name: "rule 12: an append to a parallel creation", scope: readgate.ScopeCommit, script: []op{edit("ann", 2, "x").uploading(1), put("ann", 1, "x")}},
+	{name: "rule 12: not a replacement of the whole", want: check.StaleAccepted, script: both(put("ann", 3, "x").uploading(1), edit("ann", 2, "x"))},
+	{name: "rule 12: nor a delete", want: check.StaleAccepted, script: both(remove("ann", 3, "x").uploading(1), edit("ann", 2, "x"))},
+	{name: "rule 12: those are rejected", script: both(put("ann", 3, "x").stale("x", 1, 2).uploading(1), edit("ann", 2, "x"))},
+	{name: "rule 12: not if another session moved it too", want: check.StaleAccepted, script: both(
+		put("ann", 4, "y").uploading(3), put("ann", 2, "x"), get("bob", "x", 2), put("bob", 3, "x"))},
+	{name: "rule 12: a parallel commit retires nothing for it", want: check.StaleAccepted, scope: readgate.ScopeCommit, script: both(
+		put("ann", 4, "z").uploading(3), put("ann", 2, "y"), get("bob", "x", 1), put("bob", 3, "x"))},
+	{name: "rule 12: a rejection by itself is needless", needless: 1, script: bySelf},
+	{name: "rule 12: whenever it arrived", needless: 1, script: both(put("ann", 3, "y").stale("x", 1, 2).slow(1), put("ann", 2, "x"))},
+	{name: "rule 12: unless the other commit may have missed the read", script: []op{
+		put("ann", 1, "x"), put("ann", 2, "x"), get("ann", "x", 1).concurrent(), put("ann", 3, "y").stale("x", 1, 2),
+	}},
+
 	{name: "a page shows a later create without an earlier", want: check.TornListing, script: twoCreates("d/y")},
 	{name: "a page may show the earlier alone", script: twoCreates("d/x")},
 	{name: "a page shows half of a commit", want: check.TornListing, script: []op{
@@ -217,6 +286,13 @@ func TestScripts(t *testing.T) {
 	}
 }
 
+func TestARejectionByAParallelCommitIsAViolationIfStrict(t *testing.T) {
+	r := check.Ops(history.Header{}, schedule(bySelf), check.Options{Strict: true})
+	if len(r.Found) != 1 || r.Found[check.SelfRejected] != 1 || r.BySelf != 1 {
+		t.Errorf("want %q alone, got\n%v", check.SelfRejected, r)
+	}
+}
+
 func ExampleReport() {
 	fmt.Print(play(readgate.ScopeSession, moved(put("ann", 3, "y"))))
 	// Output:
@@ -227,6 +303,6 @@ func ExampleReport() {
 	//   00:00:00.000000050 +5ns "ann" commit [write "y" (1 bytes, hash 7324dc1e7e9474f0)] -> 200 position 3
 	//
 	// 5 ops of 2 sessions: 2 reads, 3 commits accepted, 0 rejected, 0 of unknown outcome
-	// 0 needless rejections, 0 of them not_your_turn
+	// 0 needless rejections, 0 of them not_your_turn and 0 by a parallel commit
 	//        1  promise 2: a commit was accepted on a stale read
 }

@@ -57,6 +57,19 @@ func (c *checker) spanOf(s *session, id opID) span {
 	return during
 }
 
+// pendingOf returns when one of the session's ops was pending, or all of time if that is not known.
+func (c *checker) pendingOf(s *session, id opID) span {
+	nanos, known := c.pending[id]
+	if !known {
+		return allTime
+	}
+	at := span{nanos, nanos}
+	if own := c.clockOf(c.row(id).source); own != s.clock {
+		return at.widen(own.uncertaintyNanos)
+	}
+	return at
+}
+
 // checkSession checks every answer that the session got.
 func (c *checker) checkSession(s *session) {
 	m := c.buildMemory(s)

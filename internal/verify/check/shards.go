@@ -44,10 +44,16 @@ func (sh *shard) at(p readgate.Position) *version {
 	return &sh.versions[i]
 }
 
+// since returns the versions after p.
+func (sh *shard) since(p readgate.Position) []version {
+	i, _ := sh.search(p + 1)
+	return sh.versions[i:]
+}
+
 // after returns the first version after p, or nil.
 func (sh *shard) after(p readgate.Position) *version {
-	if i, _ := sh.search(p + 1); i < len(sh.versions) {
-		return &sh.versions[i]
+	if later := sh.since(p); len(later) > 0 {
+		return &later[0]
 	}
 	return nil
 }

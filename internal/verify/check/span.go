@@ -17,6 +17,8 @@ const (
 // start. A request whose outcome is unknown ends never.
 type span struct{ start, end int64 }
 
+var allTime = span{dawn, never}
+
 func (s span) bounds() span { return s }
 
 func (s span) widen(nanos int64) span { return span{s.start - nanos, s.end + nanos} }

@@ -24,6 +24,7 @@ type table struct {
 	rowCount int
 	details  []*detail
 	sources  []history.Header
+	pending  map[opID]int64 // PendingNanos, of the few ops that have it
 
 	names, sessionNames, codes dictionary
 }
@@ -41,7 +42,7 @@ type row struct {
 	source  uint32
 	status  uint16
 	kind    history.Kind
-	flag    bool // a commit or reset was replayed; a listing has more pages
+	flag    bool // a commit or reset was replayed; a listing has more pages; a Get was unseen
 }
 
 // A detail is the rest of an op that is no Get or Head.
@@ -53,7 +54,8 @@ type detail struct {
 }
 
 type write struct {
-	shard nameID
+	shard   nameID
+	partial bool
 	state
 }
 
@@ -137,7 +139,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	var t table
+	t := table{pending: map[opID]int64{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -171,11 +173,14 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	}
 	switch op.Kind {
 	case history.Get, history.Head:
-		r.version, r.hash, r.extra = op.Version, op.Content.Hash, uint32(op.Content.Bytes)
+		r.version, r.hash, r.extra, r.flag = op.Version, op.Content.Hash, uint32(op.Content.Bytes), op.Unseen
 	case history.List:
 		r.flag, r.extra = op.More, t.addDetail(op.Cursor, op)
 	default:
 		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
+	}
+	if op.PendingNanos != 0 {
+		t.pending[opID(t.rowCount)] = op.PendingNanos
 	}
 	if t.rowCount%chunkRows == 0 {
 		t.chunks = append(t.chunks, make([]row, chunkRows))
@@ -190,9 +195,9 @@ func (t *table) addDetail(key string, op *history.Op) uint32 {
 		shards: convert(op.Shards, t.names.id),
 		writes: convert(op.Writes, func(w history.Write) write {
 			if w.Delete {
-				return write{t.names.id(w.Shard), state{presence: absent}}
+				return write{t.names.id(w.Shard), false, state{presence: absent}}
 			}
-			return write{t.names.id(w.Shard), state{present, w.After}}
+			return write{t.names.id(w.Shard), w.Partial, state{present, w.After}}
 		}),
 		stale: convert(op.Stale, func(s history.Stale) staleEntry {
 			return staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}
@@ -206,11 +211,11 @@ func (t *table) op(id opID) history.Op {
 	r := t.row(id)
 	op := history.Op{
 		Kind: r.kind, Session: t.sessionNames.text[r.session], StartNanos: r.start, EndNanos: r.end,
-		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard),
+		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id],
 	}
 	switch r.kind {
 	case history.Get, history.Head:
-		op.Version, op.Content = r.version, r.digest()
+		op.Version, op.Content, op.Unseen = r.version, r.digest(), r.flag
 		return op
 	case history.List:
 		op.Cursor, op.More = t.detail(id).key, r.flag
@@ -220,7 +225,7 @@ func (t *table) op(id opID) history.Op {
 	d := t.detail(id)
 	op.Shards = convert(d.shards, t.name)
 	op.Writes = convert(d.writes, func(w write) history.Write {
-		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, After: w.content}
+		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content}
 	})
 	op.Stale = convert(d.stale, func(s staleEntry) history.Stale {
 		return history.Stale{Shard: t.name(s.subject.name()), Listing: s.subject.listing(), Read: s.read, Current: s.current}

@@ -3,8 +3,6 @@ package check
 import (
 	"slices"
 	"sort"
-
-	"readgate"
 )
 
 // checkRead checks that a read was current when it was made, and that every
@@ -15,34 +13,40 @@ func (m *memory) checkRead(sub *subject, r *read) {
 	}
 	if sub.id.listing() {
 		if missed := m.checkPage(r); missed != nil {
-			m.checkStaleRead(sub, r, missed.by.position, missed.start, missed.by.op)
+			m.checkStaleRead(sub, r, []version{{position: missed.by.position, by: missed.by, start: missed.start, witness: missed.by.op}})
 		}
 		return
 	}
 	if r.write == nil {
 		m.checkCurrent(sub, r.version, r.span, r.op)
 	}
-	if next := m.shards[sub.id.name()].after(r.version); next != nil {
-		m.checkStaleRead(sub, r, next.position, next.start, next.witness)
+	if moves := m.shards[sub.id.name()].since(r.version); len(moves) > 0 {
+		m.checkStaleRead(sub, r, moves)
 	}
 }
 
-// checkStaleRead follows a read that went stale at a position, no earlier than
-// a time on the reference clock, for as long as it must count.
-func (m *memory) checkStaleRead(sub *subject, r *read, at readgate.Position, startNanos int64, cause opID) {
-	from := max(r.end, startNanos-m.clock.uncertaintyNanos)
+// checkStaleRead follows a read for as long as it must count. The moves are the
+// versions that came after it, or the first change that a listing missed.
+func (m *memory) checkStaleRead(sub *subject, r *read, moves []version) {
+	from := max(r.end, moves[0].start-m.clock.uncertaintyNanos)
 	later := m.judged[sort.Search(len(m.judged), func(i int) bool { return m.judged[i].end >= from }):]
-	if len(later) == 0 {
-		return
-	}
-	stale := step{nanos: m.order.settled(at, m.clock).nanos, position: at}
 	name := m.name(sub.id.name())
+	goneBy := never // a commit that is sent after this need not have the read
 	for _, cm := range later {
+		if cm.end-m.longestNanos > goneBy {
+			return
+		}
+		move := m.firstAgainst(cm, sub.id, moves)
+		if move == nil || cm.start > goneBy {
+			continue
+		}
+		at, cause := move.position, move.witness
+		stale := step{nanos: m.order.settled(at, m.clock).nanos, position: at}
 		switch {
 		case cm.start <= r.end, cm.verdict == accepted && cm.position <= at, cm.verdict != accepted && cm.start <= stale.nanos:
 			// The read may have come too late for this commit, or been current.
 		case !m.mustCount(sub, r, stale, cm):
-			return
+			goneBy = min(goneBy, cm.start)
 		case cm.verdict == accepted:
 			m.violation(StaleAccepted, ops(r.op, cause, cm.op),
 				"the commit at position %d was accepted, though its read of %q went stale at %d", cm.position, name, at)
@@ -94,17 +98,22 @@ func entitles(r *read) bool { return r.whole || r.write != nil }
 func (m *memory) checkTargetsRead(cm *commit) {
 	for _, w := range cm.writes {
 		old, was := m.shards[w.shard].before(cm)
-		if was != present {
+		if w.partial {
+			old = m.beforeParallel(cm, &m.shards[w.shard])
+		}
+		if was != present || old.presence != present {
 			continue
+		}
+		permits := func(r *read) bool {
+			// An edit can be made on top of a parallel commit's write (rule 12).
+			return r.write != cm && entitles(r) && (!m.tooLate(r, cm) || w.partial && r.write != nil)
 		}
 		sub := m.subject(subjectOf(w.shard, false))
 		counted := m.unretired(sub, cm)
-		r, ok := sub.reads.find(counted, func(r *read) bool { return r.write != cm && entitles(r) })
+		r, ok := sub.reads.find(counted, permits)
 		if !ok {
 			m.violation(UnreadAccepted, ops(old.witness, cm.op), "a commit changed %q without a counted GET of it", m.name(w.shard))
-		} else if !sub.reads.has(counted, func(r *read) bool {
-			return r.write != cm && entitles(r) && (!r.sure || r.version >= old.position)
-		}) {
+		} else if !sub.reads.has(counted, func(r *read) bool { return permits(r) && (!r.sure || r.version >= old.position) }) {
 			m.violation(StaleAccepted, ops(r.op, old.witness, cm.op),
 				"a commit overwrote version %d of %q, which its session never read", old.position, m.name(w.shard))
 		}
@@ -115,6 +124,7 @@ func (m *memory) checkTargetsRead(cm *commit) {
 // that the agent could still rely on may have been stale.
 func (m *memory) checkStaleList(cm *commit) (needed bool) {
 	named := make(map[subjectID]bool, len(cm.stale))
+	bySelf := false
 	for _, e := range cm.stale {
 		sub, name := m.subject(e.subject), m.name(e.subject.name())
 		if named[e.subject] || !e.subject.listing() && e.read >= e.current {
@@ -130,8 +140,17 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		} else {
 			m.checkCurrent(sub, e.current, cm.span, cm.op)
 		}
+		counts := m.mayCount(sub, cm, isNamed)
+		if (counts || m.impliesAbsence(cm, e)) && m.spared(sub, cm, e) {
+			bySelf = true
+			if m.Strict {
+				m.violation(SelfRejected, ops(m.shards[e.subject.name()].after(e.read).witness, cm.op),
+					"only the session's own commits had moved %q", name)
+			}
+			continue
+		}
 		switch {
-		case m.mayCount(sub, cm, isNamed):
+		case counts:
 		case m.impliesAbsence(cm, e):
 			needed = true
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
@@ -141,6 +160,9 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		}
 		// A failed fetch may count, but the agent cannot be relying on it.
 		needed = needed || m.mayCount(sub, cm, func(r *read) bool { return (r.sure || r.write != nil) && isStale(r) })
+	}
+	if bySelf && !needed {
+		m.counts.BySelf++
 	}
 	return needed
 }

@@ -17,7 +17,7 @@ import (
 // stream of records: the header, the ops in any order, and an empty record that
 // marks the end. Each record follows its length as a uvarint. The end mark
 // matters because a history that lost its tail would look like a broken promise.
-const magic = "readgate history 1\n"
+const magic = "readgate history 2\n"
 
 const maxRecordBytes = 16 << 20
 

@@ -50,8 +50,12 @@ type Op struct {
 	// StartNanos is a time before the request's first byte left, and EndNanos
 	// one after its answer arrived or its sender gave up. See Clock.
 	StartNanos, EndNanos int64
-	Status               int    // the HTTP status, or NoAnswer
-	Code                 string // the problem's code, if any
+	// PendingNanos is a time at which the server had the request's first byte and had not
+	// answered it yet, or 0 if the sender knows of none. Rules 11 and 12 turn on it. The
+	// earliest such time tells most of a Commit, and the latest of a Get.
+	PendingNanos int64
+	Status       int    // the HTTP status, or NoAnswer
+	Code         string // the problem's code, if any
 
 	// Shard is what a Get or a Head asked for, or the prefix of a List.
 	Shard string
@@ -59,6 +63,9 @@ type Op struct {
 	Version readgate.Position
 	// Content is the body of a Get that was answered 200.
 	Content Digest
+	// Unseen marks a Get that gave its agent no content and proved none held: a 304 to
+	// If-None-Match: *, or one whose cancellation was confirmed before any later Commit.
+	Unseen bool
 	// Cursor is the last name of the page before, and empty on a first page.
 	// More says that the answer to a List had a next page.
 	Cursor string
@@ -79,6 +86,8 @@ type Op struct {
 type Write struct {
 	Shard  string
 	Delete bool
+	// Partial marks an append or edits, which keep the rest of the shard.
+	Partial bool
 	// After is the content that the sender expects the shard to have if the
 	// commit is accepted. The zero Digest expects nothing in particular.
 	After Digest
@@ -120,6 +129,7 @@ func (op *Op) Fields(c *wire.Codec) {
 	if wire.Int(c, &tookNanos); c.Reading() {
 		op.EndNanos = op.StartNanos + tookNanos
 	}
+	wire.Int(c, &op.PendingNanos)
 	wire.Int(c, &op.Status)
 	c.String(&op.Code)
 	switch op.Kind {
@@ -127,6 +137,7 @@ func (op *Op) Fields(c *wire.Codec) {
 		c.String(&op.Shard)
 		wire.Int(c, &op.Version)
 		op.Content.Fields(c)
+		c.Bool(&op.Unseen)
 	case List:
 		c.String(&op.Shard)
 		c.String(&op.Cursor)
@@ -153,6 +164,7 @@ func (op *Op) Fields(c *wire.Codec) {
 func (w *Write) Fields(c *wire.Codec) {
 	c.String(&w.Shard)
 	c.Bool(&w.Delete)
+	c.Bool(&w.Partial)
 	w.After.Fields(c)
 }
 

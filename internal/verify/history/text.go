@@ -37,6 +37,9 @@ func (op *Op) request() string {
 	if op.Key != "" {
 		text += fmt.Sprintf(" key %q", op.Key)
 	}
+	if op.PendingNanos != 0 {
+		text += fmt.Sprintf(" pending at +%v", time.Duration(op.PendingNanos-op.StartNanos))
+	}
 	return text
 }
 
@@ -57,6 +60,7 @@ func (op *Op) answer() string {
 	add(len(op.Stale) > 0, "%s", some("%v", op.Stale))
 	add(len(op.Shards) > 0, "%s", some("%q", op.Shards))
 	add(op.More, "%s", "and more")
+	add(op.Unseen, "%s", "unseen")
 	add(op.Replayed, "%s", "replayed")
 	return strings.Join(words, " ")
 }
@@ -69,13 +73,17 @@ func some[T any](verb string, list []T) string {
 }
 
 func (w Write) String() string {
+	verb := "write"
+	if w.Partial {
+		verb = "edit"
+	}
 	switch {
 	case w.Delete:
 		return fmt.Sprintf("delete %q", w.Shard)
 	case w.After == Digest{}:
-		return fmt.Sprintf("write %q", w.Shard)
+		return fmt.Sprintf("%s %q", verb, w.Shard)
 	default:
-		return fmt.Sprintf("write %q %v", w.Shard, w.After)
+		return fmt.Sprintf("%s %q %v", verb, w.Shard, w.After)
 	}
 }
 

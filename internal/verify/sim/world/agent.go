@@ -135,7 +135,7 @@ func (a *agent) plan() plan {
 	}
 	for _, shard := range shards {
 		w, after := a.write(shard)
-		expected := history.Write{Shard: shard, Delete: w.Kind == readgate.Delete}
+		expected := history.Write{Shard: shard, Delete: w.Kind == readgate.Delete, Partial: w.Kind == readgate.Append || w.Kind == readgate.Edit}
 		if after != nil {
 			expected.After = a.contents.keep(after)
 		}

@@ -1,0 +1,78 @@
+package check
+
+import "slices"
+
+// A commit is judged by what its session had been told when the commit's first byte arrived
+// (rule 11), and the session's own commits that were decided since do not count against it
+// (rule 12). A history bounds that arrival: it was after the request's start, and before its
+// end or any time at which it was known to be pending. An accept is excused by the bound that
+// suits the server best, and so is a rejection.
+
+// arrivedBy returns a time by which the commit had surely arrived.
+func (cm *commit) arrivedBy() int64 { return min(cm.pending.end, cm.end) }
+
+// replacesWhole reports whether the commit replaces or deletes all of a shard.
+func (cm *commit) replacesWhole(shard nameID) bool {
+	w, ok := cm.write(shard)
+	return ok && !w.partial
+}
+
+// tooLate reports whether a read was surely made after cm had arrived. A fetch is made when it is
+// answered, and a write's read when its commit is decided, which may be long before its answer.
+func (m *memory) tooLate(r *read, cm *commit) bool {
+	return r.start > cm.arrivedBy() || r.write == nil && m.pendingOf(m.session, r.op).start >= cm.arrivedBy()
+}
+
+// mayBeParallel reports whether the session itself may have made a version after cm arrived.
+func (m *memory) mayBeParallel(sh *shard, v *version, cm *commit) bool {
+	own := func(d *commit) bool { return d.session == m.session }
+	if v.by != nil && !own(v.by) || v.by == nil && !slices.ContainsFunc(sh.doubtful, own) {
+		return false
+	}
+	return v.position > 0 && m.order.settled(v.position, m.clock).nanos >= cm.start
+}
+
+// firstAgainst returns the first of a subject's moves that rule 12 cannot excuse for cm, or nil.
+func (m *memory) firstAgainst(cm *commit, id subjectID, moves []version) *version {
+	for i := range moves {
+		if id.listing() || !m.mayBeParallel(&m.shards[id.name()], &moves[i], cm) || cm.replacesWhole(id.name()) {
+			return &moves[i]
+		}
+	}
+	return nil
+}
+
+// beforeParallel returns the last version below an accepted commit that rule 12 cannot excuse.
+func (m *memory) beforeParallel(cm *commit, sh *shard) *version {
+	i, _ := sh.search(cm.position)
+	i = max(i-1, 0)
+	for i > 0 && m.mayBeParallel(sh, &sh.versions[i], cm) {
+		i--
+	}
+	return &sh.versions[i]
+}
+
+// spared reports whether rule 12 surely forbids an entry of a stale_read: the session's own
+// commits made every version since the read that it names.
+//
+// When cm arrived often need not be known. If the first of those commits was decided after
+// the arrival, rule 12 applies. If before, and the read was among those that it validated, then
+// rule 5 or 8 had taken the read away.
+func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
+	if e.subject.listing() || e.read >= e.current || cm.replacesWhole(e.subject.name()) {
+		return false
+	}
+	sh := &m.shards[e.subject.name()]
+	moves := sh.since(e.read)
+	moves = moves[:len(moves)-len(sh.since(e.current))]
+	byOther := func(v version) bool { return v.by == nil || v.by.session != m.session }
+	if len(moves) == 0 || slices.ContainsFunc(moves, byOther) || sh.doubt(cm.everywhere().end) != 0 {
+		return false
+	}
+	first := moves[0].by
+	if first.start > cm.arrivedBy() {
+		return true
+	}
+	unvalidated := func(r *read) bool { return r.write == nil && r.end >= first.start && (!r.sure || r.version == e.read) }
+	return !m.impliesAbsence(cm, e) && !sub.reads.has(m.unretired(sub, cm), unvalidated)
+}
