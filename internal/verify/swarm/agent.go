@@ -18,6 +18,7 @@ import (
 // of Readgate but what the answers tell it.
 type agent struct {
 	client
+	others []*client // for parallel commits
 	group  *group
 	ledger *ledger
 	rng    *rand.Rand
@@ -36,7 +37,7 @@ type agent struct {
 	writes []history.Write
 }
 
-// An ending says how an attempt left its task.
+// An ending says how an attempt left its task. Each is worse than the one before.
 type ending uint8
 
 const (
@@ -80,6 +81,13 @@ func (a *agent) run() {
 			a.newSession()
 		}
 		a.pace.rest()
+	}
+}
+
+func (a *agent) close() {
+	a.client.close()
+	for _, c := range a.others {
+		c.close()
 	}
 }
 
@@ -182,33 +190,102 @@ func (a *agent) revise(d *draft, s shard, base []byte) {
 	}
 }
 
+// A submission is a commit of some of the task's drafts.
+type submission struct {
+	request
+	from, to   int  // the drafts
+	duplicated bool // it goes to a second node too
+}
+
+// commit sends the drafts. Those of a rejected commit are left for the next attempt.
 func (a *agent) commit() ending {
-	r := a.commitRequest()
+	a.named, a.writes = a.named[:0], a.writes[:0]
+	if a.habits.Parallel > 1 {
+		return a.commitInParallel()
+	}
+	s := a.prepare(0, len(a.drafts))
+	a.submit(&a.client, &s)
+	return a.conclude(&s.op)
+}
+
+// commitInParallel shares the drafts out among commits that are all sent at once, each on a
+// connection of its own, as a framework does with a model's parallel tool calls.
+func (a *agent) commitInParallel() ending {
+	all := make([]submission, min(a.habits.Parallel, len(a.drafts)))
+	for i := range all {
+		all[i] = a.prepare(i*len(a.drafts)/len(all), (i+1)*len(a.drafts)/len(all))
+	}
+	for len(a.others) < len(all) {
+		a.others = append(a.others, a.newClient(a.home))
+	}
+	var sending sync.WaitGroup
+	for i := range all {
+		sending.Go(func() { a.submit(a.others[i], &all[i]) })
+	}
+	sending.Wait()
+
+	worst, left := finished, 0
+	for i := range all {
+		end := a.conclude(&all[i].op)
+		worst = max(worst, end)
+		for j := all[i].from; j < all[i].to && end != finished; j++ {
+			a.swapDrafts(left, j)
+			left++
+		}
+	}
+	if worst == rejected {
+		a.drafts = a.drafts[:left] // the shards that were written are only read from now on
+	}
+	return worst
+}
+
+func (a *agent) swapDrafts(i, j int) {
+	a.shards[i], a.shards[j] = a.shards[j], a.shards[i]
+	a.names[i], a.names[j] = a.names[j], a.names[i]
+	a.drafts[i], a.drafts[j] = a.drafts[j], a.drafts[i]
+}
+
+func (a *agent) newClient(home int) *client {
+	return &client{Swarm: a.Swarm, habits: a.habits, home: home, onFailure: a.onFailure}
+}
+
+func (a *agent) prepare(from, to int) submission {
+	s := submission{request: a.commitRequest(from, to), from: from, to: to}
+	s.duplicated = s.op.Key != "" && a.chance(a.habits.Duplicates)
+	s.hangUp = a.chance(a.habits.HangUps)
+	return s
+}
+
+// submit sends a commit and counts its answer. It changes nothing of the agent.
+func (a *agent) submit(c *client, s *submission) {
 	var twin sync.WaitGroup
-	if r.op.Key != "" && a.chance(a.habits.Duplicates) {
-		other, duplicate := client{Swarm: a.Swarm, habits: a.habits, home: a.home + 1, onFailure: a.onFailure}, r
+	if s.duplicated {
+		other, duplicate := a.newClient(a.home+1), s.request
+		duplicate.hangUp = false
 		twin.Go(func() {
 			defer other.close()
 			other.send(&duplicate)
 		})
 	}
-	r.hangUp = a.chance(a.habits.HangUps)
 	due := a.elapsed() - a.pace.late
-	a.send(&r)
+	c.send(&s.request)
 	now := a.elapsed()
-	a.ledger.note(now, func(t *Tally) { t.commit(&r.op, now, now-due) })
+	a.ledger.note(now, func(t *Tally) { t.commit(&s.op, now, now-due) })
 	twin.Wait()
+}
 
-	switch r.op.Status {
+// conclude takes in the answer to a commit.
+func (a *agent) conclude(op *history.Op) ending {
+	switch op.Status {
 	case http.StatusOK:
-		if a.measuring(now) {
+		if a.measuring(a.elapsed()) {
 			a.accepts++
 		}
 		return finished
 	case http.StatusConflict:
-		a.named = a.named[:0]
-		for _, stale := range r.op.Stale {
-			if !slices.Contains(a.names, stale.Shard) && plainShard.MatchString(stale.Shard) {
+		for _, stale := range op.Stale {
+			known := slices.Contains(a.names, stale.Shard) || slices.Contains(a.named, stale.Shard)
+			if !known && plainShard.MatchString(stale.Shard) {
 				a.named = append(a.named, stale.Shard)
 			}
 		}
@@ -217,46 +294,50 @@ func (a *agent) commit() ending {
 	return abandoned
 }
 
-// commitRequest turns the drafts into a commit, with a new key or with none.
-func (a *agent) commitRequest() request {
+// commitRequest turns some drafts into a commit, with a new key or with none. It adds
+// their records to a.writes, which must hold those of the drafts before them.
+func (a *agent) commitRequest(from, to int) request {
 	var key string
 	if !a.chance(a.habits.NoKeys) {
 		key = a.newKey()
 	}
 	kind := a.habits.Write
-	a.writes = a.writes[:0]
-	for i, d := range a.drafts {
+	for i := from; i < to; i++ {
+		d := &a.drafts[i]
 		a.shards[i].markWritten()
-		w := history.Write{Shard: a.names[i], Delete: kind == writeDelete && d.existed}
+		w := history.Write{
+			Shard: a.names[i], Delete: kind == writeDelete && d.existed,
+			Partial: (kind == writeAppend || kind == writeEdits) && !d.whole,
+		}
 		// Without a key, a retried append may be applied twice.
 		if a.history != nil && !w.Delete && (key != "" || kind != writeAppend) {
 			w.After = history.Sum(d.text)
 		}
 		a.writes = append(a.writes, w)
 	}
-	r := postRequest(a.session, key, a.writes, a.drafts[0].text)
-	if kind != writePost || len(a.drafts) > 1 {
-		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", a.commitJSON()
+	r := postRequest(a.session, key, a.writes[from:to], a.drafts[from].text)
+	if kind != writePost || to-from > 1 {
+		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", a.commitJSON(from, to)
 	}
 	return r
 }
 
-func (a *agent) commitJSON() []byte {
+func (a *agent) commitJSON(from, to int) []byte {
 	type object = map[string]any
-	writes := make([]object, len(a.drafts))
-	for i, d := range a.drafts {
-		w := object{"shard": a.names[i]}
-		switch kind := a.habits.Write; {
+	writes := make([]object, 0, to-from)
+	for i := from; i < to; i++ {
+		d, w := &a.drafts[i], object{"shard": a.names[i]}
+		switch {
 		case a.writes[i].Delete:
 			w["delete"] = true
-		case kind == writeAppend && !d.whole:
-			w["append"] = string(d.text[d.from:d.to])
-		case kind == writeEdits && !d.whole:
-			w["edits"] = []object{{"old": string(d.old), "new": string(d.text[d.from:d.to])}}
-		default:
+		case !a.writes[i].Partial:
 			w["content"] = string(d.text)
+		case a.habits.Write == writeAppend:
+			w["append"] = string(d.text[d.from:d.to])
+		default:
+			w["edits"] = []object{{"old": string(d.old), "new": string(d.text[d.from:d.to])}}
 		}
-		writes[i] = w
+		writes = append(writes, w)
 	}
 	body, _ := json.Marshal(object{"writes": writes}) // strings and booleans always encode
 	return body

@@ -9,11 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -168,6 +170,50 @@ func TestHistoryPredictsTheContentForEveryKindOfWrite(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestParallelCommitsOverlapAndOnlyTheRejectedAreSentAgain(t *testing.T) {
+	const parallel = 3
+	server, together := newStore(), make(chan struct{})
+	var arrived atomic.Int32
+	member := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/commits" {
+			n := arrived.Add(1)
+			if n == parallel {
+				close(together)
+			}
+			<-together
+			if r.Header.Get("Idempotency-Key") == "2" {
+				http.Error(w, `{"code": "not_your_turn"}`, http.StatusConflict)
+				return
+			}
+		}
+		server.ServeHTTP(w, r)
+	}))
+	w := tiny(t, "duration=1h", "folder.docs.shards=50", "group.agents={write='edits', writes=6, parallel=3, rewrites=0.0}")
+	ops := record(t, Config{Workload: w, Cluster: Cluster{Nodes: []Member{member}}}, func(s *Swarm) error {
+		err := s.Seed()
+		s.start = time.Now()
+		a := newAgent(s, s.newGroup("agents", w.Groups["agents"]), 0)
+		defer a.close()
+		a.newSession()
+		a.chooseTask()
+		if first, second := a.attempt(), a.attempt(); first != rejected || second != finished {
+			t.Errorf("the attempts ended in %v and %v", first, second)
+		}
+		return err
+	})
+	written := map[string]int{}
+	for _, op := range ops {
+		for _, write := range op.Writes {
+			if op.Status == http.StatusOK && strings.HasPrefix(op.Session, "agents.") {
+				written[write.Shard]++
+			}
+		}
+	}
+	if len(written) != 6 || slices.Max(slices.Collect(maps.Values(written))) != 1 {
+		t.Errorf("want six shards written once each, got %v", written)
 	}
 }
 

@@ -66,7 +66,8 @@ type Group struct {
 	ReadFrom   string  `toml:"read_from"`
 	ReadSkew   float64 `toml:"read_skew"` // Zipf's exponent
 	AlwaysRead string  `toml:"always_read"`
-	Writes     int     `toml:"writes"` // shards per commit
+	Writes     int     `toml:"writes"`   // shards per attempt
+	Parallel   int     `toml:"parallel"` // commits that they are shared out among, and that are sent at once
 	WriteTo    string  `toml:"write_to"`
 	WriteSkew  float64 `toml:"write_skew"`
 	Write      string  `toml:"write"`
@@ -189,7 +190,7 @@ func (w *Workload) overlay(text, dir string, depth int) error {
 	err = errors.Join(
 		overlayTables(&meta, file.Folder, w.Folders, Folder{MinBytes: 2000, MaxBytes: 50000}),
 		overlayTables(&meta, file.Group, w.Groups, Group{
-			Writes: 1, Write: writePost, Rewrites: 0.1, MinEditBytes: 40, MaxEditBytes: 360, Session: sessionAuto,
+			Writes: 1, Parallel: 1, Write: writePost, Rewrites: 0.1, MinEditBytes: 40, MaxEditBytes: 360, Session: sessionAuto,
 			Timeout: 5 * time.Second, GiveUp: 20 * time.Second,
 		}))
 	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
@@ -273,6 +274,7 @@ func (w *Workload) validate() error {
 		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
 		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
 			min(g.Think, g.Rest, g.GiveUp) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
+		need(g.Parallel <= max(g.Writes, 1), "group %s: parallel must not be above writes", name)
 		need(g.Writes > 0 || g.Reads > 0, "group %s neither reads nor writes", name)
 		need(g.Writes == 0 || w.Folders[g.WriteTo] != nil, "group %s: write_to must name a folder", name)
 		need(g.Reads <= float64(g.Writes) || w.Folders[g.ReadFrom] != nil, "group %s: read_from must name a folder", name)
