@@ -63,6 +63,7 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		Gateway: g, CommitRequest: request, reset: reset,
 		session: readgate.SessionID(request.Session), ticket: newTicket(),
 	}
+	//sim:plant arrival-at-last-byte skip
 	if request.Arrival != nil && request.Arrival.early {
 		c.pipelined = request.Arrival
 	} else {

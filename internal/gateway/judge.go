@@ -30,6 +30,8 @@ func (s *subject) moved() bool { return s.counted && s.head.Version > s.Version 
 // stale reports whether that rejects the commit. Under rule 12 it does not if only the
 // session's parallel commits have moved it, and this one does not throw their work away.
 func (s *subject) stale() bool {
+	//sim:plant parallel-rejects false
+	//sim:plant parallel-hides-others true 2
 	parallel := s.head.Own && s.head.Before <= s.Version
 	return s.moved() && (!parallel || s.replaced)
 }
@@ -73,6 +75,7 @@ func (c *commit) gather() {
 			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
 		}
 		t.subject = &c.subjects[i]
+		//sim:plant parallel-overwrites false
 		t.subject.replaced = t.Kind == readgate.Put || t.Kind == readgate.Delete
 	}
 	// This node's own replicas are cheap to ask, and spare most rejections a round.

@@ -51,6 +51,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
 	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
+	//sim:plant glance-permits insert fetch = fetch || !subject.Listing
 	r.replaces, r.fetch = fetch, fetch && !subject.Listing
 	r.takeTicket()
 }

@@ -138,6 +138,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 // arrived by now were planned without it, under rule 11.
 func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
 	s.advance(h, at)
+	//sim:plant late-fetch-permits insert return
 	from, to := s.span(receipt.Subject)
 	for i := from; i < to; i++ {
 		if r := &s.records[i]; r.ticket == receipt.Ticket {

@@ -62,14 +62,13 @@ func (a *agent) task() {
 
 	// What else the session does while the commit is in flight must not be judged with it.
 	p := a.plan()
-	if chance(0.2) {
+	if chance(0.25) {
 		a.unsure = true
 		p = a.plan()
-		other := pick(a.glanceOrFetch, func() { a.fetch(p.writes[0].Shard) }, func() { a.commit(a.plan()) })
-		reads.Go(func() {
-			time.Sleep(spread(10*time.Microsecond, 20*time.Millisecond))
-			other()
-		})
+		p.upload = pick(0, spread(time.Millisecond, 2*time.Second))
+		for range pick(1, 1, 2, 5) {
+			reads.Go(func() { a.interfere(p) })
+		}
 	}
 	op := a.submit(p)
 	reads.Wait()
@@ -87,6 +86,23 @@ func (a *agent) task() {
 	}
 }
 
+// interfere sends a request while a commit of the same session is likely to be in flight.
+func (a *agent) interfere(p plan) {
+	time.Sleep(spread(10*time.Microsecond, max(20*time.Millisecond, p.upload)))
+	target := pick(p.writes...).Shard
+	pick(
+		a.glanceOrFetch,
+		func() { a.fetch(target) },
+		func() { a.commit(a.plan()) },
+		func() { a.commit(a.planFor(target)) },
+		func() { // a whole attempt, which leaves the session with no stale read of the target
+			a.commit(a.plan())
+			a.fetch(target)
+			a.commit(a.planFor(target))
+		},
+	)()
+}
+
 func (a *agent) think() {
 	d := spread(a.pace/30, 3*a.pace)
 	if chance(0.005) {
@@ -101,6 +117,8 @@ func (a *agent) glanceOrFetch() {
 		a.list(pick(prefixes...), pick(1, 3, 100))
 	case chance(0.1):
 		a.read(history.Head, shard)
+	case chance(0.05):
+		a.askIfExists(shard)
 	case chance(0.01):
 		for range 12 { // more than a session keeps records of
 			a.fetch(shard)
@@ -125,13 +143,17 @@ func (a *agent) fetch(shard string) {
 
 // plan makes up a commit, mostly to shards that the agent has read.
 func (a *agent) plan() plan {
-	p := plan{session: a.session}
-	if chance(0.7) {
-		p.key = a.unique("key")
-	}
 	shards := some(pick(1, 1, 1, 2, 4), slices.Sorted(maps.Keys(a.memory)))
 	if unread := a.shard(); len(shards) == 0 || chance(0.1) && !slices.Contains(shards, unread) {
 		shards = append(shards, unread)
+	}
+	return a.planFor(shards...)
+}
+
+func (a *agent) planFor(shards ...string) plan {
+	p := plan{session: a.session}
+	if chance(0.7) {
+		p.key = a.unique("key")
 	}
 	for _, shard := range shards {
 		w, after := a.write(shard)

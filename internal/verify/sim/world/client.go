@@ -52,6 +52,9 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 			c.refuse(x, err)
 		}
 		f, intact := fetch{x.Session, x.StartNanos}, !x.hungUp && !chance(c.flakiness)
+		if intact && err == nil && receipt != nil {
+			intact = c.dawdle(n.Gateway(), x, *receipt) && !x.hungUp
+		}
 		announces := intact && err == nil && receipt != nil
 		if announces {
 			c.announce(n.Gateway(), f, *receipt)
@@ -80,7 +83,7 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 	if x.hungUp = true; x.delivered {
 		op = x.Op
 	}
-	op.EndNanos = c.clock.Nanos()
+	op.PendingNanos, op.EndNanos = x.PendingNanos, c.clock.Nanos()
 	c.record(op, h)
 	return op, x.content
 }
@@ -99,18 +102,30 @@ func (c *client) refuse(x *exchange, err error) {
 	}
 	x.Op = history.Op{
 		Kind: x.Kind, Session: x.Session, StartNanos: x.StartNanos, Shard: x.Shard, Cursor: x.Cursor, Key: x.Key, Writes: x.Writes,
-		Status: statuses[r.Code], Code: string(r.Code),
+		PendingNanos: x.PendingNanos, Unseen: x.Unseen, Status: statuses[r.Code], Code: string(r.Code),
 	}
 }
 
 // read sends a history.Get or a history.Head.
 func (c *client) read(kind history.Kind, shard string) (history.Op, []byte) {
-	return c.send(history.Op{Kind: kind, Shard: shard}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: shard, Glance: kind == history.Head})
+	return c.sendRead(history.Op{Kind: kind, Shard: shard})
+}
+
+// askIfExists sends a GET with If-None-Match: *, whose 304 shows no content.
+func (c *client) askIfExists(shard string) {
+	c.sendRead(history.Op{Kind: history.Get, Shard: shard, Unseen: true})
+}
+
+func (c *client) sendRead(op history.Op) (history.Op, []byte) {
+	return c.send(op, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
+		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen})
 		x.Version, x.Status = doc.Version, http.StatusOK
-		if !doc.Exists {
+		switch {
+		case !doc.Exists:
 			x.Status, x.Code = http.StatusNotFound, "not_found"
-		} else if kind == history.Get {
+		case x.Unseen:
+			x.Status = http.StatusNotModified
+		case x.Kind == history.Get:
 			x.content, x.Content = doc.Content, history.Sum(doc.Content)
 		}
 		return &receipt, err
@@ -151,6 +166,8 @@ type plan struct {
 	session, key string
 	writes       []readgate.Write
 	expected     []history.Write
+	// upload is how long its last byte comes after its first.
+	upload time.Duration
 }
 
 var rejections = map[readgate.Verdict]string{readgate.StaleRead: "stale_read", readgate.UnreadTarget: "unread_target", readgate.NotYourTurn: "not_your_turn"}
@@ -158,7 +175,10 @@ var rejections = map[readgate.Verdict]string{readgate.StaleRead: "stale_read", r
 func (c client) commit(p plan) history.Op {
 	c.session = p.session
 	op, _ := c.send(history.Op{Kind: history.Commit, Key: p.key, Writes: p.expected}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
+		arrival := c.awaitUpload(ctx, g, x, p.upload)
+		defer arrival.Close()
 		outcome, err := g.Commit(ctx, gateway.CommitRequest{
+			Arrival: arrival,
 			Session: p.session, Scope: c.scope, Key: p.key, Writes: p.writes, HungUp: func() bool { return x.hungUp },
 		})
 		if x.Replayed = outcome.Replayed; outcome.Verdict == readgate.Accepted {
