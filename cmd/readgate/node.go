@@ -22,6 +22,7 @@ import (
 	"readgate/internal/cli/enroll"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/server/api"
@@ -138,6 +139,7 @@ func (t *tuning) resolveMemory(nodes int) error {
 
 func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	heap := memory.Enforce(int64(o.memoryBytes))
+	usableCores := cmp.Or(o.procs, runtime.GOMAXPROCS(0))
 	if o.procs > 0 {
 		runtime.GOMAXPROCS(o.procs)
 	} else {
@@ -147,7 +149,6 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	config.FitTo(memory.Usable(int64(o.memoryBytes)))
 	certificate, err := o.watchCertificate(ctx, logger)
 	if err != nil {
 		return err
@@ -172,6 +173,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 	}
 	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
+	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
 	go memory.Yield(ctx, n.Gateway().Cache())
 	go heap.Claim(ctx, n.DataBytes)
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }

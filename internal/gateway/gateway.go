@@ -45,6 +45,13 @@ func New(cfg Config) *Gateway {
 	return &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes)}
 }
 
+// Serving reports whether the cluster has formed and has a leader.
+func (g *Gateway) Serving() bool {
+	m := g.Directory.Map()
+	_, alive := g.Directory.Leader()
+	return alive && m != nil && m.Formed
+}
+
 // formed waits until the cluster serves agents. It has done so if it ever did.
 func (g *Gateway) formed(ctx context.Context) error {
 	if m := g.Directory.Map(); m != nil && m.Formed {

@@ -107,7 +107,7 @@ func (x *exchange) transmit(head []byte, body delta.Body) {
 		x.parts = body.AppendPieces(x.parts)
 		x.event.SentBytes += body.Len()
 	}
-	err := x.conn.send(x.parts)
+	err := x.sendParts(body.Len())
 	if errors.Is(err, socket.ErrWouldWait) {
 		x.unsent, err = slices.Concat(x.parts...), nil
 	}

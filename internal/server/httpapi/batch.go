@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/delta"
@@ -101,7 +102,7 @@ func (b *batch) begin(c *conn) bool {
 	b.in.Reset(c.pending)
 	x.in.Reset(&b.in)
 	if x.readHeader() == nil && x.in.Buffered() == 0 && !x.unread && x.resolve() && x.admit() == nil && x.condition() == nil {
-		if shard, p := x.shardAfter(shardsPath); p == nil && x.caller.BeginRead(b.reads, &f.reading, shard) {
+		if shard, p := x.shardAfter(shardsPath); p == nil && x.pass.TryWork(admission.ReadWork) && x.caller.BeginRead(b.reads, &f.reading, shard) {
 			c.pending, b.fetches = nil, b.fetches[:len(b.fetches)+1]
 			return true
 		}
@@ -177,7 +178,7 @@ func (f *fetch) serve() {
 
 func (f *fetch) finish() {
 	if !f.finished {
-		f.doc, f.problem = f.caller.FinishRead(f.ctx, &f.reading)
+		f.doc, f.problem = f.caller.FinishRead(f.pass.In(f.ctx), &f.reading)
 		f.finished = true
 	}
 }

@@ -9,15 +9,17 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
 
 const (
 	chunked = -1 // fasthttp's ContentLength of such a body
 
-	// trustedBodyBytes is the most that is set aside on a Content-Length's word
-	// alone. Past it, a client holds at most twice what it has really sent.
-	trustedBodyBytes = 64 << 10
+	// trustedBodyBytes is the most that is set aside on a Content-Length's word alone. Once a
+	// client has sent that much it gets room for all the rest, since uploads that each waited
+	// for a little more could fill the memory with none of them able to finish.
+	trustedBodyBytes = admission.SmallBytes
 	// maxSkippedBytes is the longest unwanted body that is read and dropped,
 	// so that shedding load does not set off a storm of new connections.
 	maxSkippedBytes = 256 << 10
@@ -38,8 +40,8 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	if length > limitBytes {
 		return nil, tooLarge(limitBytes)
 	}
-	if !x.growBody(min(max(length, 1024), trustedBodyBytes)) {
-		return nil, overloaded()
+	if p := x.growBody(min(max(length, 1024), trustedBodyBytes), 0); p != nil {
+		return nil, p
 	}
 	if x.expectsContinue() {
 		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
@@ -61,7 +63,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	x.unread = false
 	x.conn.lookAhead()
 	x.notePipeline()
-	x.startClock()
+	x.restartClock()
 	return *x.body, x.confirmToken()
 }
 
@@ -81,19 +83,32 @@ func (x *exchange) skippable() bool {
 
 // fill reads into the body until it has n bytes or r ends.
 func (x *exchange) fill(r io.Reader, n int) *api.Problem {
+	var transfer *admission.Transfer
 	for len(*x.body) < n {
-		if len(*x.body) == cap(*x.body) && !x.growBody(2*cap(*x.body)) {
-			return overloaded()
+		if len(*x.body) == cap(*x.body) {
+			if p := x.growBody(2*cap(*x.body), n); p != nil {
+				return p
+			}
+		}
+		if transfer == nil && cap(*x.body) > trustedBodyBytes {
+			transfer = x.watchTransfer()
+			defer transfer.End()
 		}
 		body := *x.body
 		read, err := r.Read(body[len(body):min(n, cap(body))])
 		*x.body = body[:len(body)+read]
+		if transfer != nil && len(*x.body)/admission.StepBytes > len(body)/admission.StepBytes {
+			transfer.Step()
+		}
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil {
 			return x.unreadable(err)
 		}
+	}
+	if transfer != nil {
+		x.pass.Holding(cap(*x.body)) // a chunked body may have needed less
 	}
 	return nil
 }
@@ -116,11 +131,22 @@ func (x *exchange) readChunks(limitBytes int) *api.Problem {
 	}
 }
 
-// growBody moves the body to a buffer of n bytes or more, if the budget allows.
-func (x *exchange) growBody(n int) bool {
+// growBody moves the body to a buffer of n bytes or more, on its way to mostBytes at most.
+func (x *exchange) growBody(n, mostBytes int) *api.Problem {
+	if n > trustedBodyBytes && x.header.ContentLength() != chunked {
+		n = mostBytes
+	}
 	class := bits.Len(uint(n - 1))
-	if !x.server.bodyBytes.take(1 << class) {
-		return false
+	var err error
+	switch {
+	case n <= trustedBodyBytes:
+		err = x.pass.Hold(x.ctx, 1<<class, nil)
+	case x.pass.Held() == 0:
+		x.pass.Committing()
+		err = x.pass.Hold(x.ctx, max(1<<class, mostBytes), x.arrive)
+	}
+	if err != nil {
+		return api.ProblemOf(err)
 	}
 	larger, ok := buffers[class].Get().(*[]byte)
 	if !ok {
@@ -131,7 +157,7 @@ func (x *exchange) growBody(n int) bool {
 		x.releaseBody()
 	}
 	x.body = larger
-	return true
+	return nil
 }
 
 func (x *exchange) releaseBody() {
@@ -139,7 +165,6 @@ func (x *exchange) releaseBody() {
 		return
 	}
 	size := cap(*x.body)
-	x.server.bodyBytes.give(size)
 	*x.body = (*x.body)[:0]
 	buffers[bits.TrailingZeros(uint(size))].Put(x.body)
 	x.body = nil

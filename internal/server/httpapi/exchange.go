@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
 
@@ -39,6 +40,7 @@ type exchange struct {
 type request struct {
 	conn   *conn
 	caller api.Caller
+	pass   admission.Pass
 	ctx    context.Context
 	date   []byte
 	target target
@@ -47,7 +49,6 @@ type request struct {
 	event  Event
 
 	isHead, isHTTP11 bool
-	admitted         bool // it counts against the limit on requests
 	unread           bool // the client has more of the request to send
 	last             bool // the connection ends with this answer
 	broken           bool // part of the answer did not reach the client
@@ -113,10 +114,10 @@ func (x *exchange) serveOne(c *conn) (keep bool) {
 
 // conclude does all that follows an answer, and reports whether the connection can be used again.
 func (x *exchange) conclude() (keep bool) {
-	x.dismiss()
 	x.caller.Settle(!x.broken)
 	x.observe()
 	x.releaseBody()
+	x.dismiss()
 	return x.finish()
 }
 
@@ -152,12 +153,15 @@ func (x *exchange) unreadable(err error) *api.Problem {
 
 // startClock gives the request its deadline.
 func (x *exchange) startClock() {
-	now := x.conn.began
-	if x.body != nil {
-		now = time.Now() // a slow upload does not use up the gateway's time
-	}
-	tick := x.server.clock.at(now)
+	tick := x.server.clock.at(x.conn.began)
 	x.ctx, x.date = tick.ctx, tick.date
+}
+
+// restartClock gives it a new one after its upload. The time that its client took does not
+// count against the gateway's, but the time that it waited to be admitted does.
+func (x *exchange) restartClock() {
+	tick := x.server.clock.before(x.pass.Waited())
+	x.ctx, x.date = x.withPass(tick.ctx), tick.date
 }
 
 // finish disposes of a body that was not wanted, and reports whether another

@@ -23,24 +23,6 @@ func (x *exchange) route() *api.Problem {
 	return handle(x)
 }
 
-// admit counts the request against the limit, and finds out who sent it.
-func (x *exchange) admit() *api.Problem {
-	if x.admitted = !x.conn.surplus && x.server.requests.take(1); !x.admitted {
-		return overloaded()
-	}
-	if p := x.checkOrigin(); p != nil {
-		return p
-	}
-	return x.identify()
-}
-
-func (x *exchange) dismiss() {
-	if x.admitted {
-		x.server.requests.give(1)
-		x.admitted = false
-	}
-}
-
 // match takes the request's URL apart, and returns its handler.
 func (x *exchange) match() (handle handler, p *api.Problem) {
 	if x.target, p = parseTarget(string(x.header.RequestURI())); p != nil {

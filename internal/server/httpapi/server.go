@@ -22,9 +22,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
@@ -50,8 +50,6 @@ const (
 	DefaultTimeout        = 3800 * time.Millisecond
 	DefaultDrain          = time.Second
 	DefaultMaxConnections = 100_000
-	DefaultMaxRequests    = 20_000
-	DefaultMaxBodyBytes   = 256 << 20
 )
 
 // Config is what a Server is made from. The first four fields are required.
@@ -81,18 +79,9 @@ type Config struct {
 	TLS          *tls.Config // nil for plain HTTP
 
 	MaxConnections int
-	MaxRequests    int // being served at once
-	MaxBodyBytes   int // in the bodies of those requests together
+	Admission      admission.Config
 
 	Logger *slog.Logger
-}
-
-// FitTo lowers the limits on requests in flight to what a node with so much memory
-// can carry. A body is copied several times on its way to the replicas.
-func (c *Config) FitTo(memoryBytes int64) {
-	const memoryPerRequest, memoryPerBodyByte = 128 << 10, 16
-	c.MaxRequests = int(min(DefaultMaxRequests, memoryBytes/memoryPerRequest))
-	c.MaxBodyBytes = int(min(DefaultMaxBodyBytes, max(2*readgate.MaxCommitBytes, memoryBytes/memoryPerBodyByte)))
 }
 
 // A Server answers agents and operators on behalf of one node.
@@ -107,8 +96,7 @@ type Server struct {
 	observers []func(*Event)
 
 	clock              clock
-	requests           budget
-	bodyBytes          budget
+	admission          *admission.Controller
 	exchanges, batches sync.Pool
 	workers            workers
 
@@ -140,8 +128,7 @@ func New(cfg Config) *Server {
 		mcp:       sync.OnceValue(mcpapi.New),
 		openAPI:   sync.OnceValue(openAPIJSON),
 		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
-		requests:  budget{limit: int64(cmp.Or(cfg.MaxRequests, DefaultMaxRequests))},
-		bodyBytes: budget{limit: int64(cmp.Or(cfg.MaxBodyBytes, DefaultMaxBodyBytes))},
+		admission: admission.New(cfg.Admission),
 		conns:     make(map[*conn]struct{}),
 	}
 	s.batcher, _ = cfg.Gateway.(*gateway.Gateway)
@@ -259,22 +246,4 @@ func (s *Server) closeIdle() {
 	}
 }
 
-// A budget counts a resource in use. It refuses instead of queueing.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (b *budget) take(n int) bool {
-	if b.used.Add(int64(n)) > b.limit {
-		b.give(n)
-		return false
-	}
-	return true
-}
-
-func (b *budget) give(n int) { b.used.Add(-int64(n)) }
-
-func overloaded() *api.Problem {
-	return api.Problemf(readgate.Overloaded, "This node is too busy and did nothing: wait a second, then send the same request again.")
-}
+func overloaded() *api.Problem { return api.ProblemOf(admission.ErrOverloaded) }

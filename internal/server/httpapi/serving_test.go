@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -151,8 +152,7 @@ func TestLoadIsShed(t *testing.T) {
 	body := strings.Repeat("x", 100<<10)
 	put := head("PUT /s/a/v1/shards/a", fmt.Sprint("Content-Length: ", len(body))) + body
 	for name, cfg := range map[string]httpapi.Config{
-		"requests":    {MaxRequests: 1},
-		"bodies":      {MaxBodyBytes: 200 << 10},
+		"requests":    {Admission: admission.Config{MemoryBytes: 512 << 10}},
 		"connections": {MaxConnections: 1},
 	} {
 		t.Run(name, func(t *testing.T) {

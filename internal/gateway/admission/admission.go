@@ -1,0 +1,159 @@
+// Package admission decides which requests a node works on now, which wait, and which it refuses.
+//
+// A node that starts every request as it arrives collapses under overload: all of them slow
+// down together until none meets its deadline, and heartbeats wait behind them for a core.
+// A limit on their number does not help, since one request can cost a million times more
+// than another. So each request carries a [Pass], which is charged for what it really takes,
+// from these pools:
+//
+//	pool     bounds                                          when it is empty
+//	present  the memory of requests and their small bodies   a request is refused
+//	buffers  the memory of large uploads and answers         a request waits
+//	work     the work in progress                            a request waits
+//
+// There is a pool of work for each of three sizes of request, so that none waits behind one
+// that costs a hundred times more. Space in the log cannot be given back, so a session that
+// takes much more of it than it sent pays with time: see [Pass.Logged].
+//
+// These invariants hold:
+//
+//   - No session holds more than its share of a pool, or else it holds just one charge.
+//   - Token holders that wait are served equally. Of one holder's requests, those that
+//     continue an attempt go before those that start one, but do not starve them.
+//   - A request is refused for delay only when its queue has stood for a while, and at the
+//     speed that it moves would take longer than Config.MaxWait. A burst or a stall of the
+//     cluster, such as a failover, thus causes waits and no refusals.
+//   - Waits cannot form a cycle. A request that waits holds no work, and one that holds
+//     buffers never waits for more.
+//
+// While a pool has room, a charge is two atomic additions, with no lock or allocation.
+package admission
+
+import (
+	"cmp"
+	"hash/maphash"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+)
+
+// Work is measured in bytes: a unit is what it takes to receive, replicate and store one
+// byte of a shard, which is about 10 ns of a core. These are the costs of other things.
+const (
+	ReadWork   = 4 << 10  // of any request
+	CommitWork = 16 << 10 // of a commit, besides its content
+	// ItemWork is for each name or read that a request goes through.
+	ItemWork = 128
+	// EventWork is for each event that a commit adds to the log, and so to every replica's index.
+	EventWork = 1 << 10
+)
+
+// The sizes of request, as indexes of Controller.work.
+const (
+	light = iota
+	medium
+	heavy
+	sizes
+)
+
+func sizeOf(cost int) int {
+	switch {
+	case cost <= maxLightWork:
+		return light
+	case cost <= maxMediumWork:
+		return medium
+	default:
+		return heavy
+	}
+}
+
+// SmallBytes is the most content that a request may have in memory without first calling Hold.
+const SmallBytes = 64 << 10
+
+const (
+	// requestBytes is the memory of a request's stack and buffers.
+	requestBytes = 32 << 10
+	// maxLightWork is the most that a usual request costs.
+	maxLightWork = CommitWork + SmallBytes
+	// The light work in progress is enough to keep the cores busy while most of it waits for
+	// disks and peers, and yet is done in a small part of the time that sets off an election.
+	lightWorkPerCore, minLightWork, maxLightWorkInAll = 2 << 20, 8 << 20, 32 << 20
+	// maxMediumWork is the most that a long document, a listing or a wide commit costs.
+	maxMediumWork, mediumWork = 1 << 20, 8 << 20
+	// heavyWork is two of the largest shards. More would only queue at the disks, ahead of small commits.
+	heavyWork = 2 * readgate.MaxShardBytes
+
+	// sessionSlots is the number of accounts among which sessions are spread by a hash.
+	// Two that meet in one slot have one share between them, which is rare and costs only time.
+	sessionSlots = 1 << 14
+	attemptSlots = 1 << 18
+)
+
+// The defaults for a Config.
+const (
+	DefaultMemoryBytes = 1 << 30
+	DefaultMaxWait     = 1500 * time.Millisecond
+)
+
+// Config is what a Controller is made from. A zero field means its default.
+type Config struct {
+	// MemoryBytes is the node's memory, of which requests get three eighths at most.
+	MemoryBytes int64
+	// Cores is the number of cores that the node may use.
+	Cores int
+	// MaxWait is the longest wait that is worth starting.
+	MaxWait time.Duration
+	// Serving reports whether the cluster has a leader. While it has none, load is not why requests wait.
+	Serving func() bool
+}
+
+// A Controller admits the requests of one node. It is safe for concurrent use.
+type Controller struct {
+	cfg              Config
+	present, buffers pool
+	work             [sizes]pool
+
+	seed maphash.Seed
+	// attempts holds part of the hash of each session that has read, and has yet to commit.
+	// A session whose entry another has overwritten only loses its place in a queue.
+	attempts [attemptSlots]atomic.Uint32
+	debts    debts
+}
+
+// New returns a controller with nothing charged.
+func New(cfg Config) *Controller {
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.NumCPU())
+	cfg.MaxWait = cmp.Or(cfg.MaxWait, DefaultMaxWait)
+	if cfg.Serving == nil {
+		cfg.Serving = func() bool { return true }
+	}
+	const maxBufferBytes = 256 << 20
+	c := &Controller{cfg: cfg, seed: maphash.MakeSeed()}
+	c.present.init(c, cfg.MemoryBytes/4, 4)
+	c.buffers.init(c, min(max(cfg.MemoryBytes/8, 2*readgate.MaxCommitBytes), maxBufferBytes), 4)
+	c.work[light].init(c, min(max(int64(cfg.Cores)*lightWorkPerCore, minLightWork), maxLightWorkInAll), 16)
+	c.work[medium].init(c, mediumWork, 4)
+	c.work[heavy].init(c, heavyWork, 2)
+	return c
+}
+
+// crowded reports whether a line takes so much of the room for requests that it must leave the rest to others.
+func (c *Controller) crowded(waiters int) bool {
+	limit := c.present.node.limit
+	return c.present.demand.Load() > limit/4*3 && int64(waiters)*requestBytes > limit/8
+}
+
+// The errors of a Pass.
+var (
+	ErrOverloaded = &readgate.Refusal{
+		Code:   readgate.Overloaded,
+		Detail: "This node is too busy and did nothing: wait a second, then send the same request again.",
+	}
+	errNoLeader = &readgate.Refusal{
+		Code:   readgate.Unavailable,
+		Detail: "The cluster has no leader just now; send the same request again, with the same Idempotency-Key if it had one.",
+	}
+)

@@ -1,0 +1,46 @@
+package admission
+
+import "time"
+
+const (
+	// minSample is how long a queue must have been moving before its speed is known.
+	// Until then it is a burst, and nobody is refused.
+	minSample = 500 * time.Millisecond
+	// maxSample is the length at which a sample is halved, so that the speed is a recent one.
+	maxSample = 2 * time.Second
+	// maxGap is the most that one standstill adds to a sample. A longer one is a failover or
+	// a pause, which says nothing of how fast the queue will move afterwards.
+	maxGap = 100 * time.Millisecond
+)
+
+// A backlog is the cost of some waiting requests, and how fast they have moved since there were none.
+type backlog struct {
+	queued int64
+	moved  time.Time // when it last did, or else when it formed
+	sample time.Duration
+	served int64 // during the sample
+}
+
+func (b *backlog) add(cost int64, now time.Time) {
+	if b.queued == 0 {
+		*b = backlog{moved: now}
+	}
+	b.queued += cost
+}
+
+func (b *backlog) serve(cost int64, now time.Time) {
+	b.sample += min(now.Sub(b.moved), maxGap)
+	b.served += cost
+	b.moved = now
+	if b.sample > maxSample {
+		b.sample, b.served = b.sample/2, (b.served+1)/2
+	}
+}
+
+// timeFor returns how long it will take to serve a cost, or 0 if that is not known.
+func (b *backlog) timeFor(cost int64) time.Duration {
+	if b.sample < minSample {
+		return 0
+	}
+	return time.Duration(float64(b.sample) * float64(cost) / float64(b.served))
+}

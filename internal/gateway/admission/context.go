@@ -1,0 +1,33 @@
+package admission
+
+import "context"
+
+type passKey struct{}
+
+// From returns the pass that a request's context carries, or nil.
+func From(ctx context.Context) *Pass {
+	p, _ := ctx.Value(passKey{}).(*Pass)
+	return p
+}
+
+// With returns a context that carries a pass.
+func With(ctx context.Context, p *Pass) context.Context { return context.WithValue(ctx, passKey{}, p) }
+
+// In is With without an allocation. The context is part of the pass, so nothing may use it
+// once the pass has been moved or has left.
+func (p *Pass) In(ctx context.Context) context.Context {
+	p.carrier = carrier{ctx, p}
+	return &p.carrier
+}
+
+type carrier struct {
+	context.Context
+	pass *Pass
+}
+
+func (c *carrier) Value(key any) any {
+	if key == (passKey{}) {
+		return c.pass
+	}
+	return c.Context.Value(key)
+}

@@ -1,0 +1,196 @@
+package admission
+
+import (
+	"context"
+	"hash/maphash"
+	"time"
+)
+
+// A Pass is what one request has been charged. One goroutine at a time may use it, and it
+// may be moved by assignment. A nil or zero Pass admits everything, so callers within the
+// node need none.
+//
+// A method that waits fails only with a *readgate.Refusal.
+type Pass struct {
+	controller *Controller
+	carrier    carrier
+	holder     string
+	hash       uint64 // of the session's name
+	commit     bool
+	waited     time.Duration
+
+	present, buffers, work charge
+	cost                   int // of the work
+}
+
+// Enter starts a request's pass, unless the node has no memory left for it or for its session.
+// Call Leave when the request has been answered.
+func (c *Controller) Enter(p *Pass, holder, session string) bool {
+	*p = Pass{controller: c, holder: holder, hash: maphash.String(c.seed, session)}
+	p.present = c.present.chargeOf(requestBytes)
+	if !c.present.try(p.slot(), p.present) {
+		*p = Pass{}
+		return false
+	}
+	return true
+}
+
+// Leave gives back all that the request holds.
+func (p *Pass) Leave() {
+	if p.free() {
+		return
+	}
+	p.Rest()
+	p.controller.buffers.give(p.slot(), p.buffers)
+	p.controller.present.give(p.slot(), p.present)
+	*p = Pass{}
+}
+
+func (p *Pass) free() bool { return p == nil || p.controller == nil }
+
+func (p *Pass) slot() int { return int(p.hash % sessionSlots) }
+
+// Committing says that the request ends an attempt, so that it goes before those that start one.
+func (p *Pass) Committing() {
+	if p != nil {
+		p.commit = true
+	}
+}
+
+// Waited returns how long the request has stood in queues.
+func (p *Pass) Waited() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return p.waited
+}
+
+// TryWork is Work for a request that cannot wait. If it reports false, the request holds no work.
+func (p *Pass) TryWork(cost int) bool {
+	if p.free() || cost <= p.cost {
+		return true
+	}
+	pool := &p.controller.work[sizeOf(cost)]
+	c := pool.workOf(cost)
+	if p.cost > 0 && sizeOf(p.cost) == sizeOf(cost) {
+		// It has had its turn among requests of this size.
+		pool.force(p.slot(), charge{c.session - p.work.session, c.node - p.work.node})
+	} else {
+		p.Rest()
+		if !pool.try(p.slot(), c) {
+			return false
+		}
+	}
+	p.admitted(cost, c)
+	return true
+}
+
+// Work returns when the request may do work of a given cost in all, counting any that it
+// was charged for before. It holds that charge until Rest. If it has to wait, it first calls
+// beforeWaiting, unless that is nil.
+func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
+	if p.TryWork(cost) {
+		return nil
+	}
+	pool := &p.controller.work[sizeOf(cost)]
+	c := pool.workOf(cost)
+	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
+		return err
+	}
+	p.admitted(cost, c)
+	return nil
+}
+
+// Rest gives back the request's work. Call it before waiting for a client or for another session.
+func (p *Pass) Rest() {
+	if p.free() || p.cost == 0 {
+		return
+	}
+	p.controller.work[sizeOf(p.cost)].give(p.slot(), p.work)
+	p.work, p.cost = charge{}, 0
+}
+
+// admitted notes that the request has its work, and so that its session's attempt has begun or is ending.
+func (p *Pass) admitted(cost int, c charge) {
+	p.cost, p.work = cost, c
+	slot, mark := p.attempt()
+	switch entry := &p.controller.attempts[slot]; {
+	case p.commit:
+		entry.CompareAndSwap(mark, 0)
+	case entry.Load() != mark:
+		entry.Store(mark)
+	}
+}
+
+func (p *Pass) attempt() (slot int, mark uint32) {
+	return int(p.hash % attemptSlots), uint32(p.hash>>32) | 1
+}
+
+func (p *Pass) lineKey() lineKey {
+	slot, mark := p.attempt()
+	return lineKey{holder: p.holder, starting: !p.commit && p.controller.attempts[slot].Load() != mark}
+}
+
+// Hold returns when the request may keep so many more bytes in memory, until Leave.
+// If they are more than SmallBytes, it gives back the request's work, and may wait as Work does.
+func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error {
+	if p.free() {
+		return nil
+	}
+	c := p.controller
+	if bytes <= SmallBytes {
+		return p.Keep(bytes)
+	}
+	p.Rest()
+	if p.buffers.node > 0 { // two that waited for more would wait for each other
+		return p.tryMore(&c.buffers, &p.buffers, bytes)
+	}
+	// There is no point in receiving a body that would then be refused.
+	if p.commit && p.waited == 0 && c.work[sizeOf(bytes)].tooLong(p, int64(bytes)) {
+		return c.refuse(ctx)
+	}
+	taken := c.buffers.chargeOf(int64(bytes))
+	if err := c.buffers.take(ctx, p, taken, beforeWaiting); err != nil {
+		return err
+	}
+	p.buffers = taken
+	return nil
+}
+
+// Keep charges the request for memory that it already has, and will keep while it waits for work.
+// It fails at once if there is no room.
+func (p *Pass) Keep(bytes int) error {
+	if p.free() {
+		return nil
+	}
+	return p.tryMore(&p.controller.present, &p.present, bytes)
+}
+
+func (p *Pass) tryMore(pool *pool, held *charge, bytes int) error {
+	more := charge{min(int64(bytes), max(0, pool.share-held.session)), int64(bytes)}
+	if !pool.try(p.slot(), more) {
+		return ErrOverloaded
+	}
+	held.add(more)
+	return nil
+}
+
+// Held returns the request's charge for large buffers.
+func (p *Pass) Held() int { return int(p.buffers.node) }
+
+// Holding makes the request's charge for large buffers the size that it has turned out to need.
+// It never waits: if the memory is taken already, others must wait for it instead.
+func (p *Pass) Holding(bytes int) {
+	if p.free() {
+		return
+	}
+	pool, before := &p.controller.buffers, p.buffers
+	p.buffers = pool.chargeOf(int64(bytes))
+	pool.force(p.slot(), charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
+	pool.give(p.slot(), charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
+}
+
+func (c *charge) add(more charge) {
+	c.session += more.session
+	c.node += more.node
+}

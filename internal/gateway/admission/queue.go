@@ -1,0 +1,214 @@
+package admission
+
+import (
+	"container/heap"
+	"container/list"
+	"sync/atomic"
+	"time"
+)
+
+// A holder's attempts under way go before its new ones, with two exceptions. New ones get a turn
+// after every maxPassedOver, or else agents that only ever read would keep out all newcomers. And
+// one that has waited for overdueAfter goes next: it came in a burst, and was promised its turn.
+const (
+	maxPassedOver = 8
+	overdueAfter  = 2500 * time.Millisecond
+)
+
+// A queue holds the requests that wait at one limit. Its pool's lock guards it.
+//
+// Each token holder has a line, and the lines are served by self-clocked fair queueing. A line
+// is due at the queue's virtual time plus the cost of its next request. The one that is due
+// soonest goes next, and moves the virtual time up to its own. So holders get equal amounts,
+// whatever the number and size of their requests.
+type queue struct {
+	demand *atomic.Int64
+	limit  int64
+
+	backlog // the part of the demand that waits here
+	lines   map[string]*line
+	due     byDue
+	virtual int64
+	turns   uint64 // given out so far, to order lines that are due together
+}
+
+// A lineKey says where a request stands.
+type lineKey struct {
+	holder   string
+	starting bool // the request begins an attempt
+}
+
+// A line is one holder's requests.
+type line struct {
+	holder               string
+	starting, continuing fifo
+	backlog
+	passedOver int // turns since that of a request in starting
+
+	due   int64
+	turn  uint64
+	index int // in queue.due
+}
+
+type fifo struct {
+	waiters list.List // of *waiter
+	backlog
+}
+
+type waiter struct {
+	cost   int64
+	joined time.Time
+	ready  chan struct{} // closed when it is granted
+	line   *line         // nil once it has left
+	fifo   *fifo
+	place  *list.Element
+}
+
+func (w *waiter) granted() bool { return w.line == nil }
+
+func (f *fifo) first() *waiter {
+	if f.waiters.Len() == 0 {
+		return nil
+	}
+	return f.waiters.Front().Value.(*waiter)
+}
+
+func (l *line) fifoFor(key lineKey) *fifo {
+	if key.starting {
+		return &l.starting
+	}
+	return &l.continuing
+}
+
+func (l *line) next() *waiter {
+	starting, continuing := l.starting.first(), l.continuing.first()
+	switch {
+	case starting == nil:
+		return continuing
+	case continuing == nil, l.passedOver >= maxPassedOver, time.Since(starting.joined) > overdueAfter:
+		return starting
+	default:
+		return continuing
+	}
+}
+
+// held may be too high by the cost of a request that is about to take the lock, and that will then dispatch.
+func (q *queue) held() int64 { return q.demand.Load() - q.queued }
+
+// waitersWith returns how many requests of the same holder and kind are waiting.
+func (q *queue) waitersWith(key lineKey) int {
+	if l := q.lines[key.holder]; l != nil {
+		return l.fifoFor(key).waiters.Len()
+	}
+	return 0
+}
+
+// tooLong reports whether a request that joined now is expected to wait for longer than limit.
+func (q *queue) tooLong(key lineKey, cost int64, limit time.Duration) bool {
+	l := q.lines[key.holder]
+	switch {
+	case q.queued == 0:
+		return false
+	case l == nil: // it waits for one request of each other line, or for as much as its own costs
+		return q.timeFor(min(q.queued, cost*int64(len(q.lines)))) > limit
+	case time.Since(l.moved) > limit:
+		return true
+	case key.starting:
+		return l.timeFor(l.queued) > limit || l.starting.timeFor(l.starting.queued) > limit
+	default:
+		return l.timeFor(l.continuing.queued) > limit
+	}
+}
+
+func (q *queue) join(key lineKey, cost int64) *waiter {
+	l := q.lines[key.holder]
+	if l == nil {
+		l = &line{holder: key.holder}
+		if q.lines == nil {
+			q.lines = map[string]*line{}
+		}
+		q.lines[key.holder] = l
+		q.schedule(l, cost)
+		heap.Push(&q.due, l)
+	}
+	w := &waiter{cost: cost, joined: time.Now(), ready: make(chan struct{}), line: l, fifo: l.fifoFor(key)}
+	w.place = w.fifo.waiters.PushBack(w)
+	for _, b := range q.backlogsOf(w) {
+		b.add(cost, w.joined)
+	}
+	return w
+}
+
+func (q *queue) backlogsOf(w *waiter) [3]*backlog {
+	return [...]*backlog{&q.backlog, &w.line.backlog, &w.fifo.backlog}
+}
+
+func (q *queue) schedule(l *line, cost int64) {
+	q.turns++
+	l.due, l.turn = q.virtual+cost, q.turns
+}
+
+// leave takes a waiter out of its line. Its cost stays in the demand.
+func (q *queue) leave(w *waiter) {
+	for _, b := range q.backlogsOf(w) {
+		b.queued -= w.cost
+	}
+	w.fifo.waiters.Remove(w.place)
+	if w.line.queued == 0 {
+		heap.Remove(&q.due, w.line.index)
+		delete(q.lines, w.line.holder)
+	}
+	w.line = nil
+}
+
+// dispatch grants requests in turn, for as long as the next one fits.
+func (q *queue) dispatch() {
+	for len(q.due) > 0 {
+		l := q.due[0]
+		w := l.next()
+		if q.held()+w.cost > q.limit {
+			return
+		}
+		now := time.Now()
+		q.virtual = l.due
+		l.passedOver++
+		if w.fifo == &l.starting {
+			l.passedOver = 0
+		}
+		for _, b := range q.backlogsOf(w) {
+			b.serve(w.cost, now)
+		}
+		q.leave(w)
+		if l.queued > 0 {
+			q.schedule(l, l.next().cost)
+			heap.Fix(&q.due, l.index)
+		}
+		close(w.ready)
+	}
+}
+
+// byDue is a heap of lines.
+type byDue []*line
+
+func (h byDue) Len() int { return len(h) }
+
+func (h byDue) Less(i, j int) bool {
+	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].turn < h[j].turn
+}
+
+func (h byDue) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *byDue) Push(l any) {
+	l.(*line).index = len(*h)
+	*h = append(*h, l.(*line))
+}
+
+func (h *byDue) Pop() any {
+	last := len(*h) - 1
+	l := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return l
+}
