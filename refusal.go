@@ -12,6 +12,7 @@ const (
 	EditMismatch       Code = "edit_mismatch"
 	TooLarge           Code = "too_large"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
+	Cancelled          Code = "cancelled"    // by its client, with a notice
 	Overloaded         Code = "overloaded"
 	// Unavailable is the one refusal after which a commit may still be applied.
 	Unavailable Code = "unavailable"

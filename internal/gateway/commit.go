@@ -35,6 +35,7 @@ type commit struct {
 	session, key readgate.ID
 	digest       [16]byte
 	ticket       event.Ticket
+	asCall       event.Call
 	began        time.Duration
 	// arrival is set once the commit has had to wait, and pipelined if it was sent behind other requests.
 	arrival, pipelined *Arrival
@@ -61,7 +62,7 @@ type commit struct {
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	c := &commit{
 		Gateway: g, CommitRequest: request, reset: reset,
-		session: readgate.SessionID(request.Session), ticket: newTicket(),
+		session: readgate.SessionID(request.Session), ticket: newTicket(), asCall: g.call(request.Call),
 	}
 	//sim:plant arrival-at-last-byte skip
 	if request.Arrival != nil && request.Arrival.early {

@@ -111,6 +111,8 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.reset:
 		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
+	case c.cancelled():
+		return &judgement{refusal: errCancelled}, nil
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
 	}

@@ -23,6 +23,7 @@ type Reading struct {
 	prefetch *prefetch // of the shard, or nil
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
+	call     event.Call
 
 	// These are from its last round of Raft, if it has had one.
 	tried  bool
@@ -36,11 +37,12 @@ type Reading struct {
 // Read records that the session reads a shard, and returns the version recorded.
 // Call Announce before the last of the answer is written, and Settle after.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
+	call := g.call(request.Call)
 	if err := g.open(ctx, request.Session); err != nil {
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
-	r := Reading{shard: readgate.ShardID(request.Shard)}
+	r := Reading{shard: readgate.ShardID(request.Shard), call: call}
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	doc, receipt, err := r.Finish(ctx)
 	if err == nil {
@@ -182,7 +184,7 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	}
 	if r.read.Ticket != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
-		(&event.Read{Receipt: r.read, Fetch: r.replaces}).Fields(&o.body)
+		(&event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call}).Fields(&o.body)
 		o.events[0] = event.Event{Kind: event.KindRead, Owner: r.session, Body: o.body.Buffer()}
 		o.op.Events = o.events[:]
 	}
@@ -215,11 +217,11 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
+	r := Reading{call: g.call(request.Call)}
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first, and the names are those at its position.
-	var r Reading
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
 	r.record(ctx, nil)
 	r.resolveDoubt(ctx)

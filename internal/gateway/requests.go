@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 )
 
@@ -12,6 +13,8 @@ type ReadRequest struct {
 	// Glance marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
 	Glance bool
+	// Call, if set, is the ID by which the client can cancel the request.
+	Call event.CallID
 }
 
 // A ListRequest asks for one page of the names under a prefix.
@@ -20,6 +23,8 @@ type ListRequest struct {
 	Prefix  string
 	After   string // the last name of the page before; empty for the first page
 	Limit   int
+	// Call, if set, is the ID by which the client can cancel the request.
+	Call event.CallID
 }
 
 // A Page is part of a listing, in byte order.
@@ -35,6 +40,8 @@ type CommitRequest struct {
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
+	// Call, if set, is the ID by which the client can cancel the request.
+	Call event.CallID
 	// Blind marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be a system session that never reads.
 	Blind bool

@@ -118,7 +118,7 @@ func (r *replica) apply(h *event.Header, e *event.Event) {
 		r.spend(e)
 	case event.KindPrune:
 		r.prune(h, e)
-	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindLate, event.KindDecision:
+	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindLate, event.KindCancel, event.KindDecision:
 		r.postpone(h, e)
 	default:
 		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
@@ -147,6 +147,10 @@ func (r *replica) applyToSession(h *event.Header, e *event.Event) {
 	case event.KindLate:
 		if r.decode(e.Body, &b.read.Receipt) {
 			s.Late(h, e.Position, &b.read.Receipt)
+		}
+	case event.KindCancel:
+		if r.decode(e.Body, &b.read.Call.ID) {
+			s.Cancel(h, e.Position, b.read.Call.ID)
 		}
 	case event.KindDecision:
 		if d := &b.decision; r.decode(e.Body, d) {

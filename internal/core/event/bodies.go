@@ -32,12 +32,15 @@ type Read struct {
 	// Fetch is set for a GET or a listing's first page, and not for a HEAD or a
 	// later page.
 	Fetch bool
+	// Call is set if the client can cancel the read.
+	Call Call
 }
 
 // Fields implements wire.Message.
 func (r *Read) Fields(c *wire.Codec) {
 	r.Receipt.Fields(c)
 	c.Bool(&r.Fetch)
+	r.Call.added(c, 1)
 }
 
 // An Effect is what a decision does to its session's reads.

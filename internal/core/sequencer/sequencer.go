@@ -29,7 +29,7 @@ type Sequencer struct {
 	// decided has each session's last decision, and emptied its last that left no
 	// read to be replaced. They only save gateways work: see Result.Replaceable.
 	decided, emptied *Window
-	// failed has each session's last read whose answer did not arrive, or was late.
+	// failed has each session's last read whose answer did not arrive, or was late, or its last cancelled call.
 	failed *Window
 	// pruned has each partition's last prune in this term.
 	pruned   [cluster.MaxPartitions]readgate.Position
@@ -207,7 +207,7 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 		case event.KindDelivered:
 			// A view that misses this shows the read as unsettled, and the gateway
 			// waits for it where it matters.
-		case event.KindBroken, event.KindWithdrawn:
+		case event.KindBroken, event.KindWithdrawn, event.KindCancel:
 			s.failed.Write(e.Owner, s.position)
 		case event.KindLate:
 			s.failed.Write(e.Owner, s.position)

@@ -15,6 +15,7 @@ func (s *State) Fields(c *wire.Codec) {
 	wire.Int(c, &s.reset)
 	wire.Int(c, &s.accepted)
 	wire.Slice(c, &s.records)
+	s.cancelFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = countSubjects(s.records), s.active.Position
 	}
@@ -43,5 +44,6 @@ func (s *State) MemoryBytes() int {
 	const typicalNameBytes = 48
 	return int(unsafe.Sizeof(*s)) +
 		cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
+		countReplaced(s.records)*int(unsafe.Sizeof(record{})) + cap(s.notices)*int(unsafe.Sizeof(Notice{})) +
 		(len(s.records)+len(s.ended))*typicalNameBytes
 }

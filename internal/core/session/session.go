@@ -41,6 +41,8 @@ type record struct {
 	// ticket is set until the read is settled, and began is then its barrier.
 	ticket event.Ticket
 	began  readgate.Position
+	// undo is set for a fetch that its client can cancel.
+	undo *undo
 }
 
 // answered returns the position from which the read may replace others and let its session write.
@@ -70,6 +72,7 @@ type State struct {
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
 	accepted readgate.Position // of the last accepted commit
+	notices  []Notice          // of cancelled calls, oldest first
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -95,10 +98,10 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	if s.pruned {
 		return
 	}
-	s.insert(record{
+	s.insert(s.cancellable(record{
 		Subject: read.Subject, version: version, first: at, last: at,
 		fetched: read.Fetch, ticket: read.Ticket, began: h.Barrier,
-	})
+	}, read.Call))
 	if s.subjects > h.MaxReads {
 		s.prune()
 	}
@@ -128,6 +131,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.fetched = read.fetched && kind == event.KindDelivered
+		read.keepReplaced(records)
 		records = s.end(records, read.answered(), read.replaces)
 		read.ticket, read.began = 0, 0
 		return absorb(records, read)
@@ -309,7 +313,7 @@ func absorb(records []record, read record) []record {
 	i, _ := slices.BinarySearchFunc(records, read.first, func(r record, at readgate.Position) int {
 		return cmp.Compare(r.first, at)
 	})
-	if i > 0 {
+	if i > 0 && read.undo == nil && records[i-1].undo == nil {
 		before := &records[i-1]
 		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
 		if alike && before.ticket == 0 && before.answered() <= read.answered() {
@@ -336,6 +340,7 @@ func mergeOldest(records []record) []record {
 	} else {
 		a.decided = max(a.decided, b.decided)
 	}
+	a.undo = mergeUndos(a, b)
 	if !a.fetched || a.ticket != 0 {
 		a.fetched, a.late = b.fetched && b.ticket == 0, b.answered()
 	}

@@ -16,6 +16,8 @@ type View struct {
 	// its gateway has yet to say whether it was delivered. Both count meanwhile.
 	Unsettled bool
 	Reads     []Counted // by subject, oldest first
+	// Notices are the latest, whatever the position of the view.
+	Notices []Notice
 }
 
 // Counted is a read that counts.
@@ -41,7 +43,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	if from < s.floor {
 		return View{}, false
 	}
-	v := View{Pruned: s.pruned, Reads: make([]Counted, 0, len(s.records))}
+	v := View{Pruned: s.pruned, Notices: slices.Clone(s.notices), Reads: make([]Counted, 0, len(s.records))}
 	for i := range s.records {
 		if r := &s.records[i]; r.first <= to {
 			v.Reads = append(v.Reads, s.counted(r, from))
@@ -82,6 +84,7 @@ func (s *State) wouldReplace(i int) bool {
 func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Pruned)
 	c.Bool(&v.Unsettled)
+	wire.Slice(c, &v.Notices)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)

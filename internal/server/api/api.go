@@ -10,6 +10,7 @@ import (
 	"context"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 )
@@ -21,6 +22,7 @@ type Gateway interface {
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Session(ctx context.Context, name string) (gateway.SessionState, error)
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
+	Cancel(ctx context.Context, session string, call event.CallID) error
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
@@ -36,6 +38,8 @@ type Caller struct {
 	HungUp                func() bool
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
+	// Call, if set, is the ID by which the agent can cancel the next read or commit.
+	Call event.CallID
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
 	Outcome readgate.Outcome

@@ -33,7 +33,7 @@ const (
 
 func statusOf(code readgate.Code) int {
 	switch code {
-	case NoSession, AmbiguousSession, BadName, BadRequest:
+	case NoSession, AmbiguousSession, BadName, BadRequest, readgate.Cancelled:
 		return http.StatusBadRequest
 	case Unauthorized:
 		return http.StatusUnauthorized

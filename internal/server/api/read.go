@@ -22,7 +22,7 @@ func (c *Caller) Read(ctx context.Context, shard string, glance bool) (readgate.
 	if p := c.mayRead(shard); p != nil {
 		return readgate.Document{}, p
 	}
-	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance}))
+	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance, Call: c.Call}))
 }
 
 // BeginRead begins a GET as part of a batch, for FinishRead to finish. If it
@@ -89,7 +89,7 @@ func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Li
 	case cursor != "" && (err != nil || !readgate.ValidShard(string(after)) || !strings.HasPrefix(string(after), prefix)):
 		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
 	}
-	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: string(after), Limit: limit})
+	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: string(after), Limit: limit, Call: c.Call})
 	if err != nil {
 		return Listing{}, ProblemOf(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -73,6 +74,8 @@ func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway
 }
 
 func (s *stub) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, s.err }
+
+func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.err }
 
 func (s *stub) Holds(context.Context, string, string, readgate.Position) (bool, error) {
 	return false, s.err

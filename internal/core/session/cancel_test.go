@@ -1,0 +1,125 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// call records a fetch of the plan that can be cancelled.
+func (a *agent) call(id event.CallID, version readgate.Position) *event.Receipt {
+	a.header.Barrier = a.now
+	a.now++
+	read := &event.Read{
+		Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, Ticket: event.Ticket(a.now)},
+		Fetch:   true, Call: event.Call{ID: id, After: a.header.Barrier},
+	}
+	a.Read(&a.header, a.now, version, read)
+	return &read.Receipt
+}
+
+func (a *agent) cancel(id event.CallID) {
+	a.now++
+	a.Cancel(&a.header, a.now, id)
+}
+
+// standing returns what decides a write of the plan: the oldest version that counts, and whether it was fetched.
+func (a *agent) standing() (oldest readgate.Position, fetched bool) {
+	reads := a.view().Reads
+	return reads[0].Version, slices.ContainsFunc(reads, func(r Counted) bool { return r.Fetched })
+}
+
+func TestCancelledReadReplacesNothingWheneverItsNoticeComes(t *testing.T) {
+	for name, steps := range map[string]func(*agent){
+		"before the record":   func(a *agent) { a.cancel(2); a.deliver(a.call(2, 20)) },
+		"before the delivery": func(a *agent) { r := a.call(2, 20); a.cancel(2); a.deliver(r) },
+		"after the delivery":  func(a *agent) { a.deliver(a.call(2, 20)); a.cancel(2) },
+		"after a decision":    func(a *agent) { a.deliver(a.call(2, 20)); a.decide(event.Rejected, a.now); a.cancel(2) },
+	} {
+		a := newAgent()
+		steps(a)
+		if _, fetched := a.standing(); fetched {
+			t.Errorf("%s: the read permits a write", name)
+		}
+
+		a = newAgent()
+		a.deliver(a.call(1, 10))
+		a.decide(event.Rejected, a.now)
+		steps(a)
+		if oldest, fetched := a.standing(); oldest != 10 || !fetched {
+			t.Errorf("%s: the earlier read is lost: %+v", name, a.view())
+		}
+		a.deliver(a.call(2, 20)) // a client that has reconnected uses the ID again
+		if oldest, fetched := a.standing(); oldest != 20 || !fetched {
+			t.Errorf("%s: the next read replaces nothing: %+v", name, a.view())
+		}
+	}
+}
+
+func TestRepeatedCallsBringNoReplacedReadBack(t *testing.T) {
+	a := newAgent()
+	a.deliver(a.call(1, 10))
+	a.decide(event.Rejected, a.now)
+	for id := range event.CallID(5 * maxPerSubject) {
+		a.deliver(a.call(2+id, 20))
+	}
+	a.cancel(1 + 5*maxPerSubject)
+	if oldest, fetched := a.standing(); oldest != 20 || !fetched || len(a.records) > maxPerSubject {
+		t.Errorf("%+v", a.view())
+	}
+}
+
+// The reference is the rule itself, applied to the whole history with every notice known.
+func TestCancellingNeverForgivesMoreThanTheRule(t *testing.T) {
+	type read struct {
+		version, at, decided readgate.Position
+		cancelled            bool
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		a, reads := newAgent(), []*read{}
+		fetch := func(t *rapid.T) {
+			r := &read{version: a.now, at: a.now + 1}
+			reads = append(reads, r)
+			a.deliver(a.call(event.CallID(len(reads)), r.version))
+		}
+		fetch(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"fetch": fetch,
+			"decide": func(*rapid.T) {
+				a.decide(event.Rejected, a.now)
+				for _, r := range reads {
+					if r.decided == 0 {
+						r.decided = a.now
+					}
+				}
+			},
+			"cancel": func(t *rapid.T) {
+				i := len(reads) - 1 - rapid.IntRange(0, len(reads)-1).Draw(t, "back")
+				reads[i].cancelled = true
+				a.cancel(event.CallID(i + 1))
+			},
+			"store": func(t *rapid.T) {
+				var loaded State
+				if err := wire.Unmarshal(wire.Marshal(&a.State), &loaded); err != nil {
+					t.Fatal(err)
+				}
+				a.State = loaded
+			},
+			"": func(t *rapid.T) {
+				counts := func(old *read) bool {
+					return !slices.ContainsFunc(reads, func(r *read) bool { return !r.cancelled && old.decided != 0 && old.decided < r.at })
+				}
+				want := reads[slices.IndexFunc(reads, counts)].version
+				permitted := slices.ContainsFunc(reads, func(r *read) bool { return !r.cancelled })
+				if oldest, fetched := a.standing(); oldest > want || fetched && !permitted {
+					t.Fatalf("oldest %d, want at most %d; fetched %t, permitted %t", oldest, want, fetched, permitted)
+				}
+			},
+		})
+	})
+}

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+)
+
+// Cancel records that a session's client will ignore the answer to a call, whichever
+// node serves that. Once it has returned nil, a read with that ID replaces nothing and
+// permits no write, and a commit without a key is refused unless it was already decided.
+func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID) error {
+	op := &sequencer.Op{Events: []event.Event{event.New(event.KindCancel, readgate.SessionID(session), &call)}}
+	answer, err := g.Sequencer.Submit(ctx, op, nil)
+	if err == nil && answer.Status == sequencer.Shed {
+		err = errShed
+	}
+	if err != nil {
+		g.Sequencer.Post(op) // no client sends a notice twice, so keep trying
+	}
+	return refusal(err)
+}
+
+// call describes a request that has just arrived.
+func (g *Gateway) call(id event.CallID) event.Call {
+	if id == 0 {
+		return event.Call{}
+	}
+	return event.Call{ID: id, After: g.Directory.Stamp().Position}
+}
+
+var errCancelled = &readgate.Refusal{
+	Code:   readgate.Cancelled,
+	Detail: "Your client cancelled this call and nothing was written; make a new call if you still want the change.",
+}
+
+// cancelled reports whether the client has called the commit off. One with a key goes
+// ahead, as it does after a hang-up, since its client can still learn the outcome.
+// The sequencer sends back a commit whose view misses a notice.
+func (c *commit) cancelled() bool { return c.Key == "" && c.view.Cancelled(c.asCall) }
