@@ -19,6 +19,8 @@ type Write struct {
 	ContentType string
 	Content     []byte        // of a Put or an Append
 	Edits       []Replacement // of an Edit, applied in order
+	// Text marks a Put whose content is UTF-8 whatever its type says, as an Append's and an Edit's always is.
+	Text bool
 	// Condition, if set, must hold for the shard as it stands.
 	Condition *Condition
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"strings"
@@ -77,7 +76,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 	}
 	size, base := len(t.content), t.base
 	rev.Bytes, rev.Checksum = size, xxh3.Hash(t.content)
-	rev.ContentType = cmp.Or(t.ContentType, base.ContentType, defaultContentType)
+	rev.ContentType = t.contentType()
 	if size <= min(maxInlineBytes, room) {
 		rev.Form, rev.Data = event.Inline, t.content
 		return rev

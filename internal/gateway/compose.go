@@ -41,9 +41,13 @@ func (c *commit) compose() *readgate.Refusal {
 		case readgate.Put:
 			t.content = t.Content
 		case readgate.Append:
-			t.content = append(t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content))), t.Content...)
+			t.content, refusal = t.baseText()
+			t.content = append(t.content, t.Content...)
 		case readgate.Edit:
-			t.content, refusal = edit(t.Shard, t.base.body.AppendTo(make([]byte, 0, t.base.body.Len())), t.Edits)
+			t.content, refusal = t.baseText()
+			if refusal == nil {
+				t.content, refusal = edit(t.Shard, t.content, t.Edits)
+			}
 		case readgate.Delete:
 		}
 		switch total += len(t.content); {

@@ -1,13 +1,10 @@
 package api
 
 import (
-	"errors"
-	"fmt"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"readgate"
 )
@@ -15,46 +12,25 @@ import (
 // MaxEdits bounds the edits of one write, each of which searches the shard.
 const MaxEdits = 1000
 
-// DecodeWrites reads the JSON form of a commit. It refuses members that it
-// does not know: one that was meant as a condition must not be ignored.
+// DecodeWrites reads the JSON form of a commit.
 func DecodeWrites(body []byte) ([]readgate.Write, *Problem) {
-	if len(body) > 0 && body[0] >= 0x80 { // only then can it be a byte-order mark, and worth a copy
-		if decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), body); err == nil {
-			body = decoded
-		}
-	}
 	var commit struct {
-		Writes writeList `json:"writes"`
+		Writes WriteList `json:"writes"`
 	}
-	if err := json.Unmarshal(body, &commit, json.RejectUnknownMembers(true)); err != nil {
-		if p, ok := errors.AsType[*Problem](err); ok {
-			return nil, p
-		}
-		return nil, Problemf(BadRequest, `The body is not a commit (%s): send UTF-8 JSON such as {"writes": [{"shard": name, "content": text}]}.`, cause(err))
+	const advice = `The body is not a commit (%s): send UTF-8 JSON such as {"writes": [{"shard": name, "content": text}]}.`
+	if p := DecodeJSON(WithoutBOM(body), &commit, advice); p != nil {
+		return nil, p
 	}
 	return commit.Writes, nil
 }
 
-// cause says what is wrong with a JSON text and where, without Go's type names.
-func cause(err error) string {
-	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return fmt.Sprintf("%.200v at byte %d", e.Err, e.ByteOffset)
-	}
-	if e, ok := errors.AsType[*json.SemanticError](err); ok {
-		if errors.Is(err, json.ErrUnknownName) {
-			return fmt.Sprintf("%.200q is not a known member", e.JSONPointer)
-		}
-		return fmt.Sprintf("the value at %.200q is of the wrong type", e.JSONPointer)
-	}
-	return err.Error()
-}
+// A WriteList decodes one write at a time, so that it can stop at the limit.
+type WriteList []readgate.Write
 
-// A writeList decodes one write at a time, so that it can stop at the limit.
-type writeList []readgate.Write
-
-func (l *writeList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	return decodeArray(dec, readgate.MaxCommitWrites, "writes", func(w *jsonWrite) error {
-		write, p := w.write()
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (l *WriteList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	return decodeArray(dec, readgate.MaxCommitWrites, "writes", func(w *JSONWrite) error {
+		write, p := w.Write()
 		if p != nil {
 			return p
 		}
@@ -86,6 +62,10 @@ func decodeArray[T any](dec *jsontext.Decoder, limit int, name string, add func(
 	if err != nil {
 		return err
 	}
+	if open.Kind() == '"' && strings.HasPrefix(strings.TrimSpace(open.String()), "[") {
+		// Models often send an array as the string that encodes it.
+		return unmarshalStrictly([]byte(open.String()), &array[T]{limit, name, add})
+	}
 	if open.Kind() != '[' {
 		return Problemf(BadRequest, "%q must be an array: put its elements in square brackets.", name)
 	}
@@ -105,22 +85,34 @@ func decodeArray[T any](dec *jsontext.Decoder, limit int, name string, add func(
 	return err
 }
 
-// A jsonWrite takes a null member, or "delete": false, as left out, because
+// An array is decodeArray's arguments, as a value that can be decoded.
+type array[T any] struct {
+	limit int
+	name  string
+	add   func(*T) error
+}
+
+func (a *array[T]) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	return decodeArray(dec, a.limit, a.name, a.add)
+}
+
+// A JSONWrite takes a null member, or "delete": false, as left out, because
 // clients generated from a schema send every member.
-type jsonWrite struct {
+type JSONWrite struct {
 	Shard       string    `json:"shard"`
 	ContentType string    `json:"content_type"`
 	Content     *text     `json:"content"`
 	Append      *text     `json:"append"`
 	Edits       *editList `json:"edits"`
-	Delete      bool      `json:"delete"`
+	Delete      Flag      `json:"delete"`
 }
 
-func (j *jsonWrite) write() (readgate.Write, *Problem) {
+// Write returns the write that the members describe.
+func (j *JSONWrite) Write() (readgate.Write, *Problem) {
 	w := readgate.Write{Shard: j.Shard, ContentType: j.ContentType}
 	kinds := 0
 	if j.Content != nil {
-		w.Kind, w.Content = readgate.Put, *j.Content
+		w.Kind, w.Content, w.Text = readgate.Put, *j.Content, true
 		kinds++
 	}
 	if j.Append != nil {
@@ -139,19 +131,4 @@ func (j *jsonWrite) write() (readgate.Write, *Problem) {
 		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits" and "delete": true.`, j.Shard)
 	}
 	return w, nil
-}
-
-// A text is a JSON string decoded straight to bytes, which saves a copy.
-type text []byte
-
-func (t *text) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	quoted, err := dec.ReadValue()
-	if err != nil {
-		return err
-	}
-	if quoted.Kind() != '"' {
-		return Problemf(BadRequest, "The value at %.200q must be a string: to store JSON, encode it as one.", dec.StackPointer())
-	}
-	*t, err = jsontext.AppendUnquote(make([]byte, 0, len(quoted)), quoted)
-	return err
 }

@@ -20,7 +20,7 @@ const sample = `{"writes": [
 
 func TestDecodeWrites(t *testing.T) {
 	want := []readgate.Write{
-		{Shard: "é", Kind: readgate.Put, Content: []byte("a\r\né😀"), ContentType: "text/markdown"},
+		{Shard: "é", Kind: readgate.Put, Content: []byte("a\r\né😀"), ContentType: "text/markdown", Text: true},
 		{Shard: "b", Kind: readgate.Append, Content: []byte{}},
 		{Shard: "c", Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "x"}}},
 		{Shard: "d", Kind: readgate.Delete},

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+
+	"readgate"
+	"readgate/internal/base/charset"
+)
+
+// baseText returns a copy of the content that an append or an edit changes. What those add
+// is UTF-8, so content in another charset is converted first.
+func (t *target) baseText() ([]byte, *readgate.Refusal) {
+	content := t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content)))
+	if !charset.Foreign(t.base.ContentType) {
+		return content, nil
+	}
+	text, ok := charset.Decode(t.base.ContentType, content)
+	if !ok {
+		return nil, &readgate.Refusal{
+			Code:   readgate.EditMismatch,
+			Detail: fmt.Sprintf("%q cannot be read as %.100q, so text cannot be added to it; write its whole content instead.", t.Shard, t.base.ContentType),
+		}
+	}
+	return text, nil
+}
+
+// contentType returns the type of the version that the write makes.
+func (t *target) contentType() string {
+	contentType := cmp.Or(t.ContentType, t.base.ContentType, defaultContentType)
+	if t.Kind == readgate.Put && !t.Text {
+		return contentType
+	}
+	return charset.Label(contentType, t.content)
+}

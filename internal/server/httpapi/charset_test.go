@@ -1,0 +1,50 @@
+package httpapi_test
+
+import (
+	"strconv"
+	"testing"
+
+	"readgate"
+	"readgate/internal/server/httpapi"
+)
+
+// textCases are a shard as it was PUT, the members of a write in JSON, and how the result must be served.
+var textCases = []struct{ oldType, old, write, wantType, want string }{
+	{"", "", `"content": "café", "content_type": "text/markdown"`, "text/markdown; charset=utf-8", "café"},
+	{"", "", `"content": "tea", "content_type": "text/markdown"`, "text/markdown", "tea"},
+	{"", "", `"content": "\"café\"", "content_type": "application/json"`, "application/json", `"café"`},
+	{"", "", `"content": "café", "content_type": "text/csv; header=absent; Charset=\"ISO-8859-1\""`, "text/csv; header=absent; charset=utf-8", "café"},
+	{"", "", `"content": "café", "content_type": "text/plain;charset=UTF-8"`, "text/plain;charset=UTF-8", "café"},
+	{"text/markdown", "tea", `"content": "café"`, "text/markdown; charset=utf-8", "café"},
+	{"text/markdown", "tea, ", `"append": "café"`, "text/markdown; charset=utf-8", "tea, café"},
+	{"text/plain; charset=iso-8859-1", "th\xe9", `"content": "café"`, "text/plain; charset=utf-8", "café"},
+	{"text/plain; charset=iso-8859-1", "th\xe9", `"append": " 3 €"`, "text/plain; charset=utf-8", "thé 3 €"},
+	{"text/plain; charset=cp1252", "th\xe9 \x80", `"edits": [{"old": "thé", "new": "café"}]`, "text/plain; charset=utf-8", "café €"},
+	{"text/plain; charset=utf-16", "\xff\xfea\x00", `"append": "b"`, "text/plain; charset=utf-8", "ab"},
+	{"text/plain; charset=us-ascii", "thé", `"append": "!"`, "text/plain; charset=utf-8", "thé!"},
+	{"application/octet-stream", "\xff", `"append": "é"`, "application/octet-stream", "\xffé"},
+}
+
+// checkTextCases makes each write with commit, and looks at what is then served.
+func checkTextCases(t *testing.T, s *site, commit func(write string)) {
+	t.Helper()
+	for i, c := range textCases {
+		path := "/s/a/v1/shards/" + strconv.Itoa(i)
+		if c.oldType != "" {
+			s.do("PUT", path, c.old, "Content-Type: "+c.oldType).ok()
+			a := s.do("GET", path, "").ok()
+			equal(t, "what was PUT", a.header.Get("Content-Type")+" "+a.body, c.oldType+" "+c.old)
+		}
+		commit(`{"shard": "` + strconv.Itoa(i) + `", ` + c.write + `}`)
+		a := s.do("GET", path, "").ok()
+		equal(t, c.write+" onto "+c.oldType, a.header.Get("Content-Type")+" "+a.body, c.wantType+" "+c.want)
+	}
+}
+
+func TestTextSentAsJSONIsServedWithItsCharset(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	checkTextCases(t, s, func(write string) { s.do("POST", "/s/a/v1/commits", `{"writes": [`+write+`]}`).ok() })
+
+	s.do("PUT", "/s/a/v1/shards/odd", "\xe9", "Content-Type: text/plain; charset=unheard-of").ok()
+	s.do("POST", "/s/a/v1/commits", `{"writes": [{"shard": "odd", "append": "é"}]}`).want(422, readgate.EditMismatch)
+}
