@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"slices"
-	"strings"
 
 	"readgate"
 	"readgate/internal/gateway"
@@ -80,16 +79,16 @@ func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Li
 	if p := c.HasSession(); p != nil {
 		return Listing{}, p
 	}
-	after, err := base64.RawURLEncoding.DecodeString(cursor)
+	after, ok := resumeAfter(prefix, cursor)
 	switch {
 	case !readgate.ValidPrefix(prefix):
 		return Listing{}, Problemf(BadName, "%.80q is not a folder: use an empty prefix, or a shard name's folders ending in a slash, such as \"plans/\".", prefix)
 	case !c.Grant.MayRead(prefix):
 		return Listing{}, c.unreadable(prefix)
-	case cursor != "" && (err != nil || !readgate.ValidShard(string(after)) || !strings.HasPrefix(string(after), prefix)):
+	case !ok:
 		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
 	}
-	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: string(after), Limit: limit, Call: c.Call})
+	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: after, Limit: limit, Call: c.Call})
 	if err != nil {
 		return Listing{}, ProblemOf(err)
 	}

@@ -18,7 +18,7 @@ const (
 	KindCommit  Kind = "commit"
 	KindSession Kind = "session"
 	KindReset   Kind = "reset"
-	KindMCP     Kind = "mcp"
+	KindMCP     Kind = "mcp"    // a message that calls no tool; a call has the kind of the request that does the same
 	KindPublic  Kind = "public" // health and the OpenAPI document, which need no token
 	KindAdmin   Kind = "admin"
 )

@@ -44,22 +44,6 @@ func (x *exchange) serveAdmin() *api.Problem {
 	return nil
 }
 
-func (x *exchange) serveMCP() *api.Problem {
-	if p := x.caller.HasSession(); p != nil {
-		return p
-	}
-	r, p := x.standardRequest(x.ctx)
-	if p != nil {
-		return p
-	}
-	if p := x.attachBody(r); p != nil {
-		return p
-	}
-	serve := func(w http.ResponseWriter, r *http.Request) { x.server.mcp().Serve(w, r, &x.caller) }
-	x.serveStandard(http.HandlerFunc(serve), r, func() {})
-	return nil
-}
-
 // standardRequest returns the request as net/http has it, less its credentials and body.
 func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Problem) {
 	path, p := unescape(x.target.path)

@@ -330,7 +330,7 @@ components:
         code:
           type: string
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
-            edit_mismatch, too_large, version_gone, overloaded, unavailable, no_session, ambiguous_session, bad_name,
+            edit_mismatch, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
             unsupported_encoding, headers_too_large]
         detail: {type: string, description: What to do next.}

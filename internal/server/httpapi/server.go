@@ -28,7 +28,6 @@ import (
 	"readgate/internal/net/socket"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
-	"readgate/internal/server/mcpapi"
 )
 
 // A TokenPolicy says whether a request needs a token.
@@ -91,7 +90,6 @@ type Server struct {
 	tokens    *access.Store
 	anyone    *access.Grant // of a request that needs no token
 	admin     *http.ServeMux
-	mcp       func() *mcpapi.Endpoint
 	openAPI   func() []byte
 	observers []func(*Event)
 
@@ -125,7 +123,6 @@ func New(cfg Config) *Server {
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
 		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
-		mcp:       sync.OnceValue(mcpapi.New),
 		openAPI:   sync.OnceValue(openAPIJSON),
 		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		admission: admission.New(cfg.Admission),

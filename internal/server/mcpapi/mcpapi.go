@@ -1,93 +1,189 @@
 // Package mcpapi offers the agents' API as tools of the Model Context Protocol.
 //
 // The endpoint is stateless. The session is the HTTP request's, never the MCP
-// transport's: a client that reconnects has not forgotten what it read.
+// transport's: a client that reconnects has not forgotten what it read. It speaks
+// the JSON-RPC of MCP's streamable HTTP itself, and always answers with plain JSON.
+// journal/mcp.md says why it does not use an SDK's server.
 package mcpapi
 
 import (
 	"context"
 	"net/http"
-	"runtime/debug"
+	"slices"
 	"sync"
-	"time"
-
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"readgate"
 	"readgate/internal/server/api"
 )
 
-const instructions = `Readgate holds documents, called shards, that you share with other agents.
-It remembers all that you read, and rejects your write if any of it has changed since.
-After a rejection, read again every shard that it names, reconsider, and only then write.`
+const (
+	// maxBatchMessages is about as many as can be served, one by one, before the deadline.
+	maxBatchMessages = 256
+	// fullAnswerBytes is the size of an answer at which the rest of its batch's calls are refused.
+	fullAnswerBytes = readgate.MaxShardBytes
+	// maxKeptBytes is the largest buffer that is used again.
+	maxKeptBytes = 256 << 10
+)
 
-// An Endpoint serves the tools over streamable HTTP.
-type Endpoint struct{ handler http.Handler }
-
-// New returns an endpoint. Whoever serves it must check Host and Origin.
-func New() *Endpoint {
-	server := mcp.NewServer(&mcp.Implementation{Name: "readgate", Version: version()}, &mcp.ServerOptions{
-		Instructions: instructions,
-		Capabilities: &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}}, // the list never changes
-	})
-	addTools(server)
-	return &Endpoint{handler: mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, &mcp.StreamableHTTPOptions{
-		Stateless:           true,
-		JSONResponse:        true,
-		MaxRequestBodyBytes: readgate.MaxCommitBytes,
-	})}
+// A Post is one HTTP request to the endpoint.
+type Post struct {
+	Caller *api.Caller
+	Body   []byte
+	// Client is the Mcp-Session-Id, if any. It only tells one client's request IDs from another's.
+	Client []byte
 }
 
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+// An Answer is what to send for a Post. Release it afterwards.
+type Answer struct {
+	Status int
+	Body   []byte // JSON, or empty if the post had only notifications
+	// Client is the Mcp-Session-Id to give to a client that has just initialized.
+	Client string
+	// Calls has what each message came to, in the order in which they were served.
+	Calls []Call
+}
+
+// An Action is what a message asked for.
+type Action uint8
+
+// The actions.
+const (
+	Protocol Action = iota // anything but a call of a known tool
+	Read
+	Diff
+	List
+	Commit
+)
+
+// A Call describes one message, for the operator's eyes.
+type Call struct {
+	Action  Action
+	Shard   string       // that was read, or a commit's first
+	Problem *api.Problem // nil if it succeeded
+	Outcome readgate.Outcome
+}
+
+var answers = sync.Pool{New: func() any { return new(Answer) }}
+
+// Release ends the use of the answer.
+func (a *Answer) Release() {
+	if cap(a.Body) <= maxKeptBytes {
+		clear(a.Calls)
+		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0]}
+		answers.Put(a)
 	}
-	return "unknown"
 }
 
-// A loan lets tools, which run on the SDK's goroutines, use a request's Caller
-// one at a time, and only until the request ends.
-type loan struct {
-	ctx    context.Context // with the gateway's deadline
-	mu     sync.Mutex
-	caller *api.Caller // nil once returned
+// An exchange is a post while it is being answered.
+type exchange struct {
+	Post
+	ctx    context.Context
+	answer *Answer
 }
 
-type loanKey struct{}
+// Serve answers a post. Whoever calls it must have checked Host and Origin, and must
+// then announce and settle its reads, as after any use of a Caller.
+func Serve(ctx context.Context, post Post) *Answer {
+	a := answers.Get().(*Answer)
+	x := exchange{Post: post, ctx: ctx, answer: a}
+	messages, isBatch, failed := parse(post.Body)
+	if failed != nil {
+		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
+		a.Body = appendError(a.Body, nil, failed)
+		return a
+	}
+	if isBatch {
+		x.serveBatch(messages)
+	} else {
+		x.serve(&messages[0])
+	}
+	switch i := slices.IndexFunc(a.Calls, func(c Call) bool { return c.Problem != nil }); {
+	case len(a.Body) > 0:
+		a.Status = http.StatusOK
+	case i >= 0: // a notification has failed, and only HTTP can say so
+		a.Status = a.Calls[i].Problem.Status
+		a.Body = appendError(a.Body, nil, &failure{invalidRequest, a.Calls[i].Problem})
+	default:
+		a.Status = http.StatusAccepted
+	}
+	return a
+}
 
-// answerGrace lets a tool that ran to its deadline still be answered.
-const answerGrace = time.Second
-
-// Serve answers one HTTP request, whose context must have a deadline. As after
-// any use of a Caller, its reads are then to be settled.
-func (e *Endpoint) Serve(w http.ResponseWriter, r *http.Request, caller *api.Caller) {
-	l := &loan{ctx: r.Context(), caller: caller}
-	deadline, _ := r.Context().Deadline()
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(r.Context()), deadline.Add(answerGrace))
-	defer cancel()
-	e.handler.ServeHTTP(w, r.WithContext(context.WithValue(ctx, loanKey{}, l)))
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.caller = nil
-	if ctx.Err() != nil {
-		caller.Settle(false) // the SDK may have given up on the tool's result
+// serveBatch serves the notifications first, then the commits, and the reads last.
+//
+// The agent planned a batch's commits before it saw any of its answers, so none of its reads
+// may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
+func (x *exchange) serveBatch(messages []message) {
+	rank := func(m *message) int {
+		switch t := m.tool(); {
+		case !m.isRequest():
+			return 0
+		case t != nil && t.action == Commit:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(messages, func(a, b message) int { return rank(&a) - rank(&b) })
+	a, separator := x.answer, byte('[')
+	for i := range messages {
+		if messages[i].isRequest() {
+			a.Body, separator = append(a.Body, separator), ','
+		}
+		x.serve(&messages[i])
+	}
+	if len(a.Body) > 0 {
+		a.Body = append(a.Body, ']')
 	}
 }
 
-// addTool adds a tool whose problems go to the model, not to its client library.
-func addTool[In any](server *mcp.Server, tool *mcp.Tool, run func(context.Context, *api.Caller, In) ([]mcp.Content, *api.Problem)) {
-	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, in In) (*mcp.CallToolResult, any, error) {
-		l := ctx.Value(loanKey{}).(*loan)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.caller == nil {
-			return nil, nil, context.Canceled
-		}
-		content, p := run(l.ctx, l.caller, in)
-		if p != nil {
-			return &mcp.CallToolResult{IsError: true, Content: asJSON(p)}, nil, nil
-		}
-		return &mcp.CallToolResult{Content: content}, nil, nil
-	})
+// serve serves one message, and adds its response, if it needs one, to the answer.
+func (x *exchange) serve(m *message) {
+	var call Call
+	var failed *failure
+	switch {
+	case m.Method == "notifications/cancelled" && !m.isRequest():
+		call.Problem = x.cancel(m)
+	case !m.isRequest(): // no other notification matters to a server without state
+	case m.Method == "tools/call":
+		failed = x.callTool(m, &call)
+	default:
+		failed = x.describe(m)
+	}
+	if failed != nil {
+		x.answer.Body, call.Problem = appendError(x.answer.Body, m.ID, failed), failed.problem
+	}
+	x.answer.Calls = append(x.answer.Calls, call)
+}
+
+func (x *exchange) cancel(m *message) *api.Problem {
+	if len(m.Params.RequestID) == 0 {
+		return api.Problemf(api.BadRequest, `The notice names no call: give its ID as "requestId".`)
+	}
+	return x.Caller.Cancel(x.ctx, callID(x.Client, m.Params.RequestID))
+}
+
+// callTool runs a tool. Its problem goes into the result, where the model sees it,
+// and not into an error, which stops at the client's library.
+func (x *exchange) callTool(m *message, call *Call) *failure {
+	t := m.tool()
+	if t == nil {
+		return &failure{invalidParams, api.Problemf(api.BadRequest, "There is no tool %.80q: call one that tools/list names.", m.Params.Name)}
+	}
+	call.Action = t.action
+	var out output
+	switch {
+	case len(x.answer.Body) >= fullAnswerBytes:
+		call.Problem = api.Problemf(readgate.TooLarge, "The answer to this batch had reached %d bytes, so this call was not made: send it again by itself.", fullAnswerBytes)
+	case x.ctx.Err() != nil:
+		call.Problem = api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again.")
+	default:
+		x.Caller.Call, x.Caller.Outcome = callID(x.Client, m.ID), readgate.Outcome{}
+		out, call.Problem = t.run(&invocation{x.ctx, x.Caller, m.arguments(), call})
+		call.Outcome = x.Caller.Outcome
+	}
+	if call.Problem != nil {
+		out = output{about: call.Problem}
+	}
+	x.answer.Body = appendOutput(x.answer.Body, m, out, call.Problem != nil)
+	return nil
 }

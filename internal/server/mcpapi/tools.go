@@ -2,122 +2,213 @@ package mcpapi
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
-	"net/url"
-	"unicode/utf8"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/server/api"
+)
+
+// A tool is what tools/list says of it, and how to run it.
+type tool struct {
+	Name        string  `json:"name"`
+	Description string  `json:"description"`
+	InputSchema *schema `json:"inputSchema"`
+	Annotations object  `json:"annotations"`
+
+	action Action
+	run    func(*invocation) (output, *api.Problem)
+}
+
+var (
+	reading = object{"readOnlyHint": true, "openWorldHint": false}
+	writing = object{"openWorldHint": false}
+
+	shardSchema   = text("the shard's name, such as plans/launch.md")
+	contentSchema = text("the whole new content")
+	typeSchema    = text("the media type, such as text/markdown; leave it out to keep the shard's own")
+	keySchema     = text("a new unique text for each new change; repeat it only to retry a call that gave no outcome")
+	editsSchema   = schema{Type: "array", Description: "the edits, made in order", Items: objectOf(properties{
+		"old": text("a passage that occurs exactly once"),
+		"new": text("what replaces it"),
+	}, "old", "new")}
 )
 
 // There is no tool to reset a session. That is for launchers: a model that
 // could would use it to get past a rejection.
-func addTools(server *mcp.Server) {
-	reading := &mcp.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: new(false)}
-	writing := &mcp.ToolAnnotations{OpenWorldHint: new(false)}
-	addTool(server, &mcp.Tool{Name: "read", Annotations: reading,
-		Description: "Read a shard's current version. The first part of the result describes it, and the second is its content."}, read)
-	addTool(server, &mcp.Tool{Name: "list", Annotations: reading,
-		Description: "List the names of the shards in a folder and its subfolders."}, list)
-	addTool(server, &mcp.Tool{Name: "write", Annotations: writing,
-		Description: "Create a shard, or replace the whole content of one that you have read."}, write)
-	addTool(server, &mcp.Tool{Name: "edit", Annotations: writing,
-		Description: "Replace passages of a shard that you have read. Either all the edits are made, or none."}, edit)
-	addTool(server, &mcp.Tool{Name: "delete", Annotations: writing,
-		Description: "Delete a shard that you have read."}, remove)
-}
+var tools = []tool{{
+	Name: "read", Annotations: reading, action: Read, run: read,
+	Description: "Read a shard's current version. The first line of the result describes it, and all after that line is its content.",
+	InputSchema: objectOf(properties{
+		"shard": shardSchema,
+		"since": {Type: "integer", Description: "a version that you have read, to get only the diff from it where that is possible"},
+	}, "shard"),
+}, {
+	Name: "list", Annotations: reading, action: List, run: list,
+	Description: "List the names of the shards in a folder and its subfolders, or only what lies directly in it.",
+	InputSchema: objectOf(properties{
+		"prefix":  text("a folder ending in a slash, such as plans/; leave it out for every shard"),
+		"shallow": flag("true to show each subfolder as one name ending in a slash, in place of the shards beneath it"),
+		"cursor":  text("the next of the page before"),
+	}),
+}, {
+	Name: "write", Annotations: writing, action: Commit, run: writeOne(readgate.Put, `"content"`),
+	Description: "Create a shard, or replace the whole content of one that you have read.",
+	InputSchema: objectOf(properties{
+		"shard": shardSchema, "content": contentSchema, "content_type": typeSchema, "idempotency_key": keySchema,
+	}, "shard", "content"),
+}, {
+	Name: "edit", Annotations: writing, action: Commit, run: writeOne(readgate.Edit, `"edits"`),
+	Description: "Replace passages of a shard that you have read. Either all the edits are made, or none.",
+	InputSchema: objectOf(properties{"shard": shardSchema, "edits": editsSchema, "idempotency_key": keySchema}, "shard", "edits"),
+}, {
+	Name: "delete", Annotations: writing, action: Commit, run: writeOne(readgate.Delete, "nothing"),
+	Description: "Delete a shard that you have read.",
+	InputSchema: objectOf(properties{"shard": shardSchema, "idempotency_key": keySchema}, "shard"),
+}, {
+	Name: "commit", Annotations: writing, action: Commit, run: writeMany,
+	Description: "Change several shards together: either all the writes are made, or none. You must have read each one that exists.",
+	InputSchema: objectOf(properties{
+		"writes": {
+			Type: "array", Description: "the writes, each of a different shard and with exactly one of content, append, edits and delete",
+			Items: objectOf(properties{
+				"shard": shardSchema, "content": contentSchema, "append": text("text to add to the end"), "edits": editsSchema,
+				"delete": flag("true to delete the shard"), "content_type": typeSchema,
+			}, "shard"),
+		},
+		"idempotency_key": keySchema,
+	}, "writes"),
+}}
 
-type readInput struct {
-	Shard string            `json:"shard" jsonschema:"the shard's name, such as plans/launch.md"`
-	Since readgate.Position `json:"since,omitempty" jsonschema:"a version that you have read, to get only the diff from it where that is possible"`
-}
-
-func read(ctx context.Context, c *api.Caller, in readInput) ([]mcp.Content, *api.Problem) {
-	var (
-		doc  readgate.Document
-		diff string
-		p    *api.Problem
-	)
-	if in.Since == 0 {
-		doc, p = c.Read(ctx, in.Shard, false)
-	} else {
-		doc, diff, p = c.Diff(ctx, in.Shard, in.Since)
+// tool returns the tool that a message calls, or nil.
+func (m *message) tool() *tool {
+	for i := range tools {
+		if m.Method == "tools/call" && m.Params.Name == tools[i].Name {
+			return &tools[i]
+		}
 	}
+	return nil
+}
+
+// An invocation is one call of a tool.
+type invocation struct {
+	ctx       context.Context
+	caller    *api.Caller
+	arguments []byte
+	call      *Call
+}
+
+func (in *invocation) decode(into any) *api.Problem {
+	return api.DecodeJSON(in.arguments, into, "The arguments cannot be used (%s) and nothing was done: send those of the tool's schema, with all text in valid Unicode.")
+}
+
+// A heading is the first line of what read shows.
+type heading struct {
+	Shard    string            `json:"shard"`
+	Version  readgate.Position `json:"version"`
+	DiffFrom readgate.Position `json:"diff_from,omitzero"`
+	// These are set for content that is not text.
+	Encoding    string `json:"encoding,omitzero"`
+	ContentType string `json:"content_type,omitzero"`
+}
+
+func read(in *invocation) (output, *api.Problem) {
+	var args struct {
+		Shard word    `json:"shard"`
+		Since version `json:"since"`
+	}
+	p := in.decode(&args)
 	if p != nil {
-		return nil, p
+		return output{}, p
 	}
-	if !doc.Exists {
-		return nil, api.Absent(in.Shard)
+	shard, since := string(args.Shard), readgate.Position(args.Since)
+	in.call.Shard = shard
+	var doc readgate.Document
+	var diff string
+	if since == 0 {
+		doc, p = in.caller.Read(in.ctx, shard, false)
+	} else {
+		in.call.Action = Diff
+		doc, diff, p = in.caller.Diff(in.ctx, shard, since)
 	}
-	about := struct {
-		Shard    string            `json:"shard"`
-		Version  readgate.Position `json:"version"`
-		DiffFrom readgate.Position `json:"diff_from,omitzero"`
-	}{Shard: in.Shard, Version: doc.Version}
-	var content mcp.Content
+	about := &heading{Shard: shard, Version: doc.Version}
 	switch {
+	case p != nil:
+		return output{}, p
+	case !doc.Exists:
+		return output{}, api.Absent(shard)
 	case diff != "":
-		about.DiffFrom, content = in.Since, &mcp.TextContent{Text: diff}
-	case utf8.Valid(doc.Content):
-		content = &mcp.TextContent{Text: string(doc.Content)}
-	default:
-		uri := url.URL{Scheme: "readgate", Path: "/" + in.Shard}
-		content = &mcp.EmbeddedResource{Resource: &mcp.ResourceContents{URI: uri.String(), MIMEType: doc.ContentType, Blob: doc.Content}}
+		about.DiffFrom = since
+		return output{about, []byte(diff)}, nil
 	}
-	return append(asJSON(about), content), nil
-}
-
-type listInput struct {
-	Prefix string `json:"prefix,omitempty" jsonschema:"a folder ending in a slash, such as plans/; leave it out for every shard"`
-	Cursor string `json:"cursor,omitempty" jsonschema:"the next of the page before"`
-}
-
-func list(ctx context.Context, c *api.Caller, in listInput) ([]mcp.Content, *api.Problem) {
-	listing, p := c.List(ctx, in.Prefix, in.Cursor, api.DefaultPageNames)
-	return asJSON(listing), p
-}
-
-type commitInput struct {
-	Shard string `json:"shard" jsonschema:"the shard's name, such as plans/launch.md"`
-	Key   string `json:"idempotency_key,omitempty" jsonschema:"a new unique text for each new change; repeat it only to retry a call that gave no outcome"`
-}
-
-type writeInput struct {
-	commitInput
-	Content string `json:"content" jsonschema:"the whole new content"`
-}
-
-func write(ctx context.Context, c *api.Caller, in writeInput) ([]mcp.Content, *api.Problem) {
-	return commit(ctx, c, in.commitInput, readgate.Write{Kind: readgate.Put, Content: []byte(in.Content)})
-}
-
-type editInput struct {
-	commitInput
-	Edits []struct {
-		Old string `json:"old" jsonschema:"a passage that occurs exactly once"`
-		New string `json:"new" jsonschema:"what replaces it"`
-	} `json:"edits" jsonschema:"the edits, made in order"`
-}
-
-func edit(ctx context.Context, c *api.Caller, in editInput) ([]mcp.Content, *api.Problem) {
-	w := readgate.Write{Kind: readgate.Edit}
-	for _, e := range in.Edits {
-		w.Edits = append(w.Edits, readgate.Replacement(e))
+	content, isText := charset.Decode(doc.ContentType, doc.Content)
+	if !isText {
+		about.Encoding, about.ContentType = "base64", doc.ContentType
+		content = base64.StdEncoding.AppendEncode(nil, doc.Content)
 	}
-	return commit(ctx, c, in.commitInput, w)
+	if content == nil {
+		content = []byte{} // an empty shard has the line break too
+	}
+	return output{about, content}, nil
 }
 
-func remove(ctx context.Context, c *api.Caller, in commitInput) ([]mcp.Content, *api.Problem) {
-	return commit(ctx, c, in, readgate.Write{Kind: readgate.Delete})
+func list(in *invocation) (output, *api.Problem) {
+	var args struct {
+		Prefix  string   `json:"prefix"`
+		Shallow api.Flag `json:"shallow"`
+		Cursor  string   `json:"cursor"`
+	}
+	p := in.decode(&args)
+	if p != nil {
+		return output{}, p
+	}
+	var listing api.Listing
+	if args.Shallow {
+		listing, p = in.caller.ListLevel(in.ctx, args.Prefix, args.Cursor)
+	} else {
+		listing, p = in.caller.List(in.ctx, args.Prefix, args.Cursor, api.DefaultPageNames)
+	}
+	return output{about: listing}, p
 }
 
-func commit(ctx context.Context, c *api.Caller, in commitInput, w readgate.Write) ([]mcp.Content, *api.Problem) {
-	w.Shard = in.Shard
-	position, p := c.Commit(ctx, in.Key, []readgate.Write{w})
+// writeOne returns a tool whose arguments are one write of /v1/commits, of one kind. needs names the argument that it takes.
+func writeOne(kind readgate.WriteKind, needs string) func(*invocation) (output, *api.Problem) {
+	return func(in *invocation) (output, *api.Problem) {
+		var args struct {
+			api.JSONWrite
+			Shard word `json:"shard"`
+			Key   word `json:"idempotency_key"`
+		}
+		args.Delete = kind == readgate.Delete
+		if p := in.decode(&args); p != nil {
+			return output{}, p
+		}
+		args.JSONWrite.Shard = string(args.Shard)
+		w, p := args.Write()
+		if p != nil || w.Kind != kind {
+			return output{}, api.Problemf(api.BadRequest, `Nothing was written: this tool takes %s besides "shard" and "idempotency_key", so call it again that way.`, needs)
+		}
+		return in.commit(args.Key, []readgate.Write{w})
+	}
+}
+
+func writeMany(in *invocation) (output, *api.Problem) {
+	var args struct {
+		Writes api.WriteList `json:"writes"`
+		Key    word          `json:"idempotency_key"`
+	}
+	if p := in.decode(&args); p != nil {
+		return output{}, p
+	}
+	return in.commit(args.Key, args.Writes)
+}
+
+func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Problem) {
+	if len(writes) > 0 {
+		in.call.Shard = writes[0].Shard
+	}
+	position, p := in.caller.Commit(in.ctx, string(key), writes)
 	if p != nil {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.
@@ -126,12 +217,7 @@ func commit(ctx context.Context, c *api.Caller, in commitInput, w readgate.Write
 				p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
 			}
 		}
-		return nil, p
+		return output{}, p
 	}
-	return asJSON(map[string]readgate.Position{"position": position}), nil
-}
-
-func asJSON(value any) []mcp.Content {
-	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true)) // our own types always encode
-	return []mcp.Content{&mcp.TextContent{Text: string(text)}}
+	return output{about: map[string]readgate.Position{"position": position}}, nil
 }

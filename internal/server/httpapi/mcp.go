@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/server/mcpapi"
+)
+
+const mcpClientHeader = "Mcp-Session-Id"
+
+var kindOfAction = [...]Kind{
+	mcpapi.Protocol: KindMCP, mcpapi.Read: KindRead, mcpapi.Diff: KindDiff, mcpapi.List: KindList, mcpapi.Commit: KindCommit,
+}
+
+// serveMCP serves /mcp. The body and the answer are JSON, whatever Content-Type and Accept say.
+func (x *exchange) serveMCP() *api.Problem {
+	if p := x.caller.HasSession(); p != nil {
+		return p
+	}
+	if !x.header.IsPost() {
+		// Clients ask for a stream of events and for the end of their transport. The
+		// protocol declines both with 405, so that is no failure to count.
+		p := allow("POST")(x)
+		x.event.Code = ""
+		return p
+	}
+	body, p := x.readBody(readgate.MaxCommitBytes)
+	if p != nil {
+		return p
+	}
+	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader)})
+	defer answer.Release()
+	x.begin(answer.Status)
+	if answer.Client != "" {
+		x.set(mcpClientHeader, answer.Client)
+	}
+	if retryable(answer.Status) {
+		x.set("Retry-After", "1")
+	}
+	if len(answer.Body) == 0 {
+		x.send(textType, nil) // a client would try to parse JSON
+	} else {
+		x.send(jsonType, answer.Body)
+	}
+	x.observeCalls(answer.Calls)
+	return nil
+}
+
+// observeCalls shows each call of a post to observers as the plain request that does the same.
+// It leaves the last in the request's own event. The first has the sizes of the bodies.
+func (x *exchange) observeCalls(calls []mcpapi.Call) {
+	for i, call := range calls {
+		if i > 0 {
+			x.observe()
+			x.releaseBody()
+			x.event.ReceivedBytes, x.event.SentBytes = 0, 0
+		}
+		e := &x.event
+		e.Kind, e.Shard, e.Status, e.Code = kindOfAction[call.Action], call.Shard, http.StatusOK, ""
+		if call.Problem != nil {
+			e.Status, e.Code = call.Problem.Status, call.Problem.Code
+		}
+		x.caller.Outcome = call.Outcome
+	}
+}

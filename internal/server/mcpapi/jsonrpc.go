@@ -1,0 +1,187 @@
+package mcpapi
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/server/api"
+)
+
+// The error codes of JSON-RPC.
+const (
+	parseError     = -32700
+	invalidRequest = -32600
+	methodNotFound = -32601
+	invalidParams  = -32602
+)
+
+// A failure is a JSON-RPC error.
+type failure struct {
+	code    int
+	problem *api.Problem
+}
+
+// A message is a request or a notification, with the parameters of every method that has any.
+type message struct {
+	ID     jsontext.Value `json:"id"`
+	Method string         `json:"method"`
+	Params struct {
+		Name      string         `json:"name"`
+		Arguments jsontext.Value `json:"arguments"`
+		RequestID jsontext.Value `json:"requestId"`
+		Version   string         `json:"protocolVersion"`
+		Meta      struct {
+			// Version is in every request from the protocol's version 2026-07-28 on.
+			Version string `json:"io.modelcontextprotocol/protocolVersion"`
+		} `json:"_meta"`
+	} `json:"params"`
+}
+
+func (m *message) isRequest() bool { return len(m.ID) > 0 && m.ID.Kind() != 'n' }
+
+// arguments returns a call's arguments, which a client may leave out or send as the string that encodes them.
+func (m *message) arguments() []byte {
+	switch arguments := m.Params.Arguments; {
+	case len(arguments) == 0, string(arguments) == `""`:
+		return []byte("{}")
+	case arguments.Kind() == '"':
+		if unquoted, err := jsontext.AppendUnquote(nil, arguments); err == nil {
+			return unquoted
+		}
+	}
+	return m.Params.Arguments
+}
+
+// envelope leaves it to the tools to judge their arguments, so that the model is told what is wrong with them.
+var envelope = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+
+// parse returns the messages of a post: at least one, or a failure.
+func parse(body []byte) (messages batch, isBatch bool, _ *failure) {
+	body = api.WithoutBOM(body)
+	var err error
+	isBatch = jsontext.Value(body).Kind() == '['
+	if isBatch {
+		err = json.Unmarshal(body, &messages, envelope)
+	} else {
+		messages = make(batch, 1)
+		err = json.Unmarshal(body, &messages[0], envelope)
+	}
+	if p, ok := errors.AsType[*api.Problem](err); ok {
+		return nil, false, &failure{invalidRequest, p}
+	}
+	if err != nil {
+		return nil, false, &failure{parseError, api.Problemf(api.BadRequest, "The body is not JSON-RPC (%s): send one MCP message as UTF-8 JSON.", api.Cause(err))}
+	}
+	if len(messages) == 0 || slices.ContainsFunc(messages, malformed) {
+		return nil, false, &failure{invalidRequest, api.Problemf(api.BadRequest, `Give each message a "method", and each request an "id" that is a number or a string of at most %d bytes.`, readgate.MaxNameBytes)}
+	}
+	return messages, isBatch, nil
+}
+
+func malformed(m message) bool {
+	usableID := (m.ID.Kind() == '0' || m.ID.Kind() == '"') && len(m.ID) <= readgate.MaxNameBytes && m.ID.IsValid()
+	return m.Method == "" || m.isRequest() && !usableID
+}
+
+// A batch is decoded one message at a time, so that it can stop at the limit.
+type batch []message
+
+func (b *batch) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	_, err := dec.ReadToken()
+	for err == nil && dec.PeekKind() != ']' {
+		if len(*b) == maxBatchMessages {
+			return api.Problemf(readgate.TooLarge, "The batch has more than %d messages and nothing was done: split it.", maxBatchMessages)
+		}
+		*b = append(*b, message{})
+		err = json.UnmarshalDecode(dec, &(*b)[len(*b)-1])
+	}
+	if err == nil {
+		_, err = dec.ReadToken()
+	}
+	return err
+}
+
+// callID returns the ID by which a request can be cancelled. A notice that gives 7
+// as "7" means the same call. A collision would only cancel one call too many.
+func callID(client []byte, id jsontext.Value) event.CallID {
+	name := []byte(id)
+	if id.Kind() == '"' {
+		name, _ = jsontext.AppendUnquote(nil, id) // one that is not valid text names no call
+	}
+	return event.CallID(xxh3.HashSeed(name, xxh3.Hash(client)) | 1)
+}
+
+// marshal encodes one of our own values. That cannot fail, given that text is allowed to be anything.
+func marshal(value any) []byte {
+	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	return text
+}
+
+func appendHead(out []byte, id jsontext.Value) []byte {
+	if len(id) == 0 {
+		id = jsontext.Value("null")
+	}
+	return append(append(out, `{"jsonrpc":"2.0","id":`...), id...)
+}
+
+func appendError(out []byte, id jsontext.Value, f *failure) []byte {
+	body := struct {
+		Code    int          `json:"code"`
+		Message string       `json:"message"`
+		Data    *api.Problem `json:"data"`
+	}{f.code, f.problem.Detail, f.problem}
+	out = append(appendHead(out, id), `,"error":`...)
+	return append(append(out, marshal(body)...), '}')
+}
+
+// beginResult starts a response, up to where its result's members go.
+func beginResult(out []byte, m *message) []byte {
+	out = append(appendHead(out, m.ID), `,"result":{`...)
+	if m.Params.Meta.Version != "" {
+		out = append(out, `"resultType":"complete",`...)
+	}
+	return out
+}
+
+// appendResult adds a response whose result has the members of a JSON object.
+func appendResult(out []byte, m *message, object []byte) []byte {
+	out = beginResult(out, m)
+	if string(object) == "{}" {
+		out = bytes.TrimSuffix(out, []byte(","))
+	}
+	return append(append(out, object[1:]...), '}')
+}
+
+// An output is what a tool shows to the model.
+type output struct {
+	about   any    // which is shown as one line of JSON
+	content []byte // UTF-8 text to follow that line, or nil
+}
+
+// appendOutput adds a tool's response. All of it is one block of text, because some clients
+// pass on only the first block or only text, and a read that shows no content must permit no write.
+func appendOutput(out []byte, m *message, o output, isError bool) []byte {
+	out = beginResult(out, m)
+	if isError {
+		out = append(out, `"isError":true,`...)
+	}
+	out = append(out, `"content":[{"type":"text","text":`...)
+	about := marshal(o.about)
+	if o.content == nil {
+		out, _ = jsontext.AppendQuote(out, about)
+	} else {
+		// Quoting the two parts where they are spares a copy of the content. The quotes between them go.
+		out, _ = jsontext.AppendQuote(out, append(about, '\n'))
+		join := len(out) - 1
+		out, _ = jsontext.AppendQuote(out[:join], o.content)
+		out = slices.Delete(out, join, join+1)
+	}
+	return append(out, "}]}}"...)
+}
