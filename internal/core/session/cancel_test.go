@@ -82,7 +82,7 @@ func TestCancellingNeverForgivesMoreThanTheRule(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		a, reads := newAgent(), []*read{}
-		fetch := func(t *rapid.T) {
+		fetch := func(*rapid.T) {
 			r := &read{version: a.now, at: a.now + 1}
 			reads = append(reads, r)
 			a.deliver(a.call(event.CallID(len(reads)), r.version))

@@ -30,7 +30,7 @@ func (x *exchange) serveMCP() *api.Problem {
 	if p != nil {
 		return p
 	}
-	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader)})
+	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive})
 	defer answer.Release()
 	x.begin(answer.Status)
 	if answer.Client != "" {

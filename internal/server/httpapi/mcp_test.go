@@ -229,6 +229,22 @@ func TestMCPBatchReadsNeitherPermitNorForgiveItsWrites(t *testing.T) {
 	equal(t, "stale", fmt.Sprint(codes(s, writePlan)), "map[1: 2:stale_read]")
 }
 
+func TestMCPBatchCommitsArriveTogether(t *testing.T) {
+	s := serveNodes(t)[0]
+	s.do("PUT", annsShards+"budget", "rent 10, food 5").ok()
+	s.call(1, "read", readBudget, "")
+	var codes []readgate.Code
+	for _, r := range decode[[]toolResponse](s.postMCP("[" + strings.Join([]string{
+		toolCall(2, "edit", `{"shard": "budget", "edits": [{"old": "10", "new": "12"}]}`),
+		toolCall(3, "edit", `{"shard": "budget", "edits": [{"old": "5", "new": "6"}]}`),
+		toolCall(4, "write", writeBudget), // it was planned without the edits, and would throw them away
+	}, ",") + "]").ok()) {
+		codes = append(codes, r.code())
+	}
+	equal(t, "codes", fmt.Sprint(codes), "[  stale_read]")
+	equal(t, "content", s.do("GET", annsShards+"budget", "").body, "rent 12, food 6")
+}
+
 func TestMCPBatchHasABoundedAnswer(t *testing.T) {
 	g := newStub()
 	g.content = []byte(strings.Repeat("x", readgate.MaxShardBytes))

@@ -31,6 +31,8 @@ type Post struct {
 	Body   []byte
 	// Client is the Mcp-Session-Id, if any. It only tells one client's request IDs from another's.
 	Client []byte
+	// Arrive sets the Caller's Arrival. It is called if a commit may have to wait behind other messages.
+	Arrive func()
 }
 
 // An Answer is what to send for a Post. Release it afterwards.
@@ -115,15 +117,18 @@ func Serve(ctx context.Context, post Post) *Answer {
 // may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
 func (x *exchange) serveBatch(messages []message) {
 	rank := func(m *message) int {
-		switch t := m.tool(); {
+		switch {
 		case !m.isRequest():
 			return 0
-		case t != nil && t.action == Commit:
+		case m.commits():
 			return 1
 		}
 		return 2
 	}
 	slices.SortStableFunc(messages, func(a, b message) int { return rank(&a) - rank(&b) })
+	if slices.ContainsFunc(messages[1:], func(m message) bool { return m.commits() }) {
+		x.Arrive()
+	}
 	a, separator := x.answer, byte('[')
 	for i := range messages {
 		if messages[i].isRequest() {

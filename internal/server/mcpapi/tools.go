@@ -91,6 +91,11 @@ func (m *message) tool() *tool {
 	return nil
 }
 
+func (m *message) commits() bool {
+	t := m.tool()
+	return t != nil && t.action == Commit
+}
+
 // An invocation is one call of a tool.
 type invocation struct {
 	ctx       context.Context
