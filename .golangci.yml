@@ -3,14 +3,160 @@ version: "2"
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
   enable:
+    - depguard
     - errorlint
+    - forbidigo
     - misspell
     - revive
     - unconvert
+  settings:
+    # Imports point one way. Each group names the groups below it that it may use; tests may use any.
+    depguard:
+      rules:
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          deny: &internal
+            - pkg: readgate/internal/
+              desc: imports point one way; see .golangci.yml and docs/architecture.md
+          allow:
+            - readgate/internal/base/
+        # The core has no network, disk or clock, so it may use only these. Package wire is a codec.
+        core:
+          files: ["**/internal/core/**", "**/internal/net/wire/*.go", "!$test"]
+          list-mode: strict
+          allow:
+            - readgate$
+            - readgate/internal/core/
+            - readgate/internal/net/wire$
+            - bytes
+            - cmp
+            - context
+            - encoding/binary
+            - errors
+            - fmt
+            - iter
+            - maps
+            - math
+            - slices
+            - sort
+            - strconv
+            - strings
+            - sync
+            - time
+            - unicode
+            - unsafe
+        net:
+          files: ["**/internal/net/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/net/
+        storage:
+          files: ["**/internal/storage/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/wire$
+            - readgate/internal/storage/
+        consensus:
+          files: ["**/internal/consensus/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/consensus
+        replica:
+          files: ["**/internal/replica/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/consensus
+            - readgate/internal/replica
+        gateway:
+          files: ["**/internal/gateway/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/consensus
+            - readgate/internal/replica
+            - readgate/internal/gateway
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/consensus
+            - readgate/internal/replica
+            - readgate/internal/gateway
+            - readgate/internal/node
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/consensus
+            - readgate/internal/gateway
+            - readgate/internal/node$
+            - readgate/internal/server/
+        cli:
+          files: ["**/internal/cli/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/
+            - readgate/internal/net/
+            - readgate/internal/storage/
+            - readgate/internal/node$
+            - readgate/internal/server/
+            - readgate/internal/cli/
+        # What judges the product from outside shares none of its logic.
+        checker:
+          files: ["**/internal/verify/check/**", "**/internal/verify/history/**", "**/internal/verify/swarm/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/net/socket$
+            - readgate/internal/net/wire$
+            - readgate/internal/verify/history$
+    # The core uses package time for durations, and package fmt for text.
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|context\.With(Timeout|Deadline).*|fmt\.(Print|Scan).*)$
+          msg: the core has no clock, and no input or output
   exclusions:
     presets:
       - std-error-handling # Close, Flush and printing may go unchecked
     rules:
+      - linters: [forbidigo]
+        path-except: ^internal/(core|net/wire)/
+      - linters: [forbidigo]
+        path: _test\.go$
       # These methods say the same on every type that has them.
       - linters: [revive]
         text: exported method \S+\.Fields should have comment

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -88,7 +89,7 @@ func TestTheRollFollowsEitherSwap(t *testing.T) {
 // be lost. A member that does not know would ask for the old seat's vote for ever.
 func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
-	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
+	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
 	p.beginSearch()
 	p.sit(0)
 	p.member.advance()

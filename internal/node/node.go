@@ -95,7 +95,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n = &Node{
 		cfg:       cfg,
 		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
-		directory: cluster.NewDirectory(), endpoint: rpc.New(cfg.Address, cfg.Network),
+		directory: cluster.NewDirectory(time.Now), endpoint: rpc.New(cfg.Address, cfg.Network),
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopping: n.stopping, Stopped: n.stopped}

@@ -25,7 +25,7 @@ func amongReplicas[M any, P message[M]](t *testing.T, replicas cluster.NodeID, k
 	net, began := memnet.New(1), time.Now()
 	t.Cleanup(net.Close)
 	m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
-	s := &Store{Config: Config{Directory: cluster.NewDirectory()}}
+	s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now)}}
 	for id := range replicas + 1 {
 		node := cluster.Node{ID: id, Address: fmt.Sprint(id), Life: uint64(id)}
 		m.Nodes = append(m.Nodes, node)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -32,7 +33,7 @@ func newLoneStore(t rapid.TB) *loneStore {
 	}
 	cfg := Config{
 		Env:       pebbledb.Env{FS: vfs.NewMem(), Dir: "/", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }},
-		Directory: cluster.NewDirectory(), RPC: rpc.New("", nil),
+		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil),
 		Budgets: Budgets{MemoryBytes: 48 << 10, DatabaseBytes: 4 << 20, SessionBytes: 1 << 30},
 	}
 	cfg.Directory.Learn(cluster.Stamp{}, genesis)

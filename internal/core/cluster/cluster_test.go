@@ -59,7 +59,7 @@ func TestSeatNamesItsNodeAndIsNeverZero(t *testing.T) {
 }
 
 func TestDirectoryIgnoresOldNews(t *testing.T) {
-	d := NewDirectory()
+	d := NewDirectory(time.Now)
 	d.Learn(Stamp{5, 50}, moving())
 	d.Follow(Leader{Node: 1, Term: 3})
 	changed := d.Changed()
@@ -72,7 +72,7 @@ func TestDirectoryIgnoresOldNews(t *testing.T) {
 
 func TestServingWaitsForAFormedMapAndALiveLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, leader := NewDirectory(), Leader{Node: 1, Term: 1}
+		d, leader := NewDirectory(time.Now), Leader{Node: 1, Term: 1}
 		servesAfter := func(news func()) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), leaderSilence/4)
 			defer cancel()

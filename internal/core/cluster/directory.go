@@ -35,6 +35,7 @@ type Leader struct {
 // committed, and any of it may be out of date: the sequencer checks whatever
 // safety depends on.
 type Directory struct {
+	now      func() time.Time
 	current  atomic.Pointer[Map]
 	position atomic.Uint64
 	logTime  atomic.Int64
@@ -48,9 +49,9 @@ type Directory struct {
 // leaderSilence is how long a leader is believed in after its last word.
 const leaderSilence = time.Second
 
-// NewDirectory returns a directory that knows nothing.
-func NewDirectory() *Directory {
-	return &Directory{leader: Leader{Node: NoNode}, changed: make(chan struct{})}
+// NewDirectory returns a directory that knows nothing. The core has no clock, so it is given one.
+func NewDirectory(now func() time.Time) *Directory {
+	return &Directory{now: now, leader: Leader{Node: NoNode}, changed: make(chan struct{})}
 }
 
 // Map returns the latest map, or nil if none is known.
@@ -65,7 +66,7 @@ func (d *Directory) Stamp() Stamp {
 func (d *Directory) Leader() (leader Leader, alive bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.leader, time.Since(d.heard) < leaderSilence
+	return d.leader, d.now().Sub(d.heard) < leaderSilence
 }
 
 // Changed returns a channel that is closed at the next change of map or leader.
@@ -111,10 +112,10 @@ func (d *Directory) Follow(leader Leader) {
 	if leader.Term < d.leader.Term {
 		return
 	}
-	if leader != d.leader || time.Since(d.heard) >= leaderSilence {
+	if leader != d.leader || d.now().Sub(d.heard) >= leaderSilence {
 		d.announce()
 	}
-	d.leader, d.heard = leader, time.Now()
+	d.leader, d.heard = leader, d.now()
 }
 
 func (d *Directory) announce() {

@@ -3,7 +3,6 @@ package event
 import (
 	"readgate"
 	"readgate/internal/net/wire"
-	"readgate/internal/storage/blob"
 )
 
 // A Ticket tells one request from every other. It is never 0. Those of fetches
@@ -136,7 +135,7 @@ type Revision struct {
 	Checksum    uint64 // XXH3 of the content
 	Form        Form
 	Data        []byte
-	Blob        blob.ID
+	Blob        BlobID
 	Base        readgate.Position
 	// Depth and DeltaBytes measure the chain's deltas, this one included.
 	Depth, DeltaBytes int
@@ -150,7 +149,7 @@ func (r *Revision) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Bytes)
 	wire.Int(c, &r.Checksum)
 	if c.Reading() {
-		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes = nil, blob.ID{}, 0, 0, 0
+		r.Data, r.Blob, r.Base, r.Depth, r.DeltaBytes = nil, BlobID{}, 0, 0, 0
 	}
 	switch wire.Int(c, &r.Form); r.Form {
 	case Deleted:

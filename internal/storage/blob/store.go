@@ -19,12 +19,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"readgate"
-	"readgate/internal/net/wire"
+	"readgate/internal/core/event"
 )
 
 // The errors of a store that is working as it should.
@@ -44,19 +42,8 @@ const (
 	maxWaitingBytes = 128 << 20
 )
 
-// An ID names a blob. The same ID always stands for the same bytes.
-type ID struct {
-	Shard readgate.ID
-	Born  time.Duration
-	Nonce uint64
-}
-
-// Fields implements wire.Message.
-func (id *ID) Fields(c *wire.Codec) {
-	c.Array(id.Shard[:])
-	wire.Int(c, &id.Born)
-	wire.Int(c, &id.Nonce)
-}
+// An ID names a blob.
+type ID = event.BlobID
 
 // Options configure a store.
 type Options struct {
