@@ -172,7 +172,10 @@ func (a *agent) putStale(shard, content string) (link string) {
 func (a *agent) diff(link string) {
 	diff, version := a.send(http.MethodGet, link, "")
 	a.show("GET diff", "of budget", faint, "200 version "+version)
-	_, hunk, _ := strings.Cut(diff, " @@\n")
+	_, hunk, found := strings.Cut(diff, " @@\n")
+	if a.err == nil && !found {
+		a.err = fmt.Errorf("the answer is no diff: %q", diff)
+	}
 	for line := range strings.SplitSeq(hunk, "\n") {
 		if strings.HasPrefix(line, "-") {
 			a.aside(red, line)
