@@ -105,6 +105,28 @@ groups:
             Give each task a session name of its own; or, if the agents start from scratch
             after each accepted commit, declare --read-scope commit.
 
+      - alert: ReadgateSessionsStuck
+        expr: sum by (job, reason) (readgate_troubled_sessions{reason=~"blind_retry|replayed_key|unread_target|refused"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some sessions keep failing ({{ $labels.reason }})."
+          action: The dashboard names them, each with its remedy.
+
+      - alert: ReadgateSessionNameShared
+        expr: sum by (job) (readgate_troubled_sessions{reason="shared_name"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Several agents seem to use one session name, so they can overwrite each other. The dashboard has the name.
+          action: Give each agent a session name of its own.
+
+      - alert: ReadgateSessionsNearReadLimit
+        expr: sum by (job) (readgate_troubled_sessions{reason="near_read_limit"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Some sessions have used most of their limit on distinct reads. The dashboard names them.
+          action: Let their tasks end before they get 410, and use a name per task.
+
       - alert: ReadgateSessionsPruned
         expr: sum by (job) (increase(readgate_requests_total{code="session_pruned"}[10m])) > 0
         labels: {severity: warning}

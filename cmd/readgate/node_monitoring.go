@@ -23,5 +23,5 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	server.Mount("GET /metrics", metrics.Handler(metrics.Config{
 		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
 	}))
-	dashboard.Mount(server, m, n.Gateway())
+	dashboard.Mount(server, n)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"readgate/internal/cli/admin"
+	"readgate/internal/server/monitor"
 	"readgate/internal/server/operator"
 )
 
@@ -21,7 +22,8 @@ func whyCommand() *cobra.Command {
 		Use:   "why SESSION",
 		Short: "Show what a session has read, what has gone stale, and who changed it",
 		Long: "Show what a session has read, what has gone stale, and who changed it.\n\n" +
-			"If its agent uses a token, the session's name is holder/name.",
+			"If its agent uses a token, the session's name is holder/name. A launcher's token,\n" +
+			"one that may reset sessions, can ask about its holder's own.",
 		Example: "  readgate why task-17\n  readgate why planners/task-17",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -34,7 +36,10 @@ func whyCommand() *cobra.Command {
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(session)
 		}
-		return explainSession(cmd.OutOrStdout(), plain(args[0]), &session)
+		if err := explainSession(cmd.OutOrStdout(), plain(args[0]), &session); err != nil {
+			return err
+		}
+		return explainTroubles(cmd.OutOrStdout(), plain(args[0]), &session)
 	})
 }
 
@@ -48,7 +53,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	case s.Pruned:
 		_, err := fmt.Fprintf(out, "%s is pruned: it was idle too long, read too much, or is older than a restore.\n%s\n", name, reset)
 		return err
-	case len(s.Reads) == 0:
+	case len(s.Reads)+s.Hidden == 0:
 		_, err := fmt.Fprintf(out, "No read counts for %s. If its agent uses a token, give the name as holder/name.\n", name)
 		return err
 	}
@@ -73,11 +78,14 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 			fmt.Fprintf(table, "\t\t  %s\n", describeChange(r.Listing, c))
 		}
 	}
-	if len(stale) == 0 {
+	if s.Hidden > 0 {
+		fmt.Fprintf(table, "\nYour token may not see its other %s (%d stale).\n", count(s.Hidden, "read"), s.HiddenStale)
+	}
+	if len(stale)+s.HiddenStale == 0 {
 		fmt.Fprintf(table, "\nNothing that %s has read has changed, so its reads would not stop a commit.\n", name)
 		return table.Flush()
 	}
-	fmt.Fprintf(table, "\n%s has %s, so every commit is rejected until it has fetched again what is stale.\n", name, count(len(stale), "stale read"))
+	fmt.Fprintf(table, "\n%s has %s, so every commit is rejected until it has fetched again what is stale.\n", name, count(len(stale)+s.HiddenStale, "stale read"))
 	if i := slices.IndexFunc(stale, func(r operator.Read) bool { return !r.Listing && plain(r.Name) == r.Name }); i >= 0 {
 		fmt.Fprintf(table, "To see a change: readgate diff -- '%s' %d\n", strings.ReplaceAll(stale[i].Name, "'", `'\''`), stale[i].Read)
 	}
@@ -85,6 +93,32 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		fmt.Fprintln(table, "A read that is carried over is from before its last accepted commit. If the agent\nforgets between tasks, give each task a session name, or use --read-scope commit.")
 	}
 	return table.Flush()
+}
+
+// explainTroubles adds what the nodes have seen of the session's commits, and its room for reads.
+func explainTroubles(out io.Writer, name string, s *operator.Session) error {
+	var text strings.Builder
+	if len(s.Rejections) > 0 {
+		last := s.Rejections[0]
+		fmt.Fprintf(&text, "\nIts last failed commit got %s at %s.\n", last.Code, moment(last.Time))
+	}
+	for _, t := range s.Troubles {
+		switch t.Reason {
+		case monitor.NearReadLimit: // told below, from the exact count
+		case monitor.SharedName:
+			fmt.Fprintf(&text, "\nThe name %s looks shared: it has got in its own way %s since %s.\n%s\n", name, count(t.Count, "time"), moment(t.Since), t.Remedy)
+		default:
+			fmt.Fprintf(&text, "\n%s keeps failing: %s in a row since %s.\n%s\n", name, count(t.Count, "commit"), moment(t.Since), t.Remedy)
+		}
+	}
+	if s.Room.Low() {
+		fmt.Fprintf(&text, "\n%s has used %d of its %d distinct reads.\n%s\n", name, s.Room.Used, s.Room.Limit, monitor.NearReadLimit.Remedy())
+	}
+	if len(s.Silent) > 0 {
+		fmt.Fprintf(&text, "\nThe failed commits that went through nodes %v are left out, because those do not answer.\n", s.Silent)
+	}
+	_, err := io.WriteString(out, text.String())
+	return err
 }
 
 func describeChange(listing bool, c operator.Change) string {

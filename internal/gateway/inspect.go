@@ -20,6 +20,10 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 	if err != nil {
 		return SessionState{}, refusal(err)
 	}
+	return g.stateOf(view), nil
+}
+
+func (g *Gateway) stateOf(view *replica.View) SessionState {
 	state := SessionState{Pruned: view.Pruned}
 	for _, r := range view.Reads {
 		r.Version = g.shown(r.Version)
@@ -27,7 +31,7 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 			state.Reads = append(state.Reads, r)
 		}
 	}
-	return state, nil
+	return state
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
@@ -125,27 +129,4 @@ func (g *Gateway) Names(ctx context.Context, prefix, after string, limit int) (p
 		page.Shards, page.More, err = g.Partitions.Names(ctx, prefix, after, limit, at)
 	}
 	return page, refusal(err)
-}
-
-// Standing returns each of a session's reads beside its subject's current
-// version. The read is stale if that is the later of the two.
-func (g *Gateway) Standing(ctx context.Context, name string) (reads []readgate.Stale, pruned bool, err error) {
-	state, err := g.Session(ctx, name)
-	if err != nil {
-		return nil, false, err
-	}
-	at := g.Directory.Stamp().Position
-	reads = make([]readgate.Stale, len(state.Reads))
-	each := make([]*readgate.Stale, len(reads))
-	for i, r := range state.Reads {
-		reads[i].Read, each[i] = r.Read, &reads[i]
-	}
-	err = forEach(each, func(r *readgate.Stale) error {
-		head, err := g.Partitions.Head(ctx, r.Subject, replica.Asker{Session: name, Arrival: at}, at)
-		if err == nil {
-			r.Current, r.By = max(head.Version, r.Version), head.By
-		}
-		return err
-	})
-	return reads, state.Pruned, refusal(err)
 }

@@ -271,7 +271,7 @@ func TestEveryRouteNeedsAnAdmin(t *testing.T) {
 	s := newSite(t, nodetest.Options{})
 	writer := s.issue(access.Grant{Holder: "writers", Write: []string{""}, Reset: true})
 	for method, paths := range map[string][]string{
-		"GET":    {operator.ShardPath, operator.NamesPath, operator.HistoryPath, operator.SessionPath, operator.ExportPath, operator.BackupPath},
+		"GET":    {operator.ShardPath, operator.NamesPath, operator.HistoryPath, operator.ExportPath, operator.BackupPath},
 		"PUT":    {operator.ShardPath},
 		"POST":   {operator.ImportPath, operator.RestorePath, operator.OpenPath},
 		"DELETE": {operator.QuarantinePath},
@@ -280,4 +280,7 @@ func TestEveryRouteNeedsAnAdmin(t *testing.T) {
 			s.want(api.Forbidden, "a", method, path+"?name=x", "", writer)
 		}
 	}
+	// A token that may reset is a launcher's, and may ask about its own sessions.
+	agent := s.issue(access.Grant{Holder: "writers", Write: []string{""}})
+	s.want(api.Forbidden, "a", "GET", operator.SessionPath+"?name=x", "", agent)
 }

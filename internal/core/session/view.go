@@ -18,6 +18,9 @@ type View struct {
 	Reads     []Counted // by subject, oldest first
 	// Notices are the latest, whatever the position of the view.
 	Notices []Notice
+	// Progress is the position of the latest accepted commit or reset, whatever the
+	// view's own position. Operators are shown it, and no verdict depends on it.
+	Progress readgate.Position
 }
 
 // Counted is a read that counts.
@@ -43,7 +46,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	if from < s.floor {
 		return View{}, false
 	}
-	v := View{Pruned: s.pruned, Notices: slices.Clone(s.notices), Reads: make([]Counted, 0, len(s.records))}
+	v := View{Pruned: s.pruned, Progress: max(s.accepted, s.reset), Notices: slices.Clone(s.notices), Reads: make([]Counted, 0, len(s.records))}
 	for i := range s.records {
 		if r := &s.records[i]; r.first <= to {
 			v.Reads = append(v.Reads, s.counted(r, from))
@@ -85,6 +88,7 @@ func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Pruned)
 	c.Bool(&v.Unsettled)
 	wire.Slice(c, &v.Notices)
+	wire.Int(c, &v.Progress)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)

@@ -20,7 +20,8 @@ type Gateway interface {
 	access.Shards
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
-	Session(ctx context.Context, name string) (gateway.SessionState, error)
+	Standing(ctx context.Context, session string) (gateway.Standing, error)
+	AwaitDoom(ctx context.Context, session string, hungUp func() bool)
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
 }

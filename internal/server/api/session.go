@@ -26,12 +26,20 @@ type CountedRead struct {
 	Subject
 	Version readgate.Position `json:"version"`
 	Carried bool              `json:"carried,omitzero"`
+	// A stale read comes with the subject's current version, and the session that made it.
+	Stale   bool              `json:"stale,omitzero"`
+	Current readgate.Position `json:"current,omitzero"`
+	By      string            `json:"by,omitzero"`
 }
 
 // A Memory is what counts for a session now.
 type Memory struct {
-	Reads  []CountedRead `json:"reads"`
-	Pruned bool          `json:"pruned,omitzero"`
+	Reads []CountedRead `json:"reads"`
+	// Stale is set if any read is, even one that the caller's token may not see.
+	Stale  bool `json:"stale,omitzero"`
+	Pruned bool `json:"pruned,omitzero"`
+	// NearLimit is set once the session has used most of its limit on distinct reads.
+	NearLimit *gateway.Room `json:"near_limit,omitzero"`
 }
 
 // Memory returns the session's counted reads. It is not itself a read.
@@ -39,17 +47,38 @@ func (c *Caller) Memory(ctx context.Context) (Memory, *Problem) {
 	if p := c.HasSession(); p != nil {
 		return Memory{}, p
 	}
-	state, err := c.Gateway.Session(ctx, c.Session)
+	standing, err := c.Gateway.Standing(ctx, c.Session)
 	if err != nil {
 		return Memory{}, ProblemOf(err)
 	}
-	memory := Memory{Pruned: state.Pruned}
-	for _, r := range state.Reads {
+	memory := Memory{Pruned: standing.Pruned}
+	if standing.Room.Low() {
+		memory.NearLimit = &standing.Room
+	}
+	for _, r := range standing.Reads {
+		read := CountedRead{Subject: subjectOf(r.Subject), Version: r.Version, Carried: r.Carried}
+		if r.Current > r.Version {
+			memory.Stale = true
+			read.Stale, read.Current, read.By = true, r.Current, c.Grant.Describe(r.By)
+		}
 		if c.Grant.MayRead(r.Name) {
-			memory.Reads = append(memory.Reads, CountedRead{Subject: subjectOf(r.Subject), Version: r.Version, Carried: r.Carried})
+			memory.Reads = append(memory.Reads, read)
 		}
 	}
 	return memory, nil
+}
+
+// AwaitStale returns the session's Memory as soon as it is stale or pruned, or else
+// once waiting has ended. ctx must last longer than waiting.
+func (c *Caller) AwaitStale(ctx, waiting context.Context) (Memory, *Problem) {
+	for {
+		memory, p := c.Memory(ctx)
+		gone := c.HungUp != nil && c.HungUp()
+		if p != nil || memory.Stale || memory.Pruned || gone || waiting.Err() != nil {
+			return memory, p
+		}
+		c.Gateway.AwaitDoom(waiting, c.Session, c.HungUp)
+	}
 }
 
 // Reset declares that the agent's memory is gone.

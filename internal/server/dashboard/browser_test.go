@@ -2,6 +2,7 @@ package dashboard_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"readgate"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/httpapi"
 )
 
 type browser struct {
@@ -63,6 +66,88 @@ func (b browser) await(id string, pieces ...string) {
 	}
 }
 
+// click follows the first link with some text in an element.
+func (b browser) click(id, text string) {
+	b.t.Helper()
+	b.await(id, text)
+	b.eval(fmt.Sprintf(`[...document.querySelectorAll("#%s a")].find((a) => a.textContent === %q).click()`, id, text))
+}
+
+// visit opens the dashboard of a cluster of one.
+func visit(t *testing.T) (browser, *site) {
+	t.Helper()
+	b, s := startBrowser(t), serve(t, nodetest.Start(t, nodetest.Options{}).Nodes[0])
+	b.do(chromedp.Navigate("http://" + s.host + "/t/" + adminToken + "/dashboard"))
+	b.await("health", "Healthy")
+	return b, s
+}
+
+func TestLookingUpShardsAndSessions(t *testing.T) {
+	b, s := visit(t)
+	s.as("ann", 200, "PUT", "q3/budget", "rent\n")
+	s.as("bob", 200, "GET", "q3/budget", "")
+	for _, writer := range []string{"cat", "dan"} {
+		s.as(writer, 200, "GET", "q3/budget", "")
+		s.do(200, "POST", "/t/"+adminToken+"/s/"+writer+"/v1/commits", `{"writes": [{"shard": "q3/budget", "append": "line of `+writer+`\n"}]}`)
+	}
+	s.as("bob", 409, "PUT", "plan", "")
+	for text, want := range map[string][]string{
+		"admin/bob": {"1 stale read", "q3/budget", "stale_read"},
+		"q3/budget": {"Versions that are kept", "ann", "cat", "dan", "stale_read"},
+		"q3/":       {"Shards beneath it", "q3/budget"},
+		"udg":       {"No session", "No shard", "stale_read"},
+	} {
+		b.eval(fmt.Sprintf(`document.getElementById("search-text").value = %q, document.getElementById("search").requestSubmit()`, text))
+		b.await("lookup-title", text)
+		b.await("lookup-body", want...)
+	}
+
+	// Each writer is shown with its own change, and no other.
+	b.click("rejections", "diff")
+	b.await("lookup", "+line of dan")
+	const steps = `[...document.querySelectorAll(".step")].map((s) => s.querySelector("a").textContent + [...s.querySelectorAll("pre .green")].map((l) => l.textContent))`
+	if got := b.eval(steps); got != "admin/cat+line of cat,admin/dan+line of dan" {
+		t.Errorf("the writers and their lines are %s", got)
+	}
+	b.click("lookup", "q3/budget")
+	b.await("lookup", "Versions that are kept")
+}
+
+func TestThePageSaysNothingFalse(t *testing.T) {
+	b, s := visit(t)
+	long := strings.Repeat("a-long-name/", 20)
+	s.as("ann", 200, "PUT", "a", "")
+	s.as(long+"1", 409, "PUT", "a", "")
+	s.as(long+"2", 409, "PUT", "a", "")
+	b.await("rejections", long+"1", long+"2")
+	const whole = `[...document.querySelectorAll("#rejections .name")].every((n) => n.scrollWidth <= n.clientWidth + 1 && n.scrollHeight <= n.clientHeight + 1)`
+	if b.eval(whole) != "true" {
+		t.Error("a name is cut short")
+	}
+
+	// One slow read stays in view, with its time, through the empty seconds that follow.
+	s.monitor.Observe(&httpapi.Event{Kind: httpapi.KindRead, Duration: 10 * time.Second})
+	b.await("plots", "Read wait\nat ", "10 s\np99")
+	if b.eval(`document.querySelectorAll(".plot:nth-child(3) circle").length`) != "2" {
+		t.Error("the lone read has no dots")
+	}
+
+	b.eval(`getSelection().selectAllChildren(document.querySelector("#rejections tbody"))`)
+	s.as("newcomer", 409, "PUT", "a", "")
+	b.await("rejections-section", "Held still")
+	b.eval(`getSelection().empty()`)
+	b.await("rejections", "newcomer")
+	if b.eval(`document.querySelectorAll(".held:not([hidden])").length`) != "0" {
+		t.Error("a live panel is marked as held")
+	}
+
+	b.do(chromedp.Click("#pause"))
+	b.await("health", "Paused")
+	b.do(chromedp.Click("#pause"))
+	s.monitor.Observe(&httpapi.Event{Kind: httpapi.KindRead, Code: readgate.Overloaded})
+	b.await("health", "got 429 or 503")
+}
+
 func TestPageInABrowser(t *testing.T) {
 	b := startBrowser(t)
 	c := nodetest.Start(t, nodetest.Options{Nodes: 3})
@@ -88,15 +173,16 @@ func TestPageInABrowser(t *testing.T) {
 		b.await("partitions", "16 whole")
 		b.await("hot", "No shard has a queue")
 		b.await("plots", "accepted", "p99")
-		b.await("blocked", session, shard)
-		b.await("remedy", "name of its own", "--read-scope commit")
+		b.await("troubles", session, shard, "name of its own", "--read-scope commit")
 		b.await("rejections", session, shard, "stale_read", "writer", "carried")
-		b.do(chromedp.Click("#rejections button"))
-		b.await("diff", shard, "-rent 10", "+"+line)
+		b.click("rejections", "admin/"+session)
+		b.await("lookup", "1 stale read", shard, "first task", "3 in a row")
+		b.click("lookup", "diff")
+		b.await("lookup", shard, "-rent 10", "+"+line)
 		if got := b.eval(`document.title + document.querySelectorAll("u, body script").length`); got != "Readgate0" {
 			t.Errorf("an agent's text became markup: %s", got)
 		}
-		b.do(chromedp.Click("#diff-close"))
+		b.do(chromedp.Click("#lookup-close"))
 	}
 	if got := b.eval(`(() => { try { document.body.innerHTML = "<u>" } catch (e) { return e.name } })()`); got != "TypeError" {
 		t.Errorf("the browser took a string as markup: %s", got)
@@ -109,6 +195,9 @@ func TestPageInABrowser(t *testing.T) {
 	busy.stop()
 	c.Crash(1)
 	b.await("health", "No leader")
+	b.await("rejections", "No answer from node 1, node 2", "on the nodes that answer")
+	b.await("troubles", "No answer from node 1, node 2")
+	b.await("plots-gap", "leave out")
 	b.await("partitions", "16 no majority")
 	b.await("hot", "does not answer")
 	watched.stop()

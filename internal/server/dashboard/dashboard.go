@@ -1,5 +1,6 @@
 // Package dashboard serves the operator's page. It owns the page's files, which
-// are in the binary, and the two requests that the page makes.
+// are in the binary, and the requests that only the page makes. For a session's reads
+// and a shard's history the page uses the routes of package operator.
 //
 // It promises that the page loads nothing from elsewhere and that names and
 // content stay text: the browser is told to refuse any string as markup. Every
@@ -14,10 +15,11 @@ import (
 	"strconv"
 	"sync"
 	"time"
+	"unicode/utf8"
 
-	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/turns"
+	"readgate/internal/node"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
@@ -33,17 +35,18 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 const hotShardsTimeout = 500 * time.Millisecond
 
 type dashboard struct {
-	monitor *monitor.Monitor
+	node    *node.Node
 	gateway *gateway.Gateway
 }
 
 // Mount serves the dashboard to admins at /dashboard.
-func Mount(server *httpapi.Server, m *monitor.Monitor, g *gateway.Gateway) {
-	d := dashboard{m, g}
+func Mount(server *httpapi.Server, n *node.Node) {
+	d := dashboard{n, n.Gateway()}
 	server.Mount("GET /dashboard", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{file}", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{$}", http.HandlerFunc(dropSlash))
 	server.MountJSON("GET /dashboard/overview", d.overview)
+	server.MountJSON("GET /dashboard/search", d.search)
 	server.MountJSON("GET /dashboard/diff", d.diff)
 }
 
@@ -79,52 +82,18 @@ func (d dashboard) overview(r *http.Request) (any, error) {
 			o.HotShards = append([]turns.HotShard{}, hot...)
 		}
 	})
-	o.Overview = d.monitor.Survey(r.Context(), int(min(seconds, monitor.TimelineSeconds)))
+	o.Overview = monitor.Survey(r.Context(), d.node, int(min(seconds, monitor.TimelineSeconds)), monitor.Filter{})
 	asking.Wait()
 	return o, nil
 }
 
-// A change is a diff, or the reason why there is none.
-type change struct {
-	Diff string `json:"diff"`
-	Note string `json:"note"`
-}
-
-func (d dashboard) diff(r *http.Request) (any, error) {
-	shard := r.URL.Query().Get("shard")
-	if !readgate.ValidShard(shard) {
-		return nil, api.Problemf(api.BadName, "%.80q is not a shard name: take one from a rejection.", shard)
+// search returns the rejections and troubles in which a name contains some text.
+func (d dashboard) search(r *http.Request) (any, error) {
+	text := r.URL.Query().Get("text")
+	if !utf8.ValidString(text) {
+		return nil, api.Problemf(api.BadName, "%.80q is part of no name, since names are UTF-8.", text)
 	}
-	from, err := d.version(r, shard, "from")
-	if err != nil {
-		return nil, err
-	}
-	to, err := d.version(r, shard, "to")
-	if err != nil {
-		return nil, err
-	}
-	diff, ok := api.Unified(shard, from, to)
-	c := change{Diff: diff}
-	switch {
-	case !ok:
-		c.Note = "These versions are not text, or are too long to compare."
-	case !to.Exists:
-		c.Note = "The shard was deleted."
-	case !from.Exists:
-		c.Note = "The shard was created."
-	case diff == "":
-		c.Note = "The shard was written again with the same content."
-	}
-	return c, nil
-}
-
-// version returns the one that a parameter names. Version 0 is the shard's absence.
-func (d dashboard) version(r *http.Request, shard, parameter string) (readgate.Document, error) {
-	version, err := number(r, parameter)
-	if err != nil || version == 0 {
-		return readgate.Document{}, err
-	}
-	return d.gateway.Peek(r.Context(), shard, readgate.Position(version))
+	return monitor.Survey(r.Context(), d.node, 0, monitor.Filter{Text: text}).Findings, nil
 }
 
 func number(r *http.Request, parameter string) (uint64, error) {

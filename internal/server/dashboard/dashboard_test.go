@@ -16,15 +16,17 @@ import (
 	"readgate/internal/server/dashboard"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
+	"readgate/internal/server/operator"
 )
 
 const adminToken = "the-admin-token"
 
 // A site is one node's server, which requires tokens as it would off loopback.
 type site struct {
-	t      *testing.T
-	server *httpapi.Server
-	host   string
+	t       *testing.T
+	server  *httpapi.Server
+	host    string
+	monitor *monitor.Monitor
 }
 
 func serve(t *testing.T, n *node.Node) *site {
@@ -37,13 +39,14 @@ func serve(t *testing.T, n *node.Node) *site {
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	go m.Run(t.Context())
 	server.Observe(m.Observe)
-	dashboard.Mount(server, m, n.Gateway())
+	dashboard.Mount(server, n)
+	operator.Mount(server, n)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	go func() { _ = server.Serve(listener) }()
-	s := &site{t, server, listener.Addr().String()}
+	s := &site{t, server, listener.Addr().String(), m}
 	t.Cleanup(s.stop)
 	return s
 }
@@ -87,7 +90,7 @@ func TestOnlyAdminsSeeIt(t *testing.T) {
 	_, issued := s.do(200, "POST", "/t/"+adminToken+"/v1/admin/tokens", `{"holder": "agents", "read": [""]}`)
 	_, secret, _ := strings.Cut(issued, `"secret":"`)
 	secret, _, _ = strings.Cut(secret, `"`)
-	for _, path := range []string{"/dashboard", "/dashboard/", "/dashboard/main.js", "/dashboard/overview?seconds=1", "/dashboard/diff?shard=a&from=0&to=0"} {
+	for _, path := range []string{"/dashboard", "/dashboard/", "/dashboard/main.js", "/dashboard/overview?seconds=1", "/dashboard/search?text=a"} {
 		s.do(401, "GET", path, "")
 		s.do(403, "GET", "/t/"+secret+path, "")
 		s.do(200, "GET", "/t/"+adminToken+path, "")
@@ -101,16 +104,24 @@ func TestDiffs(t *testing.T) {
 	same := s.as("ann", 200, "PUT", "a", "two\n")
 	binary := s.as("ann", 200, "PUT", "a", "\xff")
 	deleted := s.as("ann", 200, "DELETE", "a", "")
+	again := s.as("ann", 200, "PUT", "a", "")
+	var latest string
+	for range 11 {
+		latest = s.as("ann", 200, "PUT", "a", "")
+	}
 	for _, c := range []struct {
 		shard, from, to string
 		status          int
 		want            string
 	}{
 		{"a", one, two, 200, `-one\n+two\n`},
-		{"a", "0", one, 200, "created"},
+		{"a", "0", one, 200, "whole content"},
 		{"a", two, same, 200, "same content"},
 		{"a", two, binary, 200, "not text"},
 		{"a", two, deleted, 200, "deleted"},
+		{"a", one, same, 200, `"earlier":0,"incomplete":false`},
+		{"a", deleted, latest, 200, `"earlier":2`},
+		{"a", deleted, again, 200, "created again"},
 		{"a", one, "999999999", 404, "version_gone"},
 		{"a", "-1", two, 400, "whole number"},
 		{"/tokens", "0", one, 400, "bad_name"},

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"runtime/debug"
+	"slices"
 	"strconv"
 
 	"readgate"
@@ -23,7 +24,7 @@ import (
 func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern, h) }
 
 func (x *exchange) serveAdmin() *api.Problem {
-	ctx, cancel := context.WithCancel(x.server.streams)
+	ctx, cancel := context.WithCancel(context.WithValue(x.server.streams, grantKey{}, x.caller.Grant))
 	defer cancel()
 	r, p := x.standardRequest(ctx)
 	if p != nil {
@@ -34,7 +35,8 @@ func (x *exchange) serveAdmin() *api.Problem {
 		x.event.Kind = KindOther
 		return api.Problemf(api.NoRoute, "Nothing answers %.20s at this path: shards are under /v1/shards/, and /v1/openapi.json describes the rest.", r.Method)
 	}
-	if !x.mayOperate() {
+	asLauncher := x.caller.Grant.Reset && slices.Contains(x.server.forLaunchers, pattern)
+	if !x.mayOperate() && !asLauncher {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
 	if p := x.attachBody(r); p != nil {

@@ -120,6 +120,12 @@ paths:
     get:
       operationId: showSession
       summary: Show the reads that count now. This is not itself a read.
+      parameters:
+        - name: wait
+          in: query
+          description: Hold the answer until a read is stale, for at most this many seconds. With no value, for under 3.
+          allowEmptyValue: true
+          schema: {type: string}
       responses:
         "200":
           description: The session's reads.
@@ -131,6 +137,11 @@ paths:
                 additionalProperties: false
                 properties:
                   reads: {type: array, items: {$ref: "#/components/schemas/Read"}}
+                  stale: {type: boolean, description: "Some read is stale, so a commit would be rejected."}
+                  near_limit:
+                    type: object
+                    description: Present once the session has used three quarters of its limit on distinct reads.
+                    properties: {used: {type: integer}, limit: {type: integer}}
                   pruned: {type: boolean, description: The reads are incomplete and every commit is refused.}
         default: *refusal
     delete:
@@ -308,6 +319,9 @@ components:
         prefix: &prefix {type: string, description: In place of shard for a listing.}
         version: {$ref: "#/components/schemas/Position"}
         carried: &carried {type: boolean, description: The read was made before the session's last accepted commit.}
+        stale: {type: boolean}
+        current: {$ref: "#/components/schemas/Position"}
+        by: {type: string, description: The session that made the current version.}
     Stale:
       type: object
       required: [read, current]

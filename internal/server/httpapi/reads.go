@@ -93,7 +93,7 @@ func (x *exchange) diff() *api.Problem {
 }
 
 func (x *exchange) session() *api.Problem {
-	memory, p := x.caller.Memory(x.ctx)
+	memory, p := x.memory()
 	if p != nil {
 		return p
 	}

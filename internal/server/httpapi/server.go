@@ -93,6 +93,8 @@ type Server struct {
 	openAPI   func() []byte
 	observers []func(*Event)
 
+	forLaunchers []string // patterns of admin
+
 	clock              clock
 	admission          *admission.Controller
 	exchanges, batches sync.Pool

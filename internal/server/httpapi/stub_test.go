@@ -81,9 +81,11 @@ func (s *stub) Holds(context.Context, string, string, readgate.Position) (bool, 
 	return false, s.err
 }
 
-func (s *stub) Session(context.Context, string) (gateway.SessionState, error) {
-	return gateway.SessionState{}, s.err
+func (s *stub) Standing(context.Context, string) (gateway.Standing, error) {
+	return gateway.Standing{}, s.err
 }
+
+func (s *stub) AwaitDoom(ctx context.Context, _ string, _ func() bool) { <-ctx.Done() }
 
 // A site is a server that is listening on loopback until its test ends.
 type site struct {

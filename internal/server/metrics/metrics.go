@@ -61,6 +61,7 @@ var waitBounds = [...]time.Duration{
 	10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond,
 	100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond,
 	time.Second, 2500 * time.Millisecond, 5 * time.Second,
+	10 * time.Second, 25 * time.Second, 50 * time.Second, 100 * time.Second,
 }
 
 func (s scrape) requests(m *monitor.Monitor) {
@@ -83,9 +84,13 @@ func (s scrape) requests(m *monitor.Monitor) {
 		s.counter("verdicts_total", "Commits decided and answered, without replays.", n, "verdict", string(verdict))
 	}
 	s.counter("replays_total", "Commits answered with their key's earlier outcome.", totals.Replays)
-	now, ever := m.BlockedSessions()
-	s.gauge("blocked_sessions", "Sessions that reads from before their last accept keep blocking. Remedies: a name per task, or scope commit.", int64(now))
-	s.counter("session_blocks_total", "Times that a session came to be blocked.", ever)
+	now, ever := m.Troubled()
+	for _, reason := range monitor.Reasons {
+		s.gauge("troubled_sessions", "Sessions that keep failing, whose name looks shared, or that near their limit on reads.", now[reason], "reason", string(reason))
+		s.counter("session_troubles_total", "Times that a session came to be listed as troubled.", ever[reason], "reason", string(reason))
+	}
+	s.gauge("blocked_sessions", "The troubled sessions whose reason is carried_read.", now[monitor.CarriedRead])
+	s.counter("session_blocks_total", "Times that a session came to be one of them.", ever[monitor.CarriedRead])
 }
 
 func (s scrape) cluster(status *node.Status, m *cluster.Map) {

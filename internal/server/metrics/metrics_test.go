@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,13 +28,21 @@ import (
 const alertsFile = "../../../docs/alerts.yml"
 
 // scrape returns the metrics of a cluster of one that has observed the events.
-func scrape(t *testing.T, events ...httpapi.Event) string {
+func scrape(t *testing.T, events ...httpapi.Event) (text string) {
 	t.Helper()
+	synctest.Test(t, func(t *testing.T) { text = scrapeNewNode(t, events) })
+	return text
+}
+
+func scrapeNewNode(t *testing.T, events []httpapi.Event) string {
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	for _, e := range events {
+		e.Began = time.Now()
 		m.Observe(&e)
 	}
+	go m.Run(t.Context())
+	time.Sleep(2 * time.Second) // for it to confirm the sessions that keep failing
 	var traffic transport.Traffic
 	traffic[rpc.Raft].Frames.Add(3)
 	traffic[rpc.Raft].Writes.Add(2)
@@ -80,6 +89,8 @@ func TestFigures(t *testing.T) {
 		`readgate_verdicts_total{verdict="stale_read"} 3`,
 		`readgate_replays_total 1`,
 		`readgate_blocked_sessions 1`,
+		`readgate_troubled_sessions{reason="carried_read"} 1`,
+		`readgate_troubled_sessions{reason="shared_name"} 0`,
 		`readgate_is_leader 1`,
 		`readgate_peer_messages_total{purpose="raft"} 3`,
 		`readgate_peer_writes_total{purpose="raft"} 2`,

@@ -23,6 +23,21 @@ var kinds = [...]httpapi.Kind{
 	httpapi.KindReset, httpapi.KindMCP, httpapi.KindPublic, httpapi.KindAdmin, httpapi.KindOther,
 }
 
+func indexOf(kind httpapi.Kind) int {
+	// Comparing with a constant takes no call.
+	switch kind {
+	case httpapi.KindRead:
+		return 0
+	case httpapi.KindCommit:
+		return 1
+	default:
+		if i := slices.Index(kinds[:], kind); i >= 0 {
+			return i
+		}
+		return len(kinds) - 1
+	}
+}
+
 var verdictNames = [...]readgate.Code{
 	readgate.Accepted:     "accepted",
 	readgate.StaleRead:    api.StaleRead,
@@ -46,8 +61,10 @@ type stripe struct {
 }
 
 type kindCounters struct {
-	ok, waitMicros, receivedBytes, sentBytes atomic.Int64
-	waits                                    [waitBuckets]atomic.Int64
+	waitMicros, receivedBytes, sentBytes atomic.Int64
+	// Answers that are no problem have no count of their own, which saves each of them
+	// an atomic operation: they are the sum of okWaits.
+	okWaits, problemWaits [waitBuckets]atomic.Int64
 	// problems is copied to add a code. Codes are constants, so that soon stops.
 	problems atomic.Pointer[map[readgate.Code]*atomic.Int64]
 }
@@ -70,13 +87,11 @@ func (c *counters) count(e *httpapi.Event) {
 }
 
 func (s *stripe) count(e *httpapi.Event) {
-	k := &s.byKind[len(kinds)-1]
-	if i := slices.Index(kinds[:], e.Kind); i >= 0 {
-		k = &s.byKind[i]
-	}
+	k := &s.byKind[indexOf(e.Kind)]
 	if e.Code == "" {
-		k.ok.Add(1)
+		k.okWaits[bucketOf(e.Duration)].Add(1)
 	} else {
+		k.problemWaits[bucketOf(e.Duration)].Add(1)
 		k.problem(e.Code).Add(1)
 	}
 	k.waitMicros.Add(e.Duration.Microseconds())
@@ -84,7 +99,6 @@ func (s *stripe) count(e *httpapi.Event) {
 	if e.ReceivedBytes > 0 {
 		k.receivedBytes.Add(int64(e.ReceivedBytes))
 	}
-	k.waits[bucketOf(e.Duration)].Add(1)
 	if e.Outcome.Replayed {
 		s.replays.Add(1)
 	} else if e.Outcome.Verdict != 0 {
@@ -144,12 +158,13 @@ func (s *stripe) addTo(t *Totals) {
 }
 
 func (k *kindCounters) addTo(r *Requests) {
-	r.Codes[OK] += k.ok.Load()
 	for code, n := range *k.problems.Load() {
 		r.Codes[code] += n.Load()
 	}
-	for i := range k.waits {
-		r.Waits[i] += k.waits[i].Load()
+	for i := range waitBuckets {
+		ok := k.okWaits[i].Load()
+		r.Codes[OK] += ok
+		r.Waits[i] += ok + k.problemWaits[i].Load()
 	}
 	r.WaitedMicros += k.waitMicros.Load()
 	r.ReceivedBytes += k.receivedBytes.Load()

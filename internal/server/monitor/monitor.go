@@ -1,6 +1,6 @@
 // Package monitor watches the requests that one node answers. It owns their
-// counts and waits, the last five minutes by the second, the latest rejections
-// and the blocked sessions, and it gathers all of these from the whole cluster.
+// counts and waits, the last five minutes by the second, the history of rejections
+// and the list of troubled sessions, and it gathers all of these from the whole cluster.
 //
 // It promises that a read or an accept is observed with no lock and no
 // allocation, and that its memory is bounded. Nothing here is durable, and no
@@ -10,12 +10,22 @@ package monitor
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
+)
+
+// Each second the monitor asks replicas about this many troubled sessions at most,
+// and gives them this long to answer.
+const (
+	checksPerSecond = 256
+	checkTimeout    = time.Second
 )
 
 // A Monitor is one node's.
@@ -24,39 +34,58 @@ type Monitor struct {
 	counters   counters
 	timeline   timeline
 	rejections rejections
-	streaks    streaks
+	troubles   troubles
+	readers    readers
 }
 
 // New returns a monitor, which answers other nodes' surveys from now on.
 func New(n *node.Node, logger *slog.Logger) *Monitor {
-	m := newMonitor(logger)
-	m.node = n
-	n.OnSurvey(m.answer)
-	return m
-}
-
-func newMonitor(logger *slog.Logger) *Monitor {
-	m := &Monitor{}
+	m := &Monitor{node: n}
+	m.rejections.since = time.Now()
 	m.counters.init()
-	m.streaks.init(logger)
+	m.troubles.init(logger)
+	m.learnLimit()
+	n.OnSurvey(m.answer)
 	return m
 }
 
 // Observe takes note of an answered request.
 func (m *Monitor) Observe(e *httpapi.Event) {
 	m.counters.count(e)
-	switch verdict := e.Outcome.Verdict; {
-	case e.Outcome.Replayed: // a replay is no decision
-	case verdict == readgate.Accepted, e.Kind == httpapi.KindReset && e.Code == "":
-		m.streaks.end(e.Session)
-	case verdict != 0:
-		m.rejections.add(e)
-		m.streaks.add(e)
+	switch {
+	case e.Kind == httpapi.KindRead, e.Kind == httpapi.KindList:
+		m.readers.saw(e.Session)
+	case failed(e):
+		m.noteFailure(e)
+	case e.Outcome.Replayed: // the accept that it repeats may be old
+	case e.Outcome.Verdict == readgate.Accepted, e.Kind == httpapi.KindReset && e.Code == "":
+		m.troubles.recovered(e.Session)
 	}
 }
 
-// Run closes each second of the timeline, until ctx ends.
+func (m *Monitor) noteFailure(e *httpapi.Event) {
+	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
+	m.rejections.add(&r)
+	m.troubles.failed(&r)
+	// One agent seldom gets in its own way, but agents that share a name often do.
+	for i := range e.Outcome.Stale {
+		if s := &e.Outcome.Stale[i]; s.By == e.Session && !r.Replayed {
+			m.troubles.looksShared(e.Session, s.Name, s.Current)
+			break
+		}
+	}
+}
+
+// Run closes each second of the timeline, and keeps the list of troubled sessions
+// up to date, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	checking.Go(func() {
+		for wait.For(ctx, time.Second) {
+			m.check(ctx)
+		}
+	})
 	for {
 		// On the second, so that the nodes' seconds coincide as far as their clocks do.
 		began := time.Now()
@@ -64,6 +93,35 @@ func (m *Monitor) Run(ctx context.Context) {
 			return
 		}
 		m.timeline.advance(m.Totals().sample(), int(time.Since(began).Round(time.Second)/time.Second))
-		m.streaks.sweep(time.Now())
 	}
+}
+
+func (m *Monitor) learnLimit() {
+	if clusterMap := m.node.Map(); clusterMap != nil {
+		m.readers.setLimit(clusterMap.Settings.MaxReads)
+	}
+}
+
+// check asks the sessions' replicas what one node cannot see: whether a session has
+// recovered through another node, and how many distinct reads it has.
+func (m *Monitor) check(ctx context.Context) {
+	m.learnLimit()
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(16)
+	ask := func(sessions []string, active bool) {
+		for _, session := range sessions {
+			group.Go(func() error {
+				vitals, err := m.node.Gateway().Vitals(ctx, session)
+				if err == nil {
+					m.troubles.learn(session, vitals, active)
+				}
+				return err
+			})
+		}
+	}
+	ask(m.troubles.sweep(time.Now(), checksPerSecond), false)
+	ask(m.readers.take(), true)
+	_ = group.Wait() // a session that could not be checked stays as it was, and comes first next time
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -26,7 +25,10 @@ func equal[T comparable](t *testing.T, what string, got, want T) {
 	}
 }
 
-func quietMonitor() *Monitor { return newMonitor(slog.New(slog.DiscardHandler)) }
+// quietMonitor does not run, so that a test decides when it checks.
+func quietMonitor(t testing.TB) *Monitor {
+	return New(nodetest.Start(t, nodetest.Options{}).Nodes[0], slog.New(slog.DiscardHandler))
+}
 
 func read(wait time.Duration) *httpapi.Event {
 	return &httpapi.Event{Kind: httpapi.KindRead, Duration: wait, Session: "reader", SentBytes: 15_000}
@@ -54,9 +56,14 @@ func (m *Monitor) observeTimes(n int, e *httpapi.Event) {
 }
 
 func TestReadsAndAcceptsNeitherAllocateNorLock(t *testing.T) {
-	m := quietMonitor()
+	synctest.Test(t, neitherAllocateNorLock) // where the node stands still, and so allocates nothing either
+}
+
+func neitherAllocateNorLock(t *testing.T) {
+	m := quietMonitor(t)
 	m.Observe(stale("in a streak", 1, true))
-	for _, mu := range []*sync.Mutex{&m.streaks.mu, &m.rejections.mu, &m.timeline.mu} {
+	m.readers.setLimit(1) // so that every read is picked
+	for _, mu := range []*sync.Mutex{&m.troubles.mu, &m.rejections.mu, &m.timeline.mu} {
 		mu.Lock()
 		defer mu.Unlock()
 	}
@@ -68,7 +75,7 @@ func TestReadsAndAcceptsNeitherAllocateNorLock(t *testing.T) {
 
 func TestNoCountIsLostWhileCodesAreAdded(t *testing.T) {
 	const observers, codes = 8, 50
-	m := quietMonitor()
+	m := quietMonitor(t)
 	var observing sync.WaitGroup
 	for range observers {
 		observing.Go(func() {
@@ -87,7 +94,7 @@ func TestNoCountIsLostWhileCodesAreAdded(t *testing.T) {
 func TestQuantilesAreWithinABucket(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var waits Waits
-	equal(t, "quantile of nothing", waits.quantileMillis(0.5), 0)
+	equal(t, "quantile of nothing", waits.quantileMillis(0.5, 0), 0)
 	millis := make([]float64, 10_000)
 	for i := range millis {
 		millis[i] = 4 * math.Exp(random.NormFloat64())
@@ -95,84 +102,119 @@ func TestQuantilesAreWithinABucket(t *testing.T) {
 	}
 	slices.Sort(millis)
 	for _, q := range []float64{0.5, 0.99} {
-		if got, want := waits.quantileMillis(q), millis[int(q*float64(len(millis)))]; got > want*1.28 || got < want/1.28 {
+		if got, want := waits.quantileMillis(q, 0), millis[int(q*float64(len(millis)))]; got > want*1.28 || got < want/1.28 {
 			t.Errorf("quantile %v is %v ms, want about %v", q, got, want)
 		}
 	}
 	waits = Waits{}
+	waits[0]++
 	waits[bucketOf(time.Hour)]++
-	equal(t, "quantile past the last bound", waits.quantileMillis(0.5), 5000)
+	equal(t, "quantile past the last bound", waits.quantileMillis(0.99, 0), 1e6)
 }
 
-func TestWhichSessionsAreBlocked(t *testing.T) {
-	// Each letter is an answer to the session: s rejects it for the same carried
-	// read as before, n for a new carried read and f for a fresh read; p replays
-	// a rejection, a accepts and r resets.
-	for script, want := range map[string]int{
-		"ss": 0, "sss": 1, "spp": 0, "ssass": 0, "ssfss": 0, "ffffffffffff": 0,
-		"sssa": 0, "sssr": 0, "sssf": 0, "sssn": 1, "sssasss": 1,
-		"nnnnnnnnn": 0, "nnnnnnnnnn": 1, "nnnnnannnnn": 0,
-	} {
-		m, version := quietMonitor(), readgate.Position(1)
-		for _, letter := range script {
-			if letter == 'n' {
-				version++
-			}
-			e := stale("agent", version, letter != 'f')
-			switch letter {
-			case 'p':
-				e.Outcome.Replayed = true
-			case 'a':
-				e = accept("agent")
-			case 'r':
-				e = &httpapi.Event{Kind: httpapi.KindReset, Session: "agent"}
-			}
-			m.Observe(e)
-			m.Observe(accept("another"))
+func TestBucketsAreThoseOfABinarySearch(t *testing.T) {
+	for _, bound := range append(waitBounds[:], 1, 20, math.MaxInt64/2000) {
+		for micros := bound - 1; micros <= bound+1; micros++ {
+			want, _ := slices.BinarySearch(waitBounds[:], micros)
+			equal(t, fmt.Sprint("the bucket of ", micros), bucketOf(time.Duration(micros)*time.Microsecond), want)
 		}
-		blocked, _ := m.BlockedSessions()
-		equal(t, "blocked after "+script, blocked, want)
 	}
 }
 
-func TestOperatorIsToldTheRemediesButNotOften(t *testing.T) {
+func TestWhenASessionKeepsFailing(t *testing.T) {
+	// Each letter is an answer to the session: s rejects it for the same read as
+	// before and n for a new one; u is a 503, a accepts and r resets.
+	for script, want := range map[string]int{
+		"ss": 0, "sss": 1, "ssass": 0, "uuuuuuuuuuuu": 0, "susus": 1,
+		"sssa": 0, "sssr": 0, "sssn": 1, "sssasss": 1,
+		"nnnnnnnnn": 0, "nnnnnnnnnn": 1, "nnnnnannnnn": 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, version := quietMonitor(t), readgate.Position(1)
+			for _, letter := range script {
+				if letter == 'n' {
+					version++
+				}
+				e := stale("agent", version, true)
+				switch letter {
+				case 'u':
+					e = &httpapi.Event{Kind: httpapi.KindCommit, Session: "agent", Code: readgate.Unavailable}
+				case 'a':
+					e = accept("agent")
+				case 'r':
+					e = &httpapi.Event{Kind: httpapi.KindReset, Session: "agent"}
+				}
+				m.Observe(e)
+				m.Observe(accept("another"))
+				m.check(t.Context())
+			}
+			equal(t, "listed after "+script, len(m.troubles.list(Filter{})), want)
+		})
+	}
+}
+
+func TestARejectionIsFoundAMinuteLaterUnderLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var log strings.Builder
-		m := newMonitor(slog.New(slog.NewTextHandler(&log, nil)))
-		m.observeTimes(100, stale("ann", 1, true))
-		m.observeTimes(100, stale("bob", 1, true))
-		equal(t, "lines", strings.Count(log.String(), "\n"), 1)
-		time.Sleep(warnEvery)
-		m.observeTimes(100, stale("bob", 1, true))
-		equal(t, "lines", strings.Count(log.String(), "\n"), 2)
-		for _, part := range []string{"session=ann", "session=bob", "read=plan", "blocked_sessions=2", "name of its own", "--read-scope commit"} {
-			equal(t, "whether the log has "+part, strings.Contains(log.String(), part), true)
+		m, began := quietMonitor(t), time.Now()
+		wide := stale("the-one", 1, false)
+		wide.Outcome.Stale = slices.Repeat(wide.Outcome.Stale, 1000)
+		m.Observe(wide)
+		load := func(seconds int) {
+			for range seconds {
+				other := stale("agents.4152.ggtoeyhjkf.72", 1e9, false)
+				other.Outcome.Stale[0].Name, other.Outcome.Stale[0].By = "swarm/docs/5/5670.md", "agents.3000.ggtoeyhjkf.76"
+				m.observeTimes(2000, other)
+				time.Sleep(time.Second)
+			}
 		}
+		load(60)
+		for _, filter := range []Filter{{Session: "the-one"}, {Text: "e-o"}, {Text: "plan"}} {
+			found := Survey(t.Context(), m.node, 0, filter).Findings
+			if len(found.Rejections) != 1 {
+				t.Fatalf("%+v finds %+v", filter, found)
+			}
+			r := found.Rejections[0]
+			equal(t, "causes and the rest", [2]int{len(r.Causes), r.More}, [2]int{maxCauses, 1000 - maxCauses})
+			equal(t, "whether all since the start are kept", found.Since.Equal(began), true)
+		}
+		equal(t, "rows for part of a name", len(Survey(t.Context(), m.node, 0, Filter{Session: "the"}).Rejections), 0)
+
+		load(30)
+		found := Survey(t.Context(), m.node, 0, Filter{Session: "the-one"})
+		equal(t, "chunks, and rows once they are full", [2]int{len(m.rejections.chunks), len(found.Rejections)}, [2]int{maxChunks, 0})
+		equal(t, "whether it says that older ones are gone", found.Since.After(began), true)
 	})
 }
 
-func TestMemoryIsBounded(t *testing.T) {
+func TestTheConditionFollowsWhatAgentsAreAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := quietMonitor()
-		go m.Run(t.Context())
-		for i := range maxStreaks + 100 {
-			m.observeTimes(blockedBySameRead, stale(fmt.Sprint(i), 1, true))
+		w := watch(t, nodetest.Options{Nodes: 3})
+		after := func(d time.Duration) Condition {
+			time.Sleep(d)
+			return Survey(t.Context(), w.Nodes[0], 0, Filter{}).Condition
 		}
-		blocked, _ := m.BlockedSessions()
-		equal(t, "blocked", blocked, maxStreaks)
+		equal(t, "at first", after(time.Second), Condition{Fine, "Healthy"})
+		w.monitors[1].observeTimes(5, &httpapi.Event{Kind: httpapi.KindRead, Code: readgate.Overloaded})
+		equal(t, "while all fail", after(10*time.Second), Condition{Down, "5 of 5 requests got 429 or 503 in the last 30 s"})
+		w.monitors[2].observeTimes(95, read(time.Millisecond))
+		equal(t, "once they succeed", after(2*time.Second), Condition{Impaired, "5 of 100 requests got 429 or 503 in the last 30 s"})
+		equal(t, "later", after(healthSeconds*time.Second), Condition{Fine, "Healthy"})
+	})
+}
 
-		wide := stale("wide", 1, false)
-		wide.Outcome.Stale = slices.Repeat(wide.Outcome.Stale, 1000)
-		m.Observe(wide)
-		kept := m.rejections.latest()
-		equal(t, "rejections, causes and the rest", [3]int{len(kept), len(kept[0].Causes), kept[0].More}, [3]int{maxRows, maxCauses, 1000 - maxCauses})
-
-		time.Sleep(forgetAfter + time.Minute)
-		equal(t, "seconds", len(m.timeline.latest(math.MaxInt)), TimelineSeconds)
-		m.observeTimes(blockedBySameRead, stale("late", 1, true))
-		blocked, ever := m.BlockedSessions()
-		equal(t, "blocked once the others went quiet", blocked, 1)
-		equal(t, "ever blocked", ever, maxStreaks+1)
+func TestALongWaitIsShownAsLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := watch(t, nodetest.Options{})
+		p99 := func(events ...*httpapi.Event) float64 {
+			for _, e := range events {
+				w.monitors[0].Observe(e)
+			}
+			time.Sleep(time.Second)
+			synctest.Wait()
+			return Survey(t.Context(), w.Nodes[0], 1, Filter{}).Seconds[0].ReadP99Millis
+		}
+		equal(t, "a lone wait", p99(read(10_050*time.Millisecond)), 10_050)
+		equal(t, "the longer of two, to a second", math.Round(p99(read(time.Millisecond), read(10*time.Second))/1000), 10)
 	})
 }
 
@@ -185,6 +227,8 @@ func TestAPauseLeavesEmptySeconds(t *testing.T) {
 		reads = append(reads, s.Reads)
 	}
 	equal(t, "reads", fmt.Sprint(reads), "[2 0 0 5]")
+	line.advance(sample{}, 1000)
+	equal(t, "seconds kept", len(line.latest(math.MaxInt)), TimelineSeconds)
 }
 
 func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
@@ -192,10 +236,8 @@ func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		var monitors []*Monitor
 		for i, n := range c.Nodes {
 			m := New(n, slog.New(slog.DiscardHandler))
-			monitors = append(monitors, m)
 			m.observeTimes(100, read(time.Duration(math.Pow10(i))*time.Millisecond))
 			m.observeTimes(i, accept("writer"))
 			m.observeTimes(3, stale("roamer", 1, true))
@@ -206,13 +248,13 @@ func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
 
-		o := monitors[0].Survey(ctx, 10)
+		o := Survey(ctx, c.Nodes[0], 10, Filter{})
 		equal(t, "the last second", o.Seconds[0].Rates, Rates{})
 		busy := o.Seconds[1]
-		equal(t, "the one before", busy.Rates, Rates{Reads: 300, Accepted: 3, Rejected: 9, Failed: 3})
+		equal(t, "the one before", busy.Rates, Rates{Reads: 300, Accepted: 3, Rejected: 9, Failed: 3, Answered: 315})
 		equal(t, "its median and p99", [2]float64{math.Round(busy.ReadP50Millis), math.Round(busy.ReadP99Millis)}, [2]float64{9, 99})
 		equal(t, "rejections", len(o.Rejections), 9)
-		equal(t, "blocked", fmt.Sprintln(o.BlockedCount, len(o.Blocked), o.Blocked[0].Rejections), "1 1 9\n")
+		equal(t, "troubles", fmt.Sprintln(o.TroubleCount, len(o.Troubles), o.Troubles[0].Count), "1 1 9\n")
 		equal(t, "health", o.Partitions[0].Health, Whole)
 
 		for _, step := range []struct {
@@ -220,10 +262,11 @@ func TestSurveyCoversTheNodesThatAnswer(t *testing.T) {
 			health Health
 		}{{2, Degraded}, {1, NoMajority}} {
 			c.Crash(step.crash)
-			o = monitors[0].Survey(ctx, 10)
+			o = Survey(ctx, c.Nodes[0], 10, Filter{})
 			equal(t, "health", o.Partitions[0].Health, step.health)
 			equal(t, "who is up", [2]bool{o.Nodes[0].Up, o.Nodes[step.crash].Up}, [2]bool{true, false})
 			equal(t, "rejections", len(o.Rejections), 3*step.crash)
+			equal(t, "nodes said to be missing", len(o.Silent), 3-step.crash)
 		}
 	})
 }
@@ -242,10 +285,12 @@ func peakMix() []*httpapi.Event {
 }
 
 func BenchmarkObserve(b *testing.B) {
-	m, events := quietMonitor(), peakMix()
+	m, events := quietMonitor(b), peakMix()
 	for i := range 500 {
 		m.Observe(stale(fmt.Sprint("agent-", i), 1, true))
 	}
+	b.ReportAllocs()
+	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
 		for i := rand.N(len(events)); pb.Next(); i++ {
 			m.Observe(events[i%len(events)])

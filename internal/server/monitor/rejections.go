@@ -1,27 +1,39 @@
 package monitor
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"readgate"
+	"readgate/internal/net/wire"
 	"readgate/internal/server/httpapi"
 )
 
 const (
-	// maxRows bounds the rejections that a node keeps, and the rows of any list.
-	maxRows = 25
+	// maxRows bounds the rows of any list that a node reports.
+	maxRows = 50
 	// maxCauses bounds what is kept of one rejection, which may name thousands.
 	maxCauses = 3
+
+	// Rejections are kept encoded, in chunks that together take 16 MiB. That is about
+	// 130,000 of them, which the garbage collector need not scan.
+	chunkBytes = 64 << 10
+	maxChunks  = 256
 )
 
-// A Rejection is a commit that was decided against.
+// A Rejection is a commit that was decided against, or refused for a fault of its own.
 type Rejection struct {
-	Time     time.Time         `json:"time"`
+	Time time.Time `json:"time"`
+	// Position is that of the decision. For a refusal or a replay, it is the latest
+	// position that the node knew.
 	Position readgate.Position `json:"position"`
 	Session  string            `json:"session"`
-	Verdict  readgate.Code     `json:"verdict"`
+	Code     readgate.Code     `json:"code"`
+	Replayed bool              `json:"replayed"`
 	Causes   []Cause           `json:"causes"`
 	More     int               `json:"more"` // causes that were left out
 }
@@ -33,39 +45,142 @@ type Cause struct {
 	Listing bool              `json:"listing"`
 	Read    readgate.Position `json:"read"`
 	Current readgate.Position `json:"current"`
-	By      string            `json:"by"`
+	By      string            `json:"by"` // made the current version; others may have written before it
 	Carried bool              `json:"carried"`
 }
 
-// Names are cloned wherever they are kept, since each may be part of a much
-// longer string.
-func causeOf(s *readgate.Stale) Cause {
-	return Cause{Name: strings.Clone(s.Name), Listing: s.Listing, Read: s.Version, Current: s.Current, By: strings.Clone(s.By), Carried: s.Carried}
-}
-
-type rejections struct {
-	mu     sync.Mutex
-	recent ring[Rejection]
-}
-
-func (r *rejections) add(e *httpapi.Event) {
+// rejectionOf describes a failed commit. It shares the event's strings.
+func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
 	o := &e.Outcome
-	rejection := Rejection{Time: e.Began.Add(e.Duration), Position: o.Position, Session: strings.Clone(e.Session), Verdict: verdictNames[o.Verdict]}
+	r := Rejection{Time: e.Began.Add(e.Duration), Position: o.Position, Session: e.Session, Code: cmp.Or(verdictNames[o.Verdict], e.Code), Replayed: o.Replayed}
+	if o.Verdict == 0 || o.Replayed {
+		r.Position = known
+	}
+	// The read that has waited longest to be fetched again says most, so it comes first.
+	oldest := 0
+	for i := range o.Stale {
+		if o.Stale[i].Version < o.Stale[oldest].Version {
+			oldest = i
+		}
+	}
 	for i := range min(len(o.Stale), maxCauses) {
-		rejection.Causes = append(rejection.Causes, causeOf(&o.Stale[i]))
+		s := &o.Stale[(oldest+i)%len(o.Stale)]
+		r.Causes = append(r.Causes, Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried})
 	}
-	for i := range min(len(o.Shards), maxCauses) {
-		rejection.Causes = append(rejection.Causes, Cause{Name: strings.Clone(o.Shards[i])})
+	for _, shard := range o.Shards[:min(len(o.Shards), maxCauses)] {
+		r.Causes = append(r.Causes, Cause{Name: shard})
 	}
-	rejection.More = len(o.Stale) + len(o.Shards) - len(rejection.Causes)
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.recent.push(rejection, maxRows)
+	r.More = len(o.Stale) + len(o.Shards) - len(r.Causes)
+	if o.Verdict == 0 && readgate.ValidShard(e.Shard) {
+		r.Causes = []Cause{{Name: e.Shard}}
+	}
+	return r
 }
 
-func (r *rejections) latest() []Rejection {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.recent.latest(maxRows)
+func (r *Rejection) cause() Cause {
+	if len(r.Causes) == 0 {
+		return Cause{}
+	}
+	return r.Causes[0]
+}
+
+// clone is for a cause that is kept, since each name may be part of a much longer string.
+func (c Cause) clone() Cause {
+	c.Name, c.By = strings.Clone(c.Name), strings.Clone(c.By)
+	return c
+}
+
+// Fields implements wire.Message.
+func (r *Rejection) Fields(c *wire.Codec) {
+	nanos := r.Time.UnixNano()
+	wire.Int(c, &nanos)
+	if c.Reading() {
+		r.Time = time.Unix(0, nanos)
+	}
+	wire.Int(c, &r.Position)
+	c.String(&r.Session)
+	c.String((*string)(&r.Code))
+	c.Bool(&r.Replayed)
+	wire.Int(c, &r.More)
+	for i := range wire.Len(c, &r.Causes) {
+		cause := &r.Causes[i]
+		c.String(&cause.Name)
+		c.Bool(&cause.Listing)
+		wire.Int(c, &cause.Read)
+		wire.Int(c, &cause.Current)
+		c.String(&cause.By)
+		c.Bool(&cause.Carried)
+	}
+}
+
+// rejections is the history of one node's rejections.
+type rejections struct {
+	mu sync.Mutex
+	// chunks is oldest first. Bytes are only ever added to the last one, so a search
+	// can go through a copy of this slice without the lock.
+	chunks []chunk
+	since  time.Time // from which none is missing
+}
+
+type chunk struct {
+	encoded []byte
+	began   time.Time
+}
+
+func (h *rejections) add(r *Rejection) {
+	// No rejection takes more than this: it has seven names, and a few numbers.
+	const maxEncodedBytes = 8 << 10
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.chunks) == 0 || len(h.chunks[len(h.chunks)-1].encoded) > chunkBytes-maxEncodedBytes {
+		h.chunks = append(h.chunks, chunk{make([]byte, 0, chunkBytes), r.Time})
+	}
+	if len(h.chunks) > maxChunks {
+		h.chunks = slices.Delete(h.chunks, 0, 1)
+		h.since = h.chunks[0].began
+	}
+	last := &h.chunks[len(h.chunks)-1]
+	last.encoded = wire.Append(last.encoded, r)
+}
+
+// find returns the latest rejections that pass a filter, newest first, and the
+// time from which it has looked at them all.
+func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
+	h.mu.Lock()
+	chunks, since := slices.Clone(h.chunks), h.since
+	h.mu.Unlock()
+	needle := []byte(cmp.Or(filter.Session, filter.Text))
+	for _, chunk := range slices.Backward(chunks) {
+		if len(found) >= maxRows {
+			break
+		}
+		if !bytes.Contains(chunk.encoded, needle) {
+			continue
+		}
+		first := len(found)
+		for c := wire.Reader(chunk.encoded); len(c.Buffer()) > 0; {
+			var r Rejection
+			r.Fields(&c)
+			if filter.passes(r.Session, r.Causes...) {
+				found = append(found, r)
+			}
+		}
+		slices.Reverse(found[first:])
+	}
+	return found[:min(len(found), maxRows)], since
+}
+
+// A Filter narrows the lists of a survey. The zero value lets everything pass.
+type Filter struct {
+	Session string `json:"session"` // the whole name of the one session to list
+	Text    string `json:"text"`    // part of the name of a session, a shard or a writer
+}
+
+func (f Filter) passes(session string, causes ...Cause) bool {
+	if f.Session != "" {
+		return session == f.Session
+	}
+	return strings.Contains(session, f.Text) || slices.ContainsFunc(causes, func(c Cause) bool {
+		return strings.Contains(c.Name, f.Text) || strings.Contains(c.By, f.Text)
+	})
 }

@@ -17,7 +17,8 @@ import (
 // A question and its report travel as JSON, so nodes of different releases
 // ignore what they do not know.
 type question struct {
-	Seconds int `json:"seconds"`
+	Seconds int    `json:"seconds"`
+	Filter  Filter `json:"filter"`
 }
 
 // A report is what one node has seen.
@@ -25,10 +26,13 @@ type report struct {
 	Usage node.Usage `json:"usage"`
 	// Seconds is newest first. They are matched with other nodes' by age and
 	// not by the time of day, so a wrong clock shifts them by a second at most.
-	Seconds      []sample    `json:"seconds"`
+	Seconds []sample `json:"seconds"`
+	// Lately has the last healthSeconds, newest first.
+	Lately       []Rates     `json:"lately"`
 	Rejections   []Rejection `json:"rejections"`
-	Blocked      []Blocked   `json:"blocked"`
-	BlockedCount int         `json:"blocked_count"`
+	Since        time.Time   `json:"since"` // from which the node has all its rejections
+	Troubles     []Trouble   `json:"troubles"`
+	TroubleCount int         `json:"trouble_count"`
 }
 
 func (m *Monitor) answer(encoded []byte) ([]byte, error) {
@@ -36,15 +40,19 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	if err := json.Unmarshal(encoded, &q); err != nil {
 		return nil, err
 	}
-	r := report{Usage: m.node.Status().Usage, Seconds: m.timeline.latest(q.Seconds), Rejections: m.rejections.latest()}
-	r.Blocked, r.BlockedCount, _ = m.streaks.list(maxRows)
+	troubles := m.troubles.list(q.Filter)
+	r := report{Usage: m.node.Status().Usage, Seconds: m.timeline.latest(q.Seconds), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
+	r.Rejections, r.Since = m.rejections.find(q.Filter)
+	for _, s := range m.timeline.latest(healthSeconds) {
+		r.Lately = append(r.Lately, s.Rates)
+	}
 	return json.Marshal(r)
 }
 
-func (m *Monitor) ask(ctx context.Context, address string, q question) (*report, error) {
+func ask(ctx context.Context, n *node.Node, address string, q question) (*report, error) {
 	encoded, err := json.Marshal(q)
 	if err == nil {
-		encoded, err = m.node.Survey(ctx, address, encoded)
+		encoded, err = n.Survey(ctx, address, encoded)
 	}
 	if err != nil {
 		return nil, err
@@ -55,19 +63,29 @@ func (m *Monitor) ask(ctx context.Context, address string, q question) (*report,
 
 // An Overview is the whole cluster, as far as one node can reach it.
 type Overview struct {
-	Time     time.Time         `json:"time"`
-	Node     cluster.NodeID    `json:"node"` // that made it
-	Leader   cluster.NodeID    `json:"leader"`
-	Term     uint64            `json:"term"`
-	Position readgate.Position `json:"position"`
+	Time      time.Time         `json:"time"`
+	Node      cluster.NodeID    `json:"node"` // that made it
+	Leader    cluster.NodeID    `json:"leader"`
+	Term      uint64            `json:"term"`
+	Position  readgate.Position `json:"position"`
+	Condition Condition         `json:"condition"`
 
 	Nodes      []Node      `json:"nodes"`
 	Partitions []Partition `json:"partitions"`
-	Seconds    []Second    `json:"seconds"`    // newest first
+	Seconds    []Second    `json:"seconds"` // newest first
+	Findings
+}
+
+// Findings are what the nodes have seen of sessions.
+type Findings struct {
 	Rejections []Rejection `json:"rejections"` // newest first
-	Blocked    []Blocked   `json:"blocked"`
-	// BlockedCount is a lower bound, since nodes may see the same sessions.
-	BlockedCount int `json:"blocked_count"`
+	Troubles   []Trouble   `json:"troubles"`
+	// TroubleCount is a lower bound, since nodes may see the same sessions.
+	TroubleCount int `json:"trouble_count"`
+	// The lists may lack what happened before Since, when a node started or ran
+	// out of room, and all that the Silent nodes have seen.
+	Since  time.Time        `json:"since"`
+	Silent []cluster.NodeID `json:"silent"`
 }
 
 // A Node is one node of an Overview. If it did not answer, it is not Up and
@@ -90,14 +108,14 @@ type Second struct {
 
 // Survey asks every node for its last seconds and its lists. It needs no
 // leader, and leaves out a node that does not answer within a second.
-func (m *Monitor) Survey(ctx context.Context, seconds int) *Overview {
-	status := m.node.Status()
+func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Overview {
+	status := n.Status()
 	o := &Overview{Time: time.Now(), Node: status.Node, Leader: status.Leader, Term: status.Term, Position: status.Position}
 	reports := make([]*report, len(status.Nodes))
 	var asking sync.WaitGroup
 	for i, member := range status.Nodes {
 		asking.Go(func() {
-			if r, err := m.ask(ctx, member.Address, question{seconds}); err == nil {
+			if r, err := ask(ctx, n, member.Address, question{seconds, filter}); err == nil {
 				reports[i] = r
 			}
 		})
@@ -107,11 +125,17 @@ func (m *Monitor) Survey(ctx context.Context, seconds int) *Overview {
 	for i, r := range reports {
 		status.Nodes[i].Up = r != nil
 		o.Nodes = append(o.Nodes, describe(status.Nodes[i], r))
+		if r == nil {
+			o.Silent = append(o.Silent, status.Nodes[i].ID)
+		} else if r.Since.After(o.Since) {
+			o.Since = r.Since
+		}
 	}
-	o.Partitions = Partitions(m.node.Map(), status.Nodes)
+	o.Partitions = Partitions(n.Map(), status.Nodes)
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
 	o.Seconds, o.Rejections = mergeSeconds(reports, o.Time), mergeRejections(reports)
-	o.Blocked, o.BlockedCount = mergeBlocked(reports)
+	o.Troubles, o.TroubleCount = mergeTroubles(reports)
+	o.Condition = conditionOf(o, reports)
 	return o
 }
 
@@ -140,8 +164,8 @@ func mergeSeconds(reports []*report, now time.Time) (seconds []Second) {
 		s := &sums[age]
 		seconds = append(seconds, Second{
 			Unix: now.Unix() - int64(age), Rates: s.Rates,
-			ReadP50Millis: s.ReadWaits.quantileMillis(0.5), ReadP99Millis: s.ReadWaits.quantileMillis(0.99),
-			CommitP50Millis: s.CommitWaits.quantileMillis(0.5), CommitP99Millis: s.CommitWaits.quantileMillis(0.99),
+			ReadP50Millis: s.ReadWaits.quantileMillis(0.5, s.ReadMicros), ReadP99Millis: s.ReadWaits.quantileMillis(0.99, s.ReadMicros),
+			CommitP50Millis: s.CommitWaits.quantileMillis(0.5, s.CommitMicros), CommitP99Millis: s.CommitWaits.quantileMillis(0.99, s.CommitMicros),
 		})
 	}
 	return seconds
@@ -155,26 +179,38 @@ func mergeRejections(reports []*report) (all []Rejection) {
 	return all[:min(len(all), maxRows)]
 }
 
-// mergeBlocked lists a session once, however many nodes see it blocked.
-func mergeBlocked(reports []*report) (all []Blocked, count int) {
-	index, mostOnOneNode := map[string]int{}, 0
+// mergeTroubles lists a trouble once, however many nodes see it.
+func mergeTroubles(reports []*report) (all []Trouble, count int) {
+	type key struct {
+		session string
+		reason  Reason
+	}
+	index, mostOnOneNode := map[key]int{}, 0
 	for _, r := range reports {
-		mostOnOneNode = max(mostOnOneNode, r.BlockedCount)
-		for _, b := range r.Blocked {
-			i, seen := index[b.Session]
-			if !seen {
-				index[b.Session], all = len(all), append(all, b)
-				continue
-			}
-			merged := &all[i]
-			merged.Rejections += b.Rejections
-			if b.Since.Before(merged.Since) {
-				merged.Since = b.Since
-			}
-			if b.Last.After(merged.Last) {
-				merged.Last, merged.Cause = b.Last, b.Cause
+		mostOnOneNode = max(mostOnOneNode, r.TroubleCount)
+		for _, t := range r.Troubles {
+			t.Remedy = t.Reason.Remedy()
+			i, seen := index[key{t.Session, t.Reason}]
+			if seen {
+				all[i].merge(t)
+			} else {
+				index[key{t.Session, t.Reason}], all = len(all), append(all, t)
 			}
 		}
 	}
-	return longestBlocked(all, maxRows), max(len(all), mostOnOneNode)
+	return mostPressing(all), max(len(all), mostOnOneNode)
+}
+
+func (t *Trouble) merge(other Trouble) {
+	if t.Reason == NearReadLimit {
+		t.Count = max(t.Count, other.Count) // both counted the same reads
+	} else {
+		t.Count += other.Count
+	}
+	if other.Since.Before(t.Since) {
+		t.Since = other.Since
+	}
+	if other.Last.After(t.Last) {
+		t.Last, t.Code, t.Cause = other.Last, other.Code, other.Cause
+	}
 }

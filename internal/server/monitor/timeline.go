@@ -17,6 +17,8 @@ type Rates struct {
 	Rejected int64 `json:"rejected"`
 	// Failed counts agents' requests of any kind that got a 429 or a 503.
 	Failed int64 `json:"failed"`
+	// Answered counts all agents' requests, those that failed included.
+	Answered int64 `json:"answered"`
 }
 
 // A sample is what the dashboard plots. Samples add up without loss over nodes,
@@ -25,10 +27,14 @@ type sample struct {
 	Rates
 	ReadWaits   Waits `json:"read_waits"`
 	CommitWaits Waits `json:"commit_waits"`
+	// These are the sums of those waits.
+	ReadMicros   int64 `json:"read_micros"`
+	CommitMicros int64 `json:"commit_micros"`
 }
 
 func (t Totals) sample() sample {
 	s := sample{ReadWaits: t.Kinds[httpapi.KindRead].Waits, CommitWaits: t.Kinds[httpapi.KindCommit].Waits}
+	s.ReadMicros, s.CommitMicros = t.Kinds[httpapi.KindRead].WaitedMicros, t.Kinds[httpapi.KindCommit].WaitedMicros
 	s.Reads = s.ReadWaits.Count()
 	for verdict, n := range t.Verdicts {
 		if verdict == verdictNames[readgate.Accepted] {
@@ -40,6 +46,7 @@ func (t Totals) sample() sample {
 	for kind, r := range t.Kinds {
 		if kind != httpapi.KindPublic && kind != httpapi.KindAdmin {
 			s.Failed += r.Codes[readgate.Unavailable] + r.Codes[readgate.Overloaded]
+			s.Answered += r.Waits.Count()
 		}
 	}
 	return s
@@ -51,6 +58,9 @@ func (s *sample) add(times int64, o *sample) {
 	s.Accepted += times * o.Accepted
 	s.Rejected += times * o.Rejected
 	s.Failed += times * o.Failed
+	s.Answered += times * o.Answered
+	s.ReadMicros += times * o.ReadMicros
+	s.CommitMicros += times * o.CommitMicros
 	for i := range waitBuckets {
 		s.ReadWaits[i] += times * o.ReadWaits[i]
 		s.CommitWaits[i] += times * o.CommitWaits[i]

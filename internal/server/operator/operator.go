@@ -48,11 +48,11 @@ type routes struct {
 // Mount adds the routes to a node's server.
 func Mount(server *httpapi.Server, n *node.Node) {
 	o := &routes{n.Gateway(), n}
+	server.MountForLaunchers("GET "+SessionPath, o.session)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
 		"GET " + NamesPath:         o.names,
 		"GET " + HistoryPath:       o.history,
-		"GET " + SessionPath:       o.session,
 		"POST " + ImportPath:       o.importBatch,
 		"POST " + RestorePath:      o.restoreBatch,
 		"DELETE " + ShardPath:      o.remove,

@@ -1,20 +1,31 @@
 package operator
 
 import (
+	"context"
 	"net/http"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/monitor"
 )
 
 // A Session is what counts for a session, and what has become of it.
 type Session struct {
-	Reads  []Read `json:"reads"`
-	Pruned bool   `json:"pruned"`
+	Name  string `json:"name"` // in full
+	Reads []Read `json:"reads"`
+	// Hidden counts the reads that the caller's token may not see, and HiddenStale the stale among them.
+	Hidden      int  `json:"hidden,omitzero"`
+	HiddenStale int  `json:"hidden_stale,omitzero"`
+	Pruned      bool `json:"pruned"`
 	// Quarantine is set if the cluster treats every session that it has not seen reset as pruned.
-	Quarantine bool `json:"quarantine"`
+	Quarantine bool         `json:"quarantine"`
+	Room       gateway.Room `json:"distinct_reads"`
+	monitor.Findings
 }
 
 // A Read is a counted read of a shard or, if Listing is set, of a prefix.
@@ -30,32 +41,91 @@ type Read struct {
 
 const maxChanges = 10
 
-func (o *routes) session(r *http.Request) (any, error) {
-	name := r.URL.Query().Get("name")
-	if name == "" {
-		return nil, api.Problemf(api.NoSession, "Name a session: as holder/name, if its agent uses a token.")
-	}
-	standing, pruned, err := o.Standing(r.Context(), name)
+func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
+	name, err := sessionOf(r, grant)
 	if err != nil {
 		return nil, err
 	}
-	s := Session{make([]Read, len(standing)), pruned, o.Directory.Map().Settings.Restored}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)
+	defer cancel()
+	standing, err := o.Standing(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	s := Session{Name: name, Reads: []Read{}, Pruned: standing.Pruned, Quarantine: o.Directory.Map().Settings.Restored, Room: standing.Room}
+	for _, counted := range standing.Reads {
+		read := Read{Name: counted.Name, Listing: counted.Listing, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
+		if read.Current > read.Read {
+			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By)}}
+		}
+		if grant.MayRead(read.Name) {
+			s.Reads = append(s.Reads, read)
+		} else {
+			s.Hidden++
+			s.HiddenStale += len(read.Changes)
+		}
+	}
+
 	var group errgroup.Group
 	group.SetLimit(64)
-	for i, counted := range standing {
-		read := &s.Reads[i]
-		*read = Read{Name: counted.Name, Listing: counted.Listing, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
-		switch {
-		case read.Current == read.Read:
-		case read.Listing:
-			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By)}}
-		default:
+	group.Go(func() error {
+		s.Findings = monitor.Survey(ctx, o.node, 0, monitor.Filter{Session: name}).Findings
+		return nil
+	})
+	for i := range s.Reads {
+		if read := &s.Reads[i]; read.Changes != nil && !read.Listing {
 			group.Go(func() error {
-				changes, err := o.changesAfter(r.Context(), read.Name, read.Read)
-				read.Changes = changes[:min(len(changes), maxChanges)]
+				changes, err := o.changesAfter(ctx, read.Name, read.Read)
+				if len(changes) > 0 {
+					read.Changes = changes[:min(len(changes), maxChanges)]
+				}
 				return err
 			})
 		}
 	}
-	return s, group.Wait()
+	err = group.Wait()
+	if !grant.Admin {
+		s.redact(grant)
+	}
+	return s, err
+}
+
+// sessionOf returns the full name of the session that a request asks about. An admin
+// gives that. A launcher gives the name of one of its own, with or without its holder.
+func sessionOf(r *http.Request, grant *access.Grant) (string, error) {
+	name := r.URL.Query().Get("name")
+	if name == "" {
+		return "", api.Problemf(api.NoSession, "Name a session: as holder/name, if its agent uses a token.")
+	}
+	if grant.Admin {
+		return name, nil
+	}
+	name = strings.TrimPrefix(name, grant.Qualify(""))
+	if grant.Session != "" && name != grant.Session {
+		return "", api.Problemf(api.Forbidden, "Your token is for the session %q alone: ask about that one.", grant.Session)
+	}
+	return grant.Qualify(name), nil
+}
+
+// redact takes out the names of the shards that a token may not read, and of other holders' sessions.
+func (s *Session) redact(grant *access.Grant) {
+	hide := func(c *monitor.Cause) {
+		c.By = grant.Describe(c.By)
+		if !grant.MayRead(c.Name) {
+			*c = monitor.Cause{}
+		}
+	}
+	for _, read := range s.Reads {
+		for i := range read.Changes {
+			read.Changes[i].By = grant.Describe(read.Changes[i].By)
+		}
+	}
+	for _, rejection := range s.Rejections {
+		for i := range rejection.Causes {
+			hide(&rejection.Causes[i])
+		}
+	}
+	for i := range s.Troubles {
+		hide(&s.Troubles[i].Cause)
+	}
 }

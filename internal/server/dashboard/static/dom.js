@@ -42,13 +42,14 @@ export const parts = (...children) => el("div", "parts", ...children);
 
 /**
  * A name that an agent chose. In a bdi, its direction marks affect nothing around it.
+ * A long one wraps and is never cut short, since names may differ anywhere.
  * @param {string} text
  */
-export const name = (text) => titled(el("bdi", "name", text), text);
+export const name = (text) => el("bdi", "name", text);
 
 /**
  * @template T
- * @typedef {{title: string, number?: boolean, cell: (row: T) => Child}} Column
+ * @typedef {{title: string, number?: boolean, wide?: boolean, cell: (row: T) => Child}} Column
  */
 
 /**
@@ -62,14 +63,14 @@ export function table(columns, rows, whenEmpty) {
     return el("p", "empty", whenEmpty);
   }
   /** @type {(tag: string, content: (column: Column<T>) => Child) => HTMLElement} */
-  const line = (tag, content) => el("tr", "", ...columns.map((c) => el(tag, c.number ? "number" : "", content(c))));
+  const line = (tag, content) => el("tr", "", ...columns.map((c) => el(tag, c.number ? "number" : c.wide ? "wrap" : "", content(c))));
   const body = rows.map((row) => line("td", (c) => c.cell(row)));
   return el("table", "", el("thead", "", line("th", (c) => c.title)), el("tbody", "", ...body));
 }
 
 /**
  * Replaces what a panel shows, unless that would take a click, the keyboard's
- * place or a selection from the operator.
+ * place or a selection from the operator. A panel that is held still is marked so.
  * @param {string} id
  * @param {Node[]} content
  */
@@ -78,7 +79,9 @@ export function show(id, ...content) {
   const selection = getSelection();
   const selected = selection && !selection.isCollapsed && panel.contains(selection.anchorNode);
   const unchanged = content.length === panel.childNodes.length && content.every((node, i) => node.isEqualNode(panel.childNodes[i]));
-  if (!unchanged && !selected && !panel.querySelector("button:hover, button:focus-visible")) {
+  const held = !unchanged && Boolean(selected || panel.querySelector("a:hover, a:focus-visible"));
+  panel.closest("section")?.querySelector(".held")?.toggleAttribute("hidden", !held);
+  if (!unchanged && !held) {
     panel.replaceChildren(...content);
   }
 }

@@ -1,7 +1,9 @@
 // Asks for an overview each second, while the page is in view and not paused.
 
 import { byId } from "./dom.js";
-import { showFailure, showOverview } from "./panels.js";
+import { clock } from "./format.js";
+import { startLookups } from "./lookup.js";
+import { showFrozen, showOverview } from "./panels.js";
 import { Plot, rates, waits } from "./plot.js";
 import { fetchOverview } from "./server.js";
 
@@ -40,6 +42,9 @@ async function refresh() {
   const nowMs = Date.now();
   const missed = Math.ceil(Math.abs(nowMs - askedAtMs) / 1000);
   const overview = await fetchOverview(Math.min(missed + OVERLAP_SECONDS, KEPT_SECONDS));
+  if (paused) {
+    return;
+  }
   askedAtMs = nowMs;
   const fresh = (overview.seconds ?? []).reverse();
   if (fresh.length > 0) {
@@ -52,11 +57,7 @@ async function refresh() {
 
 async function poll() {
   if (!paused && !document.hidden) {
-    const failure = await refresh().catch((/** @type {Error} */ error) => error);
-    document.querySelector("main")?.classList.toggle("outdated", Boolean(failure));
-    if (failure) {
-      showFailure(failure);
-    }
+    await refresh().catch((/** @type {Error} */ error) => showFrozen("red", "Out of date", error.message));
   }
   setTimeout(poll, 1000);
 }
@@ -65,5 +66,9 @@ byId("plots").append(...plots.map((plot) => plot.element));
 byId("pause").onclick = () => {
   paused = !paused;
   byId("pause").textContent = paused ? "Resume" : "Pause";
+  if (paused) {
+    showFrozen("grey", "Paused", Number.isFinite(askedAtMs) ? `as of ${clock(askedAtMs)}` : "");
+  }
 };
+startLookups();
 poll();

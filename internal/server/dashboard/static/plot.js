@@ -1,5 +1,5 @@
 // A plot of the last few minutes, with the figures of one second above it: the
-// latest, or the one under the pointer.
+// latest that has any, or the one under the pointer.
 
 import { el, svg } from "./dom.js";
 import { briefCount, clock, count, duration } from "./format.js";
@@ -28,6 +28,9 @@ export const rates = {
   tick: briefCount,
 };
 
+/** The node does not tell longer waits apart. */
+const LONGEST_BOUND_MS = 1_000_000;
+
 /**
  * Logarithmic, because one failover is a thousand times a usual wait. A wait of
  * 0 stands for a second with no requests.
@@ -41,7 +44,7 @@ export const waits = {
     return { ticks: ticks.filter((ms) => ms >= 0.1), share: (value) => (Math.log10(value) - low) / (high - low) };
   },
   has: (value) => value > 0,
-  figure: duration,
+  figure: (ms) => (ms >= LONGEST_BOUND_MS ? `${duration(ms)} or more` : duration(ms)),
   tick: duration,
 };
 
@@ -103,11 +106,12 @@ export class Plot {
       svg("line", { x1: MARGIN.left, x2: width, y1: y(tick), y2: y(tick) }),
       svg("text", { x: MARGIN.left - 6, y: y(tick) + 3.5, "text-anchor": "end" }, scale.tick(tick)),
     ]);
-    const paths = lines.map(({ key, tone }) => {
-      const measured = seconds.filter((s) => scale.has(s[key]));
-      // A line breaks at a missing second. "h0" shows a lone point as a dot.
-      const steps = measured.map((s, i) => `${measured[i - 1]?.unix === s.unix - 1 ? "L" : "M"}${x(s)},${y(s[key])}h0`);
-      return svg("path", { class: tone, d: steps.join("") });
+    const measured = seconds.filter((s) => scale.has(s[lines[0].key]));
+    const paths = lines.flatMap(({ key, tone }) => {
+      // A line breaks at a second with no measurement, and one that stands alone is a dot.
+      const steps = measured.map((s, i) => `${measured[i - 1]?.unix === s.unix - 1 ? "L" : "M"}${x(s)},${y(s[key])}`);
+      const alone = measured.filter((s, i) => measured[i - 1]?.unix !== s.unix - 1 && measured[i + 1]?.unix !== s.unix + 1);
+      return [svg("path", { class: tone, d: steps.join("") }), ...alone.map((s) => svg("circle", { class: tone, cx: x(s), cy: y(s[key]), r: 2.5 }))];
     });
     const pointerX = this.#pointerX;
     const pointed = pointerX === null ? undefined : seconds.find((s) => x(s) >= pointerX);
@@ -118,8 +122,9 @@ export class Plot {
       ...(pointed ? [svg("line", { class: "cursor", x1: x(pointed), x2: x(pointed), y1: 0, y2: floor })] : []),
       ...paths.reverse(),
     );
-    this.#when.textContent = pointed ? clock(pointed.unix * 1000) : "";
-    this.#showFigures(pointed ?? latest);
+    const shown = pointed ?? measured.at(-1) ?? latest;
+    this.#when.textContent = pointed || shown !== latest ? `at ${clock(shown.unix * 1000)}` : "";
+    this.#showFigures(shown);
   }
 
   /** @param {Second} second */

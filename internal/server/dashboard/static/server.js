@@ -7,12 +7,18 @@
  * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, rates: Rates}} Member
  * @typedef {{replicas: number[], health: "whole" | "moving" | "degraded" | "no_majority"}} Partition
  * @typedef {{name: string, listing: boolean, read: number, current: number, by: string, carried: boolean}} Cause
- * @typedef {{time: string, session: string, verdict: string, causes: Cause[] | null, more: number}} Rejection
- * @typedef {{session: string, rejections: number, since: string, cause: Cause}} Blocked
+ * @typedef {{time: string, session: string, code: string, replayed: boolean, causes: Cause[] | null, more: number}} Rejection
+ * @typedef {{session: string, reason: string, remedy: string, code: string, count: number, since: string, last: string, cause: Cause}} Trouble
+ * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, since: string, silent: number[] | null}} Findings
+ * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
+ * @typedef {{name: string, listing?: boolean, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
+ * @typedef {Findings & {reads: Read[], pruned: boolean, distinct_reads: {used: number, limit: number}}} Session
+ * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
  *
- * @typedef {object} Overview
+ * @typedef {Findings & Cluster} Overview
+ * @typedef {object} Cluster
  * @property {string} time
  * @property {number} node
  * @property {number} leader -1 if there is none
@@ -21,29 +27,48 @@
  * @property {Member[] | null} nodes
  * @property {Partition[] | null} partitions
  * @property {Second[] | null} seconds
- * @property {Rejection[] | null} rejections
- * @property {Blocked[] | null} blocked
- * @property {number} blocked_count
+ * @property {{severity: "fine" | "recovering" | "impaired" | "down", text: string}} condition
  * @property {HotShard[] | null} hot_shards
  */
 
 const TIMEOUT_MS = 5000;
 
 /** @type {(seconds: number) => Promise<Overview>} */
-export const fetchOverview = (seconds) => get("overview", { seconds: String(seconds) });
+export const fetchOverview = (seconds) => get("dashboard/overview", { seconds: String(seconds) });
 
-/** @type {(cause: Cause) => Promise<{diff: string, note: string}>} */
-export const fetchDiff = (cause) => get("diff", { shard: cause.name, from: String(cause.read), to: String(cause.current) });
+/** @type {(text: string) => Promise<Findings>} */
+export const fetchFindings = (text) => get("dashboard/search", { text });
+
+/** @type {(shard: string, from: string, to: string) => Promise<{steps: Step[] | null, earlier: number, incomplete: boolean}>} */
+export const fetchDiff = (shard, from, to) => get("dashboard/diff", { shard, from, to });
+
+/** @type {(name: string) => Promise<Session>} */
+export const fetchSession = (name) => get("v1/admin/session", { name });
+
+/** @type {(name: string) => Promise<{versions: Change[]}>} */
+export const fetchHistory = (name) => get("v1/admin/history", { name });
+
+/** @type {(prefix: string) => Promise<{shards: string[] | null, more: boolean}>} */
+export const fetchNames = (prefix) => get("v1/admin/names", { prefix });
+
+/** An answer that is a problem. */
+export class Problem extends Error {
+  /** @param {{code: string, detail: string}} body */
+  constructor({ code, detail }) {
+    super(code === "overloaded" ? "This node is overloaded and answers 429. Any other serves the same page." : detail);
+    this.code = code;
+  }
+}
 
 /**
  * Throws an Error whose message is fit to show.
- * @param {string} what
+ * @param {string} path beside the page's own
  * @param {Record<string, string>} query
  */
-async function get(what, query) {
+async function get(path, query) {
   // Not a relative URL: that would inherit user:password@, which fetch refuses.
   // A space is %20, because a node refuses a plus sign that could mean either.
-  const url = `${location.origin}${location.pathname}/${what}?${String(new URLSearchParams(query)).replaceAll("+", "%20")}`;
+  const url = `${location.origin}${location.pathname.replace(/[^/]*$/, "")}${path}?${String(new URLSearchParams(query)).replaceAll("+", "%20")}`;
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), TIMEOUT_MS);
   let answer, body;
@@ -56,7 +81,7 @@ async function get(what, query) {
     clearTimeout(timer);
   }
   if (!answer.ok) {
-    throw new Error(body.code === "version_gone" ? "One of these versions is no longer kept." : body.detail);
+    throw new Problem(body);
   }
   return body;
 }

@@ -1,0 +1,209 @@
+// The dialog that shows one session, shard, folder, diff or search. The URL's
+// fragment says which.
+
+import { byId, el, name, parts, table, tag } from "./dom.js";
+import { bytes, clock, count } from "./format.js";
+import { diffLink, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
+import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchSession } from "./server.js";
+
+/**
+ * @typedef {import("./dom.js").Child} Child
+ * @typedef {import("./server.js").Session} Session
+ * @typedef {import("./server.js").Read} Read
+ */
+
+const MAX_ROWS = 200;
+const MAX_LINES = 5000;
+
+/** @type {Record<string, string>} */
+const TONES = { "+": "green", "-": "red", "@": "blue" };
+
+/** @type {Record<string, [title: string, load: (subject: string, query: URLSearchParams) => Promise<Child[]>]>} */
+const VIEWS = {
+  session: ["Session", async (subject) => describeSession(await fetchSession(subject))],
+  shard: ["Shard", shard],
+  folder: ["Folder", folder],
+  diff: ["Changes to", diff],
+  find: ["Search for", find],
+};
+
+const dialog = /** @type {HTMLDialogElement} */ (byId("lookup"));
+
+export function startLookups() {
+  byId("search").onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = String(new URLSearchParams({ find: /** @type {HTMLInputElement} */ (byId("search-text")).value }));
+  };
+  byId("lookup-refresh").onclick = open;
+  byId("lookup-close").onclick = () => dialog.close();
+  dialog.onclose = () => {
+    if (!dialog.open && location.hash.includes("=")) {
+      location.hash = "none"; // an empty one would scroll to the top
+    }
+  };
+  addEventListener("hashchange", open);
+  open();
+}
+
+async function open() {
+  const query = new URLSearchParams(location.hash.slice(1));
+  const kind = Object.keys(VIEWS).find((key) => query.has(key));
+  if (!kind) {
+    dialog.close();
+    return;
+  }
+  const [title, load] = VIEWS[kind];
+  const subject = query.get(kind) ?? "";
+  const body = el("div", "", el("p", "empty", "Looking…")); // its own, so that a late answer cannot replace a later one
+  byId("lookup-title").replaceChildren(`${title} `, name(subject));
+  byId("lookup-time").textContent = `as of ${clock(Date.now())}`;
+  byId("lookup-body").replaceChildren(body);
+  if (!dialog.open) {
+    // Were the focus to go back to the link afterwards, it would hold that link's panel still.
+    /** @type {HTMLElement | null} */ (document.querySelector("a:focus:not(:focus-visible)"))?.blur();
+    dialog.showModal();
+  }
+  body.replaceChildren(...(await load(subject, query).catch(failure)));
+}
+
+/** @param {Error} error */
+const failure = (error) => [el("p", "notice", error.message)];
+
+/** @type {(title: string, ...content: Child[]) => HTMLElement} */
+const block = (title, ...content) => el("div", "", el("h3", "", title), el("div", "scroll", ...content));
+
+/** @type {(total: number, what: string) => Child} */
+const rest = (total, what) => (total > MAX_ROWS ? el("p", "empty", `These are the first ${MAX_ROWS} ${what}.`) : "");
+
+/** @param {Read} r */
+const isStale = (r) => r.current > r.read;
+
+/** @param {Session} s */
+function describeSession(s) {
+  const stale = s.reads.filter(isStale);
+  const reads = table(
+    [
+      { title: "Shard", cell: subjectLink },
+      { title: "Read", number: true, cell: (r) => String(r.read) },
+      { title: "State", cell: (r) => el("span", "", isStale(r) ? tag("amber", "stale") : tag("green", "current"), " ", r.carried ? tag("grey", "carried") : "") },
+      { title: "Latest changes since", wide: true, cell: changesSince },
+    ],
+    [...stale, ...s.reads.filter((r) => !isStale(r))].slice(0, MAX_ROWS),
+    s.pruned ? "Its reads are no longer known." : "No read counts. If its agent uses a token, the name is holder/name.",
+  );
+  return [
+    verdict(s, stale.length),
+    s.troubles?.length ? block("Needs attention", ...troubleList(s)) : "",
+    block(`Reads that count: ${count(s.distinct_reads.used)} of at most ${count(s.distinct_reads.limit)}`, reads, rest(s.reads.length, "reads, stale ones first")),
+    block("Its latest rejections", ...rejectionList(s)),
+  ];
+}
+
+/** @type {(s: Session, stale: number) => HTMLElement} */
+function verdict(s, stale) {
+  if (s.pruned) {
+    return el("p", "notice", "It is pruned, so every commit gets 410 until its launcher clears the agent's memory and sends DELETE /v1/session.");
+  }
+  if (stale > 0) {
+    return el("p", "notice", `It has ${count(stale)} stale read${stale > 1 ? "s" : ""}, so every commit is rejected until it has fetched again what is stale.`);
+  }
+  return el("p", "", "None of its reads would stop a commit.");
+}
+
+/** @param {Read} r */
+function changesSince(r) {
+  const writers = [...new Set(r.changes?.map((c) => c.by))].map(sessionLink);
+  return isStale(r) ? parts(el("span", "muted", `up to ${r.current}, by`), ...writers, r.listing ? "" : diffLink(r.name, r.read, r.current)) : "";
+}
+
+/**
+ * @param {string} subject
+ * @param {import("./server.js").Change[]} versions newest first
+ */
+function describeHistory(subject, versions) {
+  const rows = versions.slice(0, MAX_ROWS).map((change, i) => ({ ...change, before: versions[i + 1]?.version ?? 0 }));
+  const content = table(
+    [
+      { title: "Version", cell: (c) => String(c.version) },
+      { title: "Time", cell: (c) => (c.time ? new Date(c.time).toLocaleString("en-GB") : "–") },
+      { title: "Written by", cell: (c) => sessionLink(c.by) },
+      { title: "Size", number: true, cell: (c) => (c.deleted ? "deleted" : bytes(c.bytes)) },
+      { title: "", cell: (c) => diffLink(subject, c.before, c.version) },
+    ],
+    rows,
+    "",
+  );
+  return block("Versions that are kept", content, rest(versions.length, "versions, newest first"));
+}
+
+/**
+ * Turns the problem that says that there is no such thing into nothing.
+ * @param {Error} error
+ */
+function absent(error) {
+  if (error instanceof Problem && ["not_found", "bad_name"].includes(error.code)) {
+    return null;
+  }
+  throw error;
+}
+
+/**
+ * The nodes can be searched while the cluster has no leader, so this is shown whatever else fails.
+ * @type {(text: string) => Promise<Child[]>}
+ */
+async function mentions(text) {
+  const found = await fetchFindings(text);
+  const troubles = found.troubles?.length ? block("Sessions that need attention", ...troubleList(found)) : "";
+  return [troubles, block("Latest rejections with this in a name", ...rejectionList(found))];
+}
+
+/** @type {(...sections: Promise<Child[]>[]) => Promise<Child[]>} */
+const all = async (...sections) => (await Promise.all(sections.map((section) => section.catch(failure)))).flat();
+
+/** @param {string} subject */
+function shard(subject) {
+  const versions = fetchHistory(subject).then((history) => [describeHistory(subject, history.versions)]);
+  return all(versions, mentions(subject));
+}
+
+/** @param {string} prefix */
+async function folder(prefix) {
+  const names = (await fetchNames(prefix)).shards ?? [];
+  const content = table([{ title: "Shard", cell: shardLink }], names.slice(0, MAX_ROWS), "There are no shards beneath it.");
+  return [block("Shards beneath it", content, rest(names.length, "shards"))];
+}
+
+/** @param {string} text */
+function find(text) {
+  const asSession = fetchSession(text).then((s) => {
+    const known = s.reads.length > 0 || s.pruned;
+    return known ? [el("h3", "", "Session ", sessionLink(text)), ...describeSession(s).slice(0, -1)] : [el("p", "empty", "No session of exactly this name has a read that counts.")];
+  });
+  const asShard = fetchHistory(text)
+    .catch(absent)
+    .then((history) => (history ? [el("h3", "", "Shard ", shardLink(text)), describeHistory(text, history.versions)] : [el("p", "empty", "No shard has exactly this name.")]));
+  return all(asSession, text.endsWith("/") ? folder(text) : asShard, mentions(text));
+}
+
+/** @type {(subject: string, query: URLSearchParams) => Promise<Child[]>} */
+async function diff(subject, query) {
+  const { steps, earlier, incomplete } = await fetchDiff(subject, query.get("from") ?? "", query.get("to") ?? "");
+  const each = (steps ?? []).map((step) => {
+    const heading = el("h3", "", `Version ${step.version}, at ${clock(step.time)} by `, sessionLink(step.by));
+    return el("div", "step", heading, step.note && el("p", "", step.note), step.diff && render(step.diff));
+  });
+  return [
+    el("p", "muted", `Each write after version ${query.get("from")}, up to ${query.get("to")}, of `, shardLink(subject)),
+    incomplete ? el("p", "notice", "That first version is no longer kept, and some writes after it may be missing too.") : "",
+    earlier > 0 ? el("p", "notice", `${count(earlier)} earlier writes are left out. The shard's history has them.`) : "",
+    ...each,
+  ];
+}
+
+/** @param {string} unified */
+function render(unified) {
+  const lines = unified.split("\n").slice(2, -1); // less the two labels and the final newline
+  const shown = lines.slice(0, MAX_LINES).map((line) => el("span", TONES[line[0]] ?? "", line));
+  const more = lines.length - shown.length;
+  return el("pre", "", ...shown, more > 0 ? el("span", "blue", `… and ${more} more lines`) : "");
+}

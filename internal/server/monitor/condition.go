@@ -1,0 +1,59 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+)
+
+// healthSeconds is how long a request that the cluster failed counts against its condition.
+const healthSeconds = 30
+
+// A Condition is the cluster's state in a few words.
+type Condition struct {
+	Severity Severity `json:"severity"`
+	Text     string   `json:"text"`
+}
+
+// A Severity says how much a Condition matters to agents.
+type Severity string
+
+// The severities.
+const (
+	Fine       Severity = "fine"
+	Recovering Severity = "recovering"
+	Impaired   Severity = "impaired"
+	Down       Severity = "down"
+)
+
+// conditionOf names the worst that is true of the cluster. It judges by the answers
+// that agents got as well as by the nodes, which can all be up and still serve nobody.
+func conditionOf(o *Overview, reports []*report) Condition {
+	var failed, answered int64
+	var seconds [healthSeconds]Rates
+	for _, r := range reports {
+		for age, rates := range r.Lately[:min(len(r.Lately), healthSeconds)] {
+			failed, answered = failed+rates.Failed, answered+rates.Answered
+			seconds[age].Failed += rates.Failed
+			seconds[age].Answered += rates.Answered
+		}
+	}
+	latest := slices.IndexFunc(seconds[:], func(r Rates) bool { return r.Answered > 0 })
+	mostFail := latest >= 0 && 2*seconds[latest].Failed > seconds[latest].Answered
+	failures := fmt.Sprintf("%d of %d requests got 429 or 503 in the last %d s", failed, answered, healthSeconds)
+	silence := fmt.Sprintf("No answer from %d of %d nodes", len(o.Silent), len(o.Nodes))
+	switch {
+	case o.Leader < 0:
+		return Condition{Down, "No leader"}
+	case slices.ContainsFunc(o.Partitions, func(p Partition) bool { return p.Health == NoMajority }):
+		return Condition{Down, silence}
+	case mostFail:
+		return Condition{Down, failures}
+	case len(o.Silent) > 0:
+		return Condition{Impaired, silence}
+	case failed > 0:
+		return Condition{Impaired, failures}
+	case slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
+		return Condition{Recovering, "Catching up"}
+	}
+	return Condition{Fine, "Healthy"}
+}
