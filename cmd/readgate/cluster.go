@@ -19,7 +19,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink, inspect and set a cluster that spans hosts"}
-	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterStatusCommand(), clusterSetCommand())
+	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterVouchCommand(), clusterStatusCommand(), clusterSetCommand())
 	return cmd
 }
 

@@ -50,6 +50,11 @@ func clusterStatusCommand() *cobra.Command {
 
 func printStatus(out io.Writer, s *node.Status) error {
 	switch {
+	case s.Waiting != nil && len(s.Nodes) == 0:
+		_, err := fmt.Fprintf(out, "Not serving. %s\n", s.Waiting.Reason)
+		return err
+	case s.Waiting != nil:
+		fmt.Fprintf(out, "Not serving. %s\n\n", s.Waiting.Reason)
 	case len(s.Nodes) == 0:
 		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach.\n", s.Node)
 		return err

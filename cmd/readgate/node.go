@@ -165,6 +165,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if nodeConfig.Notebook, err = openNotebook(nodeConfig.Dir); err != nil {
 		return err
 	}
+	if nodeConfig.Note, err = o.openNote(); err != nil {
+		logger.Warn("cannot keep a note for the next process, which will need word from every member; give --note-dir", "error", err)
+	}
 	n, err := node.Start(nodeConfig)
 	if err != nil {
 		return err
@@ -281,6 +284,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		MemoryBytes:  memory.Usable(int64(o.memoryBytes)),
 		SessionBytes: int64(o.sessionBytes),
 		HistoryBytes: int64(o.historyBytes),
+		TrustDisk:    o.trustDisks,
 		LogBytes:     int64(o.logBytes),
 		Rules:        o.rules,
 		ReplaceRules: o.replaceRules,

@@ -7,7 +7,7 @@
 // has committed.
 //
 // Raft is safe only if members never forget, yet any start may be from an old or
-// empty disk. So a node never votes on the word of its disk alone; see seat.go.
+// empty disk. So a node never votes on the word of its disk alone; see package rejoin and rejoin.go.
 package consensus
 
 import (
@@ -26,6 +26,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/raftlog"
@@ -55,6 +56,11 @@ type Config struct {
 	// Holdings fills in what a report says about partitions.
 	Holdings func(*cluster.Report)
 
+	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
+	Note []byte
+	// TrustDisk is the operator's word that the node's disk is never replaced by an older copy.
+	TrustDisk bool
+
 	Placement placement.Policy
 	// WindowSize is the least number of shards whose last write the sequencer remembers.
 	WindowSize int
@@ -74,10 +80,12 @@ type Peer struct {
 	silent    atomic.Pointer[[]cluster.NodeID]
 	voting    atomic.Bool
 	counted   atomic.Bool
+	waiting   atomic.Pointer[Waiting]
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
 	offer     cluster.Seat
+	rejoin    *rejoin.State
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
@@ -138,7 +146,7 @@ func NewPeer(cfg Config) *Peer {
 		})
 	})
 	rpc.OnNotice(p.RPC, rpc.Ledger, p.onLedgers)
-	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *removal, answer func(wire.Message, error)) {
+	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *nodeRequest, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
 	})
 	rpc.OnCallAsync(p.RPC, rpc.Advance, func(s *RestoreStep, answer func(wire.Message, error)) {
@@ -146,6 +154,9 @@ func NewPeer(cfg Config) *Peer {
 	})
 	rpc.OnCallAsync(p.RPC, rpc.Rules, func(r *ruleChange, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRuleChange(r)) })
+	})
+	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *nodeRequest, answer func(wire.Message, error)) {
+		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
 	})
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	p.RPC.OnLost(func(peer string) {
@@ -218,6 +229,7 @@ func (p *Peer) run(ctx context.Context) {
 func (p *Peer) tick() {
 	if p.ticks%pulseTicks == 0 {
 		p.sendPulses()
+		p.reviewWait()
 	}
 	p.ticks++
 	p.reviewSeat()

@@ -42,7 +42,8 @@ func (m *member) tick() {
 	if lead := cluster.Seat(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
 		m.standIn += m.forget(lead)
 	}
-	if m.standIn--; m.standIn <= 0 && !m.retiring && time.Now().After(m.holdUntil) {
+	m.standIn--
+	if m.standIn <= 0 && !m.retiring && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
 		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
 			m.standIn += patienceTicks // votes wait for disks, which may be slow

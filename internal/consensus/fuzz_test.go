@@ -8,7 +8,7 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(envelope), new(pulse), new(echo), new(roll), new(stream), new(submission), new(verdicts),
-		new(feedRequest), new(Entry), new(Stretch), new(removal), new(state), new(RestoreStep),
+		new(envelope), new(pulse), new(echo), new(stream), new(submission), new(verdicts),
+		new(feedRequest), new(Entry), new(Stretch), new(nodeRequest), new(state), new(RestoreStep),
 	)
 }

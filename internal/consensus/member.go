@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
 	"readgate/internal/storage/raftlog"
 )
@@ -36,10 +37,10 @@ type member struct {
 	lastLed   time.Time // when it last heard from a leader
 }
 
-func newMember(p *Peer, holdOff time.Duration) (*member, error) {
+func newMember(p *Peer) (*member, error) {
 	m := &member{
 		Peer: p, seat: p.Log.Standing().Seat, storage: rationedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		seated: time.Now(), holdUntil: time.Now().Add(holdOff), standIn: 1 + rand.IntN(retrySpreadTicks),
+		seated: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -88,6 +89,9 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 	if m == nil || cluster.Seat(msg.GetTo()) != m.seat {
 		return
 	}
+	if !p.keepsPromises(msg) {
+		return
+	}
 	switch msg.GetType() {
 	case pb.MsgApp:
 		if p.Log.Backlogged() {
@@ -95,8 +99,8 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 		}
 	case pb.MsgHeartbeat:
 		if own := p.Log.Standing(); msg.GetTerm() >= own.Term && msg.GetCommit() > own.LastIndex {
-			p.search.outdated = true
 			p.vacate("the leader has had acknowledgements that this disk does not bear out")
+			p.outdate()
 			return
 		}
 	case pb.MsgHeartbeatResp:
@@ -126,6 +130,19 @@ func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
 		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, patienceTicks
 	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
 		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
+	}
+}
+
+// keepsPromises is false for a message that asks the member to vote, for another or for
+// itself, against a promise that its disk may have lost.
+func (p *Peer) keepsPromises(msg *pb.Message) bool {
+	switch msg.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		return p.rejoin.MayVoteFor(rejoin.Entry{Term: msg.GetLogTerm(), Index: msg.GetIndex()})
+	case pb.MsgTimeoutNow:
+		return !p.rejoin.Behind()
+	default:
+		return true
 	}
 }
 
@@ -223,11 +240,11 @@ func (m *member) apply(msg *pb.Message) error {
 		m.Log.Compact(snapshot)
 	}
 	m.voting.Store(m.applied.votes(m.seat))
-	if m.applied.confIndex > m.search.roll.index {
-		if voters := m.applied.voters(); !slices.Equal(voters, m.search.roll.voters) {
+	if m.applied.confIndex > m.rejoin.Voters().At.Index {
+		if voters := m.applied.voters(); !slices.Equal(voters, m.rejoin.Voters().Members) {
 			m.Logger.Info("the sequencer's voters have changed", "voters", voters)
 		}
-		m.search.roll = roll{m.applied.index, m.applied.term, m.applied.voters()}
+		m.rejoin.Learn(m.applied.voterSet())
 	}
 	return m.step(msg.GetResponses())
 }
@@ -284,7 +301,7 @@ func (m *member) reviewOffice() {
 		m.Logger.Info("leading", "term", status.GetTerm())
 		m.office = openOffice(m)
 		for _, n := range m.applied.cluster.Nodes {
-			m.sendEcho(&n, m.applied.cluster.Epoch-1)
+			m.sendEcho(&n, m.applied.cluster.Epoch-1, 0)
 		}
 	}
 }

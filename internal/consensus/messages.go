@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/raftlog"
@@ -27,52 +28,43 @@ func (e *envelope) Fields(c *wire.Codec) {
 type pulse struct {
 	report cluster.Report
 	mark   raftlog.Mark
+	round  uint64 // for the reply to repeat
 }
 
 func (p *pulse) Fields(c *wire.Codec) {
 	p.report.Fields(c)
 	p.mark.Fields(c)
+	wire.Int(c, &p.round)
 }
 
 // An echo answers a pulse.
 type echo struct {
-	from     cluster.NodeID
-	life     uint64 // of the asker
-	standing raftlog.Standing
-	roll     roll
-	seated   bool         // it is running Raft
-	leads    uint64       // the term in which it is ordering operations, or 0
-	follows  bool         // it has lately heard from a leader other than the asker
-	yours    raftlog.Mark // the furthest it has known the asker's disk
-	stamp    cluster.Stamp
-	cluster  *cluster.Map     // if the asker's is older
-	silent   []cluster.NodeID // from a leader: nodes that have stopped reporting
+	rejoin.Reply
+	life    uint64       // of the asker
+	member  cluster.Seat // under which it is running Raft, or 0
+	leads   uint64       // the term in which it is ordering operations, or 0
+	follows bool         // it has lately heard from a leader other than the asker
+	yours   raftlog.Mark // the furthest it has known the asker's disk
+	stamp   cluster.Stamp
+	cluster *cluster.Map     // if the asker's is older
+	silent  []cluster.NodeID // from a leader: nodes that have stopped reporting
 }
 
 func (e *echo) Fields(c *wire.Codec) {
-	wire.Int(c, &e.from)
+	wire.Int(c, &e.From)
+	wire.Int(c, &e.Incarnation)
+	wire.Int(c, &e.Round)
+	e.Progress.Fields(c)
+	wire.Ints(c, &e.Kept)
+	e.Voters.Fields(c)
 	wire.Int(c, &e.life)
-	e.standing.Fields(c)
-	e.roll.Fields(c)
-	c.Bool(&e.seated)
+	wire.Int(c, &e.member)
 	wire.Int(c, &e.leads)
 	c.Bool(&e.follows)
 	e.yours.Fields(c)
 	e.stamp.Fields(c)
 	wire.Optional(c, &e.cluster)
 	wire.Ints(c, &e.silent)
-}
-
-// A roll lists the voters as of a committed entry.
-type roll struct {
-	index, term uint64
-	voters      []cluster.Seat
-}
-
-func (r *roll) Fields(c *wire.Codec) {
-	wire.Int(c, &r.index)
-	wire.Int(c, &r.term)
-	wire.Ints(c, &r.voters)
 }
 
 // A stream numbers one client's submissions. A leader takes only those meant
@@ -156,10 +148,10 @@ func (s *Stretch) Fields(c *wire.Codec) {
 	c.Bool(&s.More)
 }
 
-// A removal asks the leader to take a node out of the cluster.
-type removal struct{ node cluster.NodeID }
+// A nodeRequest names the node that an operator's command is about.
+type nodeRequest struct{ node cluster.NodeID }
 
-func (r *removal) Fields(c *wire.Codec) { wire.Int(c, &r.node) }
+func (r *nodeRequest) Fields(c *wire.Codec) { wire.Int(c, &r.node) }
 
 // state is all that members replicate besides the events: Raft's snapshot.
 type state struct {

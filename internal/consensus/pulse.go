@@ -6,13 +6,14 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
 )
 
 // sendPulses reports to the members. A node that has no leader also tries every
 // other address that it knows.
 func (p *Peer) sendPulses() {
-	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.keptSeats()}, mark: p.Log.Standing().Mark}
+	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()}, mark: p.Log.Standing().Mark, round: p.rejoin.Round()}
 	if p.member != nil {
 		m.report.Node.Seat = p.member.seat
 	}
@@ -61,22 +62,24 @@ func (p *Peer) onPulse(m *pulse) {
 	if o := p.office(); o != nil {
 		o.hear(&m.report)
 	}
-	p.sendEcho(&from, m.report.Epoch)
+	p.sendEcho(&from, m.report.Epoch, m.round)
 }
 
 // sendEcho tells a node, whose map is of the given epoch, what this one knows.
-func (p *Peer) sendEcho(to *cluster.Node, epoch uint64) {
-	e := &echo{
-		from: p.Self.ID, life: to.Life, standing: p.Log.Standing(), roll: p.search.roll,
-		yours: p.Log.Remembered()[to.ID], seated: p.member != nil,
-	}
+// The round is that of the heartbeat which it answers, or 0.
+func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
+	own := p.Log.Standing()
+	e := &echo{life: to.Life, yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+		From: p.Self.ID, Incarnation: p.Self.Life, Round: round,
+		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
+	}}
 	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
 	e.stamp = p.Directory.Stamp()
 	if p.member != nil {
 		lead := p.member.leader()
-		e.follows = lead != 0 && lead.Node() != to.ID
+		e.member, e.follows = p.member.seat, lead != 0 && lead.Node() != to.ID
 	}
 	if o := p.office(); o != nil {
 		e.leads, e.silent = o.term, o.silent()
@@ -85,22 +88,18 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch uint64) {
 }
 
 func (p *Peer) onEcho(from string, e *echo) {
-	var seat cluster.Seat
-	if e.seated {
-		seat = e.standing.Seat
-	}
-	if !p.sight(e.from, from, seat) {
+	if !p.sight(e.From, from, e.member) {
 		return
 	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
-		p.Directory.Follow(cluster.Leader{Node: e.from, Address: from, Term: e.leads})
+		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})
 		// A deposed leader that wakes from a pause has heard from nobody.
 		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
 			p.silent.Store(&e.silent)
 		}
 	}
-	if e.life == p.Self.Life && e.from != p.Self.ID {
+	if e.life == p.Self.Life && e.From != p.Self.ID {
 		p.hear(from, e)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
 )
 
-func (p *Peer) onRemoval(r *removal) error {
+func (p *Peer) onRemoval(r *nodeRequest) error {
 	o := p.office()
 	if o == nil {
 		return errNotLeader
@@ -51,7 +51,7 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 			return nil
 		}
 		leader, _ := p.Directory.Leader()
-		err = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Remove, &removal{id}, &rpc.None{})
+		err = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Remove, &nodeRequest{id}, &rpc.None{})
 		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
+	"readgate/internal/core/rejoin"
 )
 
 // A steward is the part of the leader's office that looks after the cluster: it
@@ -117,14 +118,14 @@ func (o *office) reconfigure() bool {
 		}
 	}
 	for _, seat := range o.applied.voters() {
-		if seat != o.seat && o.canSpare(seat) {
-			return change(pb.ConfChangeRemoveNode, uint64(seat))
+		if seat != o.seat && (o.canSpare(seat) || o.shouldExcuse(seat)) {
+			return propose(resize(pb.ConfChangeRemoveNode, seat, len(o.applied.voters())))
 		}
 	}
 	for _, n := range o.current.Nodes {
 		progress, known := status.Progress[uint64(n.Seat)]
 		switch {
-		case n.Seat == 0:
+		case n.Seat == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
 		case progress.IsLearner && progress.Match > 0 && progress.Match+2*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
@@ -137,11 +138,14 @@ func (o *office) reconfigure() bool {
 }
 
 // promotion returns the change that makes a voter of the seat that r reports, in
-// place of any other of its node; see seat.go.
+// place of any other of its node; see rejoin.go.
 func promotion(r *cluster.Report, voters []cluster.Seat) pb.ConfChangeI {
-	seat, old := uint64(r.Node.Seat), seatOf(r.Node.ID, voters)
+	seat, old := uint64(r.Node.Seat), rejoin.MemberOf(r.Node.ID, voters)
+	if old == 0 {
+		return resize(pb.ConfChangeAddNode, r.Node.Seat, len(voters))
+	}
 	//sim:plant swap-beside-a-twin true
-	if old == 0 || slices.Contains(r.Kept, old) {
+	if slices.Contains(r.Kept, old) {
 		return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat}
 	}
 	//sim:probe joint swap proposed
@@ -151,14 +155,51 @@ func promotion(r *cluster.Report, voters []cluster.Seat) pb.ConfChangeI {
 	}}
 }
 
+// resize returns the change that adds one voter to some number of them, or removes one.
+func resize(kind pb.ConfChangeType, member cluster.Seat, voters int) pb.ConfChangeI {
+	after := voters + 1
+	if kind == pb.ConfChangeRemoveNode {
+		after = voters - 1
+	}
+	if !rejoin.NeedsJoint(voters, after) {
+		return &pb.ConfChange{Type: &kind, NodeId: new(uint64(member))}
+	}
+	return &pb.ConfChangeV2{
+		Transition: pb.ConfChangeTransitionJointImplicit.Enum(),
+		Changes:    []*pb.ConfChangeSingle{{Type: &kind, NodeId: new(uint64(member))}},
+	}
+}
+
+// shouldExcuse reports whether to go on without a voter that has long been silent, and that no
+// other node has replaced. A voter that restarts has to hear from all the others, which it then can.
+//
+// Only an odd number of voters shrinks, so a commit is on as many disks as before: two of three
+// become two of two. The price is that the absent node, once back, cannot stand in for one of
+// the rest until they have made it a voter again. Trusted disks need no proof, and so do not pay it.
+func (o *office) shouldExcuse(voter cluster.Seat) bool {
+	voters := o.applied.voters()
+	if o.TrustDisk || len(voters) != o.current.Settings.Replicas || len(voters)%2 == 0 {
+		return false
+	}
+	if o.healthOf(voter.Node()).Silent < cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter) {
+		return false
+	}
+	//sim:probe absent voter excused
+	return o.majorityRunsWithout(voter)
+}
+
 // canSpare reports whether a voter's node is to have no seat, and the others would
 // be enough, with a majority running. With fewer, the loss of one disk could leave
 // them without a majority for good.
 func (o *office) canSpare(seat cluster.Seat) bool {
-	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return s == seat })
-	if n := o.current.Node(seat.Node()); n != nil && n.Seat != 0 || len(left) < o.current.Settings.Replicas {
+	if n := o.current.Node(seat.Node()); n != nil && n.Seat != 0 || len(o.applied.voters()) <= o.current.Settings.Replicas {
 		return false
 	}
+	return o.majorityRunsWithout(seat)
+}
+
+func (o *office) majorityRunsWithout(seat cluster.Seat) bool {
+	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return s == seat })
 	running := 0
 	for _, s := range left {
 		if s == o.seat || o.running(s) {

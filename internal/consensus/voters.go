@@ -9,12 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/raftlog"
 )
 
 // reconfigure applies an entry that changes the members. A ConfChangeV2 goes into
 // a joint configuration or out of it. A ConfChange that promotes a seat also
-// removes any other voter of its node: that is the swap in one entry; see seat.go.
+// removes any other voter of its node: that is the swap in one entry; see rejoin.go.
 func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 	var change interface {
 		pb.ConfChangeI
@@ -30,7 +31,7 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 	a.conf, a.confIndex = node.ApplyConfChange(change), e.GetIndex()
 	if single, ok := change.AsV1(); ok && single.GetType() == pb.ConfChangeAddNode {
 		promoted := cluster.Seat(single.GetNodeId())
-		if old := seatOf(promoted.Node(), before); old != 0 && old != promoted {
+		if old := rejoin.MemberOf(promoted.Node(), before); old != 0 && old != promoted {
 			a.conf = node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))})
 		}
 	}
@@ -38,13 +39,18 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 }
 
 // voters returns the voters as they will be once any joint swap is over.
-func (a *applied) voters() []cluster.Seat {
-	voters := make([]cluster.Seat, len(a.conf.GetVoters()))
-	for i, id := range a.conf.GetVoters() {
-		voters[i] = cluster.Seat(id)
+func (a *applied) voters() []cluster.Seat { return sortedMembers(a.conf.GetVoters()) }
+
+func (a *applied) voterSet() rejoin.VoterSet {
+	return rejoin.VoterSet{At: rejoin.Entry{Term: a.term, Index: a.index}, Members: a.voters(), Outgoing: sortedMembers(a.conf.GetVotersOutgoing())}
+}
+
+func sortedMembers(ids []uint64) (members []cluster.Seat) {
+	for _, id := range ids {
+		members = append(members, cluster.Seat(id))
 	}
-	slices.Sort(voters)
-	return voters
+	slices.Sort(members)
+	return members
 }
 
 // joint reports whether the voters from before a swap still need a majority too.
@@ -61,17 +67,9 @@ func (a *applied) grants(seat cluster.Seat) bool {
 	return n != nil && n.Seat == seat
 }
 
-// seatOf returns a node's seat among the voters, or 0. It never has two.
-func seatOf(id cluster.NodeID, voters []cluster.Seat) cluster.Seat {
-	if i := slices.IndexFunc(voters, func(s cluster.Seat) bool { return s.Node() == id }); i >= 0 {
-		return voters[i]
-	}
-	return 0
-}
-
-// committedRoll returns the voters as of a log's commit index. It puts the changes
+// committedVoters returns the voters as of a log's commit index. It puts the changes
 // through a Raft node that is never stepped, and so says and stores nothing.
-func committedRoll(log *raftlog.Log) (roll, error) {
+func committedVoters(log *raftlog.Log) (rejoin.VoterSet, error) {
 	hard, conf, _ := log.InitialState() // these are in memory
 	next, _ := log.FirstIndex()
 	node, err := raft.NewRawNode(&raft.Config{
@@ -79,23 +77,24 @@ func committedRoll(log *raftlog.Log) (roll, error) {
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
 	})
 	if err != nil {
-		return roll{}, err
+		return rejoin.VoterSet{}, err
 	}
 	a := &applied{conf: conf}
 	for next <= hard.GetCommit() {
 		entries, err := log.Entries(next, hard.GetCommit()+1, cutPointEveryBytes)
 		if err != nil {
-			return roll{}, err
+			return rejoin.VoterSet{}, err
 		}
 		for _, e := range entries {
 			if next = e.GetIndex() + 1; e.GetType() == pb.EntryNormal {
 				continue
 			}
 			if err := a.reconfigure(e, node); err != nil {
-				return roll{}, err
+				return rejoin.VoterSet{}, err
 			}
 		}
 	}
-	term, err := log.Term(hard.GetCommit())
-	return roll{hard.GetCommit(), term, a.voters()}, err
+	a.index = hard.GetCommit()
+	a.term, err = log.Term(a.index)
+	return a.voterSet(), err
 }

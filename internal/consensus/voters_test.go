@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
 )
@@ -24,9 +25,10 @@ func TestOnlyADiskThatKeepsTheOldSeatSwapsInOneEntry(t *testing.T) {
 		voters, kept []cluster.Seat
 		joint        bool
 	}{
-		"its own disk":  {voters, []cluster.Seat{oldSeat, newSeat}, false},
-		"another disk":  {voters, []cluster.Seat{newSeat}, true},
-		"no seat to go": {voters[:2], []cluster.Seat{newSeat}, false},
+		"its own disk":   {voters, []cluster.Seat{oldSeat, newSeat}, false},
+		"another disk":   {voters, []cluster.Seat{newSeat}, true},
+		"a second voter": {voters[:1], []cluster.Seat{newSeat}, false},
+		"a third voter":  {voters[:2], []cluster.Seat{newSeat}, true},
 	} {
 		change := promotion(&cluster.Report{Node: cluster.Node{ID: 2, Seat: newSeat}, Kept: c.kept}, c.voters)
 		if _, joint := change.AsV2().EnterJoint(); joint != c.joint {
@@ -78,11 +80,15 @@ func TestTheRollFollowsEitherSwap(t *testing.T) {
 		"during it":        {nil, 1, newSeat},
 		"after a joint":    {nil, 0, newSeat},
 	} {
-		got, err := committedRoll(swapLog(t, c.kept, c.uncommitted))
-		if err != nil || !slices.Equal(got.voters, []cluster.Seat{seat0, seat1, c.want}) {
+		got, err := committedVoters(swapLog(t, c.kept, c.uncommitted))
+		if err != nil || !slices.Equal(got.Members, []cluster.Seat{seat0, seat1, c.want}) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
 	}
+}
+
+func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.Seat) *echo {
+	return &echo{follows: follows, Reply: rejoin.Reply{From: from, Voters: rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: index}, Members: voters}}}
 }
 
 // The new seat is ready once it knows that the swap is over, and the leader may then
@@ -91,13 +97,13 @@ func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
 	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
 	p.beginSearch()
-	p.sit(0)
+	p.sit()
 	p.member.advance()
 	if !p.member.applied.joint() || !p.Voting() {
 		t.Fatalf("it should vote, in a joint configuration: %v", p.member.applied.conf)
 	}
 
-	p.hear("peer", &echo{from: 2, roll: roll{log.Standing().LastIndex, 1, []cluster.Seat{seat0, seat1, newSeat}}})
+	p.hear("peer", reply(2, false, log.Standing().LastIndex, []cluster.Seat{seat0, seat1, newSeat}))
 	p.reviewSeat()
 	if p.member.advance(); p.member.applied.joint() {
 		t.Errorf("it still needs the old seat: %v", p.member.applied.conf)
@@ -112,16 +118,16 @@ func testForgotten(t *testing.T) {
 		second *echo
 		want   bool
 	}{
-		"both know":         {&echo{from: 1, follows: true, roll: roll{9, 1, voters}}, true},
-		"one does not":      {&echo{from: 1, follows: true, roll: roll{8, 1, earlier}}, false},
-		"one has no leader": {&echo{from: 1, roll: roll{9, 1, voters}}, false},
-		"one is silent":     {&echo{from: 3, follows: true, roll: roll{9, 1, voters}}, false},
+		"both know":         {reply(1, true, 9, voters), true},
+		"one does not":      {reply(1, true, 8, earlier), false},
+		"one has no leader": {reply(1, false, 9, voters), false},
+		"one is silent":     {reply(3, true, 9, voters), false},
 	} {
-		p := &Peer{Config: Config{Log: swapLog(t, nil, 0)}}
+		p := &Peer{Config: Config{Self: cluster.Node{ID: 2}, Log: swapLog(t, nil, 0), Directory: cluster.NewDirectory(time.Now)}}
 		p.beginSearch()
-		p.hear("peer", &echo{from: 0, follows: true, roll: roll{9, 1, voters}})
+		p.hear("peer", reply(0, true, 9, voters))
 		p.hear("peer", c.second)
-		if got := p.search.forgotten(2); got != c.want {
+		if got := p.forgotten(); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

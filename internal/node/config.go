@@ -32,8 +32,10 @@ type Config struct {
 	FS       vfs.FS
 	Dir      string
 	Notebook []byte // memory for a consensus.Notebook, or nil
-	Network  transport.Network
-	Logger   *slog.Logger
+	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
+	Note    []byte
+	Network transport.Network
+	Logger  *slog.Logger
 
 	MemoryBytes  int64 // for the whole process
 	SessionBytes int64 // of disk for read logs
@@ -45,6 +47,8 @@ type Config struct {
 	// those for which it has no value yet, and all of them if ReplaceRules is set.
 	Rules        cluster.Choices
 	ReplaceRules bool
+	// TrustDisk is the operator's word that the disk is never replaced by an older copy.
+	TrustDisk bool
 
 	// Tests shrink these to reach the rare paths.
 	WindowSize      int

@@ -70,7 +70,7 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAndItsGatewayStaysAway
 		s.on(gateway, "agent get plan answer=lost => v1 1")
 		mend := s.lose(rpc.Raft, anyNode, anyNode)
 		time.Sleep(2 * hop) // the ledger arrives, and cannot be logged
-		s.Crash(s.all()...)
+		s.Kill(s.all()...)
 		mend()
 		s.Restart(a)
 		s.Restart(b)

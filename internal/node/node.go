@@ -112,7 +112,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, Notebook: notebook, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
-		Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+		Note: cfg.Note, TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, notebook)
 	n.store, err = replica.Open(replica.Config{
@@ -189,6 +189,9 @@ func (n *Node) inPlace() bool {
 
 // Remove asks the cluster to move everything off a node and forget it.
 func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error { return n.peer.Remove(ctx, id) }
+
+// Vouch gives an operator's word for the disk of a node that is waiting to prove it.
+func (n *Node) Vouch(ctx context.Context, id cluster.NodeID) error { return n.peer.Vouch(ctx, id) }
 
 // Advance takes a step in a restore.
 func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {

@@ -12,26 +12,34 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// A restarted node changes seats in several steps. Its disk is sound, so at none of
-// them may the cluster depend on both other nodes.
+// A restarted node changes seats in several steps. If it has its note, then at none of them
+// may the cluster depend on both other nodes. If it lost power, it may have to wait for the
+// node that is lost, but not for that node's disk.
 func TestANodeMayBeLostAtAnyStepOfAnothersRestart(t *testing.T) {
-	for after := time.Duration(0); after <= 480*time.Millisecond; after += 40 * time.Millisecond {
-		for _, offset := range []int{0, 2} {
-			t.Run(fmt.Sprintf("node leader+%d after %v", offset, after), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					c := nodetest.Start(t, nodetest.Options{Nodes: 3})
-					c.Net.SetConditions(memnet.Conditions{Delay: 10 * time.Millisecond})
-					restarted, lost := (c.Leader()+1)%3, (c.Leader()+offset)%3
-					c.Crash(restarted)
-					c.Restart(restarted)
-					time.Sleep(after)
-					c.Crash(lost)
-					c.AwaitReady()
-					c.Disks[lost] = vfs.NewCrashableMem()
-					c.Restart(lost)
-					c.AwaitReady()
+	for name, stop := range stops {
+		for after := time.Duration(0); after <= 480*time.Millisecond; after += 40 * time.Millisecond {
+			for _, offset := range []int{0, 2} {
+				t.Run(fmt.Sprintf("%s, and node leader+%d after %v", name, offset, after), func(t *testing.T) {
+					t.Parallel()
+					synctest.Test(t, func(t *testing.T) {
+						c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+						c.Net.SetConditions(memnet.Conditions{Delay: 10 * time.Millisecond})
+						restarted, lost := (c.Leader()+1)%3, (c.Leader()+offset)%3
+						stop(c, restarted)
+						c.Restart(restarted)
+						time.Sleep(after)
+						c.Crash(lost)
+						if name == "kill" {
+							c.AwaitReady()
+						} else {
+							time.Sleep(5 * time.Second)
+						}
+						c.Disks[lost] = vfs.NewCrashableMem()
+						c.Restart(lost)
+						c.AwaitReady()
+					})
 				})
-			})
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 )
 
@@ -23,6 +24,8 @@ type Status struct {
 	Quarantine bool `json:"quarantine,omitempty"`
 	// Settings are those that decide verdicts, as far as the cluster has stored them.
 	Settings cluster.Choices `json:"settings"`
+	// Waiting is set while the node knows why there is no leader.
+	Waiting *consensus.Waiting `json:"waiting,omitempty"`
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
@@ -62,6 +65,8 @@ func (n *Node) Status() Status {
 	}
 	if leader, alive := n.directory.Leader(); alive {
 		s.Leader, s.Term = leader.Node, leader.Term
+	} else {
+		s.Waiting = n.peer.Waiting()
 	}
 	m := n.directory.Map()
 	if m == nil {

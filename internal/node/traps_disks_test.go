@@ -101,7 +101,7 @@ func TestOwnDiskCountsWhenAPeerIsDead(t *testing.T) {
 		s.Run("owner put plan LONG => accepted v1 \n agent get plan => v1 LONG")
 		s.Crash(leader)
 		s.Run("owner append plan 2 => accepted v2")
-		s.Crash(a)
+		s.Kill(a)
 		s.Restart(a)
 		s.on(a, "agent put out x within=10s => stale_read plan:v1>v2", "auditor get plan => v2 LONG2")
 	})

@@ -132,10 +132,15 @@ func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
 func TestAMajorityResumesThoughOneOfItHasMoved(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.on(0, "agent put plan one => accepted v1")
-		s.Crash(0, 1, 2)
+		s.Kill(0)
+		s.Crash(1, 2)
 		s.Restart(0)
 		moved := s.startTwin(1, s.Disks[1])
 		defer moved.Close()
+		s.refuse(0) // the directory has left its host, and so its note
+		if err := s.vouch(0, 1); err != nil {
+			t.Fatal(err)
+		}
 		s.AwaitReady()
 		s.on(0, "auditor get plan => v1 one")
 	})

@@ -19,16 +19,22 @@ import (
 // Defaults for the zero fields of a Policy.
 const (
 	DefaultGoneAfter    = 20 * time.Second
+	DefaultExcuseAfter  = time.Minute
 	DefaultMovesPerNode = 4
 )
 
 // LiveWithin is how recently a node must have reported to be relied on.
 const LiveWithin = 2 * time.Second
 
+// Live reports whether a node has reported within LiveWithin.
+func Live(h cluster.Health) bool { return h.Report != nil && h.Silent < LiveWithin }
+
 // A Policy sets the pace of change.
 type Policy struct {
 	// GoneAfter is the silence after which a node's work is given to others.
 	GoneAfter time.Duration
+	// ExcuseAfter is the silence after which the sequencer does without a voter that no other node can replace.
+	ExcuseAfter time.Duration
 	// MovesPerNode is the number of partitions that a node copies at a time.
 	MovesPerNode int
 }
@@ -144,7 +150,7 @@ func (p *plan) member(id cluster.NodeID) *member {
 func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 	for _, id := range slices.Sorted(maps.Keys(health)) {
 		h := health[id]
-		if h.Report == nil || h.Silent >= LiveWithin || id < 0 || id > cluster.MaxNodeID || p.Node(id) != nil {
+		if !Live(h) || id < 0 || id > cluster.MaxNodeID || p.Node(id) != nil {
 			continue
 		}
 		n := h.Report.Node
@@ -163,7 +169,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		n, h := &p.Nodes[i], health[p.Nodes[i].ID]
 		m := &member{Node: n, gone: h.Silent >= goneAfter}
 		p.members = append(p.members, m)
-		if m.live = h.Report != nil && h.Silent < LiveWithin && !m.gone; !m.live {
+		if m.live = Live(h) && !m.gone; !m.live {
 			continue
 		}
 		r := h.Report

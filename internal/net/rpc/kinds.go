@@ -18,6 +18,7 @@ const (
 	Verdicts   // the results of a submission
 	Feed       // committed events, for a node that is no member
 	Remove     // an operator's request to take a node out
+	Vouch      // an operator's word for a node's disk
 
 	View      // a session's reads and a key's outcome
 	Heads     // current versions

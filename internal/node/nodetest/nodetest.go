@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
+	"readgate/internal/storage/raftlog"
 )
 
 // Options describes a cluster. The zero value is one node.
@@ -34,6 +35,7 @@ type Cluster struct {
 	// Disks may be replaced while their nodes are down.
 	Disks []*vfs.MemFS
 
+	notes   [][]byte // each host's memory
 	t       testing.TB
 	options Options
 }
@@ -73,7 +75,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	genesis := placement.Genesis(founders, 16, settings)
 	for i, founder := range founders {
-		c.Disks = append(c.Disks, vfs.NewCrashableMem())
+		c.Disks, c.notes = append(c.Disks, vfs.NewCrashableMem()), append(c.notes, make([]byte, raftlog.NoteBytes))
 		if err := node.Format(c.Disks[i], "/data", "test", founder.ID, genesis); err != nil {
 			t.Fatal(err)
 		}
@@ -92,7 +94,7 @@ func (c *Cluster) Restart(i int) {
 	}
 	cfg := node.Config{
 		ClusterID: "test", ID: cluster.NodeID(i), Address: Address(i),
-		FS: c.Disks[i], Dir: "/data", Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20,
+		FS: c.Disks[i], Dir: "/data", Note: c.notes[i], Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20,
 	}
 	for j := range c.options.Nodes {
 		cfg.Seeds = append(cfg.Seeds, Address(j))
@@ -133,6 +135,18 @@ func (c *Cluster) Crash(nodes ...int) {
 	}
 	for _, i := range nodes {
 		c.Disks[i] = c.Disks[i].CrashClone(vfs.CrashCloneCfg{})
+		c.Stop(i)
+		clear(c.notes[i])
+	}
+}
+
+// Kill ends the processes of the given nodes, all at once. Their hosts keep running.
+func (c *Cluster) Kill(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.Net.Crash(Address(i))
+	}
+	for _, i := range nodes {
 		c.Stop(i)
 	}
 }

@@ -49,6 +49,7 @@ type routes struct {
 func Mount(server *httpapi.Server, n *node.Node) {
 	o := &routes{n.Gateway(), n}
 	server.MountForLaunchers("GET "+SessionPath, o.session)
+	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return nil, vouch(n, r) })
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
 		"GET " + NamesPath:         o.names,

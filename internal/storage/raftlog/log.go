@@ -17,6 +17,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
@@ -41,7 +42,9 @@ type Log struct {
 	snapshot *pb.Snapshot // of the state just before slots[0]
 	slots    []slot
 	meta     meta
-	synced   Mark   // as far as the disk is known to be
+	synced   Mark            // as far as the disk is known to be
+	durable  rejoin.Progress // likewise
+	note     note
 	written  uint64 // entries up to here are on disk
 	evicted  uint64 // entries up to here are not in memory
 	bytes    int64  // of all entries
@@ -66,6 +69,7 @@ func Open(env pebbledb.Env, cacheBytes int) (l *Log, err error) {
 		l.bytes += int64(s.bytes)
 	}
 	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.mark, l.last(), l.last()
+	l.durable, l.note.record = l.progress(), l.records.last
 	go l.writeLoop()
 	return l, nil
 }
@@ -85,6 +89,11 @@ func (l *Log) Close() error {
 
 func (l *Log) first() uint64 { return l.snapshot.GetMetadata().GetIndex() + 1 }
 func (l *Log) last() uint64  { return l.first() + uint64(len(l.slots)) - 1 }
+
+func (l *Log) progress() rejoin.Progress {
+	lastTerm, _ := l.term(l.last()) // the last index always has one
+	return rejoin.Progress{Term: l.meta.term, Last: rejoin.Entry{Term: lastTerm, Index: l.last()}}
+}
 
 // Append stores what a Raft Ready asks for; any part may be nil. It calls done,
 // from any goroutine, once this and all earlier appends are durable.
@@ -136,8 +145,9 @@ func (l *Log) Compact(snapshot *pb.Snapshot) {
 }
 
 // Discard empties the log and gives up its seats, whose promises it no longer keeps.
+// It stores the voter set that does without the node, so that a restart does not forget it.
 // It reports false if the log is empty already, or is still being written.
-func (l *Log) Discard() bool {
+func (l *Log) Discard(voters rejoin.VoterSet) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.last() == 0 || l.writing || len(l.queue) > 0 {
@@ -145,7 +155,7 @@ func (l *Log) Discard() bool {
 	}
 	l.drop(0, len(l.slots))
 	l.snapshot, l.written, l.evicted = pb.EnsureSnapshot(nil), 0, 0
-	l.meta.seat, l.meta.former, l.meta.commit = 0, nil, 0
+	l.meta.seat, l.meta.former, l.meta.commit, l.meta.successors = 0, nil, 0, voters
 	l.enqueue(write{})
 	return true
 }

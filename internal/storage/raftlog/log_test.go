@@ -21,6 +21,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -278,8 +279,9 @@ func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
 		}
 		l.Compact(snapshotAt(5, 1))
 		synctest.Wait()
+		successors := rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: 400}, Members: []cluster.Seat{9}}
 		before, mark := l.records.blobs.DiskBytes(), l.Standing().Mark
-		if !l.Discard() || l.Discard() {
+		if !l.Discard(successors) || l.Discard(successors) {
 			t.Error("it should discard once")
 		}
 		time.Sleep(time.Minute)
@@ -292,6 +294,9 @@ func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
 		hard, _, _ := after.InitialState()
 		if s := after.Standing(); s.LastIndex != 0 || hard.GetCommit() != 0 || s.Mark.Before(mark) || !slices.Equal(after.Seats(), []cluster.Seat{0}) {
 			t.Errorf("after a crash it has %+v, %v and the seats %v", s, hard, after.Seats())
+		}
+		if got := after.Successors(); got.At != successors.At || !slices.Equal(got.Members, successors.Members) {
+			t.Errorf("it has forgotten who does without it: %+v", got)
 		}
 	})
 }

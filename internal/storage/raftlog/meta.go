@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/net/wire"
 )
 
@@ -33,10 +34,11 @@ type Standing struct {
 	Term, LastTerm, LastIndex uint64
 }
 
+// Last returns the entry at which the log ends.
+func (s Standing) Last() rejoin.Entry { return rejoin.Entry{Term: s.LastTerm, Index: s.LastIndex} }
+
 // Behind reports whether the log would lose an election to the other.
-func (s Standing) Behind(other Standing) bool {
-	return s.LastTerm < other.LastTerm || s.LastTerm == other.LastTerm && s.LastIndex < other.LastIndex
-}
+func (s Standing) Behind(other Standing) bool { return s.Last().Before(other.Last()) }
 
 // Fields implements wire.Message.
 func (s *Standing) Fields(c *wire.Codec) {
@@ -56,6 +58,7 @@ type meta struct {
 	last               uint64 // entries beyond it are leftovers
 	peers              map[cluster.NodeID]Mark
 	contacts           []string
+	successors         rejoin.VoterSet // the voters when the log was last discarded
 }
 
 func newMeta() meta { return meta{peers: map[cluster.NodeID]Mark{}} }
@@ -75,5 +78,8 @@ func (m *meta) Fields(c *wire.Codec) {
 		mark := m.peers[id]
 		mark.Fields(c)
 		m.peers[id] = mark
+	}
+	if c.Added(1, m.successors.At.Index != 0) {
+		m.successors.Fields(c)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -67,7 +68,7 @@ func everyChange() (changes []func(*Log)) {
 	write(2, 12, 25)
 	install(20, 3) // with entries beyond it, which go
 	write(3, 21, 30)
-	changes = append(changes, func(l *Log) { l.Discard() })
+	changes = append(changes, func(l *Log) { l.Discard(rejoin.VoterSet{}) })
 	write(4, 1, 12)
 	write(4, 13, 14)
 	compact(13, 4)

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -16,6 +17,20 @@ func (l *Log) Standing() Standing {
 	defer l.mu.Unlock()
 	lastTerm, _ := l.term(l.last()) // the last index always has one
 	return Standing{Seat: l.meta.seat, Mark: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last()}
+}
+
+// Durable returns how far the disk is known to be.
+func (l *Log) Durable() rejoin.Progress {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.durable
+}
+
+// Successors returns the voter set that Discard last stored.
+func (l *Log) Successors() rejoin.VoterSet {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meta.successors
 }
 
 // TakeSeat makes this the log of a new seat, which the map of an epoch granted.
@@ -35,14 +50,13 @@ func (l *Log) Seats() []cluster.Seat {
 	return append(slices.Clone(l.meta.former), l.meta.seat)
 }
 
-// Resume goes back to one of Seats. It gives up the right to vote in any term up
+// Resume goes back to an earlier member ID. It gives up the right to vote in any term up
 // to the one given, since a disk may have lost the record of such a vote.
 func (l *Log) Resume(seat cluster.Seat, term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if i := slices.Index(l.meta.former, seat); i >= 0 {
-		l.meta.seat, l.meta.former[i] = seat, l.meta.seat
-	}
+	others := slices.DeleteFunc(append(slices.Clone(l.meta.former), l.meta.seat), func(s cluster.Seat) bool { return s == seat || s == 0 })
+	l.meta.seat, l.meta.former = seat, others
 	if term > l.meta.term || l.meta.vote == raft.None {
 		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(seat)
 	}

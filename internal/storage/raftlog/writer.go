@@ -3,6 +3,7 @@ package raftlog
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/core/rejoin"
 	"readgate/internal/net/wire"
 )
 
@@ -21,6 +22,7 @@ type write struct {
 	// These are as they stand after it.
 	meta               []byte
 	mark               Mark
+	progress           rejoin.Progress
 	base, last, commit uint64
 }
 
@@ -29,7 +31,7 @@ func (l *Log) enqueue(w write) {
 	if !w.lazy {
 		l.meta.mark.Syncs++
 		l.meta.last = l.last()
-		w.meta, w.mark = wire.Marshal(&l.meta), l.meta.mark
+		w.meta, w.mark, w.progress = wire.Marshal(&l.meta), l.meta.mark, l.progress()
 	}
 	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
 	l.queue = append(l.queue, w)
@@ -94,7 +96,8 @@ func (l *Log) store(writes []write) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if last != nil {
-		l.synced = last.mark
+		l.synced, l.durable, l.note.record = last.mark, last.progress, number
+		l.writeNote()
 	}
 	for _, e := range record.Entries {
 		if i := e.GetIndex() - l.first(); i < uint64(len(l.slots)) && l.slots[i].entry == e {

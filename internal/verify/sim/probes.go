@@ -30,5 +30,9 @@ var probes = []string{
 	"former member's log dropped",
 	"old seat resumed",
 	"old disk noticed",
+	"old disk noticed by a note",
+	"bound taken from every voter",
+	"disk vouched for",
+	"absent voter excused",
 	"damaged files set aside",
 }

@@ -17,6 +17,10 @@ type fault struct {
 
 func (f fault) String() string { return f.name }
 
+func (f fault) losesAHost() bool {
+	return f.name == "gone for good" || f.name == "replaced host comes back"
+}
+
 var faults = []fault{
 	{"kill", func(w *world) { w.outage(w.victims(), (*host).kill) }},
 	{"power loss", func(w *world) { w.outage(w.victims(), (*host).powerOff) }},
@@ -34,6 +38,7 @@ var faults = []fault{
 	{"corrupt file", (*world).corruptFile},
 	{"empty disk", func(w *world) { w.loseDisks((*host).wipe) }},
 	{"old disk", func(w *world) { w.loseDisks((*host).rewind) }},
+	{"old disk behind a partition", (*world).rewindUnseen},
 	{"gone for good", (*world).loseHost},
 	{"replaced host comes back", (*world).replaceHost},
 	{"join", (*world).join},
@@ -80,9 +85,8 @@ func (w *world) bide() {
 
 // lull lets the cluster recover, and takes copies of its disks.
 //
-// A node can be stopped from voting with an old disk only by a peer that is up and
-// knows better. So a copy is either put back at once, with all peers up, or kept
-// until they have all heard, and stored, that the disk has moved on.
+// The copies serve for faults that go beyond one disk for one node: a twin, or a disaster.
+// Those are survived only if some peer has heard, and stored, that the disk has moved on.
 func (w *world) lull() {
 	w.heal()
 	if w.spare() > 0 && chance(0.3) {

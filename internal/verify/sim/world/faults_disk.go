@@ -73,10 +73,12 @@ func (w *world) spare() int {
 	return spare
 }
 
+func (w *world) mayLose(h *host) bool { return w.spare() > 0 || h.lost || h.tainted }
+
 // loser returns a host that may lose its data, or nil.
 func (w *world) loser() *host {
 	for _, h := range append([]*host{w.victim()}, w.hosts...) {
-		if slices.Contains(w.hosts, h) && (w.spare() > 0 || h.lost || h.tainted) {
+		if slices.Contains(w.hosts, h) && w.mayLose(h) {
 			return h
 		}
 	}
@@ -102,10 +104,56 @@ func (w *world) loseDisks(replace func(*host)) {
 		return
 	}
 	w.outage(pick([]*host{loser}, []*host{loser}, w.hosts), func(h *host) {
-		if h.powerOff(); h == loser {
+		h.stopSomehow()
+		if h == loser {
 			replace(h)
 		}
 	})
+}
+
+// stopSomehow cuts the power, or kills the process and so leaves its note.
+func (h *host) stopSomehow() { pick(h.powerOff, h.powerOff, h.kill)() }
+
+// rewindUnseen puts back a copy of a disk that only some nodes can know to be old, and keeps
+// those away. First the other nodes are cut off, the copy is taken, and commits go on. Then the
+// copy is put back, and the partition changes sides.
+func (w *world) rewindUnseen() {
+	h := w.victim()
+	others := slices.DeleteFunc(some(len(w.hosts), w.hosts), func(other *host) bool { return other == h })
+	missing, knowing := others[:len(others)/2], others[len(others)/2:]
+	w.separate(missing, append([]*host{h}, knowing...))
+	time.Sleep(spread(time.Millisecond, time.Second))
+	image, sound := h.disk.image(), !h.tainted
+	time.Sleep(spread(time.Millisecond, 3*time.Second))
+	if sound && slices.Contains(w.hosts, h) && w.mayLose(h) {
+		w.logf("%v gets an old disk that %v do not know of", h, missing)
+		w.reach("old disk put back unseen")
+		down := pick([]*host{h}, []*host{h}, w.hosts)
+		for _, d := range down {
+			d.stopSomehow()
+		}
+		h.disk.files, h.lost, h.tainted = image, true, false
+		w.net.Heal()
+		if chance(0.7) {
+			w.separate(knowing, append([]*host{h}, missing...))
+		} else {
+			w.slowDisks(knowing) // all are heard from, but those who know best are the last to be elected
+		}
+		for _, d := range down {
+			d.start()
+		}
+		time.Sleep(2*time.Second + span())
+	}
+	w.logf("the network is whole")
+	w.net.Heal()
+}
+
+// slowDisks slows some hosts' syncs for a while, and returns at once.
+func (w *world) slowDisks(hosts []*host) {
+	for _, h := range hosts {
+		h.disk.slowBy = spread(5*time.Millisecond, 500*time.Millisecond)
+		time.AfterFunc(5*time.Second, func() { h.disk.slowBy = 0 })
+	}
 }
 
 // rewind gives the host an old copy of its disk.
@@ -124,7 +172,7 @@ func (w *world) disaster() {
 	leader := w.hosts[0].status().Leader
 	for _, h := range w.hosts {
 		if h.id != leader || chance(0.5) {
-			h.powerOff()
+			h.stopSomehow()
 		}
 		if h.id != leader {
 			pick(h.wipe, h.rewind)()

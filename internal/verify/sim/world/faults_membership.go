@@ -13,7 +13,8 @@ import (
 	"readgate/internal/node"
 )
 
-// loseHost ends a host for good. The cluster has to do without it by itself.
+// loseHost ends a host for good. The cluster has to do without it, and gets help only
+// where no proof can be had.
 func (w *world) loseHost() {
 	h := w.loser()
 	if h == nil || w.settings.Replicas == 2 || w.twinned {
@@ -27,11 +28,25 @@ func (w *world) loseHost() {
 	}
 	go func() {
 		for !w.doesWithout(h) {
+			w.vouchInPlaceOf(h)
 			time.Sleep(200 * time.Millisecond)
 		}
 		w.logf("%v has been replaced", h)
 		w.missing--
 	}()
+}
+
+// vouchInPlaceOf is an honest operator. It vouches for each node that says that it waits for
+// a host which is gone for good, if that node's disk really is sound.
+func (w *world) vouchInPlaceOf(gone *host) {
+	for _, h := range w.hosts {
+		h.call(time.Second, func(ctx context.Context, n *node.Node) {
+			waiting := n.Status().Waiting
+			if waiting != nil && waiting.Command != "" && slices.Contains(waiting.For, gone.id) && !h.lost && !h.tainted {
+				_ = n.Vouch(ctx, h.id) // it is tried again
+			}
+		})
+	}
 }
 
 func (w *world) retire(h *host) {

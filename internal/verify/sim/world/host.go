@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/storage/raftlog"
 )
 
 // A host is a machine, with a supervisor that keeps one node running on it.
@@ -20,14 +21,16 @@ type host struct {
 	id     cluster.NodeID
 	name   string
 	disk   disk
-	life   *life // nil while no process runs
+	// note is memory that outlives a process, and not a loss of power.
+	note [raftlog.NoteBytes]byte
+	life *life // nil while no process runs
 	// holds counts the faults that are keeping the node down.
 	holds int
 	// lost is set from when its data is lost until it is ready again.
 	lost bool
 	// tainted is set while its files may be corrupt, which it may find out at any time.
 	tainted bool
-	// images are copies of its disk that its peers know to be old.
+	// images are copies of its disk from when all was well. Its peers have known it further along.
 	images []*vfs.MemFS
 }
 
@@ -57,6 +60,7 @@ func (h *host) start() {
 	h.logf("%v starts", h)
 	cfg := h.config
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
+	cfg.Note = h.note[:]
 	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process}
 	for _, peer := range h.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.name)
@@ -109,6 +113,7 @@ func (h *host) powerOff() {
 	h.net.PowerOff(h.name)
 	h.kill()
 	h.disk.losePower()
+	clear(h.note[:])
 }
 
 // shutDown ends the process as a signal to it would.

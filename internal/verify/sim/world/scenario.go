@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"readgate"
@@ -65,6 +66,10 @@ func newScenario() scenario {
 	}
 	if chance(0.95) {
 		s.faults = some(1+rand.IntN(len(faults)), faults)
+		// Two voters that have gone on without the third cannot survive the loss of a host.
+		if !slices.ContainsFunc(s.faults, fault.losesAHost) {
+			s.config.Placement.ExcuseAfter = pick(0, time.Second, 3*time.Second)
+		}
 		s.endsInDisaster = !s.lingers && s.nodes > 2 && chance(0.1)
 	}
 	return s

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/server/operator"
+)
+
+func clusterVouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch NODE",
+		Short: "Let a restarted node vote without proof that its disk is current",
+		Long: `Let a restarted node vote without proof that its disk is current.
+
+After a loss of power a node votes only once it has heard from every other member
+of the sequencer. If one of them cannot be started, run this for each node that
+readgate cluster status names. It holds until that node next stops.
+
+If the node's directory is an older copy, commits that were acknowledged can be
+lost for good, and a node that still has them will refuse to serve when it is back.`,
+		Example: "  readgate cluster vouch 1",
+		Args:    cobra.ExactArgs(1),
+	}
+	connect := clientFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 16)
+		if err != nil {
+			return fmt.Errorf("%q is not a node's number: take one from readgate cluster status", args[0])
+		}
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id), nil, nil); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d now counts toward a majority.\n", id)
+		return err
+	}
+	return cmd
+}

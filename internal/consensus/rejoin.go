@@ -1,0 +1,269 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
+	"readgate/internal/storage/raftlog"
+)
+
+// How a node gets back into Raft. Package rejoin decides what is safe. This file carries
+// that out, and uses the clock only to choose between safe ways.
+//
+// If the other members can keep a leader without it, a node does not use its old member ID
+// at all. It offers a new one; the leader adds that as a learner, and once it has caught up
+// promotes it in place of the old. A new ID has promised nothing, so it can break no
+// promise. There are two ways to swap them:
+//
+//   - If the old ID ran on the node's disk, both are one acceptor under two names. One entry
+//     swaps them, and at every step the node can stand in for a second one that is lost. A
+//     joint configuration would need both names at once.
+//   - If the disk is empty or known to be old, the old ID may be alive on a host that was
+//     given up for dead. Each could then make a majority with half of the others, so the swap
+//     takes joint consensus. The node has lost its data, so the cluster is not owed a second loss.
+//
+// If the others cannot keep a leader (all lost power, or one is dead), the node resumes the
+// ID that has its vote, even from the middle of a swap, as soon as package rejoin allows it.
+
+const (
+	// stragglerWait is how long a majority waits for the other nodes' word.
+	stragglerWait = 1500 * time.Millisecond
+	// electionWait is how long a node leaves a majority of its peers to elect without it.
+	electionWait = 3 * time.Second
+)
+
+// A search is what a node knows of whether the sequencer needs its old member ID.
+type search struct {
+	replies    map[cluster.NodeID]heard // of the peers that are not silent
+	leaderless time.Time                // when the node started, or last heard of a leader
+	led        time.Time                // when it started, or a leader was last ordering operations
+}
+
+type heard struct {
+	*echo
+	address string
+	at      time.Time
+}
+
+func (p *Peer) beginSearch() {
+	voters, err := committedVoters(p.Log)
+	if err != nil {
+		p.Fatal(err)
+	}
+	disk := rejoin.Disk{Members: p.Log.Seats(), Progress: p.Log.Durable(), Voters: voters}
+	if successors := p.Log.Successors(); successors.At.Index > voters.At.Index {
+		disk.Voters = successors
+	}
+	note := p.Log.KeepNote(p.Note)
+	if note != nil && disk.Lacks(note.Written) {
+		p.Logger.Warn("this disk is older than the node's last process left it")
+	}
+	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk)
+	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
+	p.Log.Claim(p.rejoin.Claim())
+}
+
+// hear takes in a peer's answer to this incarnation of the node.
+func (p *Peer) hear(from string, e *echo) {
+	p.search.replies[e.From] = heard{e, from, time.Now()}
+	if e.follows {
+		p.search.leaderless = time.Now()
+	}
+	//sim:plant trusted-old-disk false
+	if p.member == nil && p.Log.Noted().Before(e.yours) {
+		p.outdate()
+	}
+	p.rejoin.SetMoved(p.mayHaveMoved())
+	p.rejoin.Hear(e.Reply)
+	// Another host may have had this node's number for a while. A voter that has caught
+	// up since must not pass for an old disk at its next start.
+	if m := p.member; m != nil && m.leader() != 0 && p.Voting() && m.applied.stamp.Time >= e.stamp.Time {
+		p.Log.Overtake(e.yours)
+	}
+}
+
+func (p *Peer) outdate() {
+	news := p.rejoin.Outdate()
+	if news {
+		//sim:probe old disk noticed
+		p.Logger.Warn("this disk is older than peers remember")
+		p.Log.Claim(p.rejoin.Claim())
+	}
+}
+
+// mayHaveMoved is false if no other host can be using the node's member ID. Either the map has
+// the node at this address, or the cluster is a pair, whose every majority has the other node in it.
+func (p *Peer) mayHaveMoved() bool {
+	known := p.Directory.Map()
+	if known == nil || known.Node(p.Self.ID) == nil {
+		return true
+	}
+	pair := known.Settings.Replicas == 2 && len(known.Nodes) == 2
+	return !pair && known.Node(p.Self.ID).Address != p.Self.Address
+}
+
+// needed reports whether the cluster can get a leader with one of this node's member IDs,
+// and cannot without it.
+func (p *Peer) needed(voter cluster.Seat) bool {
+	voters, present, running := p.rejoin.Voters().Members, 0, 0
+	for _, member := range voters {
+		e, ok := p.search.replies[member.Node()]
+		if ok && e.follows {
+			return false
+		}
+		if ok || member == voter {
+			present++
+		}
+		if ok && e.member == member {
+			running++
+		}
+	}
+	majority, waited := len(voters)/2+1, time.Since(p.search.leaderless)
+	switch {
+	case present < majority:
+		return false
+	case running >= majority, p.rejoin.Forgetful():
+		return waited > electionWait
+	case present == len(voters) && p.seedsAnswered():
+		return true
+	default:
+		return waited > stragglerWait
+	}
+}
+
+// seedsAnswered reports whether every other node that this one was told of has given its
+// word. If the voters' disks are all old, only a node that became a voter later knows it.
+func (p *Peer) seedsAnswered() bool {
+	answered := map[string]bool{p.Self.Address: true}
+	for _, e := range p.search.replies {
+		answered[e.address] = true
+	}
+	return !slices.ContainsFunc(p.Seeds, func(seed string) bool { return !answered[seed] })
+}
+
+// reviewSeat starts or stops Raft on this node, as the map and the peers require.
+func (p *Peer) reviewSeat() {
+	for id, e := range p.search.replies {
+		if time.Since(e.at) > silentAfter {
+			delete(p.search.replies, id)
+			p.rejoin.Miss(id)
+		}
+	}
+	p.rejoin.Stored(p.Log.Durable().Last)
+	p.Log.Claim(p.rejoin.Claim())
+
+	known, granted := p.Directory.Map(), p.granted()
+	switch voter := p.idleVoter(); {
+	case p.member == nil && granted == p.offer:
+		p.takeSeat(granted, known.Epoch)
+	case p.member != nil && p.member.retired(known, granted):
+		p.vacate("the seat has gone to another")
+	case p.member != nil && p.member.missesVoters() && p.Log.Commit(p.rejoin.Voters().At.Index, p.rejoin.Voters().At.Term):
+		p.Logger.Info("applying a change of voters that a peer knows to have committed")
+		p.sit()
+	case voter != 0 && p.needed(voter):
+		p.resume(voter)
+	case p.member == nil && granted == 0 && known != nil && known.Epoch >= p.Log.Standing().Mark.Epoch && p.forgotten():
+		p.discardLog()
+	}
+}
+
+// granted returns the member ID that the map gives this node, or 0.
+func (p *Peer) granted() cluster.Seat {
+	known := p.Directory.Map()
+	if known == nil || known.Node(p.Self.ID) == nil {
+		return 0
+	}
+	return known.Node(p.Self.ID).Seat
+}
+
+// forgotten reports whether every voter has lately said that this node is not one of
+// them. Until then one might have to ask for its vote, or to learn from its log.
+func (p *Peer) forgotten() bool {
+	set := p.rejoin.Voters()
+	return len(set.Members) > 0 && set.Of(p.Self.ID) == 0 && !slices.ContainsFunc(set.Members, func(voter cluster.Seat) bool {
+		e, ok := p.search.replies[voter.Node()]
+		return !ok || !e.follows || !slices.Equal(e.Voters.Members, set.Members)
+	})
+}
+
+func (p *Peer) discardLog() {
+	discarded := p.Log.Discard(p.rejoin.Voters())
+	if discarded {
+		//sim:probe former member's log dropped
+		p.Logger.Info("dropping the log, as this node is no longer a member of the sequencer")
+		p.rejoin.Discard()
+		p.Log.Claim(p.rejoin.Claim())
+	}
+}
+
+// countable is false while the node has a voter that it does not run, whatever the map
+// says. It is also false until the node has caught up with what it may have promised, has
+// the vote that the map gives it, and has relieved the voter whose place it takes.
+func (p *Peer) countable() bool {
+	set, m, known := p.rejoin.Voters(), p.member, p.Directory.Map()
+	voter := rejoin.MemberOf(p.Self.ID, set.Members)
+	if voter == 0 {
+		return m == nil || m.relieved && p.granted() == 0
+	}
+	if m == nil || m.seat != voter || known == nil || p.rejoin.Behind() {
+		return false
+	}
+	m.relieved = m.relieved || len(set.Members) <= known.Settings.Replicas
+	return m.relieved
+}
+
+// missesVoters reports whether the member has no leader to tell it that the voters
+// have changed. Until it knows, it would ask for the vote of an ID that nobody runs.
+func (m *member) missesVoters() bool {
+	set := m.rejoin.Voters()
+	return set.At.Index > m.applied.index && m.leader() == 0 &&
+		(m.applied.joint() || len(set.Outgoing) > 0 || !slices.Equal(set.Members, m.applied.voters()))
+}
+
+// idleVoter returns the voter that the node may resume, if it has no leader, or 0.
+func (p *Peer) idleVoter() cluster.Seat {
+	voter := p.rejoin.Resumable()
+	if p.member != nil && (p.member.seat == voter || p.member.leader() != 0) {
+		return 0
+	}
+	return voter
+}
+
+func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
+	//sim:probe new seat taken
+	p.Logger.Info("taking a new seat in the sequencer", "seat", seat)
+	p.Log.TakeSeat(seat, epoch, p.rejoin.Admit(seat))
+	p.sit()
+}
+
+func (p *Peer) resume(seat cluster.Seat) {
+	//sim:probe old seat resumed
+	p.Logger.Info("resuming a seat, as the sequencer has no majority without it", "seat", seat, "behind", p.rejoin.Behind())
+	if known := p.Directory.Map(); known != nil && p.rejoin.Forgetful() {
+		p.Log.Overtake(raftlog.Mark{Epoch: known.Epoch}) // an empty disk has no generation
+	}
+	p.Log.Resume(seat, p.rejoin.Resume())
+	p.sit()
+}
+
+// sit starts Raft under the log's member ID.
+func (p *Peer) sit() {
+	p.Log.Claim(p.rejoin.Claim())
+	p.offer = cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.voting.Store(false)
+	var err error
+	if p.member, err = newMember(p); err != nil {
+		p.Fatal(err)
+	}
+}
+
+// vacate stops Raft.
+func (p *Peer) vacate(reason string) {
+	p.Logger.Info("leaving the sequencer", "seat", p.member.seat, "reason", reason)
+	p.member = nil
+	p.voting.Store(false)
+}

@@ -1,0 +1,148 @@
+package rejoin
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate/internal/core/cluster"
+)
+
+// A Reply is a peer's answer to a heartbeat of this incarnation.
+type Reply struct {
+	From        cluster.NodeID
+	Incarnation uint64 // of the peer
+	Round       uint64 // that the heartbeat named
+	// Progress includes what the peer has in memory only.
+	Progress
+	Kept   []cluster.Seat
+	Voters VoterSet
+}
+
+// Round returns the number that the node's heartbeats must name.
+func (s *State) Round() uint64 { return s.round }
+
+// Hear takes in a reply.
+func (s *State) Hear(r Reply) {
+	s.Learn(r.Voters)
+	i, known := slices.BinarySearchFunc(s.replies, r.From, func(r Reply, id cluster.NodeID) int { return cmp.Compare(r.From, id) })
+	if !known {
+		s.replies = slices.Insert(s.replies, i, Reply{})
+	}
+	if s.replies[i].Incarnation != r.Incarnation && s.voters.Of(r.From) != 0 {
+		s.round++
+	}
+	s.replies[i] = r
+	s.prove()
+}
+
+// Miss takes in that a peer has fallen silent.
+func (s *State) Miss(peer cluster.NodeID) {
+	s.replies = slices.DeleteFunc(s.replies, func(r Reply) bool { return r.From == peer })
+}
+
+// unsettled reports whether the node is a voter that has no bound, or has yet to reach it.
+func (s *State) unsettled() bool {
+	return s.voters.Of(s.self) != 0 && (s.Resumable() == 0 || s.Behind())
+}
+
+// prove takes a bound from the replies, if every other voter has given one in this round.
+//
+// Each such round gives a true bound, so a later one may lower the entry. It has to: the
+// entry may have been on one node only, which has since lost it.
+func (s *State) prove() {
+	if !s.unsettled() || len(s.unheard(s.round)) > 0 || !s.soundEnough() {
+		return
+	}
+	bound := s.boundOfReplies()
+	if s.Resumable() != 0 {
+		if bound.Last.Before(s.bound.Last) {
+			s.bound.Last = bound.Last
+		}
+		return
+	}
+	if s.Forgetful() && (s.moved || !s.indispensable()) {
+		return
+	}
+	//sim:probe bound taken from every voter
+	s.adopt(bound)
+}
+
+func (s *State) adopt(bound Bound) {
+	s.bound = Bound{Term: max(s.bound.Term, bound.Term), Last: bound.Last}
+	s.covered = union(s.covered, s.voters.Of(s.self))
+	s.cover(s.onDisk)
+}
+
+// boundOfReplies leaves out the logs of voters that are known to have forgotten. A sound
+// disk has all that committed, and a log that cannot be elected would never be reached.
+func (s *State) boundOfReplies() (bound Bound) {
+	for _, r := range s.replies {
+		if s.voters.Of(r.From) == 0 {
+			continue
+		}
+		if s.lacksPromises(r.From, r.Kept) {
+			r.Last = Entry{}
+		}
+		bound = bound.raisedTo(boundAfter(r.Progress))
+	}
+	return bound
+}
+
+// unheard returns the other voters that have not replied in a round, or a later one.
+func (s *State) unheard(round uint64) []cluster.NodeID {
+	return slices.DeleteFunc(s.voters.nodes(), func(id cluster.NodeID) bool {
+		return id == s.self || slices.ContainsFunc(s.replies, func(r Reply) bool { return r.From == id && r.Round >= round })
+	})
+}
+
+// forgetfulAmong counts the members whose nodes are known to have forgotten.
+func (s *State) forgetfulAmong(members []cluster.Seat) (count int) {
+	for _, member := range members {
+		says := func(r Reply) bool { return r.From == member.Node() && s.lacksPromises(r.From, r.Kept) }
+		if member.Node() == s.self && s.Forgetful() || slices.ContainsFunc(s.replies, says) {
+			count++
+		}
+	}
+	return count
+}
+
+// soundEnough is false if the disks that are known to have forgotten make a majority.
+// An entry may then have committed that no reply shows.
+func (s *State) soundEnough() bool {
+	return s.forgetfulAmong(s.voters.Members) <= len(s.voters.Members)/2 &&
+		s.forgetfulAmong(s.voters.Outgoing) <= len(s.voters.Outgoing)/2
+}
+
+// indispensable reports whether the sound disks make no majority, as when one of two is lost.
+// Only then does a disk that has forgotten use its old ID on the word of its peers. Otherwise
+// it waits for a new one, since the old may be alive on a host that was given up for dead.
+func (s *State) indispensable() bool {
+	return 2*s.forgetfulAmong(s.voters.Members) >= len(s.voters.Members)
+}
+
+// Vouch takes an operator's word that the voters which the node hears from have, between
+// them, every commit. It reports false if the node is no voter, or needs no such word.
+func (s *State) Vouch() bool {
+	if !s.unsettled() {
+		return false
+	}
+	//sim:probe disk vouched for
+	s.adopt(s.boundOfReplies())
+	return true
+}
+
+// A Wait says why a node keeps the sequencer from having a leader.
+type Wait struct {
+	// For lists the voters that the node does not hear from.
+	For []cluster.NodeID
+	// Unproven is set if the node's own vote is withheld, wholly or from candidates that are
+	// behind its bound. An operator can then vouch for its disk.
+	Unproven bool
+	// Forgetful is set if its disk is known to be old or empty.
+	Forgetful bool
+}
+
+// Wait returns what the node is waiting for, should the sequencer have no leader.
+func (s *State) Wait() Wait {
+	return Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful()}
+}

@@ -1,0 +1,129 @@
+package rejoin
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire"
+)
+
+// An Entry names an entry of the Raft log.
+type Entry struct{ Term, Index uint64 }
+
+// Before reports whether a log that ends at e would lose an election to one that ends at other.
+func (e Entry) Before(other Entry) bool {
+	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+}
+
+// Fields implements wire.Message.
+func (e *Entry) Fields(c *wire.Codec) {
+	wire.Int(c, &e.Term)
+	wire.Int(c, &e.Index)
+}
+
+// Progress is how far a member has come: its term, and the end of its log.
+type Progress struct {
+	Term uint64
+	Last Entry
+}
+
+// Lacks reports whether p is short of other in either respect.
+func (p Progress) Lacks(other Progress) bool { return p.Term < other.Term || p.Last.Before(other.Last) }
+
+// Fields implements wire.Message.
+func (p *Progress) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Term)
+	p.Last.Fields(c)
+}
+
+// A Bound is at least as late as every vote and every acknowledgement that a member has given.
+type Bound Progress
+
+// boundAfter returns a bound for promises that reach as far as p. Its term is one more, which
+// deposes a leader that still counts on entries that the disk has lost. It also covers a vote
+// for a candidate that lost power before it had stored its new term.
+func boundAfter(p Progress) Bound { return Bound{Term: p.Term + 1, Last: p.Last} }
+
+func (b Bound) raisedTo(other Bound) Bound {
+	if b.Last.Before(other.Last) {
+		b.Last = other.Last
+	}
+	b.Term = max(b.Term, other.Term)
+	return b
+}
+
+// A Claim is the part of a State that the node's next process can use.
+type Claim struct {
+	Covered []cluster.Seat
+	Bound   Bound
+	Forgot  bool
+}
+
+// A Note is what a process leaves for the next one. It is kept outside the node's directory,
+// in memory that ends with the host's boot, so it is never put back together with a disk.
+type Note struct {
+	Claim
+	// Written is how far the disk had come. It is noted after each sync, and before any
+	// vote or acknowledgement that rests on that sync is sent.
+	Written Progress
+}
+
+// Fields implements wire.Message.
+func (n *Note) Fields(c *wire.Codec) {
+	wire.Ints(c, &n.Covered)
+	(*Progress)(&n.Bound).Fields(c)
+	c.Bool(&n.Forgot)
+	n.Written.Fields(c)
+}
+
+// A VoterSet lists the voters as of a committed entry.
+type VoterSet struct {
+	At      Entry
+	Members []cluster.Seat
+	// Outgoing is set during joint consensus, when a majority of these is needed too.
+	Outgoing []cluster.Seat
+}
+
+// Of returns a node's voter, the incoming one if it has two, or 0.
+func (v VoterSet) Of(node cluster.NodeID) cluster.Seat {
+	return cmp.Or(MemberOf(node, v.Members), MemberOf(node, v.Outgoing))
+}
+
+// MemberOf returns the first of some member IDs that is a node's, or 0.
+func MemberOf(node cluster.NodeID, members []cluster.Seat) cluster.Seat {
+	for _, member := range members {
+		if member.Node() == node {
+			return member
+		}
+	}
+	return 0
+}
+
+func (v VoterSet) has(member cluster.Seat) bool {
+	return slices.Contains(v.Members, member) || slices.Contains(v.Outgoing, member)
+}
+
+func (v VoterSet) nodes() (nodes []cluster.NodeID) {
+	for _, member := range slices.Concat(v.Members, v.Outgoing) {
+		nodes = append(nodes, member.Node())
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// Fields implements wire.Message.
+func (v *VoterSet) Fields(c *wire.Codec) {
+	v.At.Fields(c)
+	wire.Ints(c, &v.Members)
+	wire.Ints(c, &v.Outgoing)
+}
+
+// NeedsJoint reports whether a change from one number of voters to the next must go through
+// joint consensus. That is so between an even number and the odd one above it.
+//
+// Take the voters A and B, who add C in one entry. A applies it, and commits with C alone, while
+// B does not know that the change has committed. If A's disk is then put back, A and B have heard
+// from all the voters that they know of, and still lack a commit. With joint consensus nothing
+// commits without B until B has stored the entry that ends it, and so knows of C.
+func NeedsJoint(from, to int) bool { return min(from, to)%2 == 0 }

@@ -1,0 +1,252 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+)
+
+// These show when a restarted node counts toward a majority; see package rejoin.
+
+// stops are the two ways in which a node goes down. Only a kill leaves it a note.
+var stops = map[string]func(*nodetest.Cluster, ...int){"power cut": (*nodetest.Cluster).Crash, "kill": (*nodetest.Cluster).Kill}
+
+// isolate heals the network, and then cuts one node off from the others.
+func (s *stage) isolate(node int) {
+	var others []string
+	for _, i := range s.all() {
+		if i != node {
+			others = append(others, nodetest.Address(i))
+		}
+	}
+	s.Net.Heal()
+	s.Net.Partition([]string{nodetest.Address(node)}, others)
+}
+
+// refuse shows that some nodes, given time, still answer nothing.
+func (s *stage) refuse(nodes ...int) {
+	s.t.Helper()
+	time.Sleep(20 * time.Second)
+	for _, i := range nodes {
+		s.on(i, "auditor get plan => unavailable", "intruder put other x => unavailable")
+	}
+}
+
+func (s *stage) waitsFor(node, other int) {
+	s.t.Helper()
+	w := s.Nodes[node].Status().Waiting
+	if w == nil || !slices.Equal(w.For, []cluster.NodeID{cluster.NodeID(other)}) || w.Command != fmt.Sprint("readgate cluster vouch ", node) {
+		s.t.Fatalf("node %d should wait for node %d, and says %+v", node, other, w)
+	}
+}
+
+func (s *stage) vouch(via, node int) error {
+	return s.Nodes[via].Vouch(context.Background(), cluster.NodeID(node))
+}
+
+// rewindUnseen has two nodes commit v2 while the third is cut off. It then stops one of the
+// two, puts back its disk from before that commit, and cuts off the other in place of the third.
+func (s *stage) rewindUnseen(stop func(*nodetest.Cluster, ...int)) (forgets, knows, misses int) {
+	knows, forgets, misses = s.roles()
+	s.on(knows, "owner put plan 1 => accepted v1", "agent get plan => v1 1", "sleep 1s")
+	s.isolate(misses)
+	time.Sleep(time.Second)
+	old := s.copyOfDisk(forgets)
+	s.on(knows, "owner put plan 2 => accepted v2", "sleep 1s")
+	stop(s.Cluster, forgets)
+	s.Disks[forgets] = old
+	s.isolate(knows)
+	return forgets, knows, misses
+}
+
+func TestAnOldDiskThatNoReachablePeerKnowsOfCompletesNoMajority(t *testing.T) {
+	for name, stop := range stops {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				forgets, knows, misses := s.rewindUnseen(stop)
+				for range 2 { // what it has found out must outlast a restart
+					s.Restart(forgets)
+					s.refuse(forgets, misses)
+					s.waitsFor(forgets, knows)
+					stop(s.Cluster, forgets)
+				}
+				s.Net.Heal()
+				s.restart(forgets)
+				for _, i := range s.all() {
+					s.on(i, "auditor get plan => v2 2", "agent put out x => stale_read plan:v1>v2")
+				}
+			})
+		})
+	}
+}
+
+// Nobody has stored a word of the last commit but the leader's log.
+func TestADiskThatIsTooLittleOldToNoticeElectsNobodyWhoLacksACommit(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		knows, forgets, misses := s.roles()
+		s.on(knows, "owner put plan 1 => accepted v1", "sleep 1s")
+		s.isolate(misses)
+		old := s.copyOfDisk(forgets)
+		s.on(knows, "owner put plan 2 => accepted v2")
+		s.Crash(s.all()...)
+		s.Disks[forgets] = old
+		s.Net.Heal()
+		mend := s.lose(rpc.Raft, knows, anyNode) // all hear from it, but it cannot be elected
+		for _, i := range s.all() {
+			s.Restart(i)
+		}
+		s.refuse(forgets, misses)
+		mend()
+		s.AwaitReady()
+		s.on(forgets, "auditor get plan => v2 2")
+	})
+}
+
+func TestAfterAPowerCutAMajorityWaitsForTheLastNodeOrAnOperator(t *testing.T) {
+	for _, remedy := range []string{"the last node", "an operator"} {
+		t.Run(remedy, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				late, a, b := s.roles()
+				s.Run("owner put plan LONG => accepted v1 \n sleep 1s")
+				if err := s.vouch(a, b); !errors.Is(err, consensus.ErrNotWaiting) {
+					s.t.Fatal("a node that serves was vouched for:", err)
+				}
+				s.Crash(s.all()...)
+				s.Restart(a)
+				s.Restart(b)
+				s.refuse(a, b)
+				s.waitsFor(a, late)
+				s.waitsFor(b, late)
+				if remedy == "the last node" {
+					s.Restart(late)
+				} else {
+					if err := s.vouch(a, late); !errors.Is(err, consensus.ErrNotHeard) {
+						s.t.Fatal("a node that is down was vouched for:", err)
+					}
+					if err := errors.Join(s.vouch(a, a), s.vouch(a, b)); err != nil {
+						s.t.Fatal(err)
+					}
+				}
+				s.AwaitReady()
+				s.on(a, "auditor get plan => v1 LONG")
+			})
+		})
+	}
+}
+
+func TestAMajorityIsEnoughAfterAKillOrWithTrustedDisks(t *testing.T) {
+	for name, stop := range stops {
+		t.Run(name, func(t *testing.T) {
+			trust := func(cfg *node.Config) { cfg.TrustDisk = name == "power cut" }
+			play(t, nodetest.Options{Nodes: 3, Configure: trust}, func(s *stage) {
+				_, a, b := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				stop(s.Cluster, s.all()...)
+				s.restart(a, b)
+				s.Run("auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+// The note says how far the lost disk had come, and the one peer that is up has all of that.
+func TestAKilledNodeMayLoseItsDiskWhileAPeerIsDead(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				_, forgets, dead := s.roles()
+				s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1")
+				replacement := s.copyOfDisk(forgets)
+				if disk == "empty" {
+					replacement = vfs.NewCrashableMem()
+				}
+				s.Kill(dead)
+				s.Run("owner put plan LONG => accepted v2")
+				s.Kill(forgets)
+				s.Disks[forgets] = replacement
+				s.restart(forgets)
+				s.on(forgets, "auditor get plan => v2 LONG", "agent put out x => stale_read plan:v1>v2")
+				s.restart(dead)
+			})
+		})
+	}
+}
+
+func TestSurvivorsOfALongAbsenceProveEachOther(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		absent, a, b := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(absent)
+		time.Sleep(placement.DefaultExcuseAfter + 5*time.Second)
+		old := s.copyOfDisk(a)
+		s.Run("owner put plan LONG => accepted v2")
+
+		s.Crash(a)
+		s.restart(a)
+		s.Crash(a, b)
+		s.restart(a, b)
+		s.Crash(a, b)
+		s.Disks[a] = old
+		s.restart(a, b)
+		s.Crash(b)
+		s.Disks[b] = vfs.NewCrashableMem()
+		s.restart(b)
+		s.on(b, "auditor get plan => v2 LONG")
+
+		// Every commit now needs them both, so the third cannot stand in for either.
+		s.Kill(a)
+		s.Restart(absent)
+		s.refuse(b, absent)
+		s.restart(a)
+
+		// Once it is ready it can.
+		s.Kill(b)
+		s.on(absent, "auditor get plan => v2 LONG", "auditor put plan 3 => accepted v3")
+	})
+}
+
+func TestAVoterThatWasCutOffForLongIsReadyOnlyOnceItVotesAgain(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, absent, _ := s.roles()
+		s.isolate(absent)
+		time.Sleep(placement.DefaultExcuseAfter + 5*time.Second)
+		s.on(leader, "owner put plan 1 => accepted v1")
+		s.Net.Heal()
+		s.AwaitReady()
+		s.Crash(leader)
+		s.on(absent, "auditor get plan => v1 1")
+	})
+}
+
+func TestASingleNode(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 1}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		for _, stop := range stops {
+			stop(s.Cluster, 0)
+			s.restart(0)
+		}
+		old := s.copyOfDisk(0)
+		s.Run("owner put plan 2 => accepted v2")
+		s.Kill(0)
+		s.Disks[0] = old
+		s.Restart(0)
+		s.refuse(0)
+		if err := s.vouch(0, 0); err != nil {
+			s.t.Fatal(err)
+		}
+		s.AwaitReady()
+		s.Run("auditor get plan => v1 1")
+	})
+}

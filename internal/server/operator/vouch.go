@@ -1,0 +1,31 @@
+package operator
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/server/api"
+)
+
+// VouchPath takes a POST, with ?node=. Unlike the other routes it works while the cluster has no leader.
+const VouchPath = "/v1/admin/vouch"
+
+func vouch(n *node.Node, r *http.Request) error {
+	text := r.URL.Query().Get("node")
+	id, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", text)
+	}
+	err = n.Vouch(r.Context(), cluster.NodeID(id))
+	switch {
+	case errors.Is(err, consensus.ErrNotHeard):
+		return api.Problemf(api.NotFound, "This node does not hear from a node %d: start it, or send the request to its own URL.", id)
+	case errors.Is(err, consensus.ErrNotWaiting):
+		return api.Problemf(api.BadRequest, "Node %d is not waiting for proof of its disk, so nothing was changed.", id)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"readgate/internal/core/rejoin"
+	"readgate/internal/net/wire"
+)
+
+const (
+	// NoteBytes is the size of the memory that KeepNote takes.
+	NoteBytes = 2 * noteHalfBytes
+
+	noteHalfBytes   = 512
+	noteHeaderBytes = 6 // a checksum and a length
+	noteVersion     = 1
+)
+
+// A note is a rejoin.Note in memory that outlives the process. Writing it costs no system call.
+//
+// The memory has two halves, which are written in turn. If the process is killed in the middle
+// of one, the other is still true: nothing that rests on the newer one has been sent.
+type note struct {
+	rejoin.Note
+	serial uint64 // of this write
+	record uint64 // the number of the log's last record
+	mark   Mark   // the furthest that the disk has been
+
+	memory []byte
+}
+
+func (n *note) Fields(c *wire.Codec) {
+	version := noteVersion
+	wire.Int(c, &version)
+	if version != noteVersion {
+		c.Fail()
+	}
+	wire.Int(c, &n.serial)
+	wire.Int(c, &n.record)
+	n.mark.Fields(c)
+	n.Note.Fields(c)
+}
+
+func (n *note) write() {
+	if n.memory == nil {
+		return
+	}
+	n.serial++
+	half := n.memory[n.serial%2*noteHalfBytes:][:noteHalfBytes]
+	encoded := wire.Append(half[noteHeaderBytes:noteHeaderBytes:noteHalfBytes], n)
+	if len(encoded) > noteHalfBytes-noteHeaderBytes {
+		clear(n.memory) // no note is safe, and an old one is not
+		return
+	}
+	binary.BigEndian.PutUint16(half[4:], uint16(len(encoded)))
+	binary.BigEndian.PutUint32(half, crc32.ChecksumIEEE(encoded))
+}
+
+// readNote returns the later of the halves that are whole. Its serial is 0 if neither is.
+func readNote(memory []byte) (latest note) {
+	for ; len(memory) >= noteHalfBytes; memory = memory[noteHalfBytes:] {
+		length := min(int(binary.BigEndian.Uint16(memory[4:])), noteHalfBytes-noteHeaderBytes)
+		encoded := memory[noteHeaderBytes:][:length]
+		var n note
+		whole := crc32.ChecksumIEEE(encoded) == binary.BigEndian.Uint32(memory) && wire.Unmarshal(encoded, &n) == nil
+		if whole && n.serial > latest.serial {
+			latest = n
+		}
+	}
+	return latest
+}
+
+// KeepNote has the log note its progress in NoteBytes of memory, or nowhere if that is nil.
+// It returns what the last process left there, or nil. Call it before anything is written
+// to the log, and follow it with Claim.
+func (l *Log) KeepNote(memory []byte) *rejoin.Note {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	found := readNote(memory)
+	record := l.note.record
+	l.note = note{serial: found.serial, record: record, mark: l.synced, memory: memory}
+	// A kill can leave the log one record ahead. If it is further, it has run without this note.
+	if found.serial == 0 || record > found.record+1 {
+		return nil
+	}
+	if l.note.mark.Before(found.mark) {
+		l.note.mark = found.mark
+	}
+	return &found.Note
+}
+
+// Claim puts a claim in the note.
+func (l *Log) Claim(claim rejoin.Claim) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.note.Claim = claim
+	l.writeNote()
+}
+
+// Noted returns the furthest that the disk has been, by its own word or the note's.
+func (l *Log) Noted() Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.note.mark
+}
+
+// writeNote requires l.mu.
+func (l *Log) writeNote() {
+	l.note.Written = l.durable
+	if l.note.mark.Before(l.synced) {
+		l.note.mark = l.synced
+	}
+	l.note.write()
+}
