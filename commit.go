@@ -46,7 +46,16 @@ const (
 	StaleRead
 	UnreadTarget
 	NotYourTurn
+	// ReadsLost is only ever an Outcome's Observed. Outside observe mode it is the refusal SessionPruned.
+	ReadsLost
 )
+
+var verdictCodes = [...]Code{
+	Accepted: "accepted", StaleRead: "stale_read", UnreadTarget: "unread_target", NotYourTurn: "not_your_turn", ReadsLost: SessionPruned,
+}
+
+// Code returns the verdict's name in answers.
+func (v Verdict) Code() Code { return verdictCodes[v] }
 
 // An Outcome is a decided commit. Its idempotency key gives the same one again.
 type Outcome struct {
@@ -55,6 +64,9 @@ type Outcome struct {
 	Stale    []Stale  // for StaleRead
 	Shards   []string // for UnreadTarget and NotYourTurn
 	Replayed bool
+	// Observed is set if the commit was accepted in observe mode. It is the verdict that
+	// it would otherwise have had, and Stale and Shards are that verdict's.
+	Observed Verdict
 }
 
 // A Stale is a counted read whose subject has moved on.

@@ -26,6 +26,7 @@ func newRuleFlags() ruleFlags {
 	f := pflag.NewFlagSet("rules", pflag.ContinueOnError)
 	f.SortFlags = false
 	f.Var(new(choiceOf("session", "commit")), cluster.ReadScope, "the cluster's scope: a read counts for its whole session, or until an accepted commit")
+	f.Bool(cluster.Observe, false, "whether the cluster applies the commits that it would reject for their reads, and only counts them; see readgate observed")
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session")
@@ -84,6 +85,9 @@ func printChange(out io.Writer, choices cluster.Choices, c operator.Changed) {
 		default:
 			fmt.Fprintf(out, "%s is now %s.\n", name, c.After[name])
 		}
+	}
+	if c.After[cluster.Observe] == "true" {
+		fmt.Fprintln(out, observeWarning)
 	}
 	if c.Before[cluster.ReadScope] != "commit" && c.After[cluster.ReadScope] == "commit" {
 		fmt.Fprintln(out, "What a session has read so far still counts, until its next accepted commit or a reset.")

@@ -94,7 +94,7 @@ func TestSettingsAreChangedShownAndBackedUp(t *testing.T) {
 
 func TestTheFlagsShowTheClustersDefaults(t *testing.T) {
 	for name, want := range cluster.Defaults() {
-		if f := newRuleFlags().Lookup(name); f != nil && f.DefValue != want {
+		if f := newRuleFlags().Lookup(name); f.DefValue != want {
 			t.Errorf("--%s shows the default %s, which is %s", name, f.DefValue, want)
 		}
 	}

@@ -43,6 +43,7 @@ func clusterStatusCommand() *cobra.Command {
 		if asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
 		}
+		printObserving(cmd.Context(), cmd.OutOrStdout(), client, &s)
 		return printStatus(cmd.OutOrStdout(), &s)
 	}
 	return cmd

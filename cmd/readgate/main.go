@@ -30,7 +30,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(upCommand(), nodeCommand(), clusterCommand(), checkCommand(), swarmCommand(), tokenCommand())
-	root.AddCommand(getCommand(), putCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), demoCommand())
+	root.AddCommand(getCommand(), putCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
 	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), liftQuarantineCommand())
 	return root
 }

@@ -72,6 +72,7 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	f.StringArrayVar(&grant.Write, "write", nil, "a `folder` that it may read and write; repeatable")
 	f.StringVar(&grant.Session, "session", "", "the one session that it is for, so that requests need not name it")
 	f.StringVar(&grant.Scope, "read-scope", "", "session or commit (default: the cluster's)")
+	f.BoolVar(&grant.Observe, "observe", false, "apply its commits though they would be rejected for their reads; see readgate observed")
 	f.BoolVar(&grant.Reset, "reset", false, "let it reset its holder's sessions; for launchers, not agents")
 	f.BoolVar(&grant.Metrics, "metrics", false, "let it read /metrics")
 	f.StringVar(&expires, "expires", "", "`when` it stops working: after 90m, 12h or 30d, or at 2030-01-31 or an RFC 3339 time (default: never)")
@@ -162,6 +163,7 @@ func rights(g *access.Grant) string {
 	for _, folder := range g.Write {
 		add(true, "write %q", folder+"*")
 	}
+	add(g.Observe, "observe mode")
 	add(g.Reset, "reset")
 	add(g.Metrics, "metrics")
 	add(g.Session != "", "session %q", g.Session)

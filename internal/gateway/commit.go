@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/observe"
 	"readgate/internal/replica"
 )
 
@@ -17,6 +18,7 @@ import (
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
 	c := g.newCommit(request, false)
 	outcome, err := c.run(ctx)
+	c.countObserved(&outcome)
 	c.report(ctx, &outcome, err)
 	return outcome, refusal(err)
 }
@@ -51,6 +53,8 @@ type commit struct {
 	checked bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
+	// findings are those of the last judgement in observe mode.
+	findings *observe.Findings
 
 	// fetches are the claims on ledgers that the last judgement makes, and unheard
 	// the tickets that have been given up on.

@@ -18,6 +18,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/observe"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/replica"
 )
@@ -36,8 +37,9 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	bodies *bodies
-	held   atomic.Bool // see HoldCommits
+	bodies   *bodies
+	held     atomic.Bool // see HoldCommits
+	observed observe.Counter
 }
 
 // New returns a gateway.

@@ -113,6 +113,8 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
 	case c.cancelled():
 		return &judgement{refusal: errCancelled}, nil
+	case c.isObserved():
+		return c.judgeObserved(ctx)
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
 	}

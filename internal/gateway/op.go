@@ -32,6 +32,9 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 		for i := range c.subjects {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}
+		if c.checked && c.isObserved() {
+			c.waiveChecks(evidence.Checks)
+		}
 	}
 	return evidence
 }

@@ -45,6 +45,8 @@ type CommitRequest struct {
 	// Blind marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be a system session that never reads.
 	Blind bool
+	// Observe puts the commit in observe mode, even if the cluster is not.
+	Observe bool
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.

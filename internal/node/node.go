@@ -64,6 +64,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
+	rpc.OnCall(n.endpoint, rpc.Observed, n.answerObserved)
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()

@@ -28,10 +28,10 @@ type View struct {
 func (v *View) Fields(c *wire.Codec) {
 	v.View.Fields(c)
 	wire.Int(c, &v.At)
-	wire.Optional(c, &v.Outcome)
 	wire.Int(c, &v.Decided)
 	c.Bool(&v.Expired)
 	wire.Int(c, &v.KeyAt)
+	wire.Optional(c, &v.Outcome) // last, because it has added fields
 }
 
 // A ViewRequest says whose view to take, and when.

@@ -86,6 +86,8 @@ type Outcome struct {
 	Shards   []string
 	// Strong is set if Digest is SHA-256. In format 4 it was XXH3.
 	Strong bool
+	// Observed is as in readgate.Outcome.
+	Observed readgate.Verdict
 }
 
 // Fields implements wire.Message.
@@ -105,6 +107,9 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	c.Strings(&o.Shards)
 	if c.Added(1, o.Strong) {
 		c.Bool(&o.Strong)
+	}
+	if c.Added(2, o.Observed != 0) {
+		wire.Int(c, &o.Observed)
 	}
 }
 

@@ -45,7 +45,8 @@ const (
 
 	Contents // what makes up several shards' current versions
 
-	Rules // a change of the cluster's rules, to the leader
+	Rules    // a change of the cluster's rules, to the leader
+	Observed // a node's count of commits in observe mode
 
 	kinds
 )

@@ -43,4 +43,6 @@ var kindNames = map[Kind]string{
 	Survey:     "survey",
 	Ledger:     "ledger",
 	Contents:   "contents",
+	Rules:      "rules",
+	Observed:   "observed",
 }

@@ -36,7 +36,7 @@ import (
 //	                 completed; "lost" if it is, but its gateway never says so
 //	after=N limit=N  of a listing
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
-//	key=K scope=commit if-match=V if-none-match=V
+//	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
 
@@ -249,6 +249,7 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	r.mu.Lock()
 	commit.Arrival = r.arrivals[r.options["arrival"]]
 	r.mu.Unlock()
+	commit.Observe = r.options["observe"] != ""
 	if r.options["scope"] == "commit" {
 		commit.Scope = readgate.ScopeCommit
 	}
@@ -259,15 +260,12 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	switch outcome.Verdict {
-	case readgate.Accepted:
-		answer = []string{"accepted", r.label(outcome.Position)}
-	case readgate.StaleRead:
-		answer = []string{"stale_read"}
-	case readgate.UnreadTarget:
-		answer = []string{"unread_target"}
-	case readgate.NotYourTurn:
-		answer = []string{"not_your_turn"}
+	answer = []string{string(outcome.Verdict.Code())}
+	if outcome.Verdict == readgate.Accepted {
+		answer = append(answer, r.label(outcome.Position))
+	}
+	if outcome.Observed != 0 {
+		answer = append(answer, "would_be="+string(outcome.Observed.Code()))
 	}
 	for _, stale := range outcome.Stale {
 		answer = append(answer, r.describe(stale.Read)+">"+r.label(stale.Current))

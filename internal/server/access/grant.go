@@ -32,7 +32,9 @@ type Grant struct {
 	Session string `json:"session,omitempty"`
 	// Scope is "session", "commit", or empty for the cluster's.
 	Scope string `json:"scope,omitempty"`
-	Reset bool   `json:"reset,omitempty"`
+	// Observe has its commits applied though they would be rejected for their reads.
+	Observe bool `json:"observe,omitempty"`
+	Reset   bool `json:"reset,omitempty"`
 	// Metrics allows /metrics, which holds no name and no content.
 	Metrics bool `json:"metrics,omitempty"`
 	// Admin includes every other right.

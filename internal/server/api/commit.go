@@ -15,7 +15,7 @@ func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write
 	if p := c.checkCommit(key, writes); p != nil {
 		return 0, p
 	}
-	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: c.Session, Scope: c.Scope, Key: key, Writes: writes, Call: c.Call, Arrival: c.Arrival, HungUp: c.HungUp})
+	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, Writes: writes, Call: c.Call, Arrival: c.Arrival, HungUp: c.HungUp})
 	if err != nil {
 		return 0, c.unanswered(err)
 	}

@@ -69,6 +69,11 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	x.setVersion(position)
 	x.setETag(position)
 	x.setReplayed(x.caller.Outcome.Replayed)
+	if observed := x.caller.Outcome.Observed; observed != 0 {
+		x.set("Readgate-Observed", string(observed.Code()))
+		x.sendJSON(jsonType, x.caller.Accepted())
+		return nil
+	}
 	x.text.Reset()
 	x.text.Grow(64)
 	x.send(jsonType, appendNumber(x.text.AvailableBuffer(), `{"position":`, uint64(position), "}\n"))

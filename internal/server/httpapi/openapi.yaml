@@ -268,6 +268,9 @@ components:
       headers:
         Shard-Version: {$ref: "#/components/headers/Shard-Version"}
         Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+        Readgate-Observed:
+          description: Present in observe mode. How the commit would otherwise have ended.
+          schema: &wouldBe {type: string, enum: [accepted, stale_read, unread_target, session_pruned]}
       content:
         application/json:
           schema:
@@ -276,6 +279,14 @@ components:
             additionalProperties: false
             properties:
               position: {$ref: "#/components/schemas/Position"}
+              observed:
+                type: object
+                description: Present in observe mode, in which a commit is applied whatever its reads were.
+                required: [would_be]
+                properties:
+                  would_be: *wouldBe
+                  stale: {type: array, items: {type: object}, description: "The first 20 stale reads, as in a rejection."}
+                  shards: {type: array, items: {type: string}, description: The shards that were written unread.}
     Rejected:
       description: The commit is rejected as stale_read, unread_target or not_your_turn. Read again, then send a new one.
       headers:
@@ -360,6 +371,7 @@ components:
         write: {type: array, items: {type: string}, description: Folders that it may read and write.}
         session: {type: string, description: The one session that the token is for.}
         scope: {type: string, enum: [session, commit]}
+        observe: {type: boolean, description: Its commits are applied though they would be rejected for their reads.}
         reset: {type: boolean}
         metrics: {type: boolean}
         expires: {type: string, format: date-time}

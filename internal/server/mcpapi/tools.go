@@ -213,7 +213,7 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 	if len(writes) > 0 {
 		in.call.Shard = writes[0].Shard
 	}
-	position, p := in.caller.Commit(in.ctx, string(key), writes)
+	_, p := in.caller.Commit(in.ctx, string(key), writes)
 	if p != nil {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.
@@ -224,5 +224,5 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 		}
 		return output{}, p
 	}
-	return output{about: map[string]readgate.Position{"position": position}}, nil
+	return output{about: in.caller.Accepted()}, nil
 }

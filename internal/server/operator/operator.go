@@ -34,6 +34,7 @@ const (
 	OpenPath       = "/v1/admin/restore/open"
 	QuarantinePath = "/v1/admin/quarantine" // DELETE
 	SettingsPath   = "/v1/admin/settings"   // PATCH
+	ObservedPath   = "/v1/admin/observed"   // GET
 )
 
 // patience is the deadline of a request that streams nothing. People can wait
@@ -61,6 +62,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
 		"PATCH " + SettingsPath:    o.changeSettings,
+		"GET " + ObservedPath:      o.observed,
 	} {
 		server.MountJSON(pattern, func(r *http.Request) (any, error) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)

@@ -29,3 +29,5 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	after, err := o.node.Choose(r.Context(), choices)
 	return Changed{before.Stored(), after.Stored()}, err
 }
+
+func (o *routes) observed(r *http.Request) (any, error) { return o.node.Observed(r.Context()), nil }

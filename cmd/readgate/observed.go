@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/observe"
+	"readgate/internal/node"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
+)
+
+func observedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "observed",
+		Short: "Report what each scope would have rejected in observe mode",
+		Long: `Report what each scope would have rejected in observe mode, and for which sessions.
+
+It covers the commits that were applied under readgate cluster set --observe, or
+with a token that was issued with --observe. The count starts anew with the first
+such commit after any change of the cluster's settings. Each node keeps its part
+in memory, so a restart takes that part out.`,
+		Example: "  readgate cluster set --observe\n  readgate observed    # once the agents have worked for a while",
+		Args:    cobra.NoArgs,
+	}
+	top := cmd.Flags().Uint("top", 20, "the `number` of sessions to list")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every session that is known")
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
+		var report node.Observed
+		if err := client.Call(ctx, http.MethodGet, operator.ObservedPath, nil, &report); err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+		}
+		return printObserved(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Sessions)))))
+	})
+}
+
+func printObserved(out io.Writer, r *node.Observed, top int) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if len(r.Missing) > 0 {
+		fmt.Fprintf(table, "Nodes %v did not answer, so the commits that they served are left out.\n", r.Missing)
+	}
+	if r.First.IsZero() {
+		fmt.Fprintln(table, "No commit has been observed. To begin, run readgate cluster set --observe, or issue a token with --observe.")
+		return table.Flush()
+	}
+	fmt.Fprintf(table, "Observed %s from %s to %s.\n\n", count(r.ScopeCommit.Commits, "commit"), moment(r.First), moment(r.Last))
+	fmt.Fprintln(table, "SCOPE\tWOULD REJECT\tSTALE READ\tUNREAD TARGET\tPRUNED\tSESSIONS")
+	var inSession, inCommit int
+	for _, s := range r.Sessions {
+		inSession, inCommit = inSession+min(1, s.ScopeSession.Count), inCommit+min(1, s.ScopeCommit.Count)
+	}
+	printScope(table, "session", r.ScopeSession, inSession)
+	printScope(table, "commit", r.ScopeCommit, inCommit)
+	if top > 0 {
+		fmt.Fprintln(table, "\nSESSION\tIN SCOPE SESSION\tIN SCOPE COMMIT")
+	}
+	for _, s := range r.Sessions[:top] {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", plain(s.Name), describeRejections(s.ScopeSession), describeRejections(s.ScopeCommit))
+	}
+	if top < len(r.Sessions) {
+		fmt.Fprintf(table, "and %s; see --top\n", count(len(r.Sessions)-top, "other session"))
+	}
+	if r.Trimmed {
+		fmt.Fprintln(table, "\nThere were too many sessions to keep them all: those with few rejections count only in the totals.")
+	}
+	if unknown := r.ScopeCommit.Commits - r.ScopeSession.Commits; unknown > 0 {
+		fmt.Fprintf(table, "\nScope session cannot be judged for %s made in scope commit. Observe in scope session to compare both.\n", count(unknown, "commit"))
+	}
+	if r.ScopeSession.StaleRead > r.ScopeCommit.StaleRead {
+		fmt.Fprintln(table, "\nThe stale reads that only scope session finds are from before their session's last commit.\nChoose scope commit only if the agents forget those. Otherwise they are real.")
+	}
+	return table.Flush()
+}
+
+func printScope(table io.Writer, scope string, c observe.Counts, sessions int) {
+	if c.Commits == 0 {
+		fmt.Fprintf(table, "%s\tunknown\t-\t-\t-\t-\n", scope)
+		return
+	}
+	fmt.Fprintf(table, "%s\t%d of %d (%.1f%%)\t%d\t%d\t%d\t%d\n", scope,
+		c.Rejected(), c.Commits, 100*float64(c.Rejected())/float64(c.Commits), c.StaleRead, c.UnreadTarget, c.Pruned, sessions)
+}
+
+func describeRejections(r observe.Rejections) string {
+	if r.Count == 0 {
+		return "-"
+	}
+	text := fmt.Sprintf("%d, last %s", r.Count, r.Last.Code)
+	if r.Last.Name != "" {
+		text += " of " + plain(r.Last.Name)
+	}
+	if r.Last.By != "" {
+		text += ", changed by " + plain(r.Last.By)
+	}
+	return text
+}
+
+const observeWarning = "OBSERVE MODE: stale commits are applied, not rejected. See readgate observed; to enforce, run readgate cluster set --observe=false."
+
+// printObserving warns if the cluster or any token is in observe mode.
+func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s *node.Status) {
+	if s.Settings[cluster.Observe] == "true" {
+		fmt.Fprint(out, observeWarning, "\n\n")
+		return
+	}
+	if s.Leader == cluster.NoNode || !s.Formed {
+		return // the tokens cannot be read, and no commit is applied
+	}
+	var list httpapi.TokenList
+	_ = client.Call(ctx, http.MethodGet, tokensPath, nil, &list) // the status matters most when this fails
+	var holders []string
+	for _, token := range list.Tokens {
+		if token.Observe && !token.Expired(time.Now()) && !slices.Contains(holders, token.Holder) {
+			holders = append(holders, token.Holder)
+		}
+	}
+	if len(holders) > 0 {
+		fmt.Fprintf(out, "OBSERVE MODE for the tokens of %s: their stale commits are applied, not rejected. See readgate observed.\n\n", strings.Join(holders, ", "))
+	}
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/observe"
+)
+
+// In observe mode a commit is judged as ever, and then applied whatever its reads were.
+// Nothing else changes: reads are recorded and retired by the scope in force, so that
+// enforcement can begin at any moment on sessions whose reads are complete.
+//
+// Scope session keeps every read that scope commit would keep, and marks the others as
+// carried. So a commit in scope session also tells what scope commit would have made of
+// it, by leaving those out. The reverse is not possible.
+
+// maxObservedStale bounds the stale reads that an observed commit's outcome names. A
+// session that is never rejected has no cause to refresh them, so it may have thousands.
+const maxObservedStale = 20
+
+// Observed returns the count of the commits that this gateway has applied in observe mode.
+func (g *Gateway) Observed() observe.Report { return g.observed.Report() }
+
+// isObserved reports whether the commit is to be applied whatever its reads were.
+func (c *commit) isObserved() bool {
+	return !c.Blind && !c.reset && (c.Observe || c.judgedBy.Observe)
+}
+
+// judgeObserved accepts the commit, and notes the verdict that it would otherwise have had.
+// It is still refused for what its client asked, such as an If-Match, or for an edit that does not fit.
+func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
+	c.fetches = nil
+	stale, err := c.stale(ctx)
+	if err == nil {
+		err = forEach(c.targets, func(t *target) error { return c.loadBase(ctx, t) })
+	}
+	if errors.Is(err, errOvertaken) {
+		return c.judgeObserved(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	if refusal := c.compose(); refusal != nil {
+		return &judgement{refusal: refusal}, nil
+	}
+	j, err := c.accept(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var unread []string
+	if stale == nil && !c.view.Pruned {
+		unread = c.unread()
+	}
+	found := c.finding(stale, unread)
+	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
+
+	c.findings = new(observe.Findings)
+	c.findings[c.scope()] = found
+	if c.scope() == readgate.ScopeSession {
+		c.findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
+	}
+	return j, nil
+}
+
+// finding returns the verdict, in the order of precedence, of a commit with some stale reads and unread targets.
+func (c *commit) finding(stale []readgate.Stale, unread []string) observe.Finding {
+	switch {
+	case c.view.Pruned:
+		return observe.Finding{Verdict: readgate.ReadsLost}
+	case len(stale) > 0 && stale[0].Listing:
+		return observe.Finding{Verdict: readgate.StaleRead, Name: stale[0].Name + "*", By: stale[0].By}
+	case len(stale) > 0:
+		return observe.Finding{Verdict: readgate.StaleRead, Name: stale[0].Name, By: stale[0].By}
+	case len(unread) > 0:
+		return observe.Finding{Verdict: readgate.UnreadTarget, Name: unread[0]}
+	}
+	return observe.Finding{Verdict: readgate.Accepted}
+}
+
+// withoutCarriedReads returns what would be stale or unread if the session's last accepted commit had retired its reads.
+func (c *commit) withoutCarriedReads() (stale []readgate.Stale, unread []string) {
+	for _, s := range c.subjects {
+		if reads := uncarried(s.reads); len(reads) > 0 {
+			s.Read = reads[0].Read // s is a copy
+			if s.stale() {
+				stale = append(stale, readgate.Stale{Read: s.Read, Current: s.head.Version, By: s.head.By})
+			}
+		}
+	}
+	for _, t := range c.targets {
+		settled, tickets := fetchesAmong(uncarried(t.subject.reads), c.unheard)
+		if t.base.Exists && !settled && tickets == nil && !t.subject.createdInParallel() {
+			unread = append(unread, t.Shard)
+		}
+	}
+	return stale, unread
+}
+
+// uncarried returns the end of a subject's reads that came after the session's last accepted commit.
+func uncarried(reads []session.Counted) []session.Counted {
+	for len(reads) > 0 && reads[0].Carried {
+		reads = reads[1:]
+	}
+	return reads
+}
+
+// waiveChecks drops an observed commit's claims on the stale reads that it does not write.
+// They stay stale, and a busy shard among them would send it back round after round.
+func (c *commit) waiveChecks(checks []sequencer.Check) {
+	for i := range checks {
+		s := &c.subjects[i]
+		if s.stale() && !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject == s }) {
+			checks[i].AsOf = math.MaxInt64
+		}
+	}
+}
+
+// countObserved counts the commit, if this request had it applied in observe mode.
+func (c *commit) countObserved(outcome *readgate.Outcome) {
+	if outcome.Observed != 0 && !outcome.Replayed {
+		c.observed.Count(c.judgedBy.Version, c.CommitRequest.Session, c.findings)
+	}
+}

@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/observe"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+)
+
+// forgetful is the work of two agents that start from scratch after each commit. It has
+// no verdicts, so that it can be played under any rules.
+var forgetful = []string{
+	"owner put budget 900 + put plan 1",
+	"ann get budget", "ann put a1 x",
+	"owner get budget", "owner put budget 300",
+	"ann put a2 x", // only scope session still holds its read of the budget against it
+	"bob get plan", "owner get plan", "owner put plan 2",
+	"bob put b1 x", // stale in both
+	"cy get plan", "cy put plan 3",
+	"cy put plan 4", // only scope commit wants it read again
+}
+
+func TestTheReportPredictsWhatEachScopeRejects(t *testing.T) {
+	// What the two scopes really do with it.
+	want := map[string]string{"session": "ann:stale_read bob:stale_read", "commit": "bob:stale_read cy:unread_target"}
+	for scope, want := range want {
+		t.Run(scope, func(t *testing.T) {
+			play(t, nodetest.Options{}, func(s *stage) {
+				s.choose(0, cluster.ReadScope, scope)
+				var rejected []string
+				for _, line := range forgetful {
+					verdict, _, _ := strings.Cut(s.Do(line), " ")
+					if session, _, _ := strings.Cut(line, " "); strings.Contains(verdict, "_") {
+						rejected = append(rejected, session+":"+verdict)
+					}
+				}
+				if got := strings.Join(rejected, " "); got != want {
+					s.t.Errorf("it rejects %s", got)
+				}
+			})
+		})
+	}
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		s.choose(0, cluster.Observe, "true")
+		for i, line := range forgetful {
+			if answer := s.Do(fmt.Sprint(line, " node=", i%6)); strings.Contains(line, " put ") && !strings.HasPrefix(answer, "accepted") {
+				s.t.Fatalf("%s: %s", line, answer)
+			}
+		}
+		r := s.Nodes[3].Observed(s.t.Context())
+		predicted := map[string][]string{}
+		for _, session := range r.Sessions {
+			for scope, rejections := range map[string]observe.Rejections{"session": session.ScopeSession, "commit": session.ScopeCommit} {
+				for range rejections.Count {
+					predicted[scope] = append(predicted[scope], session.Name+":"+string(rejections.Last.Code))
+				}
+			}
+		}
+		for scope, want := range want {
+			if got := strings.Join(slices.Sorted(slices.Values(predicted[scope])), " "); got != want {
+				s.t.Errorf("for scope %s it predicts %s", scope, got)
+			}
+		}
+		if r.ScopeSession != (observe.Counts{Commits: 8, StaleRead: 2}) || r.ScopeCommit != (observe.Counts{Commits: 8, StaleRead: 1, UnreadTarget: 1}) || r.Missing != nil {
+			s.t.Errorf("the report is %+v", r)
+		}
+		s.Crash(5)
+		if r := s.Nodes[3].Observed(s.t.Context()); !slices.Equal(r.Missing, []cluster.NodeID{5}) {
+			s.t.Errorf("with node 5 down, the missing nodes are %v", r.Missing)
+		}
+	})
+}
+
+func TestNoCommitIsObservedOnceEnforcementHasBegun(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.Run("owner put budget 900 => accepted v1 \n agent get budget => v1 900 \n owner put budget 300 => accepted v2")
+		s.choose(a, cluster.Observe, "true")
+		mendLog, mendEchoes := s.lose(rpc.Raft, leader, a), s.lose(rpc.Echo, anyNode, a)
+		s.choose(leader, cluster.Observe, "false")
+		commit := s.begin(a, "agent put plan x")
+		time.Sleep(200 * time.Millisecond)
+		mendLog()
+		mendEchoes()
+		s.expect(commit, "stale_read budget:v1>v2")
+	})
+}
+
+func TestAnObservedCommitGetsThroughThoughWhatItReadKeepsMoving(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.choose(leader, cluster.Observe, "true")
+		s.Run("agent get hot => v0 absent")
+		s.Net.SetPath(nodetest.Address(a), nodetest.Address(leader), slow(20*hop))
+		var writer sync.WaitGroup
+		end := time.Now().Add(2 * time.Second)
+		writer.Go(func() {
+			for time.Now().Before(end) {
+				s.Do(fmt.Sprint("writer put hot x node=", leader))
+			}
+		})
+		time.Sleep(50 * hop)
+		if answer := s.Do(fmt.Sprint("agent put out x within=1s node=", a)); !strings.Contains(answer, "would_be=stale_read hot:") {
+			s.t.Errorf("it got %s", answer)
+		}
+		writer.Wait()
+	})
+}
