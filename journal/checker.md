@@ -73,3 +73,24 @@ prediction had been dropped there. Allowing two results, on the planned base or 
 But the history tells which version each accepted write followed, so the one right result is computed at the end. It stays open only where a
 lost delete, or the session's own lost write or fetch, may hide the base. In 30 seeds without faults, 2,867 writes were predicted so and none stayed open. It also
 covers runs with faults, where no such write had been predicted. 120 seeds of the usual mix had 5,893, and no alarm.
+
+## A commit's arrival, from outside
+
+Rules 11 and 12 both turn on when a commit's first byte arrived, which a client mostly cannot see: it is some time between the request's start and its answer.
+
+| option | why not, or what it gives |
+|---|---|
+| Take the start for the arrival | Unsound. A request that the network delays may rightly be judged by a fetch that was sent after it |
+| Take the answer for it | Sound, and what the checker did before. It passes every server that breaks rule 11 |
+| Let the sender record a time at which the request was surely in the server's hands, unanswered | Chosen. The simulation knows one; a real client usually does not, and then the bound is the answer. The same field says how late a fetch was answered |
+
+A rejection that rule 12 forbids can mostly be convicted without that time. If the session's other commit was decided after the arrival, rule 12 applies; if before, rule 5 or 8 had
+taken the read away. Only a read that overlaps the other commit leaves room. With this the build before rule 12 failed 1 seed of 60, one of the few that run without faults and so strictly.
+
+Following a stale read used to stop at the first commit for which it need not count. A slow upload ends after such commits and arrived before them, so it was never reached.
+The walk now goes on for as long as the session's longest commit took.
+
+In 40 model runs each, the five new bugs showed in: arrival at the last byte 22, a cancelled fetch trusted 19, a parallel commit overwritten 29, others' commits excused 40, parallel commits rejected 40.
+
+In the simulation, ordinary agents with slow uploads and slow answers did not find a late fetch that permits a write in 200 seeds: they nearly always have another read of the shard. One agent
+now does nothing but commit after a fetch that it has not seen, each time in a new session. At its first run it found that a read in a batch lost the ID by which it is cancelled. Only MCP sets one, and it does not batch, so no user could meet that yet.

@@ -79,3 +79,9 @@ at `e387b33` had a commit of the same session in between: it was rejected for th
 
 The gateway asks the session for the record only if it did submit again and the version is not the one that it guessed. It is safe whatever happens, as the first version is the older.
 An older node would apply such a log differently, and unsafely, which is why the wire format changed.
+
+## A diff did not wait for the ledger
+
+The demo's test failed once with an empty diff. With 24 copies of it on four cores it failed once again within 45 s, and a print in `Gateway.Holds` showed why: the sequencer had answered `Unheard`.
+The client had the answer to its GET, but the gateway's ledger had not arrived. A commit waits up to 250 ms for that. The diff did not, so it served the whole content, which is allowed but wasteful,
+and the demo looked for a hunk in it. It now waits as a commit does. Why that ledger was late was not traced; one that is lost is sent again after 100 ms.

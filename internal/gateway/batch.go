@@ -38,6 +38,7 @@ func (b *Batch) Add(r *Reading, request ReadRequest) bool {
 	if !ok {
 		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
 	}
+	r.call = g.call(request.Call)
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	r.shard, r.doc, r.prefetch = shard, doc, prefetch
 	b.ops.Add(b.scratch.of(r, &guess))

@@ -90,6 +90,7 @@ func cancelAmong(records []record, call event.CallID) (result []record, found bo
 			replaced, within := cancelAmong(r.undo.replaced, call)
 			switch {
 			case r.undo.call == call:
+				//sim:plant cancelled-fetch-replaces skip
 				result = append(result, replaced...)
 				r.fetched, r.undo, found = false, nil, true
 			case within:

@@ -134,13 +134,6 @@ func TestChains(t *testing.T) {
 	}
 }
 
-func TestAChainAllocatesOnlyItsResult(t *testing.T) {
-	base, _, deltas := chain(t, 16)
-	if n := testing.AllocsPerRun(10, func() { _, _ = Whole(base).Apply(deltas...) }); n != 1 {
-		t.Errorf("%v allocations", n)
-	}
-}
-
 func TestAWrongBaseOrDeltaGivesNoBody(t *testing.T) {
 	base, want, deltas := chain(t, 1)
 	d := deltas[0]

@@ -13,13 +13,14 @@ var plants = map[string]int{
 	"silent-prune":           1, // a session loses its reads and may still commit
 	"ignored-fingerprint":    1, // a pruned session passes for new
 
-	// Slow and parallel commits.
-	"arrival-at-last-byte":  1, // a slow upload is judged by the reads at its end
-	"late-fetch-permits":    1, // a fetch counts as answered at its record, however long its answer waits
-	"parallel-rejects":      1, // a session's parallel commits reject each other
-	"parallel-overwrites":   1, // a commit may replace what a parallel one wrote
-	"parallel-hides-others": 1, // a parallel commit excuses the writes of other sessions before it
-	"glance-permits":        1, // a read that showed no content lets its session write
+	// Slow and parallel commits, and fetches that the agent did not see.
+	"arrival-at-last-byte":     1, // a slow upload is judged by the reads at its end
+	"late-fetch-permits":       1, // a fetch counts as answered at its record, however long its answer waits
+	"parallel-rejects":         1, // a session's parallel commits reject each other
+	"parallel-overwrites":      1, // a commit may replace what a parallel one wrote
+	"parallel-hides-others":    1, // a parallel commit excuses the writes of other sessions before it
+	"cancelled-fetch-replaces": 1, // what a cancelled fetch replaced does not count again
+	"glance-permits":           1, // a read that showed no content lets its session write
 
 	// The sequencer.
 	"trusting-window": 1, // what the window has forgotten passes

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/verify/history"
@@ -24,6 +25,8 @@ type client struct {
 	via     *host // or nil, for any
 	// flakiness is the chance that it hangs up early, and that an answer breaks.
 	flakiness float64
+	// slow is set if it always takes its time over an answer, and over an upload by put.
+	slow bool
 }
 
 // An exchange is one request, as the server's side fills it in.
@@ -108,17 +111,17 @@ func (c *client) refuse(x *exchange, err error) {
 
 // read sends a history.Get or a history.Head.
 func (c *client) read(kind history.Kind, shard string) (history.Op, []byte) {
-	return c.sendRead(history.Op{Kind: kind, Shard: shard})
+	return c.sendRead(history.Op{Kind: kind, Shard: shard}, 0)
 }
 
 // askIfExists sends a GET with If-None-Match: *, whose 304 shows no content.
 func (c *client) askIfExists(shard string) {
-	c.sendRead(history.Op{Kind: history.Get, Shard: shard, Unseen: true})
+	c.sendRead(history.Op{Kind: history.Get, Shard: shard, Unseen: true}, 0)
 }
 
-func (c *client) sendRead(op history.Op) (history.Op, []byte) {
+func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte) {
 	return c.send(op, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen})
+		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen, Call: call})
 		x.Version, x.Status = doc.Version, http.StatusOK
 		switch {
 		case !doc.Exists:

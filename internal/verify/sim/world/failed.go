@@ -21,19 +21,29 @@ import (
 // another, and writes it only if that failed. So nothing but rule 6 can stop it.
 func (w *world) runChancer() {
 	shard, c := w.unique("quiet"), &client{world: w}
-	write := func() {
-		p := plan{session: c.session, key: "key", writes: []readgate.Write{{Shard: shard, Content: []byte(c.session)}}}
-		p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
-		for op := c.commit(p); op.Unknown() && !w.stopping; op = c.commit(p) {
-			time.Sleep(w.pace)
-		}
-	}
 	for ; !w.stopping; time.Sleep(spread(w.pace/30, w.pace)) {
 		c.session = w.unique("chancer")
 		if op, _ := c.read(history.Get, shard); op.Status != http.StatusOK {
-			write()
+			c.put(shard)
 		}
 	}
+}
+
+// put writes a shard, and reports whether it got an answer before the run was over.
+func (c *client) put(shard string) bool {
+	key := c.unique("key")
+	p := plan{session: c.session, key: key, writes: []readgate.Write{{Shard: shard, Content: []byte(key)}}}
+	p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
+	if c.slow {
+		p.upload = spread(10*time.Millisecond, time.Second)
+	}
+	for op := c.commit(p); op.Unknown(); op = c.commit(p) {
+		if c.stopping {
+			return false
+		}
+		time.Sleep(c.pace)
+	}
+	return true
 }
 
 // A fetch names a GET.

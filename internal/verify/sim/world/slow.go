@@ -31,7 +31,7 @@ func (c *client) awaitUpload(ctx context.Context, g *gateway.Gateway, x *exchang
 
 // dawdle sometimes has the answer to a read wait for a slow client. It reports whether the answer can be completed.
 func (c *client) dawdle(g *gateway.Gateway, x *exchange, receipt gateway.Receipt) bool {
-	waits := chance(0.03)
+	waits := c.slow || chance(0.03)
 	if waits {
 		c.reach("slow answer")
 		time.Sleep(spread(time.Millisecond, 500*time.Millisecond))

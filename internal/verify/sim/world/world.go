@@ -73,6 +73,7 @@ func run(seed uint64, trace bool) {
 		stallAtLocks(w.stallChance, 50*time.Millisecond)
 		w.background.Go(w.runChancer)
 	}
+	w.background.Go(w.runUnseeing)
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}
