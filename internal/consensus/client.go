@@ -50,6 +50,7 @@ type Client struct {
 	hurry   chan struct{} // cuts a pause short
 	waiters sync.Pool
 	horizon atomic.Uint64
+	tick    atomic.Int64 // see SetTick
 	stop    context.CancelFunc
 	stopped chan struct{}
 	hurried bool // the last pause was cut short; run owns it
@@ -58,7 +59,6 @@ type Client struct {
 	queue  []*Ops
 	sent   []sent // oldest first
 	number uint64
-	pace   time.Duration
 	closed bool
 }
 
@@ -139,11 +139,11 @@ func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 	return answer.Position, err
 }
 
-// Pause returns the time that the client is leaving between submissions.
-func (c *Client) Pause() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.pace / 2
+// SetTick tells the client how often its node gathers a batch. Other operations then
+// wait to go with the next one, and queries to share a packet.
+func (c *Client) SetTick(tick time.Duration) {
+	c.tick.Store(int64(tick))
+	c.rpc.Pace(tick)
 }
 
 // Horizon returns the sequencer's horizon as last heard. A check from before it
@@ -286,7 +286,7 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 	c.number++
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops
 	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters, counts})
-	return c.pace / 2, true
+	return time.Duration(c.tick.Load()), true
 }
 
 func (c *Client) requeueAll() {
@@ -314,7 +314,6 @@ func (c *Client) requeue(n int) {
 func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.directory.Learn(v.stamp, nil)
 	c.horizon.Store(uint64(v.horizon))
-	c.rpc.Pace(v.pace / 2)
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
 	if i < 0 || len(v.results) != c.sent[i].ops() {
@@ -323,7 +322,7 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 	}
 	c.requeue(i) // the leader answers in order, so these were lost
 	answered := c.sent[0]
-	c.sent, c.pace = slices.Delete(c.sent, 0, 1), v.pace
+	c.sent = slices.Delete(c.sent, 0, 1)
 	c.mu.Unlock()
 	for j, w := range answered.waiters {
 		results := v.results[:answered.counts[j]]

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -99,7 +98,6 @@ type verdicts struct {
 	stamp   cluster.Stamp
 	barrier readgate.Position
 	horizon readgate.Position
-	pace    time.Duration // the time that the leader is leaving between batches
 	results []sequencer.Result
 }
 
@@ -108,7 +106,6 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
-	wire.Int(c, &v.pace)
 	wire.Slice(c, &v.results)
 }
 

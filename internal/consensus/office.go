@@ -17,9 +17,13 @@ import (
 const (
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
+	// newsWait is how long a ledger waits for a batch to travel with, before it gets its own.
+	newsWait = 6 * time.Millisecond
 
-	maxBatchBytes    = 1 << 20
-	maxBatchesFlying = 4
+	maxBatchBytes = 1 << 20
+	// The leader has no timer of its own: gateways have waited already. What arrives
+	// while maxBatchesFlying are in Raft shares the next batch.
+	maxBatchesFlying = 2
 	maxWaitingBytes  = 64 << 20
 	// forgetClientAfter is far longer than a repeated submission can be on its way.
 	forgetClientAfter = time.Hour
@@ -41,9 +45,6 @@ type office struct {
 	waitingBytes int
 	flying       []flight
 	proposed     time.Time
-	pacer        pacer
-	pace         time.Duration
-	servedAgent  time.Time      // when it last ordered a read from its own gateway
 	ops          []sequencer.Op // reused
 }
 
@@ -92,17 +93,16 @@ func (o *office) admit(s *submission) {
 // propose orders the waiting operations into a batch, if one is due. If one
 // will be due by the clock alone, it returns how long until then.
 func (o *office) propose() time.Duration {
-	since, pace, status := time.Since(o.proposed), o.pace, o.raft.BasicStatus()
-	if o.proposed.Sub(o.servedAgent) > agentsGoneAfter {
-		pace = min(pace, paceWithoutAgents)
-	}
+	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
-	case len(o.waiting) == 0 && o.next == nil && !o.sequencer.HasNews() && since < idleBatchEvery,
-		len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
+	case len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return 0
-	case since < pace && o.waitingBytes < maxBatchBytes:
-		return pace - since
+	case len(o.waiting) > 0, o.next != nil, since >= idleBatchEvery:
+	case !o.sequencer.HasNews():
+		return 0
+	case since < newsWait:
+		return newsWait - since
 	}
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
@@ -117,11 +117,11 @@ func (o *office) propose() time.Duration {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
-	answers, ordered := o.order()
-	o.proposed, o.pace = time.Now(), o.pacer.after(ordered, len(o.current.Nodes), since)
+	answers := o.order()
+	o.proposed = time.Now()
 	for i := range answers {
 		v := &answers[i].verdicts
-		v.stamp, v.barrier, v.pace = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier, o.pace
+		v.stamp, v.barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
 		v.horizon = o.sequencer.Horizon()
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
@@ -135,7 +135,7 @@ func (o *office) propose() time.Duration {
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
-func (o *office) order() (answers []answer, ordered load) {
+func (o *office) order() (answers []answer) {
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken := 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
@@ -145,21 +145,16 @@ func (o *office) order() (answers []answer, ordered load) {
 		v := verdicts{stream: s.stream, results: make([]sequencer.Result, len(o.ops))}
 		for i := range o.ops {
 			op := &o.ops[i]
-			if op.Commit != nil {
-				ordered.commits, ordered.checks = ordered.commits+1, ordered.checks+len(op.Commit.Checks)
-			} else if op.Read != nil && s.from == o.Self.Address {
-				o.servedAgent = o.proposed
-			}
 			if v.results[i].Status = sequencer.Shed; !shed || op.Read == nil && op.Commit == nil {
 				v.results[i] = o.sequencer.Order(op)
 			}
 		}
-		answers, ordered.ops = append(answers, answer{s.from, v}), ordered.ops+len(o.ops)
+		answers = append(answers, answer{s.from, v})
 		o.waitingBytes -= len(s.ops)
 	}
 	clear(o.waiting[:taken])
 	o.waiting = o.waiting[taken:]
-	return answers, ordered
+	return answers
 }
 
 // release sends the results of the batches that have committed.

@@ -128,7 +128,7 @@ func (o *office) reconfigure() bool {
 		case n.Seat == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
-		case progress.IsLearner && progress.Match > 0 && progress.Match+2*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
+		case progress.IsLearner && progress.Match > 0 && progress.Match+4*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
 			if r, ok := o.reports[n.ID]; ok && r.Node.Seat == n.Seat {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}

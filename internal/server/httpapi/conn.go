@@ -43,6 +43,7 @@ type conn struct {
 	loopback bool        // the listener is
 	surplus  bool        // over the limit on connections
 	state    atomic.Int32
+	window   uint32 // see ticker
 	hungUp   func() bool
 	// serving has the request that is being read, and pipeline the arrival of those behind it.
 	serving  *exchange
@@ -143,6 +144,7 @@ func (c *conn) receive() error {
 	case !c.state.CompareAndSwap(idle, busy):
 		return net.ErrClosed
 	}
+	c.server.ticker.count(c)
 	return nil
 }
 

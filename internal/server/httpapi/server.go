@@ -99,6 +99,7 @@ type Server struct {
 	admission          *admission.Controller
 	exchanges, batches sync.Pool
 	workers            workers
+	ticker             ticker
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
@@ -177,13 +178,13 @@ func (s *Server) Serve(ln net.Listener) error {
 	}
 }
 
-// pause returns how long requests may wait to be read together: as long as they
-// would then have waited to be sent to the sequencer.
+// pause returns how long requests may wait to be read together.
 func (s *Server) pause() time.Duration {
-	if s.batcher == nil {
-		return 0
+	tick, changed := s.ticker.review(time.Now())
+	if changed && s.batcher != nil {
+		s.batcher.Sequencer.SetTick(tick)
 	}
-	return s.batcher.Sequencer.Pause()
+	return tick
 }
 
 func (s *Server) admit(c *conn) bool {
