@@ -67,6 +67,7 @@ type Outcome struct {
 	// Observed is set if the commit was accepted in observe mode. It is the verdict that
 	// it would otherwise have had, and Stale and Shards are that verdict's.
 	Observed Verdict
+	Crowd    *Crowd // for Accepted; operators are shown it
 }
 
 // A Stale is a counted read whose subject has moved on.
@@ -74,4 +75,11 @@ type Stale struct {
 	Read
 	Current Position
 	By      string // the session that moved it
+}
+
+// A Crowd is a sign that several agents use one session's name. The session fetched a shard
+// many times, and has since replaced it Writes times in a row without fetching it again.
+type Crowd struct {
+	Shard  string
+	Writes int
 }

@@ -15,7 +15,11 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 			c.bodies.keep(t.subject.id, t.written(at))
 		}
 	}
-	return c.outcome(&j.outcome, at), nil
+	outcome := c.outcome(&j.outcome, at)
+	if outcome.Verdict == readgate.Accepted {
+		outcome.Crowd = c.crowd()
+	}
+	return outcome, nil
 }
 
 var (

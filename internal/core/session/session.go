@@ -35,6 +35,7 @@ type record struct {
 	decided readgate.Position
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched bool
+	crowd   crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before its last event.
 	late readgate.Position
@@ -205,8 +206,9 @@ func (s *State) wrote(at readgate.Position, shards []string, validated func(*rec
 	superseded := func(r *record) bool { return validated(r) || r.written() }
 	for _, shard := range shards {
 		subject := readgate.Subject{Name: shard}
+		crowd := s.crowdAfterWrite(subject)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
-		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true})
+		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true, crowd: crowd})
 	}
 }
 
@@ -317,6 +319,7 @@ func absorb(records []record, read record) []record {
 		before := &records[i-1]
 		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
 		if alike && before.ticket == 0 && before.answered() <= read.answered() {
+			before.merge(&read)
 			before.last = max(before.last, read.last)
 			return records
 		}
@@ -335,6 +338,7 @@ func mergeOldest(records []record) []record {
 		}
 	}
 	a, b := &records[i], &records[i+1]
+	a.merge(b)
 	if a.decided == 0 || b.decided == 0 {
 		a.decided = 0
 	} else {

@@ -31,6 +31,8 @@ type Counted struct {
 	// Ticket is set if no receipt has settled the read. Fetched then holds only if
 	// its gateway's ledger has the ticket.
 	Ticket event.Ticket
+	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
+	Crowd uint8
 }
 
 // View returns the reads that counted at a position. It reports false if that
@@ -69,7 +71,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
-	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket}
+	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket, Crowd: r.crowd.size()}
 }
 
 // wouldReplace reports whether delivering records[i] would retire an older version.
@@ -96,6 +98,7 @@ func (v *View) Fields(c *wire.Codec) {
 		c.Bool(&r.Carried)
 		wire.Int(c, &r.AsOf)
 		c.Bool(&r.Fetched)
+		wire.Int(c, &r.Crowd)
 		r.Ticket.Fields(c)
 	}
 }

@@ -60,6 +60,10 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 	case e.Outcome.Replayed: // the accept that it repeats may be old
 	case e.Outcome.Verdict == readgate.Accepted, e.Kind == httpapi.KindReset && e.Code == "":
 		m.troubles.recovered(e.Session)
+		if crowd := e.Outcome.Crowd; crowd != nil && crowd.Writes >= smallestCrowd {
+			// The more writes in a row, the less likely it is that one agent made them.
+			m.troubles.looksShared(e.Session, crowd.Shard, e.Outcome.Position, crowd.Writes >= certainCrowd)
+		}
 	}
 }
 
@@ -70,7 +74,7 @@ func (m *Monitor) noteFailure(e *httpapi.Event) {
 	// One agent seldom gets in its own way, but agents that share a name often do.
 	for i := range e.Outcome.Stale {
 		if s := &e.Outcome.Stale[i]; s.By == e.Session && !r.Replayed {
-			m.troubles.looksShared(e.Session, s.Name, s.Current)
+			m.troubles.looksShared(e.Session, s.Name, s.Current, false)
 			break
 		}
 	}

@@ -66,15 +66,14 @@ func failed(e *httpapi.Event) bool {
 	return e.Code != "" && e.Kind == httpapi.KindCommit && e.Session != "" && e.Code != readgate.Unavailable && e.Code != readgate.Overloaded
 }
 
-// reasonFor explains a session's latest failure. repeated says whether the failure
-// before it had the same cause.
-func reasonFor(f *Rejection, repeated bool) Reason {
+// reasonFor explains a streak by the failure that it has just been extended with.
+func (s *streak) reasonFor(f *Rejection) Reason {
 	switch {
-	case f.Replayed:
+	case s.replays > 1: // one is only a request that was sent twice
 		return ReplayedKey
 	case f.Code == api.StaleRead && f.cause().Carried:
 		return CarriedRead
-	case f.Code == api.StaleRead && repeated:
+	case f.Code == api.StaleRead && s.repeats-s.replays > 1:
 		return BlindRetry
 	case f.Code == api.StaleRead, f.Code == api.NotYourTurn:
 		return Contention

@@ -27,6 +27,8 @@ const (
 const (
 	// A name looks shared once this many signs of it have come within forgetAfter.
 	sharedBySigns = 4
+	// A readgate.Crowd of the first size is one sign, and one of the second is enough by itself.
+	smallestCrowd, certainCrowd = 3, 5
 
 	maxFollowed = 20_000
 	forgetAfter = 5 * time.Minute
@@ -70,6 +72,7 @@ type streak struct {
 	began     readgate.Position
 	latest    []moment // of its last few failures, oldest first
 	repeats   int      // of its latest cause
+	replays   int      // in a row
 	confirmed bool
 }
 
@@ -92,7 +95,11 @@ func (s *streak) extend(r *Rejection) {
 	}
 	s.Count++
 	s.repeats++
-	s.Reason, s.Code, s.Cause, s.Last = reasonFor(r, s.repeats > 1), r.Code, cause.clone(), r.Time
+	s.replays++
+	if !r.Replayed {
+		s.replays = 0
+	}
+	s.Reason, s.Code, s.Cause, s.Last = s.reasonFor(r), r.Code, cause.clone(), r.Time
 	s.latest = append(s.latest[max(0, len(s.latest)+1-failingByAnyCause):], moment{r.Position, r.Time})
 }
 
@@ -124,7 +131,7 @@ type signs struct {
 // add notes that the session collided with itself over a version of a shard, and reports
 // whether the name has just come to look shared. A version is a sign only once, however
 // often a blind retry runs into it.
-func (s *signs) add(shard string, version readgate.Position, now time.Time) bool {
+func (s *signs) add(shard string, version readgate.Position, decisive bool, now time.Time) bool {
 	if version == s.version {
 		return false
 	}
@@ -135,7 +142,8 @@ func (s *signs) add(shard string, version readgate.Position, now time.Time) bool
 	s.Count++
 	s.Reason, s.Cause, s.Last = SharedName, Cause{Name: strings.Clone(shard)}, now
 	s.latest = append(s.latest[max(0, len(s.latest)+1-sharedBySigns):], now)
-	if s.enough || len(s.latest) < sharedBySigns || now.Sub(s.latest[0]) > forgetAfter {
+	frequent := len(s.latest) == sharedBySigns && now.Sub(s.latest[0]) <= forgetAfter
+	if s.enough || !frequent && !decisive {
 		return false
 	}
 	s.enough = true
@@ -228,10 +236,10 @@ func (t *troubles) failed(r *Rejection) {
 	})
 }
 
-func (t *troubles) looksShared(session, shard string, version readgate.Position) {
+func (t *troubles) looksShared(session, shard string, version readgate.Position, decisive bool) {
 	t.update(session, func(f *followed) {
 		f.last = time.Now()
-		if f.shared.add(shard, version, f.last) {
+		if f.shared.add(shard, version, decisive, f.last) {
 			t.announce(f, SharedName, shard)
 		}
 	})

@@ -83,6 +83,12 @@ func TestEverySessionThatKeepsFailingIsListed(t *testing.T) {
 	for want, attempt := range map[string]func(w *watched){
 		"bob blind_retry 15":  func(w *watched) { w.put(1, "bob", "plan", "fly") },
 		"bob replayed_key 15": func(w *watched) { w.commit(1, "bob", "k", readgate.Write{Shard: "plan"}) },
+		"bob blind_retry 30": func(w *watched) {
+			key := fmt.Sprint(time.Now().UnixNano())
+			w.commit(1, "bob", key, readgate.Write{Shard: "plan"})
+			w.commit(1, "bob", key, readgate.Write{Shard: "plan"})
+			time.Sleep(time.Millisecond)
+		},
 		"bob contention 15": func(w *watched) {
 			w.put(1, "bob", "plan", "fly")
 			w.get(1, "bob", "budget")

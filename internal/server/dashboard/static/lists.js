@@ -60,7 +60,7 @@ export function troubleList(f) {
 
 /** @param {Trouble} t */
 function evidence(t) {
-  const what = { shared_name: "collisions with itself", near_read_limit: "distinct reads" }[t.reason] ?? `in a row, last ${t.code}`;
+  const what = { shared_name: "times in its own way", near_read_limit: "distinct reads" }[t.reason] ?? `in a row, last ${t.code}`;
   const { cause } = t;
   const subject = cause.name || cause.listing ? parts(subjectLink(cause), diffOf(cause)) : "";
   return el("div", "", `${count(t.count)} ${what}`, el("div", "muted", `${clock(t.since)} to ${clock(t.last)}`), subject);
