@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"time"
 
 	"readgate"
@@ -25,7 +27,7 @@ func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.O
 
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	outcome, err := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, HungUp: request.HungUp}, true).run(ctx)
+	outcome, err := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey, HungUp: request.HungUp}, true).run(ctx)
 	return outcome.Replayed, refusal(err)
 }
 
@@ -74,14 +76,22 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	} else {
 		c.arrival = request.Arrival
 	}
-	if request.Key == "" {
+	if request.ProxyKey != "" {
+		// The copies are one request, so the client, who sent it once, is told of no replay.
+		id := readgate.KeyID(c.session, request.ProxyKey)
+		c.ticket = event.Ticket(binary.LittleEndian.Uint64(id[:]) | 1)
+	}
+	if c.givenKey() == "" {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.key, c.digest = readgate.KeyID(c.session, request.Key), digest(request.Writes, strongHash)
+		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), digest(request.Writes, strongHash)
 	}
 	return c
 }
+
+// givenKey returns the key by which a repeat of the request is known, if it came with one.
+func (c *commit) givenKey() string { return cmp.Or(c.Key, c.ProxyKey) }
 
 // run judges the commit on what is known, and has the sequencer check that
 // knowledge and order the judgement in one step. Mostly that takes one round.

@@ -41,7 +41,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 
 // decision marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decision(j *judgement) event.Decision {
-	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.Key == "", c.digest, c.ticket
+	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.givenKey() == "", c.digest, c.ticket
 	j.outcome.Strong = true
 	decision := event.Decision{View: c.arrived(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {

@@ -40,6 +40,9 @@ type CommitRequest struct {
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
+	// ProxyKey stands in for a Key that is empty. The client does not know it, and so
+	// cannot ask for the outcome: it can still call the commit off, as one without a key.
+	ProxyKey string
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 	// Blind marks an operator's commit, which rests on no reads, waits for no
@@ -55,9 +58,10 @@ type CommitRequest struct {
 
 // A ResetRequest declares that a session's memory is gone.
 type ResetRequest struct {
-	Session string
-	Key     string
-	HungUp  func() bool
+	Session  string
+	Key      string
+	ProxyKey string
+	HungUp   func() bool
 }
 
 // A SessionState is what counts for a session now.

@@ -37,6 +37,8 @@ type Caller struct {
 	// and session, so that a link in the answer is followed as the same caller.
 	LinkPrefix, LinkQuery string
 	HungUp                func() bool
+	// ProxyKey, if set, is the same in every copy of the request that a proxy sends.
+	ProxyKey string
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.

@@ -15,7 +15,10 @@ func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write
 	if p := c.checkCommit(key, writes); p != nil {
 		return 0, p
 	}
-	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, Writes: writes, Call: c.Call, Arrival: c.Arrival, HungUp: c.HungUp})
+	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{
+		Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
+		Writes: writes, Call: c.Call, Arrival: c.Arrival, HungUp: c.HungUp,
+	})
 	if err != nil {
 		return 0, c.unanswered(err)
 	}
@@ -24,6 +27,14 @@ func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write
 		return 0, c.rejection(outcome)
 	}
 	return outcome.Position, nil
+}
+
+// nextProxyKey returns a different key for each commit, as one MCP request can hold several.
+func (c *Caller) nextProxyKey() string {
+	if c.ProxyKey != "" {
+		c.ProxyKey += "+"
+	}
+	return c.ProxyKey
 }
 
 // unanswered explains the error of a commit or a reset. A client that has closed

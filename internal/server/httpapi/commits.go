@@ -62,6 +62,9 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 		return p
 	}
 	position, p := x.caller.Commit(x.ctx, key, writes)
+	if p != nil && key == "" {
+		return x.warnOfRepeat(p)
+	}
 	if p != nil {
 		return p
 	}

@@ -57,6 +57,7 @@ func (x *exchange) identify() *api.Problem {
 	}
 	c.Gateway, c.Grant, c.Scope = cfg.Gateway, grant, grant.ScopeOr(readgate.ScopeOfCluster)
 	c.LinkPrefix, c.HungUp = x.target.base, x.conn.hungUp
+	c.ProxyKey = x.proxyKey()
 	return nil
 }
 

@@ -18,11 +18,8 @@ const (
 
 // connectionsSession returns the name that the request has from its connection, if any.
 func (x *exchange) connectionsSession() string {
-	// A proxy's address or certificate would put all of its agents in one session.
-	for _, header := range [...]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"} {
-		if len(x.header.Peek(header)) > 0 {
-			return ""
-		}
+	if x.cameThroughProxy() {
+		return "" // the proxy's address or certificate would put all of its agents in one session
 	}
 	if x.server.cfg.SessionFrom == SessionFromAddress {
 		if address, ok := x.conn.socket.RemoteAddr().(*net.TCPAddr); ok {

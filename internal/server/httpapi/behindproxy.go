@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"readgate/internal/server/api"
+)
+
+// A reverse proxy can hide two things from a node: that an agent has hung up, and that a
+// request is the proxy's repeat of one that another node may have applied. The configurations
+// in packaging hide neither. This file has what they rely on, and what helps behind others.
+
+// cameThroughProxy reports whether the request has a header that proxies add.
+func (x *exchange) cameThroughProxy() bool {
+	for _, header := range [...]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"} {
+		if len(x.header.Peek(header)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// proxyKey returns the key that a proxy gives each request, and every repeat of it.
+//
+// X-Request-Id would not do. Agents send that too, some with one value for a whole
+// task, and the second of two equal appends would then be taken for a repeat.
+func (x *exchange) proxyKey() string {
+	if x.header.IsGet() {
+		return ""
+	}
+	return string(x.header.Peek("Proxy-Idempotency-Key"))
+}
+
+// warnOfRepeat adds to the refusal of a commit that has no key, if a proxy may have repeated
+// it. The first copy may then be the very change that this one is refused for.
+func (x *exchange) warnOfRepeat(p *api.Problem) *api.Problem {
+	decidedByState := p.Status == http.StatusConflict || p.Status == http.StatusPreconditionFailed || p.Status == http.StatusUnprocessableEntity
+	// nginx by default adds no header, and speaks HTTP/1.0.
+	if decidedByState && x.caller.ProxyKey == "" && (x.cameThroughProxy() || !x.isHTTP11) {
+		p.Detail += " A proxy may have sent this request twice, so check whether your change is already there."
+	}
+	return p
+}
+
+// abandonedAfter is how long an answer must have been held for its client to have
+// perhaps given up. Clients' timeouts are seldom shorter.
+const abandonedAfter = 500 * time.Millisecond
+
+// mayBeAbandoned reports whether an answer should go out ahead of its last byte.
+//
+// HAProxy by default learns that a client has gone only when it writes to it, and only then
+// closes its connection to the node. So it is given something to write, and has the round
+// of Raft that an answer in two parts takes anyway in which to find out.
+func (x *exchange) mayBeAbandoned() bool { return time.Since(x.conn.began) > abandonedAfter }
