@@ -89,7 +89,7 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 func (x *exchange) complete(head []byte, body delta.Body) {
 	if x.caller.Unsettled() && !x.batched {
 		content, _ := body.Flat() // only a batch sends pieces
-		mayStall := len(content) > 0 && (socket.MayStall(x.conn.socket, len(content)) || x.mayBeAbandoned())
+		mayStall := len(content) > 0 && socket.MayStall(x.conn.socket, len(content))
 		if mayStall {
 			x.transmit(head, delta.Whole(content[:len(content)-1]))
 			head, body = nil, delta.Whole(content[len(content)-1:])

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"net/http"
-	"time"
 
 	"readgate/internal/server/api"
 )
@@ -42,14 +41,3 @@ func (x *exchange) warnOfRepeat(p *api.Problem) *api.Problem {
 	}
 	return p
 }
-
-// abandonedAfter is how long an answer must have been held for its client to have
-// perhaps given up. Clients' timeouts are seldom shorter.
-const abandonedAfter = 500 * time.Millisecond
-
-// mayBeAbandoned reports whether an answer should go out ahead of its last byte.
-//
-// HAProxy by default learns that a client has gone only when it writes to it, and only then
-// closes its connection to the node. So it is given something to write, and has the round
-// of Raft that an answer in two parts takes anyway in which to find out.
-func (x *exchange) mayBeAbandoned() bool { return time.Since(x.conn.began) > abandonedAfter }
