@@ -89,7 +89,11 @@ func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *
 		case len(old) == 0:
 			return nil, mismatch(i, "is empty, and so marks no place")
 		case at < 0:
-			return nil, mismatch(i, "does not occur")
+			refusal := mismatch(i, "does not occur")
+			if near := describeNearMatch(content, old); near != "" {
+				refusal.Detail = fmt.Sprintf("The old text of edit %d does not occur in %q, %s; quote the passage exactly as the shard has it.", i+1, shard, near)
+			}
+			return nil, refusal
 		case bytes.Contains(content[at+1:], old): // overlaps count
 			return nil, mismatch(i, "occurs more than once")
 		}
