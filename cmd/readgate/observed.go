@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/observe"
 	"readgate/internal/node"
+	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
@@ -122,12 +122,11 @@ func printObserving(ctx context.Context, out io.Writer, client *admin.Client, s 
 	}
 	var list httpapi.TokenList
 	_ = client.Call(ctx, http.MethodGet, tokensPath, nil, &list) // the status matters most when this fails
-	var holders []string
-	for _, token := range list.Tokens {
-		if token.Observe && !token.Expired(time.Now()) && !slices.Contains(holders, token.Holder) {
-			holders = append(holders, token.Holder)
-		}
+	var grants []*access.Grant
+	for i := range list.Tokens {
+		grants = append(grants, &list.Tokens[i].Grant)
 	}
+	holders := access.ObservedHolders(grants, time.Now())
 	if len(holders) > 0 {
 		fmt.Fprintf(out, "OBSERVE MODE for the tokens of %s: their stale commits are applied, not rejected. See readgate observed.\n\n", strings.Join(holders, ", "))
 	}

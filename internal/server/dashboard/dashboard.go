@@ -37,11 +37,12 @@ const hotShardsTimeout = 500 * time.Millisecond
 type dashboard struct {
 	node    *node.Node
 	gateway *gateway.Gateway
+	server  *httpapi.Server
 }
 
 // Mount serves the dashboard to admins at /dashboard.
 func Mount(server *httpapi.Server, n *node.Node) {
-	d := dashboard{n, n.Gateway()}
+	d := dashboard{n, n.Gateway(), server}
 	server.Mount("GET /dashboard", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{file}", http.HandlerFunc(serveFile))
 	server.Mount("GET /dashboard/{$}", http.HandlerFunc(dropSlash))
@@ -66,6 +67,9 @@ type overview struct {
 	*monitor.Overview
 	// HotShards is null if the leader could not be asked.
 	HotShards []turns.HotShard `json:"hot_shards"`
+	// Observing is set if the whole cluster is in observe mode. ObservedHolders have tokens that are.
+	Observing       bool     `json:"observing"`
+	ObservedHolders []string `json:"observed_holders,omitempty"`
 }
 
 func (d dashboard) overview(r *http.Request) (any, error) {
@@ -82,6 +86,10 @@ func (d dashboard) overview(r *http.Request) (any, error) {
 			o.HotShards = append([]turns.HotShard{}, hot...)
 		}
 	})
+	asking.Go(func() { o.ObservedHolders = d.server.ObservedHolders(r.Context()) })
+	if m := d.node.Map(); m != nil {
+		o.Observing = m.Settings.Rules.Observe
+	}
 	o.Overview = monitor.Survey(r.Context(), d.node, int(min(seconds, monitor.TimelineSeconds)), monitor.Filter{})
 	asking.Wait()
 	return o, nil

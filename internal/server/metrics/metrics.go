@@ -83,6 +83,9 @@ func (s scrape) requests(m *monitor.Monitor) {
 	for verdict, n := range totals.Verdicts {
 		s.counter("verdicts_total", "Commits decided and answered, without replays.", n, "verdict", string(verdict))
 	}
+	for verdict, n := range totals.Observed {
+		s.counter("observed_commits_total", "Commits accepted in observe mode, by how they would otherwise have ended.", n, "would_be", string(verdict))
+	}
 	s.counter("replays_total", "Commits answered with their key's earlier outcome.", totals.Replays)
 	now, ever := m.Troubled()
 	for _, reason := range monitor.Reasons {
@@ -99,6 +102,7 @@ func (s scrape) cluster(status *node.Status, m *cluster.Map) {
 	if status.Leader != cluster.NoNode {
 		s.gauge("term", "The leader's Raft term.", int64(status.Term))
 	}
+	s.gauge("observing", "Whether the whole cluster is in observe mode.", oneIf(m != nil && m.Settings.Rules.Observe))
 	s.gauge("position", "The latest position known to be committed.", int64(status.Position))
 
 	var up int64

@@ -153,3 +153,15 @@ func TestEveryMetricIsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestObservedCommitsAreCountedOnce(t *testing.T) {
+	spared := readgate.Outcome{Verdict: readgate.Accepted, Observed: readgate.StaleRead}
+	replay := spared
+	replay.Replayed = true
+	text := scrape(t, httpapi.Event{Kind: httpapi.KindCommit, Outcome: spared}, httpapi.Event{Kind: httpapi.KindCommit, Outcome: replay})
+	for _, line := range []string{`readgate_observed_commits_total{would_be="stale_read"} 1`, `readgate_verdicts_total{verdict="stale_read"} 0`, "readgate_observing 0"} {
+		if !strings.Contains(text, line+"\n") {
+			t.Errorf("there is no %s", line)
+		}
+	}
+}

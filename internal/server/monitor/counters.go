@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"readgate"
-	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
@@ -38,13 +37,6 @@ func indexOf(kind httpapi.Kind) int {
 	}
 }
 
-var verdictNames = [...]readgate.Code{
-	readgate.Accepted:     "accepted",
-	readgate.StaleRead:    api.StaleRead,
-	readgate.UnreadTarget: api.UnreadTarget,
-	readgate.NotYourTurn:  api.NotYourTurn,
-}
-
 // counters come in stripes, because most of what a count costs is taking a cache
 // line from another core. The pool only steers each core to a stripe of its own:
 // the counts are atomic, so they are right even when two cores share one.
@@ -55,7 +47,8 @@ type counters struct {
 
 type stripe struct {
 	byKind   [len(kinds)]kindCounters
-	verdicts [len(verdictNames)]atomic.Int64
+	verdicts [readgate.NotYourTurn + 1]atomic.Int64
+	observed [readgate.ReadsLost + 1]atomic.Int64 // by Outcome.Observed
 	replays  atomic.Int64
 	_        cpu.CacheLinePad
 }
@@ -103,6 +96,9 @@ func (s *stripe) count(e *httpapi.Event) {
 		s.replays.Add(1)
 	} else if e.Outcome.Verdict != 0 {
 		s.verdicts[e.Outcome.Verdict].Add(1)
+		if e.Outcome.Observed != 0 {
+			s.observed[e.Outcome.Observed].Add(1)
+		}
 	}
 }
 
@@ -122,6 +118,7 @@ func (k *kindCounters) problem(code readgate.Code) *atomic.Int64 {
 type Totals struct {
 	Kinds    map[httpapi.Kind]*Requests
 	Verdicts map[readgate.Code]int64 // "accepted" and the codes of rejections; no replays
+	Observed map[readgate.Code]int64 // the accepts in observe mode, by what they would have been
 	Replays  int64
 }
 
@@ -136,7 +133,7 @@ type Requests struct {
 // Totals reads the counters one by one, so they may disagree by the requests
 // that end meanwhile.
 func (m *Monitor) Totals() Totals {
-	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}}
+	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}, Observed: map[readgate.Code]int64{}}
 	for _, kind := range kinds {
 		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
 		t.Kinds[kind] = &Requests{Codes: map[readgate.Code]int64{readgate.Unavailable: 0, readgate.Overloaded: 0, readgate.SessionPruned: 0}}
@@ -151,8 +148,11 @@ func (s *stripe) addTo(t *Totals) {
 	for i, kind := range kinds {
 		s.byKind[i].addTo(t.Kinds[kind])
 	}
-	for verdict := readgate.Accepted; int(verdict) < len(verdictNames); verdict++ {
-		t.Verdicts[verdictNames[verdict]] += s.verdicts[verdict].Load()
+	for verdict := readgate.Accepted; verdict <= readgate.NotYourTurn; verdict++ {
+		t.Verdicts[verdict.Code()] += s.verdicts[verdict].Load()
+	}
+	for _, verdict := range []readgate.Verdict{readgate.Accepted, readgate.StaleRead, readgate.UnreadTarget, readgate.ReadsLost} {
+		t.Observed[verdict.Code()] += s.observed[verdict].Load()
 	}
 	t.Replays += s.replays.Load()
 }

@@ -52,7 +52,7 @@ type Cause struct {
 // rejectionOf describes a failed commit. It shares the event's strings.
 func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
 	o := &e.Outcome
-	r := Rejection{Time: e.Began.Add(e.Duration), Position: o.Position, Session: e.Session, Code: cmp.Or(verdictNames[o.Verdict], e.Code), Replayed: o.Replayed}
+	r := Rejection{Time: e.Began.Add(e.Duration), Position: o.Position, Session: e.Session, Code: cmp.Or(o.Verdict.Code(), e.Code), Replayed: o.Replayed}
 	if o.Verdict == 0 || o.Replayed {
 		r.Position = known
 	}

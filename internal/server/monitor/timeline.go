@@ -37,7 +37,7 @@ func (t Totals) sample() sample {
 	s.ReadMicros, s.CommitMicros = t.Kinds[httpapi.KindRead].WaitedMicros, t.Kinds[httpapi.KindCommit].WaitedMicros
 	s.Reads = s.ReadWaits.Count()
 	for verdict, n := range t.Verdicts {
-		if verdict == verdictNames[readgate.Accepted] {
+		if verdict == readgate.Accepted.Code() {
 			s.Accepted = n
 		} else {
 			s.Rejected += n

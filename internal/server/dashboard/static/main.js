@@ -53,6 +53,18 @@ async function refresh() {
   }
   plots.forEach((plot) => plot.show(seconds));
   showOverview(overview);
+  showObserving(overview);
+}
+
+/** @param {import("./server.js").Overview} overview */
+function showObserving({ observing, observed_holders: holders = [] }) {
+  const banner = byId("observing");
+  const whom = observing ? "the whole cluster" : `the tokens of ${holders.join(", ")}`;
+  const text = `Observe mode for ${whom}: stale commits are applied, and count here as accepted. The command “readgate observed” reports them.`;
+  banner.hidden = !observing && holders.length === 0;
+  if (!banner.hidden && banner.textContent !== text) {
+    banner.textContent = text;
+  }
 }
 
 async function poll() {

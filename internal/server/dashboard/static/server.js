@@ -29,6 +29,8 @@
  * @property {Second[] | null} seconds
  * @property {{severity: "fine" | "recovering" | "impaired" | "down", text: string}} condition
  * @property {HotShard[] | null} hot_shards
+ * @property {boolean} observing
+ * @property {string[]} [observed_holders]
  */
 
 const TIMEOUT_MS = 5000;
