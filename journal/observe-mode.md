@@ -1,0 +1,23 @@
+# Observe mode
+
+## The problem
+An operator had to choose a scope, and turn rejections on, with no way to see what either would do to agents that cannot be changed.
+
+## Judging two scopes with one record of reads
+| option | verdict |
+|---|---|
+| Keep two states for each session | Exact, but a second state in the replicas' format, for a mode that is on for days. Not built. |
+| Always keep reads as in scope `session` while observing | Both columns are always known. But a fleet that needs scope `commit` would reach enforcement with thousands of stale reads or pruned sessions, and never get through again. |
+| Keep reads by the scope in force (chosen) | Observing changes only the verdict. Scope `session` marks the reads that scope `commit` would have retired, so it gives both columns; scope `commit` gives only its own. |
+
+The price is one more step: change the scope, go on observing until each agent has committed, and then enforce.
+`TestTheReportPredictsWhatEachScopeRejects` plays one workload under both real scopes and under observation, and compares.
+The prediction is not exact when a session's commits overlap, since the mark follows the latest accepted commit and not this one's arrival.
+
+## Stale reads that keep moving
+An accepted commit must have every read confirmed by the sequencer. An observed one that has read a busy shard would be sent back each
+time that shard moved, though it is stale already. After its first round it therefore drops its claims on stale reads that it does not write.
+
+## Where the counts are
+In each node's memory. Putting them in the log would survive restarts, but needs a bounded table in the partitions for figures that decide nothing.
+The outcome of each key does hold the verdict that was spared, so that a replay says the same.
