@@ -172,16 +172,9 @@ func appendOutput(out []byte, m *message, o output, isError bool) []byte {
 	if isError {
 		out = append(out, `"isError":true,`...)
 	}
-	out = append(out, `"content":[{"type":"text","text":`...)
-	about := marshal(o.about)
-	if o.content == nil {
-		out, _ = jsontext.AppendQuote(out, about)
-	} else {
-		// Quoting the two parts where they are spares a copy of the content. The quotes between them go.
-		out, _ = jsontext.AppendQuote(out, append(about, '\n'))
-		join := len(out) - 1
-		out, _ = jsontext.AppendQuote(out[:join], o.content)
-		out = slices.Delete(out, join, join+1)
+	out = appendEscaped(append(out, `"content":[{"type":"text","text":"`...), marshal(o.about))
+	if o.content != nil {
+		out = appendEscaped(append(out, `\n`...), o.content)
 	}
-	return append(out, "}]}}"...)
+	return append(out, `"}]}}`...)
 }
