@@ -12,6 +12,9 @@ import (
 // node serves that. Once it has returned nil, a read with that ID replaces nothing and
 // permits no write, and a commit without a key is refused unless it was already decided.
 func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID) error {
+	if err := g.open(ctx, session); err != nil {
+		return refusal(err)
+	}
 	op := &sequencer.Op{Events: []event.Event{event.New(event.KindCancel, readgate.SessionID(session), &call)}}
 	answer, err := g.Sequencer.Submit(ctx, op, nil)
 	if err == nil && answer.Status == sequencer.Shed {

@@ -6,50 +6,52 @@ import (
 	"slices"
 )
 
+const wordBytes = 8
+
 // appendEscaped adds valid UTF-8 to a JSON string that is open.
 //
 // The JSON library looks at one byte at a time, which was over a fifth of all that a read
-// of 15 KB cost. This looks at eight. journal/mcp.md has the figures.
+// of 15 KB cost. This copies a word at a time, and takes back whatever follows a byte
+// that needs an escape. journal/mcp.md has the figures.
 func appendEscaped(out, text []byte) []byte {
-	const hex = "0123456789abcdef"
 	out = slices.Grow(out, len(text)+len(text)/8)
-	for {
-		n := plainBytes(text)
-		out = append(out, text[:n]...)
-		if n == len(text) {
-			return out
+	for len(text) >= wordBytes {
+		word := binary.LittleEndian.Uint64(text)
+		out = binary.LittleEndian.AppendUint64(out, word)
+		marks := markEscapes(word)
+		if marks == 0 {
+			text = text[wordBytes:]
+			continue
 		}
-		switch b := text[n]; b {
-		case '"', '\\':
-			out = append(out, '\\', b)
-		case '\n':
-			out = append(out, '\\', 'n')
-		case '\r':
-			out = append(out, '\\', 'r')
-		case '\t':
-			out = append(out, '\\', 't')
-		default:
-			out = append(out, '\\', 'u', '0', '0', hex[b>>4], hex[b&0xf])
-		}
-		text = text[n+1:]
+		plain := bits.TrailingZeros64(marks) / 8
+		out, text = appendByte(out[:len(out)-wordBytes+plain], text[plain]), text[plain+1:]
 	}
+	for _, b := range text {
+		out = appendByte(out, b)
+	}
+	return out
 }
 
-// plainBytes returns how many bytes at the start of text need no escape.
-func plainBytes(text []byte) int {
+// markEscapes sets the high bit of each byte that is a control character, a quote or a
+// backslash. A subtraction's borrow may mark later bytes wrongly, but never an earlier one.
+func markEscapes(word uint64) uint64 {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	n := 0
-	for ; n+8 <= len(text); n += 8 {
-		// Each subtraction sets the high bit of an ASCII byte that is a control character, a quote
-		// or a backslash. Its borrow may mark later bytes wrongly, but never an earlier one.
-		w := binary.LittleEndian.Uint64(text[n:])
-		marks := ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w & highBits
-		if marks != 0 {
-			return n + bits.TrailingZeros64(marks)/8
-		}
+	return ((word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)) &^ word & highBits
+}
+
+func appendByte(out []byte, b byte) []byte {
+	const hex = "0123456789abcdef"
+	switch {
+	case b == '\n':
+		return append(out, '\\', 'n')
+	case b == '"', b == '\\':
+		return append(out, '\\', b)
+	case b == '\r':
+		return append(out, '\\', 'r')
+	case b == '\t':
+		return append(out, '\\', 't')
+	case b < ' ':
+		return append(out, '\\', 'u', '0', '0', hex[b>>4], hex[b&0xf])
 	}
-	for n < len(text) && text[n] >= ' ' && text[n] != '"' && text[n] != '\\' {
-		n++
-	}
-	return n
+	return append(out, b)
 }
