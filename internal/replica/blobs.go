@@ -3,18 +3,20 @@ package replica
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"readgate/internal/base/wait"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
 )
 
-const errLowDisk rpc.Error = "the disk is nearly full"
+const (
+	errLowDisk   rpc.Error = "the disk is nearly full"
+	errNotStaged rpc.Error = "the blob has not come"
+)
 
-// stagePatience is how long the holders have before a blob is sent to all of them afresh.
-// Each further try has that much more.
+// stagePatience is how long the holders have before they are asked whether a blob has reached them.
 const stagePatience = 8 * minHedge
 
 type staging struct {
@@ -35,6 +37,11 @@ func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.life) }
 func (s *Store) serveBlobs() {
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *staging, answer func(wire.Message, error)) {
 		s.put(b, func(err error) { answer(&ack{s.Self.Life}, err) })
+	})
+	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {
+		if !s.blobs.Await(*id, func(err error) { answer(&ack{s.Self.Life}, err) }) {
+			answer(nil, errNotStaged)
+		}
 	})
 	rpc.OnCall(s.RPC, rpc.Blob, func(_ context.Context, id *blob.ID) (*staging, error) {
 		data, err := s.blobs.Get(*id)
@@ -59,55 +66,104 @@ func (s *Store) put(b *staging, done func(error)) {
 // Stage puts a blob on the disks of a majority of its shard's replicas, and
 // returns the lives in which they acknowledged it. The rest get it too, unless
 // they are down; they fetch it when they find it missing.
+//
+// A holder that is slow to answer is most likely busy, and sending it the blob again would
+// make it busier. So it is only asked whether it has the blob. That question follows the blob
+// on the same lane, and the blob is sent again only if the answer is no.
 func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
-	partition, request := s.Directory.Map().PartitionOf(id.Shard), &staging{id, data}
-	for attempt := time.Duration(1); ; attempt++ {
-		if lives, ok := s.stageOnce(ctx, partition, request, attempt*stagePatience); ok {
-			return lives, nil
-		}
-		if !wait.For(ctx, retryAfter) {
+	st := &stager{
+		Store: s, partition: s.Directory.Map().PartitionOf(id.Shard), blob: &staging{id, data},
+		replies: make(chan rpc.Reply, maxStageCalls),
+	}
+	defer func() { s.RPC.Forget(st.calls...) }()
+	review := time.NewTicker(minHedge)
+	defer review.Stop()
+	for st.askHolders(); ; {
+		select {
+		case reply := <-st.replies:
+			st.hear(reply)
+		case <-review.C:
+			st.askHolders()
+		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if lives := st.lives(); s.Directory.Map().Quorum(st.partition, lives) {
+			return lives, nil
 		}
 	}
 }
 
-// stageOnce asks every holder. While any has yet to reply, those that were out of reach
-// are asked again, since one that is silent may never make up the majority.
-func (s *Store) stageOnce(ctx context.Context, partition int, request wire.Message, patience time.Duration) (lives []uint64, ok bool) {
-	m := s.Directory.Map()
-	holders := m.Partitions[partition].Holders()
-	replies, calls := make(chan rpc.Reply, len(holders)), make([]uint64, len(holders))
-	for i, id := range holders {
-		calls[i] = s.RPC.Go(m.Node(id).Address, rpc.Stage, request, replies)
+// maxStageCalls bounds the calls that one blob has unanswered.
+const maxStageCalls = 32
+
+// A stager is one blob on its way to its holders.
+type stager struct {
+	*Store
+	partition int
+	blob      *staging
+	holders   []stagedAt
+	replies   chan rpc.Reply
+	calls     []uint64
+}
+
+// stagedAt is how far one holder has come.
+type stagedAt struct {
+	address string
+	sent    bool      // the blob may be on its way there, or there
+	due     time.Time // for the next call
+	life    uint64    // in which the holder acknowledged it, or 0
+}
+
+func (st *stager) holder(address string) *stagedAt {
+	i := slices.IndexFunc(st.holders, func(h stagedAt) bool { return h.address == address })
+	if i < 0 {
+		i, st.holders = len(st.holders), append(st.holders, stagedAt{address: address})
 	}
-	defer func() { s.RPC.Forget(calls...) }()
-	began, review := time.Now(), time.NewTicker(minHedge)
-	defer review.Stop()
-	var again []string
-	for awaited := len(holders); awaited > 0; {
-		select {
-		case reply := <-replies:
-			awaited--
-			a := new(ack)
-			if err := reply.Into(a); err == nil {
-				lives = append(lives, a.life)
-			} else if errors.Is(err, rpc.ErrUnreachable) {
-				again = append(again, reply.From)
-			}
-		case <-review.C:
-			if time.Since(began) >= patience {
-				return nil, false
-			}
-			for _, address := range again {
-				calls = append(calls, s.RPC.Go(address, rpc.Stage, request, replies))
-			}
-			awaited, again = awaited+len(again), nil
-		case <-ctx.Done():
-			return nil, false
-		}
-		if s.Directory.Map().Quorum(partition, lives) {
-			return lives, true
+	return &st.holders[i]
+}
+
+// askHolders sends the blob to those that lack it, and asks those that have long been silent.
+func (st *stager) askHolders() {
+	m := st.Directory.Map()
+	for _, id := range m.Partitions[st.partition].Holders() {
+		node := m.Node(id)
+		switch h := st.holder(node.Address); {
+		case h.life != 0 && h.life == node.Life, time.Now().Before(h.due):
+		case h.sent:
+			st.call(h, rpc.Staged, &st.blob.id)
+		default:
+			st.call(h, rpc.Stage, st.blob)
 		}
 	}
-	return nil, false
+}
+
+func (st *stager) call(h *stagedAt, kind rpc.Kind, request wire.Message) {
+	// Every call must have room for its reply, so a full list starts afresh.
+	if len(st.calls) == maxStageCalls {
+		st.RPC.Forget(st.calls...)
+		st.calls, st.replies = nil, make(chan rpc.Reply, maxStageCalls)
+	}
+	h.sent, h.due = true, time.Now().Add(stagePatience)
+	st.calls = append(st.calls, st.RPC.Go(h.address, kind, request, st.replies))
+}
+
+func (st *stager) hear(reply rpc.Reply) {
+	var a ack
+	switch h, err := st.holder(reply.From), reply.Into(&a); {
+	case err == nil:
+		h.life = a.life
+	case errors.Is(err, rpc.ErrUnreachable), errors.Is(err, errNotStaged):
+		h.sent, h.due = false, time.Time{}
+	default: // it has refused the blob, and is left in peace for a while
+		h.sent = false
+	}
+}
+
+func (st *stager) lives() (lives []uint64) {
+	for _, h := range st.holders {
+		if h.life != 0 {
+			lives = append(lives, h.life)
+		}
+	}
+	return lives
 }

@@ -26,6 +26,7 @@ const (
 	History   // a shard's retained versions
 	Names     // part of a listing
 	Stage     // store a blob
+	Staged    // whether a blob that was sent has been stored
 	Blob      // fetch a blob
 	Copy      // a page of a whole partition
 
@@ -64,7 +65,7 @@ func (k Kind) lane() transport.Lane {
 	switch k {
 	case Raft, Pulse, Echo, Submission, Verdicts:
 		return transport.Control
-	case Stage, Blob, Copy:
+	case Stage, Staged, Blob, Copy:
 		return transport.Bulk
 	default:
 		return transport.Query

@@ -30,6 +30,7 @@ var kindNames = map[Kind]string{
 	History:    "history",
 	Names:      "names",
 	Stage:      "stage",
+	Staged:     "staged",
 	Blob:       "blob",
 	Copy:       "copy",
 	Turn:       "turn",

@@ -180,6 +180,24 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 	return true, nil
 }
 
+// Await is Put without the data, for a blob that has been put already. If the store has
+// no such blob it reports false, and does not call done.
+func (s *Store) Await(id ID, done func(error)) bool {
+	s.mu.Lock()
+	_, stored := s.blobs[id]
+	w, err := s.unsynced[id], s.err
+	waits := err == nil && !stored && w != nil && !w.deleted
+	if waits {
+		w.done = append(w.done, done)
+		s.waitingPuts++
+	}
+	s.mu.Unlock()
+	if stored {
+		done(err)
+	}
+	return stored || waits
+}
+
 // Get returns a blob in memory that is the caller's. A blob that turns out to
 // be damaged is dropped and reported as ErrNotFound, so that it can be put again.
 func (s *Store) Get(id ID) ([]byte, error) {

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+)
+
+func TestBlobIsSentAgainOnlyIfItWasLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost, wantSent int32
+		sync           time.Duration
+	}{
+		"a slow disk":  {0, 1, 10 * time.Second},
+		"a lost frame": {1, 2, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			net := memnet.New(1)
+			defer net.Close()
+			gateway, holder := rpc.New("gateway", net.Attach("gateway")), rpc.New("holder", net.Attach("holder"))
+			var sent atomic.Int32
+			stored := time.Now().Add(test.sync)
+			acknowledge := func(answer func(wire.Message, error)) {
+				time.AfterFunc(time.Until(stored), func() { answer(&ack{1}, nil) })
+			}
+			rpc.OnCallAsync(holder, rpc.Stage, func(_ *staging, answer func(wire.Message, error)) {
+				if sent.Add(1) > test.lost {
+					acknowledge(answer)
+				}
+			})
+			rpc.OnCallAsync(holder, rpc.Staged, func(_ *blob.ID, answer func(wire.Message, error)) {
+				if sent.Load() > test.lost {
+					acknowledge(answer)
+				} else {
+					answer(nil, errNotStaged)
+				}
+			})
+			for _, e := range []*rpc.Endpoint{gateway, holder} {
+				e.Start()
+				defer e.Close()
+			}
+			s := &Store{Config: Config{Directory: cluster.NewDirectory(), RPC: gateway}}
+			s.Directory.Learn(cluster.Stamp{}, &cluster.Map{
+				Epoch: 1, Nodes: []cluster.Node{{Address: "holder", Life: 1}},
+				Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode}},
+			})
+			if lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan")); err != nil || len(lives) != 1 || sent.Load() != test.wantSent {
+				t.Errorf("%s: got %v, %v, having sent it %d times", name, lives, err, sent.Load())
+			}
+		})
+	}
+}
