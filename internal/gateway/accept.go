@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/storage/blob"
 )
 
@@ -23,10 +24,27 @@ const (
 	maxLoggedBytes = 256 << 10
 	// maxEventBytes is the most of anything.
 	maxEventBytes = 8 << 20
+	// maxFolders is the most folders whose listings one agent's commit changes. Each is an event, and
+	// replicas apply nothing else meanwhile. An operator's import may have more, since its tree exists.
+	maxFolders = 10_000
+	// touchBytes is about the room that such an event takes, in the log and in a replica.
+	touchBytes = 64
 )
 
 // accept stages what has to be, and returns the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
+	folders, touch := c.touched(), event.Event{}
+	if folders != nil {
+		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
+	}
+	if len(folders) > maxFolders && !c.Blind || len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
+		return &judgement{refusal: tooLarge("The commit creates or deletes shards in more than %d folders, counting those above them; write fewer in one commit.", maxFolders)}, nil
+	}
+	c.bill.folders = len(folders) * admission.EventWork
+	if err := c.pay(ctx); err != nil {
+		return nil, err
+	}
+
 	var unstaged []*target
 	room := maxLoggedBytes
 	for _, t := range c.targets {
@@ -55,15 +73,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Lives: t.lives})
 		}
 	}
-	if folders := c.touched(); folders != nil {
-		touch := event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
-		if len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
-			return &judgement{refusal: tooLarge("The commit creates or deletes shards in %d folders; write fewer in one commit.", len(folders))}, nil
-		}
-		for prefix := range folders {
-			touch.Owner = readgate.Subject{Name: prefix, Listing: true}.ID()
-			j.events = append(j.events, touch)
-		}
+	for prefix := range folders {
+		touch.Owner = readgate.Subject{Name: prefix, Listing: true}.ID()
+		j.events = append(j.events, touch)
 	}
 	return j, nil
 }
@@ -82,7 +94,9 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 		return rev
 	}
 	// A chain ends once its deltas would come to half the content.
-	if limit := min(maxDeltaBytes, room, size/2-base.deltaBytes); base.Exists && base.depth < maxDepth && limit > 0 {
+	limit := min(maxDeltaBytes, room, size/2-base.deltaBytes)
+	diffable := base.Exists && base.withheld == nil && (t.changesBase() || base.size() <= maxDiffedBytes(size))
+	if diffable && base.depth < maxDepth && limit > 0 {
 		if d, ok := base.body.Diff(t.content, limit); ok {
 			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
 			rev.Depth, rev.DeltaBytes = base.depth+1, base.deltaBytes+len(d)
@@ -93,7 +107,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 	return rev
 }
 
-// touched returns the prefixes whose listings the writes change.
+// touched returns the prefixes whose listings the writes change. It stops once they are too many.
 func (c *commit) touched() (folders map[string]struct{}) {
 	for _, t := range c.targets {
 		if t.base.Exists == (t.Kind != readgate.Delete) || readgate.IsSystemShard(t.Shard) {
@@ -101,6 +115,9 @@ func (c *commit) touched() (folders map[string]struct{}) {
 		}
 		if folders == nil {
 			folders = map[string]struct{}{"": {}}
+		}
+		if len(folders) > maxFolders && !c.Blind {
+			break
 		}
 		for rest := t.Shard; strings.Contains(rest, "/"); {
 			rest = rest[:strings.LastIndexByte(rest, '/')]

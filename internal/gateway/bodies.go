@@ -13,6 +13,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 	"readgate/internal/storage/delta"
 )
@@ -23,7 +24,36 @@ type document struct {
 	body              delta.Body
 	depth, deltaBytes int           // of its chain
 	asOf              atomic.Uint64 // the latest position at which it is known to be current
+	withheld          *withheld     // set in place of body, if that was larger than asked for
 }
+
+// withheld describes content that has not been loaded.
+type withheld struct{ size, loadBytes int }
+
+// size returns the length of the content.
+func (d *document) size() int {
+	if d.withheld != nil {
+		return d.withheld.size
+	}
+	return d.body.Len()
+}
+
+// bytes returns the memory that the content takes, or that loading it would.
+func (d *document) bytes() int {
+	if d.withheld != nil {
+		return max(d.withheld.size, d.withheld.loadBytes)
+	}
+	return d.body.Len()
+}
+
+// small reports whether the content is there, and a request needs no permission to hold it.
+func (d *document) small() bool { return d.withheld == nil && d.body.Len() <= admission.SmallBytes }
+
+// These are limits on the content to load.
+const (
+	anySize   = 0
+	noContent = 1
+)
 
 func newDocument(version, asOf readgate.Position, rev *event.Revision, body delta.Body) *document {
 	doc := &document{
@@ -71,18 +101,19 @@ func newBodies(partitions *replica.Store, budgetBytes int64) *bodies {
 	})}
 }
 
-// version returns a given version of a shard, or replica.ErrGone.
-func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
+// version returns a given version of a shard, or replica.ErrGone. Its content is withheld
+// if more than maxBytes would have to be loaded for it.
+func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgate.Position, maxBytes int) (*document, error) {
 	have, done := b.nearest(shard, version)
 	if done {
 		return have, nil
 	}
 	// When a shard that everyone reads changes, one of them fetches it.
-	key := binary.BigEndian.AppendUint64(shard[:], uint64(version))
+	key := binary.AppendUvarint(binary.BigEndian.AppendUint64(shard[:], uint64(version)), uint64(maxBytes))
 	wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over
 	defer giveUp()
 	load := func() (any, error) {
-		return b.load(wanted, have, replica.ContentRequest{Shard: shard, Want: version})
+		return b.load(wanted, have, replica.ContentRequest{Shard: shard, Want: version, MaxBytes: maxBytes})
 	}
 	for {
 		select {
@@ -117,7 +148,7 @@ func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *docu
 	if done {
 		return have
 	}
-	parts, err := b.partitions.LocalContent(replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version})
+	parts, err := b.partitions.LocalContent(replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version, MaxBytes: admission.SmallBytes})
 	if err != nil {
 		return nil
 	}
@@ -148,6 +179,11 @@ func (b *bodies) build(shard readgate.ID, have *document, parts *replica.Content
 		return have, nil
 	}
 	body, rev := delta.Whole(parts.Base), &parts.Revision.Revision
+	if parts.WithheldBytes > 0 {
+		doc := newDocument(parts.Version, parts.AsOf, rev, body)
+		doc.withheld = &withheld{rev.Bytes, parts.WithheldBytes}
+		return doc, nil
+	}
 	if len(parts.Deltas) > 0 && !parts.Whole {
 		body = have.body
 	}
@@ -180,8 +216,8 @@ func (b *bodies) whole(shard readgate.ID, doc *document) readgate.Document {
 
 // keep caches a version, unless a later one is there, and returns it.
 func (b *bodies) keep(shard readgate.ID, doc *document) *document {
-	if doc == nil {
-		return nil
+	if doc == nil || doc.withheld != nil {
+		return doc
 	}
 	b.cache.Compute(shard, func(old *document, found bool) (*document, otter.ComputeOp) {
 		if found && old.Version >= doc.Version {

@@ -21,6 +21,7 @@ func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.O
 	c := g.newCommit(request, false)
 	outcome, err := c.run(ctx)
 	c.countObserved(&outcome)
+	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
 	return outcome, refusal(err)
 }
@@ -43,6 +44,8 @@ type commit struct {
 	began        time.Duration
 	// arrival is set once the commit has had to wait, and pipelined if it was sent behind other requests.
 	arrival, pipelined *Arrival
+
+	bill bill
 
 	view *replica.View
 	// fence is the position whose reads the commit is judged by, once the
@@ -123,8 +126,11 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	return c.replay()
 }
 
-// begin waits for a leader, notes when the commit arrived, and looks at its session.
+// begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
 func (c *commit) begin(ctx context.Context) error {
+	if err := c.admit(ctx); err != nil {
+		return err
+	}
 	if _, alive := c.Directory.Leader(); !alive {
 		c.beforeWaiting()
 	}
@@ -161,7 +167,13 @@ func (c *commit) submit(ctx context.Context, j *judgement) (consensus.Answer, er
 			return consensus.Answer{}, err
 		}
 	}
-	return c.Sequencer.Submit(ctx, c.op(j), c.HungUp)
+	op := c.op(j)
+	answer, err := c.Sequencer.Submit(ctx, op, c.HungUp)
+	c.bill.resent = c.bill.resent || answer.Resent
+	if err == nil && answer.Status == sequencer.Placed {
+		c.payForLog(op)
+	}
+	return answer, err
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,41 +27,59 @@ type target struct {
 }
 
 // compose works out each shard's new content, or why there is none.
-func (c *commit) compose() *readgate.Refusal {
+func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	for _, t := range c.targets {
 		if !holds(t.Condition, &t.base.Document) {
 			return &readgate.Refusal{
 				Code:   readgate.PreconditionFailed,
 				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, t.base.Version),
-			}
+			}, nil
 		}
+	}
+	if refusal, err := c.completeBases(ctx); refusal != nil || err != nil {
+		return refusal, err
 	}
 	total := 0
 	for _, t := range c.targets {
-		var refusal *readgate.Refusal
-		switch t.Kind {
-		case readgate.Put:
-			t.content = t.Content
-		case readgate.Append:
-			t.content, refusal = t.baseText()
-			t.content = append(t.content, t.Content...)
-		case readgate.Edit:
-			t.content, refusal = t.baseText()
-			if refusal == nil {
-				t.content, refusal = edit(t.Shard, t.content, t.Edits)
+		if err := t.compose(ctx); err != nil {
+			if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
+				return refusal, nil
 			}
-		case readgate.Delete:
+			return nil, err
 		}
-		switch total += len(t.content); {
-		case refusal != nil:
-			return refusal
+		total += len(t.content)
+		switch {
 		case len(t.content) > readgate.MaxShardBytes:
-			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes)
+			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes), nil
 		case total > readgate.MaxCommitBytes:
-			return tooLarge("The shards written would be over %d bytes together; write fewer in one commit.", readgate.MaxCommitBytes)
+			return commitTooLarge(), nil
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// compose works out the shard's new content, unless an earlier round has.
+func (t *target) compose(ctx context.Context) (err error) {
+	if t.Kind == readgate.Put {
+		t.content = t.Content
+	}
+	if t.content != nil || !t.changesBase() {
+		return nil
+	}
+	text, refusal := t.baseText()
+	switch {
+	case refusal != nil:
+		return refusal
+	case t.Kind == readgate.Append:
+		t.content = append(text, t.Content...)
+	default:
+		t.content, err = edit(ctx, t.Shard, text, t.Edits)
+	}
+	return err
+}
+
+func commitTooLarge() *readgate.Refusal {
+	return tooLarge("The shards written would be over %d bytes together; write fewer in one commit.", readgate.MaxCommitBytes)
 }
 
 func tooLarge(format string, args ...any) *readgate.Refusal {
@@ -72,34 +92,6 @@ func holds(condition *readgate.Condition, doc *readgate.Document) bool {
 	}
 	matches := func(v *readgate.Versions) bool { return doc.Exists && (v.Any || slices.Contains(v.List, doc.Version)) }
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
-}
-
-// edit changes content in place.
-func edit(shard string, content []byte, edits []readgate.Replacement) ([]byte, *readgate.Refusal) {
-	mismatch := func(i int, how string) *readgate.Refusal {
-		return &readgate.Refusal{
-			Code:   readgate.EditMismatch,
-			Detail: fmt.Sprintf("The old text of edit %d %s in %q; quote a passage that occurs exactly once.", i+1, how, shard),
-		}
-	}
-	for i, e := range edits {
-		old := []byte(e.Old)
-		at := bytes.Index(content, old)
-		switch {
-		case len(old) == 0:
-			return nil, mismatch(i, "is empty, and so marks no place")
-		case at < 0:
-			refusal := mismatch(i, "does not occur")
-			if near := describeNearMatch(content, old); near != "" {
-				refusal.Detail = fmt.Sprintf("The old text of edit %d does not occur in %q, %s; quote the passage exactly as the shard has it.", i+1, shard, near)
-			}
-			return nil, refusal
-		case bytes.Contains(content[at+1:], old): // overlaps count
-			return nil, mismatch(i, "occurs more than once")
-		}
-		content = slices.Replace(content, at, at+len(old), []byte(e.New)...)
-	}
-	return content, nil
 }
 
 // written returns the version that the write made.

@@ -35,6 +35,9 @@ func (g *Gateway) stateOf(view *replica.View) SessionState {
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
+	if err := charge(ctx, inspectionWork); err != nil {
+		return nil, err
+	}
 	at, err := g.barrier(ctx)
 	if err != nil {
 		return nil, err
@@ -109,7 +112,7 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 			return nil, replica.ErrGone
 		}
 	}
-	return g.bodies.version(ctx, shard, version)
+	return g.content(ctx, shard, version)
 }
 
 // History returns the versions of a shard that are kept, newest first.

@@ -93,6 +93,9 @@ func (c *commit) gather() {
 func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
 	asker := replica.Asker{Session: c.CommitRequest.Session, Arrival: c.arrived()}
 	return forEach(subjects, func(s *subject) error {
+		if err := ctx.Err(); err != nil { // a local replica would answer all the same
+			return err
+		}
 		head, err := c.Partitions.Head(ctx, s.Subject, asker, max(atLeast, s.head.AsOf))
 		if err == nil {
 			s.head, s.known = *head, true
@@ -123,16 +126,23 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if err != nil || stale != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
 	}
-	if err := forEach(c.targets, func(t *target) error { return c.loadBase(ctx, t) }); errors.Is(err, errOvertaken) {
+	j, err := c.judgeWrites(ctx)
+	if errors.Is(err, errOvertaken) {
 		return c.judge(ctx)
-	} else if err != nil {
+	}
+	return j, err
+}
+
+// judgeWrites applies the tests that are left once no read is stale.
+func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
+	if err := c.describeBases(ctx); err != nil {
 		return nil, err
 	}
 	if unread := c.unread(); unread != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
-	if refusal := c.compose(); refusal != nil {
-		return &judgement{refusal: refusal}, nil
+	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
+		return &judgement{refusal: refusal}, err
 	}
 	return c.acceptInTurn(ctx)
 }
@@ -157,25 +167,4 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 		}
 	}
 	return stale, err
-}
-
-var errOvertaken = errors.New("the version to write over has been replaced")
-
-// loadBase finds the version that a write would follow.
-func (c *commit) loadBase(ctx context.Context, t *target) error {
-	s := t.subject
-	if t.base != nil && t.base.Version == s.head.Version {
-		return nil
-	}
-	base, err := c.bodies.version(ctx, s.id, s.head.Version)
-	if errors.Is(err, replica.ErrGone) {
-		if err = pause(ctx); err == nil {
-			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)
-		}
-		if err == nil {
-			err = errOvertaken
-		}
-	}
-	*t = target{Write: t.Write, subject: s, base: base}
-	return err
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -8,7 +10,8 @@ import (
 )
 
 func refusalOfEdit(content, old string) string {
-	if _, refusal := edit("a", []byte(content), []readgate.Replacement{{Old: old}}); refusal != nil {
+	_, err := edit(context.Background(), "a", []byte(content), []readgate.Replacement{{Old: old}})
+	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
 		return refusal.Detail
 	}
 	return ""

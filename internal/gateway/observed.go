@@ -38,14 +38,18 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err == nil {
-		err = forEach(c.targets, func(t *target) error { return c.loadBase(ctx, t) })
+		err = c.describeBases(ctx)
+	}
+	var refusal *readgate.Refusal
+	if err == nil {
+		refusal, err = c.compose(ctx)
 	}
 	if errors.Is(err, errOvertaken) {
 		return c.judgeObserved(ctx)
 	} else if err != nil {
 		return nil, err
 	}
-	if refusal := c.compose(); refusal != nil {
+	if refusal != nil {
 		return &judgement{refusal: refusal}, nil
 	}
 	j, err := c.accept(ctx)

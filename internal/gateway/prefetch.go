@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
 
@@ -36,7 +37,9 @@ func (b *Batch) prefetch(shard readgate.ID, have *document) *prefetch {
 	if i < 0 {
 		i, b.prefetches = len(b.prefetches), append(b.prefetches, &prefetch{source: source, done: make(chan struct{})})
 	}
-	p, request := b.prefetches[i], replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone()}
+	p, request := b.prefetches[i], replica.ContentRequest{
+		Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone(), MaxBytes: admission.SmallBytes,
+	}
 	if !slices.Contains(p.requests, request) {
 		p.requests, p.have = append(p.requests, request), append(p.have, have)
 	}

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 	"readgate/internal/storage/delta"
@@ -32,6 +33,8 @@ type Reading struct {
 	err    error
 	// doubtful is set if it may have an earlier record, of another version, whose result was lost.
 	doubtful bool
+	// charged is set once the request has been given the memory for its content.
+	charged bool
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
@@ -42,6 +45,9 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		return readgate.Document{}, Receipt{}, refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
+	if err := charge(ctx, admission.ReadWork); err != nil {
+		return readgate.Document{}, Receipt{}, refusal(err)
+	}
 	r := Reading{shard: readgate.ShardID(request.Shard), call: call}
 	g.begin(&r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	doc, receipt, err := r.Finish(ctx)
@@ -94,8 +100,10 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	}
 	for !r.AtHand() {
 		if r.resolveDoubt(ctx); r.placed() {
-			if r.doc, err = r.g.bodies.version(ctx, r.shard, r.result.Version); !errors.Is(err, replica.ErrGone) {
-				r.err = err
+			r.doc = nil // it is not to be kept in memory during a wait
+			r.doc, err = r.g.content(ctx, r.shard, r.result.Version)
+			if !errors.Is(err, replica.ErrGone) {
+				r.err, r.charged = err, true
 				continue
 			}
 			r.startAgain() // that version has been overwritten and dropped already
@@ -145,7 +153,7 @@ func (r *Reading) startAgain() {
 
 // AtHand reports whether the read is recorded and has its content, so that Finish will not wait.
 func (r *Reading) AtHand() bool {
-	return r.placed() && r.doc != nil && r.doc.Version == r.result.Version
+	return r.placed() && r.doc != nil && r.doc.Version == r.result.Version && (r.doc.small() || r.charged)
 }
 
 // record puts a read in the log.
@@ -207,7 +215,7 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 	if ok {
 		return h, doc, nil
 	}
-	doc, err := g.bodies.load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast})
+	doc, err := g.bodies.load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
 	if err != nil {
 		return replica.Head{}, nil, err
 	}
@@ -219,6 +227,9 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
 	r := Reading{call: g.call(request.Call)}
 	if err := g.open(ctx, request.Session); err != nil {
+		return Page{}, Receipt{}, refusal(err)
+	}
+	if err := charge(ctx, listingWork+request.Limit*admission.ItemWork); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first, and the names are those at its position.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"readgate"
@@ -38,6 +39,9 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	var limit time.Duration
 	if c.fenced {
 		limit = maxCommitHold - (c.Directory.Stamp().Time - c.began)
+	}
+	if slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
+		c.bill.pass.Rest()
 	}
 	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, limit); {
 	case !c.fenced && !answer.Clear():

@@ -29,10 +29,14 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 	if errors.Is(err, replica.ErrGone) {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
-	if err == nil && !c.reset {
-		c.gather()
+	if err != nil || c.reset {
+		return err
 	}
-	return err
+	if err := c.payForReads(ctx); err != nil {
+		return err
+	}
+	c.gather()
+	return nil
 }
 
 // lookAtHeldReads is look when replicas no longer know the reads at the commit's arrival.

@@ -46,7 +46,7 @@ func TestBlobIsSentAgainOnlyIfItWasLost(t *testing.T) {
 				e.Start()
 				defer e.Close()
 			}
-			s := &Store{Config: Config{Directory: cluster.NewDirectory(), RPC: gateway}}
+			s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now), RPC: gateway}}
 			s.Directory.Learn(cluster.Stamp{}, &cluster.Map{
 				Epoch: 1, Nodes: []cluster.Node{{Address: "holder", Life: 1}},
 				Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode}},

@@ -73,6 +73,7 @@ func (r *contentRequests) Fields(c *wire.Codec) {
 		wire.Int(c, &request.Have)
 		wire.Int(c, &request.Want)
 		wire.Int(c, &request.AtLeast)
+		wire.Int(c, &request.MaxBytes)
 	}
 }
 

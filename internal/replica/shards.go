@@ -138,6 +138,8 @@ type Content struct {
 	Whole  bool
 	Base   []byte
 	Deltas [][]byte
+	// WithheldBytes is the size of Base, if that and Deltas are left out because of MaxBytes.
+	WithheldBytes int
 }
 
 // Fields implements wire.Message.
@@ -150,6 +152,7 @@ func (t *Content) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, &t.Deltas) {
 		c.Bytes(&t.Deltas[i])
 	}
+	wire.Int(c, &t.WithheldBytes)
 }
 
 // A ContentRequest asks for a version of a shard.
@@ -159,6 +162,8 @@ type ContentRequest struct {
 	Have readgate.Position
 	// Want is the version to build. If it is 0, that is the current one as of AtLeast or later.
 	Want, AtLeast readgate.Position
+	// MaxBytes, unless it is 0, is the size of the largest blob to read and send.
+	MaxBytes int
 }
 
 // Content returns the parts of a version. It fails with ErrGone if the shard's
@@ -186,6 +191,7 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 	c.Array(q.Shard[:])
 	wire.Int(c, &q.Have)
 	wire.Int(c, &q.Want)
+	wire.Int(c, &q.MaxBytes)
 }
 
 func (q *contentQuery) answer(r *replica) (*Content, error) {
@@ -225,6 +231,8 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case err != nil:
 	case !found:
 		err = ErrGone
+	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
+		t.WithheldBytes, t.Deltas = rev.Bytes, nil
 	case t.Whole && rev.Form == event.Staged:
 		t.Base, err = r.blob(rev.Blob)
 	case t.Whole:

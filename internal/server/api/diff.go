@@ -9,12 +9,15 @@ import (
 	"github.com/aymanbagabas/go-udiff"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 )
 
 const (
 	// These keep one diff to some tens of milliseconds of a core.
 	maxDiffedBytes = 1 << 20
 	maxDiffedLines = 50_000
+	// diffWorkPerByte is what comparing costs, in the units of package admission.
+	diffWorkPerByte = 2
 	// diffOverheadBytes lets a short shard have a diff, for what it says has changed.
 	diffOverheadBytes = 2048
 )
@@ -25,7 +28,8 @@ const (
 // The diff is empty wherever the whole content must be served instead: the
 // session does not hold that version, so that a diff would both show it old
 // text and leave it ignorant of the new; the version is no longer kept; or the
-// content is not text, is too long to compare, is unchanged, or is rewritten.
+// content is not text, is too long to compare, is unchanged, or is rewritten;
+// or the node is too busy to compare it.
 func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position) (doc readgate.Document, diff string, _ *Problem) {
 	if p := c.mayRead(shard); p != nil {
 		return doc, "", p
@@ -38,6 +42,9 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 		return doc, "", p
 	}
 	if !old.Exists || !doc.Exists {
+		return doc, "", nil
+	}
+	if admission.From(ctx).Work(ctx, diffWorkPerByte*min(len(old.Content)+len(doc.Content), 2*maxDiffedBytes), nil) != nil {
 		return doc, "", nil
 	}
 	if diff, _ = Unified(shard, old, doc); len(diff) > len(doc.Content)+diffOverheadBytes {

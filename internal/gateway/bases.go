@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"readgate"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/replica"
+)
+
+// A write's base is the version that it follows. Every write needs to know whether its base
+// exists, but only some need its content, which may be a million times the size of the write.
+// So bases come in two steps: first each with its content only if that is small, and then, once
+// the commit is known to need the large ones and has been charged for them, the rest.
+
+// maxUnchargedBytes is the content that the first step may bring for all appends and edits together.
+const maxUnchargedBytes = 1 << 20
+
+var errOvertaken = errors.New("the version to write over has been replaced")
+
+// changesBase reports whether the write is made from its base's content.
+func (t *target) changesBase() bool { return t.Kind == readgate.Append || t.Kind == readgate.Edit }
+
+// maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
+func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
+
+// describeBases takes the first step.
+func (c *commit) describeBases(ctx context.Context) error {
+	return forEach(c.targets, func(t *target) error {
+		if t.base != nil && t.base.Version == t.subject.head.Version {
+			return nil
+		}
+		maxBytes := noContent
+		switch {
+		case t.changesBase():
+			maxBytes = min(admission.SmallBytes, maxUnchargedBytes/len(c.targets))
+		case t.Kind == readgate.Put && len(t.Content) > maxInlineBytes:
+			maxBytes = maxDiffedBytes(len(t.Content))
+		}
+		return c.loadBase(ctx, t, maxBytes)
+	})
+}
+
+// completeBases takes the second step, unless it finds that the commit could never be done in time.
+func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
+	var withheld []*target
+	loaded, kept, searched := 0, 0, 0
+	for _, t := range c.targets {
+		if !t.changesBase() {
+			continue
+		}
+		if t.base.withheld != nil {
+			withheld = append(withheld, t)
+		}
+		size := t.base.size()
+		inEdits, _ := searchedBytes(size, t.Edits)
+		for _, e := range t.Edits {
+			size -= len(e.Old)
+		}
+		loaded, kept, searched = loaded+t.base.bytes(), kept+max(0, size), searched+inEdits
+	}
+	switch {
+	case kept > readgate.MaxCommitBytes:
+		return commitTooLarge(), nil
+	case searched > maxSearchedBytes:
+		return tooLarge("The edits would have to search %d MiB of text, and the limit is %d; send fewer or shorter edits in one commit, or each shard's whole content.",
+			searched>>20, maxSearchedBytes>>20), nil
+	}
+	c.bill.bases = loaded + searched/searchesPerWork
+	if err := c.pay(ctx); err != nil || withheld == nil {
+		return nil, err
+	}
+	c.beforeWaiting()
+	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, anySize) })
+}
+
+// loadBase finds a write's base, and forgets what was worked out from any other.
+func (c *commit) loadBase(ctx context.Context, t *target, maxBytes int) error {
+	s := t.subject
+	base, err := c.bodies.version(ctx, s.id, s.head.Version, maxBytes)
+	if errors.Is(err, replica.ErrGone) {
+		if err = pause(ctx); err == nil {
+			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)
+		}
+		if err == nil {
+			err = errOvertaken
+		}
+	}
+	*t = target{Write: t.Write, subject: s, base: base}
+	return err
+}

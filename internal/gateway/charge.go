@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"readgate"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/admission"
+)
+
+// This file says what each step of a request costs. A step is charged before it is taken, to
+// the pass that the request's context carries: see package admission.
+
+const (
+	// A listing asks every partition, whatever it finds.
+	listingWork = 128 << 10
+	// An inspection of a session goes through reads whose number is not known beforehand.
+	inspectionWork = 128 << 10
+	// freeReads is how many reads a commit's basic charge covers.
+	freeReads = admission.CommitWork / admission.ItemWork
+	// readBytes is the memory that a commit keeps for each of its session's reads.
+	readBytes = 128
+)
+
+func charge(ctx context.Context, cost int) error { return admission.From(ctx).Work(ctx, cost, nil) }
+
+// content returns a version of a shard for an answer. A large one is loaded only once the
+// request has been given the memory for it.
+func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
+	doc, err := g.bodies.version(ctx, shard, version, admission.SmallBytes)
+	if err != nil || doc.small() {
+		return doc, err
+	}
+	bytes, cached := doc.bytes(), doc.withheld == nil
+	if err := admission.From(ctx).Hold(ctx, bytes, nil); err != nil {
+		return nil, err
+	}
+	if !cached {
+		const loadsPerWrite = 4 // in cost, for each byte
+		if err := charge(ctx, bytes/loadsPerWrite); err != nil {
+			return nil, err
+		}
+	}
+	return g.bodies.version(ctx, shard, version, anySize)
+}
+
+// A bill is the work of a commit, as far as that is known.
+type bill struct {
+	pass                          *admission.Pass
+	writes, reads, bases, folders int
+	// resent is set if the commit may be in the log without the gateway having heard.
+	resent bool
+}
+
+// admit returns when the commit may begin.
+func (c *commit) admit(ctx context.Context) error {
+	b := &c.bill
+	b.pass, b.writes = admission.From(ctx), admission.CommitWork
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		b.writes += len(w.Content) + min(i, 1)*admission.EventWork
+		for _, e := range w.Edits {
+			b.writes += len(e.Old) + len(e.New)
+		}
+	}
+	b.pass.Committing()
+	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
+		return err
+	}
+	return c.pay(ctx)
+}
+
+// pay returns when the commit may do all the work on its bill.
+func (c *commit) pay(ctx context.Context) error {
+	b := &c.bill
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.bases+b.folders, c.beforeWaiting))
+}
+
+// payForReads charges for the reads in the commit's view, if there are more than before.
+func (c *commit) payForReads(ctx context.Context) error {
+	b := &c.bill
+	more := len(c.view.Reads) - freeReads - b.reads/admission.ItemWork
+	if more <= 0 || c.view.Outcome != nil {
+		return nil
+	}
+	b.reads += more * admission.ItemWork
+	if err := b.pass.Keep(more * readBytes); err != nil {
+		return b.refusal(err)
+	}
+	return c.pay(ctx)
+}
+
+// refusal keeps a commit that may have been applied from being told that nothing was done.
+func (b *bill) refusal(err error) error {
+	if b.resent && errors.Is(err, admission.ErrOverloaded) {
+		return errUnavailable
+	}
+	return err
+}
+
+// payForLog charges the session for what a placed operation has in the log that its client did not send.
+func (c *commit) payForLog(op *sequencer.Op) {
+	if len(op.Events) > 0 {
+		decision := op.Events[len(op.Events)-1]
+		c.bill.pass.Logged(len(decision.Body) + c.bill.folders/admission.EventWork*touchBytes)
+	}
+}
