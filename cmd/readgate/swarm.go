@@ -157,7 +157,7 @@ func checkSwarmHistory(ctx context.Context, path string, report *swarm.Report, o
 	if err != nil {
 		return err
 	}
-	report.Check = &swarm.Check{Requests: found.Ops, Rejections: found.Rejected, Needless: found.Needless, NotYourTurn: found.NotYourTurn}
+	report.Check = &swarm.Check{Requests: found.Ops, Rejections: found.Rejected, Needless: found.Needless, NotYourTurn: found.NotYourTurn, BySelf: found.BySelf}
 	if found.OK() {
 		return nil
 	}

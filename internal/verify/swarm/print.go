@@ -44,8 +44,8 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	fmt.Fprintf(w, "swarm:   %s\n", r.Swarm.text(r.Seconds))
 	if c := r.Check; c != nil {
-		fmt.Fprintf(w, "check:   %d violations in %d requests; %d of %d rejections were needless (%.2f%%), %d of them not_your_turn\n",
-			c.Violations, c.Requests, c.Needless, c.Rejections, 100*ratio(float64(c.Needless), float64(c.Rejections)), c.NotYourTurn)
+		fmt.Fprintf(w, "check:   %d violations in %d requests; %d of %d rejections were needless (%.2f%%), %d of them not_your_turn and %d by a parallel commit\n",
+			c.Violations, c.Requests, c.Needless, c.Rejections, 100*ratio(float64(c.Needless), float64(c.Rejections)), c.NotYourTurn, c.BySelf)
 	}
 	return nil
 }

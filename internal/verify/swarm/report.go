@@ -40,6 +40,7 @@ type Check struct {
 	Rejections  int `json:"rejections"`
 	Needless    int `json:"needless"`
 	NotYourTurn int `json:"not_your_turn"` // of the needless ones
+	BySelf      int `json:"by_self"`       // of those too: by a parallel commit of the same session
 }
 
 // A GroupReport is one group's part of a Report.
