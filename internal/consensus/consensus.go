@@ -84,15 +84,17 @@ type Peer struct {
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
-	offer     cluster.Seat
-	rejoin    *rejoin.State
-	search    search
-	member    *member // set while it runs Raft
-	addresses map[cluster.NodeID]sighting
-	twins     rate.Sometimes // for the log
-	heard     event.Ledgers  // since it last led
-	retiring  bool           // it is shutting down and will not stand for election
-	ticks     int
+	offer       cluster.Seat
+	rejoin      *rejoin.State
+	search      search
+	member      *member // set while it runs Raft
+	addresses   map[cluster.NodeID]sighting
+	twins       rate.Sometimes   // for the log
+	followed    raftlog.Landmark // the latest that a leader has named
+	divergences rate.Sometimes   // for the log
+	heard       event.Ledgers    // since it last led
+	retiring    bool             // it is shutting down and will not stand for election
+	ticks       int
 }
 
 // Found writes the log with which a founding member of a cluster starts.
@@ -127,12 +129,13 @@ func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages),
 		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
+		divergences: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready = make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		if m := new(pb.Message); proto.Unmarshal(e.message, m) == nil {
-			p.post(func() { p.onRaft(from, e.mark, m) })
+			p.post(func() { p.onRaft(from, e, m) })
 		}
 	})
 	rpc.OnNotice(p.RPC, rpc.Pulse, func(_ string, m *pulse) { p.post(func() { p.onPulse(m) }) })

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
-	"readgate/internal/storage/raftlog"
 )
 
 // A member runs Raft in one seat. The peer's goroutine owns it.
@@ -79,12 +78,12 @@ func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
 }
 
 // onRaft hands a message to Raft, unless this member has a reason to ignore it.
-func (p *Peer) onRaft(from string, mark raftlog.Mark, msg *pb.Message) {
+func (p *Peer) onRaft(from string, e *envelope, msg *pb.Message) {
 	sender := cluster.Seat(msg.GetFrom()).Node()
-	if !p.sight(sender, from, cluster.Seat(msg.GetFrom())) {
+	if p.Log.Contradicts(e.committed) || !p.sight(sender, from, cluster.Seat(msg.GetFrom())) {
 		return
 	}
-	p.Log.Remember(sender, mark)
+	p.Log.Remember(sender, e.mark)
 	m := p.member
 	if m == nil || cluster.Seat(msg.GetTo()) != m.seat {
 		return
@@ -278,7 +277,8 @@ func (m *member) send(msg *pb.Message) {
 // transmit may be called from any goroutine.
 func (p *Peer) transmit(address string, msg *pb.Message) bool {
 	encoded, err := proto.Marshal(msg)
-	return err == nil && address != "" && p.RPC.Notify(address, rpc.Raft, &envelope{p.Log.Standing().Mark, encoded})
+	own := p.Log.Standing()
+	return err == nil && address != "" && p.RPC.Notify(address, rpc.Raft, &envelope{own.Mark, own.Committed, encoded})
 }
 
 // reviewOffice opens the office once a new leader has applied an entry of its

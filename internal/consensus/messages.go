@@ -14,25 +14,29 @@ import (
 
 // An envelope carries a Raft message, and the sender's mark for the receiver to remember.
 type envelope struct {
-	mark    raftlog.Mark
-	message []byte
+	mark      raftlog.Mark
+	committed raftlog.Landmark
+	message   []byte
 }
 
 func (e *envelope) Fields(c *wire.Codec) {
 	e.mark.Fields(c)
+	e.committed.Fields(c)
 	c.Bytes(&e.message)
 }
 
 // A pulse is a node's regular word to the members.
 type pulse struct {
-	report cluster.Report
-	mark   raftlog.Mark
-	round  uint64 // for the reply to repeat
+	report    cluster.Report
+	mark      raftlog.Mark
+	committed raftlog.Landmark
+	round     uint64 // for the reply to repeat
 }
 
 func (p *pulse) Fields(c *wire.Codec) {
 	p.report.Fields(c)
 	p.mark.Fields(c)
+	p.committed.Fields(c)
 	wire.Int(c, &p.round)
 }
 
@@ -47,6 +51,10 @@ type echo struct {
 	stamp   cluster.Stamp
 	cluster *cluster.Map     // if the asker's is older
 	silent  []cluster.NodeID // from a leader: nodes that have stopped reporting
+
+	committed raftlog.Landmark
+	differs   bool // its log contradicts the asker's
+	serving   bool // it has a leader, and the cluster has formed
 }
 
 func (e *echo) Fields(c *wire.Codec) {
@@ -64,6 +72,9 @@ func (e *echo) Fields(c *wire.Codec) {
 	e.stamp.Fields(c)
 	wire.Optional(c, &e.cluster)
 	wire.Ints(c, &e.silent)
+	e.committed.Fields(c)
+	c.Bool(&e.differs)
+	c.Bool(&e.serving)
 }
 
 // A stream numbers one client's submissions. A leader takes only those meant

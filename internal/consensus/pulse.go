@@ -13,7 +13,10 @@ import (
 // sendPulses reports to the members. A node that has no leader also tries every
 // other address that it knows.
 func (p *Peer) sendPulses() {
-	m := &pulse{report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()}, mark: p.Log.Standing().Mark, round: p.rejoin.Round()}
+	m := &pulse{
+		report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()},
+		mark:   p.Log.Standing().Mark, committed: p.landmark(), round: p.rejoin.Round(),
+	}
 	if p.member != nil {
 		m.report.Node.Seat = p.member.seat
 	}
@@ -53,6 +56,11 @@ func (p *Peer) sendPulses() {
 
 func (p *Peer) onPulse(m *pulse) {
 	from := m.report.Node
+	if p.Log.Contradicts(m.committed) {
+		p.diverged(from.ID, false) // the reply to this node's own heartbeat says whether that side serves
+		p.RPC.Notify(from.Address, rpc.Echo, &echo{Reply: rejoin.Reply{From: p.Self.ID}, life: from.Life, differs: true, serving: p.serving()})
+		return
+	}
 	if !p.sight(from.ID, from.Address, from.Seat) {
 		return
 	}
@@ -76,7 +84,7 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
 	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
-	e.stamp = p.Directory.Stamp()
+	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
 		e.member, e.follows = p.member.seat, lead != 0 && lead.Node() != to.ID
@@ -88,12 +96,22 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
 }
 
 func (p *Peer) onEcho(from string, e *echo) {
+	if e.differs && e.life != p.Self.Life {
+		return // it is about the directory of an earlier incarnation
+	}
+	if e.differs || p.Log.Contradicts(e.committed) {
+		p.diverged(e.From, e.serving)
+		return
+	}
 	if !p.sight(e.From, from, e.member) {
 		return
 	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})
+		if e.committed.Index > p.followed.Index {
+			p.followed = e.committed
+		}
 		// A deposed leader that wakes from a pause has heard from nobody.
 		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
 			p.silent.Store(&e.silent)

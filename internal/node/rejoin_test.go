@@ -250,3 +250,71 @@ func TestASingleNode(t *testing.T) {
 		s.Run("auditor get plan => v1 1")
 	})
 }
+
+// stopsAsDiverged waits until a node has stopped for having another history, and closes it.
+func (s *stage) stopsAsDiverged(node int) {
+	s.t.Helper()
+	select {
+	case err := <-s.Nodes[node].Failed():
+		if !errors.Is(err, consensus.ErrDiverged) {
+			s.t.Fatalf("node %d stopped with: %v", node, err)
+		}
+	case <-time.After(5 * time.Second):
+		s.t.Fatalf("node %d goes on with commits that the cluster has lost", node)
+	}
+	s.Stop(node)
+}
+
+// The operator is wrong, so a commit is lost. The node that has it must not serve beside the others.
+func TestANodeWhoseCommitsWereLostStops(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"its log is longer": 0, "its log is shorter": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				forgets, knows, misses := s.rewindUnseen((*nodetest.Cluster).Crash)
+				s.Restart(forgets)
+				time.Sleep(time.Second)
+				if err := s.vouch(misses, forgets); err != nil {
+					s.t.Fatal(err)
+				}
+				s.on(misses, "auditor get plan => v1 1")
+				time.Sleep(ahead)
+				s.Net.Heal()
+				s.stopsAsDiverged(knows)
+				s.Restart(knows)
+				s.stopsAsDiverged(knows)
+
+				s.Disks[knows] = vfs.NewCrashableMem()
+				s.restart(knows)
+				s.on(knows, "auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+// Every member's disk is put back, so only the node that has no log can notice.
+func TestAReplicaWhoseCommitsWereLostStops(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted: ", restarted), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+				a, b, c := s.roles()
+				other := 0 + 1 + 2 + 3 - a - b - c
+				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+				old := map[int]*vfs.MemFS{a: s.copyOfDisk(a), b: s.copyOfDisk(b), c: s.copyOfDisk(c)}
+				s.Run("owner put plan 2 => accepted v2 \n sleep 11s")
+				s.isolate(other)
+				s.Crash(a, b, c)
+				for i, disk := range old {
+					s.Disks[i] = disk
+					s.Restart(i)
+				}
+				s.on(a, "sleep 15s", "auditor get plan => v1 1")
+				if restarted {
+					s.Crash(other)
+					s.Restart(other)
+				}
+				s.Net.Heal()
+				s.stopsAsDiverged(other)
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"readgate"
@@ -32,6 +33,19 @@ func (set *replicaSet) cursor() (partitions cluster.PartitionSet, index uint64) 
 	return partitions, index
 }
 
+// leadsTo reports whether a stretch can be what follows the replicas that have applied up to an
+// index. It cannot if they were saved from a history that the cluster has lost. One of them is
+// enough to tell, and the first batch: it starts no earlier than its barrier, and no later than it ends.
+func (set *replicaSet) leadsTo(index uint64, stretch *consensus.Stretch) bool {
+	i := slices.IndexFunc(set[:], func(r *replica) bool { return r != nil && r.at.index == index })
+	j := slices.IndexFunc(stretch.Entries, func(e consensus.Entry) bool { return len(e.Batch) > 0 })
+	if i < 0 || j < 0 {
+		return true
+	}
+	at, next := set[i].at.stamp, event.Open(stretch.Entries[j].Batch).Header
+	return next.Barrier <= at.Position && at.Position <= next.Position && at.Time <= next.Time
+}
+
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
 	feed := s.Peer.Feed()
@@ -51,6 +65,9 @@ func (s *Store) follow(ctx context.Context) {
 					s.withdraw(r) // it will be copied from a peer
 				}
 			}
+		case err == nil && !live.leadsTo(index, stretch):
+			s.Env.Fatal(consensus.ErrDiverged)
+			return
 		case err == nil:
 			s.applying.Lock()
 			stamp := s.apply(live, stretch)

@@ -26,6 +26,7 @@ import (
 type slot struct {
 	term   uint64
 	bytes  int
+	digest uint32
 	entry  *pb.Entry // nil once it is on disk only
 	record uint64    // that has it, once it is on disk
 }
@@ -111,7 +112,7 @@ func (l *Log) Append(snapshot *pb.Snapshot, entries []*pb.Entry, state *pb.HardS
 		l.written, l.evicted = min(l.written, kept), min(l.evicted, kept)
 	}
 	for _, e := range entries {
-		l.slots = append(l.slots, slot{term: e.GetTerm(), bytes: len(e.GetData()), entry: e})
+		l.slots = append(l.slots, slot{term: e.GetTerm(), bytes: len(e.GetData()), digest: digestOf(e), entry: e})
 		l.bytes += int64(len(e.GetData()))
 		l.cached += len(e.GetData())
 	}

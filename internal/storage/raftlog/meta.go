@@ -27,11 +27,12 @@ func (m *Mark) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Syncs)
 }
 
-// Standing is what members compare to decide who may vote after a restart.
+// Standing is how far a log has come.
 type Standing struct {
 	Seat                      cluster.Seat
 	Mark                      Mark
 	Term, LastTerm, LastIndex uint64
+	Committed                 Landmark
 }
 
 // Last returns the entry at which the log ends.
@@ -39,15 +40,6 @@ func (s Standing) Last() rejoin.Entry { return rejoin.Entry{Term: s.LastTerm, In
 
 // Behind reports whether the log would lose an election to the other.
 func (s Standing) Behind(other Standing) bool { return s.Last().Before(other.Last()) }
-
-// Fields implements wire.Message.
-func (s *Standing) Fields(c *wire.Codec) {
-	wire.Int(c, &s.Seat)
-	s.Mark.Fields(c)
-	wire.Int(c, &s.Term)
-	wire.Int(c, &s.LastTerm)
-	wire.Int(c, &s.LastIndex)
-}
 
 // meta is rewritten with every record, so it always agrees with the entries.
 type meta struct {

@@ -112,7 +112,7 @@ func (r *records) load(m *meta) (snapshot *pb.Snapshot, slots []slot, err error)
 		}
 		for _, e := range slices.Backward(record.GetEntries()) {
 			if _, later := found[e.GetIndex()]; !later && base < e.GetIndex() && e.GetIndex() <= m.last {
-				found[e.GetIndex()] = slot{term: e.GetTerm(), bytes: len(e.GetData()), record: number}
+				found[e.GetIndex()] = slot{term: e.GetTerm(), bytes: len(e.GetData()), digest: digestOf(e), record: number}
 			}
 		}
 		r.kept = append(r.kept, kept{number, reach(record)})

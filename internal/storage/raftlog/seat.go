@@ -16,7 +16,10 @@ func (l *Log) Standing() Standing {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lastTerm, _ := l.term(l.last()) // the last index always has one
-	return Standing{Seat: l.meta.seat, Mark: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last()}
+	return Standing{
+		Seat: l.meta.seat, Mark: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last(),
+		Committed: l.landmark(l.meta.commit),
+	}
 }
 
 // Durable returns how far the disk is known to be.

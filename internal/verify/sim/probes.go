@@ -34,5 +34,6 @@ var probes = []string{
 	"bound taken from every voter",
 	"disk vouched for",
 	"absent voter excused",
+	"logs found to differ",
 	"damaged files set aside",
 }
