@@ -40,6 +40,7 @@ type search struct {
 	replies    map[cluster.NodeID]heard // of the peers that are not silent
 	leaderless time.Time                // when the node started, or last heard of a leader
 	led        time.Time                // when it started, or a leader was last ordering operations
+	waited     int                      // heartbeats for which the reason for waiting has stayed the same
 }
 
 type heard struct {

@@ -32,7 +32,7 @@ type Waiting struct {
 // Waiting returns why the node has had no leader for a while, or nil.
 func (p *Peer) Waiting() *Waiting { return p.waiting.Load() }
 
-// reviewWait publishes what the node is waiting for, and logs it when it changes.
+// reviewWait publishes what the node is waiting for, and logs each reason that lasts.
 func (p *Peer) reviewWait() {
 	if _, alive := p.Directory.Leader(); alive {
 		p.search.led = time.Now()
@@ -42,7 +42,12 @@ func (p *Peer) reviewWait() {
 		waiting = explain(p.Self.ID, p.rejoin.Wait())
 	}
 	before := p.waiting.Swap(waiting)
-	if waiting != nil && (before == nil || before.Reason != waiting.Reason) {
+	if waiting == nil || before == nil || before.Reason != waiting.Reason {
+		p.search.waited = 0
+	}
+	const heartbeatsBeforeLogging = 5
+	p.search.waited++
+	if p.search.waited == heartbeatsBeforeLogging {
 		p.Logger.Warn(waiting.Reason)
 	}
 }

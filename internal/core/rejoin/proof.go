@@ -117,7 +117,10 @@ func (s *State) soundEnough() bool {
 // Only then does a disk that has forgotten use its old ID on the word of its peers. Otherwise
 // it waits for a new one, since the old may be alive on a host that was given up for dead.
 func (s *State) indispensable() bool {
-	return 2*s.forgetfulAmong(s.voters.Members) >= len(s.voters.Members)
+	half := func(members []cluster.Seat) bool {
+		return len(members) > 0 && 2*s.forgetfulAmong(members) >= len(members)
+	}
+	return half(s.voters.Members) || half(s.voters.Outgoing)
 }
 
 // Vouch takes an operator's word that the voters which the node hears from have, between

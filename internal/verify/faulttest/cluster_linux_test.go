@@ -102,7 +102,7 @@ func (c *cluster) runUp(flags ...string) {
 	file := filepath.Join(c.dir, "cluster.json")
 	must(c.t, os.RemoveAll(file))
 	c.up = c.spawn(filepath.Join(c.dir, "up.log"), append([]string{
-		program, "up", "--nodes", strconv.Itoa(c.size), "--dir", c.dir, "--port", strconv.Itoa(c.port),
+		program, "up", "--nodes", strconv.Itoa(c.size), "--dir", c.dir, "--port", strconv.Itoa(c.port), "--note-dir", c.notes(),
 	}, flags...)...)
 	var listed struct{ Nodes []*node }
 	c.await("up writes cluster.json", func() bool {
@@ -114,6 +114,9 @@ func (c *cluster) runUp(flags ...string) {
 		n.process, _ = os.FindProcess(n.PID) // it cannot fail on Unix
 	}
 }
+
+// notes returns the directory that stands for the memory of the nodes' host.
+func (c *cluster) notes() string { return filepath.Join(c.dir, "notes") }
 
 func (c *cluster) stopUp(signal os.Signal) error {
 	must(c.t, c.up.Process.Signal(signal))

@@ -2,8 +2,11 @@ package faulttest
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -125,6 +128,78 @@ func TestAForgetfulMajorityWaits(t *testing.T) {
 			c.start(knows)
 			c.recovers()
 		}
+	})
+}
+
+// reboot leaves nodes that are down without their notes, as a new boot of their host would.
+func (c *trial) reboot() { must(c.t, os.RemoveAll(c.notes())) }
+
+// waitsFor shows that a node answers 503, and that its log and its status name the node that it
+// waits for, and the command that would end the wait.
+func (c *trial) waitsFor(node, other int) {
+	c.t.Helper()
+	says := func(text []byte) bool {
+		return strings.Contains(string(text), fmt.Sprintf("Node %d is waiting for node %d.", node, other)) &&
+			strings.Contains(string(text), fmt.Sprint("readgate cluster vouch ", node))
+	}
+	c.await("the status and the log say why", func() bool {
+		status, _ := exec.Command(program, "cluster", "status", "--url", c.nodes[node].URL).Output() // it may not listen yet
+		log, _ := os.ReadFile(c.nodes[node].Dir + ".log")
+		return says(status) && says(log)
+	})
+	last := c.witnesses[len(c.witnesses)-1]
+	for range 2 { // together they outlast every timeout after which a node resumes
+		if a := c.ask(node, "GET", last.path("waiting", "plan"), "", ""); a.status != http.StatusServiceUnavailable {
+			c.t.Fatalf("node %d answered %d", node, a.status)
+		}
+	}
+}
+
+// The copy is taken after one node has stopped, so that one cannot know it to be old.
+func TestAnOldCopyThatOnlyAnAbsentNodeKnowsOfWaits(t *testing.T) {
+	onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
+		for _, reboots := range []bool{false, true} {
+			nodes := c.byRank()
+			knows, forgets, misses := nodes[0], nodes[1], nodes[2]
+			c.kill(misses, forgets)
+			forget := c.backUp(forgets)
+			c.start(forgets)
+			c.recovers()
+			c.kill(knows, forgets)
+			forget()
+			if reboots {
+				c.reboot()
+			}
+			c.start(forgets, misses)
+			c.waitsFor(forgets, knows)
+			c.start(knows)
+			c.recovers()
+		}
+	})
+}
+
+func TestARebootOfAll(t *testing.T) {
+	onEach(t, everyShape, rough, func(c *trial) {
+		c.kill(c.all()...)
+		c.reboot()
+		c.start(c.all()...)
+	})
+}
+
+func TestAfterARebootAnOperatorCanStandInForANodeThatIsLate(t *testing.T) {
+	onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
+		nodes := c.byRank()
+		c.kill(c.all()...)
+		c.reboot()
+		c.start(nodes[1:]...)
+		c.waitsFor(nodes[1], nodes[0])
+		for _, i := range nodes[1:] {
+			c.await("the operator's word is taken", func() bool {
+				return exec.Command(program, "cluster", "vouch", fmt.Sprint(i), "--url", c.nodes[nodes[1]].URL).Run() == nil
+			})
+		}
+		c.serves()
+		c.start(nodes[0])
 	})
 }
 

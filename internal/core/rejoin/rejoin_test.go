@@ -1,0 +1,212 @@
+package rejoin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/wire/wiretest"
+)
+
+func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(Note), new(VoterSet)) }
+
+// play runs a script on node 0. Each line is an event and, after "=>", the state that must
+// follow it. Progress is written as the term and the last entry: "t3 2.9" is term 3, and a
+// log that ends at index 9 with an entry of term 2.
+//
+//	start VOTERS PROGRESS [note] [trust]   "empty" in place of PROGRESS is an empty disk, and
+//	                                       "note" passes on what the last process left
+//	hear NODE PROGRESS [forgetful] [restarted] [late] [voters=N]
+//	miss NODE, outdate, moved, vouch, resume, admit, store PROGRESS
+func play(t *testing.T, script string) {
+	t.Helper()
+	var (
+		s            *State
+		written      Progress
+		incarnations = map[cluster.NodeID]uint64{}
+	)
+	votersOf := func(n, index int) (set VoterSet) {
+		for i := range n {
+			set.At, set.Members = Entry{1, uint64(index)}, append(set.Members, member(i))
+		}
+		return set
+	}
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		event, want, checked := strings.Cut(line, "=>")
+		has := func(word string) bool { return strings.Contains(event, word) }
+		var (
+			verb   string
+			number int
+			p      Progress
+		)
+		_, _ = fmt.Sscanf(event, "%s %d t%d %d.%d", &verb, &number, &p.Term, &p.Last.Term, &p.Last.Index) // all but the verb are optional
+		switch node := cluster.NodeID(number); verb {
+		case "start":
+			var note *Note
+			if has("note") {
+				note = &Note{s.Claim(), written}
+			}
+			disk := Disk{Members: members[:1], Progress: p, Voters: votersOf(number, 1)}
+			if has("empty") {
+				disk = Disk{}
+			}
+			s, written = Start(0, disk, note, has("trust")), p
+			s.Learn(votersOf(number, 1))
+		case "hear":
+			if has("restarted") {
+				incarnations[node]++
+			}
+			r := Reply{From: node, Incarnation: 1 + incarnations[node], Round: s.Round(), Progress: p, Kept: []cluster.Seat{member(number)}}
+			if has("forgetful") {
+				r.Kept = nil
+			}
+			if has("late") {
+				r.Round--
+			}
+			if has("voters=4") {
+				r.Voters = votersOf(4, 2)
+			}
+			s.Hear(r)
+		case "miss":
+			s.Miss(node)
+		case "outdate":
+			s.Outdate()
+		case "moved":
+			s.SetMoved(true)
+		case "vouch":
+			s.Vouch()
+		case "resume":
+			written.Term = max(written.Term, s.Resume())
+		case "admit":
+			s.Admit(cluster.NewSeat(0, 1<<20))
+		case "store":
+			written = p
+			s.Stored(p.Last)
+		default:
+			t.Fatalf("no such event: %s", line)
+		}
+		if got := describe(s); checked && got != strings.TrimSpace(want) {
+			t.Fatalf("%s\n got: %s\nwant: %s", strings.TrimSpace(event), got, strings.TrimSpace(want))
+		}
+	}
+}
+
+func describe(s *State) string {
+	text := fmt.Sprint("waits for ", s.Wait().For)
+	if s.Resumable() != 0 {
+		text = "may resume"
+		if s.bound.Term != 0 {
+			text += fmt.Sprint(" after t", s.bound.Term)
+		}
+	}
+	if s.Behind() {
+		text += fmt.Sprintf(", votes from %d.%d", s.bound.Last.Term, s.bound.Last.Index)
+	}
+	if s.Forgetful() {
+		text += ", forgetful"
+	}
+	return text
+}
+
+func TestScripts(t *testing.T) {
+	for name, script := range map[string]string{
+		"after a power cut every voter must speak, twice": `
+			start 3 t2 2.5          => waits for [1 2]
+			hear 1 t2 2.5           => waits for [2]
+			hear 1 t2 2.5           => waits for [2]
+			hear 2 t3 2.9           => waits for []
+			hear 1 t2 2.5           => waits for []
+			hear 2 t3 2.9 late      => waits for []
+			hear 2 t3 2.9           => may resume after t4, votes from 2.9
+			resume
+			store 0 t5 2.8          => may resume after t4, votes from 2.9
+			store 0 t5 5.10         => may resume after t4`,
+		"a voter that restarts begins the round again, and may lower the bound": `
+			start 2 t2 2.5
+			hear 1 t2 2.9
+			hear 1 t2 2.9           => may resume after t3, votes from 2.9
+			hear 1 t2 2.7 restarted => may resume after t3, votes from 2.9
+			hear 1 t2 2.7           => may resume after t3, votes from 2.7`,
+		"a reply that names more voters makes it wait for them": `
+			start 3 t2 2.5
+			hear 1 t2 2.5
+			hear 2 t2 2.5
+			hear 1 t2 2.5
+			hear 2 t2 2.9 voters=4  => waits for [3]
+			miss 1                  => waits for [1 3]`,
+		"a note proves a disk that matches it": `
+			start 3 t2 2.5 trust
+			store 0 t2 2.9
+			start 3 t2 2.9 note     => may resume
+			outdate                 => waits for [1 2], forgetful`,
+		"a note proves nothing that its writer did not know": `
+			start 3 t2 2.5
+			start 3 t2 2.5 note     => waits for [1 2]`,
+		"a note bounds an old disk, through any number of restarts": `
+			start 3 t2 2.9 trust
+			start 3 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
+			start 3 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
+			start 3 empty note      => may resume after t3, votes from 2.9, forgetful
+			resume
+			store 0 t4 4.10         => may resume after t3
+			start 3 t4 4.10 note    => may resume after t3`,
+		"a note shows a lost vote": `
+			start 3 t3 2.9 trust
+			start 3 t2 2.9 note     => may resume after t4, votes from 2.9, forgetful`,
+		"a trusted disk counts at once, until it is known to be old": `
+			start 3 t2 2.5 trust    => may resume
+			outdate                 => waits for [1 2], forgetful
+			start 3 t2 2.5 note trust => waits for [1 2], forgetful`,
+		"an empty disk waits for a new ID if the others are a majority": `
+			start 3 empty
+			hear 1 t2 2.9
+			hear 2 t2 2.9
+			hear 1 t2 2.9
+			hear 2 t2 2.9           => waits for [], forgetful
+			admit                   => waits for [], forgetful`,
+		"one of two may be empty": `
+			start 2 empty
+			hear 1 t2 2.9
+			hear 1 t2 2.9           => may resume after t3, votes from 2.9, forgetful`,
+		"but not on another host, without an operator": `
+			start 2 empty
+			moved
+			hear 1 t2 2.9
+			hear 1 t2 2.9           => waits for [], forgetful
+			vouch                   => may resume after t3, votes from 2.9, forgetful`,
+		"replies prove nothing if most disks have forgotten": `
+			start 3 t2 2.5
+			hear 1 t2 2.5 forgetful
+			hear 2 t2 2.5 forgetful
+			hear 1 t2 2.5 forgetful
+			hear 2 t2 2.5 forgetful => waits for []`,
+		"a log that cannot be elected sets no bound": `
+			start 3 t2 2.5
+			hear 1 t2 2.5
+			hear 2 t7 6.9 forgetful
+			hear 1 t2 2.5
+			hear 2 t7 6.9 forgetful => may resume after t8, votes from 2.5`,
+		"an operator's word keeps what the running voters have": `
+			start 3 t2 2.5
+			hear 1 t2 2.7           => waits for [2]
+			vouch                   => may resume after t3, votes from 2.7`,
+		"a single node needs nobody, unless its note shows that it is old": `
+			start 1 t2 2.9          => may resume
+			start 1 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
+			vouch                   => may resume after t3, forgetful`,
+	} {
+		t.Run(name, func(t *testing.T) { play(t, strings.ReplaceAll(script, "\t", "")) })
+	}
+}
+
+func TestOnlyTheChangesThatCouldHideACommitAreJoint(t *testing.T) {
+	for change, want := range map[[2]int]bool{
+		{1, 2}: false, {2, 3}: true, {3, 4}: false, {4, 5}: true, {5, 6}: false,
+		{2, 1}: false, {3, 2}: true, {4, 3}: false, {5, 4}: true, {6, 5}: false,
+	} {
+		if NeedsJoint(change[0], change[1]) != want {
+			t.Errorf("from %d voters to %d it should be %t", change[0], change[1], want)
+		}
+	}
+}
