@@ -17,7 +17,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node orders commits, so every read and commit is refused.
-          action: Bring back a majority of the sequencer's members.
+          action: Run readgate cluster status, and start the nodes that it says are waited for.
 
       - alert: ReadgateNodeCutOff
         expr: readgate_has_leader == 0 and on (job) readgate_is_leader == 1

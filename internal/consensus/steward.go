@@ -118,7 +118,15 @@ func (o *office) reconfigure() bool {
 		}
 	}
 	for _, seat := range o.applied.voters() {
-		if seat != o.seat && (o.canSpare(seat) || o.shouldExcuse(seat)) {
+		if seat == o.seat {
+			continue
+		}
+		excused := o.shouldExcuse(seat)
+		if excused {
+			//sim:probe absent voter excused
+			o.Logger.Warn("going on without a voter that has long been silent; it cannot stand in for another until it has caught up", "peer", seat.Node())
+		}
+		if excused || o.canSpare(seat) {
 			return propose(resize(pb.ConfChangeRemoveNode, seat, len(o.applied.voters())))
 		}
 	}
@@ -184,7 +192,6 @@ func (o *office) shouldExcuse(voter cluster.Seat) bool {
 	if o.healthOf(voter.Node()).Silent < cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter) {
 		return false
 	}
-	//sim:probe absent voter excused
 	return o.majorityRunsWithout(voter)
 }
 

@@ -24,6 +24,7 @@ var kindNames = map[Kind]string{
 	Verdicts:   "verdicts",
 	Feed:       "feed",
 	Remove:     "remove",
+	Vouch:      "vouch",
 	View:       "view",
 	Heads:      "heads",
 	Revisions:  "revisions",
