@@ -96,7 +96,11 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	c.Array(o.Digest[:])
 	o.Ticket.Fields(c)
 	wire.Int(c, &o.Verdict)
-	for i := range wire.Len(c, &o.Stale) {
+	plain, packed := &o.Stale, !c.Reading() && len(o.Stale) > maxPlainStale
+	if packed {
+		plain = new([]readgate.Stale)
+	}
+	for i := range wire.Len(c, plain) {
 		s := &o.Stale[i]
 		Subject(c, &s.Subject)
 		wire.Int(c, &s.Version)
@@ -110,6 +114,9 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	}
 	if c.Added(2, o.Observed != 0) {
 		wire.Int(c, &o.Observed)
+	}
+	if c.Added(3, packed) {
+		(*packedStale)(&o.Stale).Fields(c)
 	}
 }
 
