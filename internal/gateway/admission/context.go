@@ -10,11 +10,8 @@ func From(ctx context.Context) *Pass {
 	return p
 }
 
-// With returns a context that carries a pass.
-func With(ctx context.Context, p *Pass) context.Context { return context.WithValue(ctx, passKey{}, p) }
-
-// In is With without an allocation. The context is part of the pass, so nothing may use it
-// once the pass has been moved or has left.
+// In returns a context that carries the pass. To spare an allocation the context is part of
+// the pass, so nothing may use it once the pass has been moved or has left.
 func (p *Pass) In(ctx context.Context) context.Context {
 	p.carrier = carrier{ctx, p}
 	return &p.carrier

@@ -33,14 +33,10 @@ func (x *exchange) dismiss() { x.pass.Leave() }
 
 // withPass returns a context that carries the request's pass, in the way that suits the request.
 func (x *exchange) withPass(ctx context.Context) context.Context {
-	switch {
-	case x.batched: // the request may yet move, and its pass with it
+	if x.batched { // the request may yet move, and its pass with it
 		return ctx
-	case x.event.Kind == KindMCP: // the SDK's goroutines may outlive the request
-		return admission.With(ctx, &x.pass)
-	default:
-		return x.pass.In(ctx)
 	}
+	return x.pass.In(ctx)
 }
 
 // watchTransfer lets the connection be cut if it keeps memory from others, and does not move.
