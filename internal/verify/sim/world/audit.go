@@ -55,6 +55,9 @@ func (w *world) compareReplicas(session string) {
 			var err error
 			return h.call(serverDeadline, func(ctx context.Context, n *node.Node) { state, err = n.Gateway().Session(ctx, session) }) && err == nil
 		})
+		for i := range state.Reads {
+			state.Reads[i].Crowd = 0 // a hint for operators, which a replica loses with its cache
+		}
 		return state
 	}
 	first := ask(w.hosts[0])
