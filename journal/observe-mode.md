@@ -18,6 +18,19 @@ The prediction is not exact when a session's commits overlap, since the mark fol
 An accepted commit must have every read confirmed by the sequencer. An observed one that has read a busy shard would be sent back each
 time that shard moved, though it is stale already. After its first round it therefore drops its claims on stale reads that it does not write.
 
+## Writers of one shard
+I first let observed commits race, thinking that the losers would simply try again inside the gateway. The workload `hot` (300 writers on one shard,
+who offer up to 3,000 commits a second once nothing rejects them) showed what that costs. A commit that has lost a race now joins a queue for
+that shard on its gateway. One run of 7 s each, on six nodes sharing 16 cores:
+
+| | accepts/s | 503s | starved writers | server cores |
+|---|---|---|---|---|
+| racing | 136 | 252 | 46 | 7.5 |
+| a queue on each gateway | 141 | 37 | 0 | 3.3 |
+
+The rate stays at one commit for each round, because every write names the version that it follows: for its delta, its content type, and whether
+it creates the shard and so changes listings. Placing a whole replacement on any version would lift that, but the sequencer does not know whether a shard exists.
+
 ## Where the counts are
 In each node's memory. Putting them in the log would survive restarts, but needs a bounded table in the partitions for figures that decide nothing.
 The outcome of each key does hold the verdict that was spared, so that a replay says the same.

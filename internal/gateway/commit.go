@@ -20,7 +20,7 @@ import (
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
 	c := g.newCommit(request, false)
 	outcome, err := c.run(ctx)
-	c.countObserved(&outcome)
+	c.endObserved(&outcome)
 	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
 	return outcome, refusal(err)
@@ -60,6 +60,8 @@ type commit struct {
 	judgedBy *cluster.Rules
 	// findings are those of the last judgement in observe mode.
 	findings *observe.Findings
+	// leaveQueue is set once it has entered one of observedQueues.
+	leaveQueue func()
 
 	// fetches are the claims on ledgers that the last judgement makes, and unheard
 	// the tickets that have been given up on.

@@ -37,9 +37,10 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	bodies   *bodies
-	held     atomic.Bool // see HoldCommits
-	observed observe.Counter
+	bodies         *bodies
+	held           atomic.Bool // see HoldCommits
+	observed       observe.Counter
+	observedQueues observe.Queues
 }
 
 // New returns a gateway.

@@ -35,6 +35,9 @@ func (c *commit) isObserved() bool {
 // judgeObserved accepts the commit, and notes the verdict that it would otherwise have had.
 // It is still refused for what its client asked, such as an If-Match, or for an edit that does not fit.
 func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
+	if err := c.queueIfOvertaken(ctx); err != nil {
+		return nil, err
+	}
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err == nil {
@@ -69,6 +72,19 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		c.findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
 	}
 	return j, nil
+}
+
+// queueIfOvertaken has a commit whose write has lost a race wait for those that lost before it.
+// It enters one queue at most, so no two commits wait for each other.
+func (c *commit) queueIfOvertaken(ctx context.Context) error {
+	i := slices.IndexFunc(c.targets, func(t *target) bool { return t.base != nil && t.base.Version != t.subject.head.Version })
+	if i < 0 || !c.fenced || c.leaveQueue != nil {
+		return nil
+	}
+	contended := c.targets[i].subject
+	c.bill.pass.Rest()
+	c.leaveQueue = c.observedQueues.Enter(ctx, contended.id)
+	return c.refresh(ctx, []*subject{contended}, c.Directory.Stamp().Position)
 }
 
 // finding returns the verdict, in the order of precedence, of a commit with some stale reads and unread targets.
@@ -124,8 +140,11 @@ func (c *commit) waiveChecks(checks []sequencer.Check) {
 	}
 }
 
-// countObserved counts the commit, if this request had it applied in observe mode.
-func (c *commit) countObserved(outcome *readgate.Outcome) {
+// endObserved leaves any queue, and counts the commit if this request had it applied in observe mode.
+func (c *commit) endObserved(outcome *readgate.Outcome) {
+	if c.leaveQueue != nil {
+		c.leaveQueue()
+	}
 	if outcome.Observed != 0 && !outcome.Replayed {
 		c.observed.Count(c.judgedBy.Version, c.CommitRequest.Session, c.findings)
 	}

@@ -113,3 +113,28 @@ func TestAnObservedCommitGetsThroughThoughWhatItReadKeepsMoving(t *testing.T) {
 		writer.Wait()
 	})
 }
+
+func TestObservedWritersOfOneShardDoNotRace(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const writers = 150
+		s.choose(0, cluster.Observe, "true")
+		sent := s.measure(func() {
+			var all sync.WaitGroup
+			for i := range writers {
+				all.Go(func() {
+					if answer := s.Do(fmt.Sprintf("writer%d append hot x node=%d", i, i%3)); !strings.HasPrefix(answer, "accepted") {
+						s.t.Errorf("writer %d: %s", i, answer)
+					}
+				})
+			}
+			all.Wait()
+		})
+		if got := s.Do("auditor get hot"); !strings.HasSuffix(got, " "+strings.Repeat("x", writers)) {
+			s.t.Errorf("the shard is %s", got)
+		}
+		// A writer has its first try, and then at most races one from each node. A try is about 400 bytes.
+		if perWriter := sent[rpc.Submission].bytes / writers; perWriter > 400*(1+len(s.Nodes)) {
+			s.t.Errorf("each writer sent the leader %d bytes", perWriter)
+		}
+	})
+}

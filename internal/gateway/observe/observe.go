@@ -1,5 +1,5 @@
 // Package observe counts what the read rules would have done to the commits that were
-// applied in observe mode.
+// applied in observe mode, and keeps those of one shard from racing.
 //
 // Each node counts the commits that it served, in memory. The counts are evidence for an
 // operator and decide nothing, so they are lost with the node's process.

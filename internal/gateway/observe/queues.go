@@ -1,0 +1,58 @@
+package observe
+
+import (
+	"context"
+	"sync"
+
+	"readgate"
+)
+
+// Queues lets one gateway's observed commits of a contended shard go one at a time.
+//
+// A write rests on the version that it follows, so of many that race, one is placed and the
+// rest start again. None is ever rejected, so without a queue each round would be work for all
+// of them, and some would lose until their deadline. The zero value is ready.
+type Queues struct {
+	mu     sync.Mutex
+	shards map[readgate.ID]*queue
+}
+
+type queue struct {
+	front   chan struct{} // is full while a commit is at the front; those behind it wait in order
+	commits int
+}
+
+// Enter waits until the caller is at the front of a shard's queue, or ctx ends. Either way it must call leave.
+func (qs *Queues) Enter(ctx context.Context, shard readgate.ID) (leave func()) {
+	q := qs.join(shard)
+	select {
+	case q.front <- struct{}{}:
+		return func() { <-q.front; qs.part(shard, q) }
+	case <-ctx.Done():
+		return func() { qs.part(shard, q) }
+	}
+}
+
+func (qs *Queues) join(shard readgate.ID) *queue {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	if qs.shards == nil {
+		qs.shards = map[readgate.ID]*queue{}
+	}
+	q := qs.shards[shard]
+	if q == nil {
+		q = &queue{front: make(chan struct{}, 1)}
+		qs.shards[shard] = q
+	}
+	q.commits++
+	return q
+}
+
+func (qs *Queues) part(shard readgate.ID, q *queue) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	q.commits--
+	if q.commits == 0 {
+		delete(qs.shards, shard)
+	}
+}
