@@ -31,10 +31,12 @@ linters:
             - readgate/internal/net/wire$
             - bytes
             - cmp
+            - compress/flate
             - context
             - encoding/binary
             - errors
             - fmt
+            - io$
             - iter
             - maps
             - math
