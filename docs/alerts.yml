@@ -127,6 +127,13 @@ groups:
           summary: Some sessions have used most of their limit on distinct reads. The dashboard names them.
           action: Let their tasks end before they get 410, and use a name per task.
 
+      - alert: ReadgateCertificateExpiring
+        expr: readgate_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired, or will within a week."
+          action: Replace the files of --tls-cert and --tls-key. The node loads them without a restart.
+
       - alert: ReadgateSessionsPruned
         expr: sum by (job) (increase(readgate_requests_total{code="session_pruned"}[10m])) > 0
         labels: {severity: warning}

@@ -42,6 +42,7 @@ type nodeOptions struct {
 	id                           uint16
 	clusterID                    string
 	insecurePeers                bool
+	certificateExpiry            func() time.Time // nil unless agents are served over TLS
 	peerTLS                      *tls.Config
 	rules                        cluster.Choices
 	replaceRules                 bool
@@ -154,7 +155,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	if certificate != nil {
-		config.TLS = certificate.TLS()
+		config.TLS, o.certificateExpiry = certificate.TLS(), certificate.Expiry
 	}
 	network, err := o.openNetwork(logger)
 	if err != nil {

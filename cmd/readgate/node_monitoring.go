@@ -22,6 +22,7 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	server.Observe(m.Observe)
 	server.Mount("GET /metrics", metrics.Handler(metrics.Config{
 		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
+		CertificateExpiry: o.certificateExpiry,
 	}))
 	dashboard.Mount(server, n)
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -98,6 +99,7 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 		SessionCookie:  o.sessionCookie,
 		SessionQuery:   o.sessionQuery,
 		Tokens:         policies[o.tokens.String()],
+		TokensFile:     filepath.Join(string(o.dir), "tokens.json"),
 		AllowedHosts:   o.allowedHosts,
 		MaxConnections: o.maxConnections,
 	}

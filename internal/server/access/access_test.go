@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -155,10 +156,11 @@ func TestTokenExpiresAndIsLaterDropped(t *testing.T) {
 }
 
 func TestIdleNodeKnowsTheTokensWhenItIsCutOff(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens.json")
 	synctest.Test(t, func(t *testing.T) {
 		c := new(cluster)
 		here, idle := access.NewStore(c, ""), access.NewStore(c, "")
-		go idle.Follow(t.Context())
+		go idle.Follow(t.Context(), file)
 		_, kept := issue(t, here, "a")
 		token, revoked := issue(t, here, "b")
 		time.Sleep(access.MaxTableAge)
@@ -170,12 +172,17 @@ func TestIdleNodeKnowsTheTokensWhenItIsCutOff(t *testing.T) {
 		c.down = true
 		c.mu.Unlock()
 		time.Sleep(time.Hour)
-		for secret, want := range map[string]error{kept: nil, revoked: errDown} {
-			if _, err := idle.LastKnown(t.Context(), secret, time.Now()); !errors.Is(err, want) {
-				t.Errorf("got %v, want %v", err, want)
+		restarted := access.NewStore(c, "")
+		go restarted.Follow(t.Context(), file)
+		synctest.Wait()
+		for _, s := range []*access.Store{idle, restarted} {
+			for secret, want := range map[string]error{kept: nil, revoked: errDown} {
+				if _, err := s.LastKnown(t.Context(), secret, time.Now()); !errors.Is(err, want) {
+					t.Errorf("got %v, want %v", err, want)
+				}
 			}
+			authenticate(t, s, kept, errDown)
 		}
-		authenticate(t, idle, kept, errDown)
 	})
 }
 

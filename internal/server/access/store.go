@@ -54,15 +54,17 @@ type Store struct {
 	root   map[digest]*Grant // the bootstrap token, which needs no quorum
 
 	cache    atomic.Pointer[snapshot]
-	adopting sync.Mutex    // held while replacing the cache
-	fetching chan struct{} // a lock, held while fetching; it guards fetched
-	fetched  time.Time     // when the last fetch began, whatever came of it
+	saved    atomic.Pointer[snapshot] // from before the node started; see Follow
+	adopting sync.Mutex               // held while replacing the cache
+	fetching chan struct{}            // a lock, held while fetching; it guards fetched
+	fetched  time.Time                // when the last fetch began, whatever came of it
 }
 
 // A snapshot has every change to the table that was acknowledged before asOf.
 type snapshot struct {
 	asOf    time.Time
 	version readgate.Position
+	content []byte
 	grants  map[digest]*Grant
 }
 
@@ -122,36 +124,6 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 	return s.cache.Load().lookUp(sum, now)
 }
 
-// LastKnown is Authenticate for requests that matter most when the cluster cannot
-// answer. After a short wait for the table it trusts the last copy, however old.
-func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*Grant, error) {
-	sum := digestOf(secret)
-	if s.cache.Load().grants[sum] == nil {
-		return s.Authenticate(ctx, secret, now)
-	}
-	if now.Sub(s.cache.Load().asOf) >= refreshAge {
-		ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
-		defer cancel()
-		_ = s.refresh(ctx, now)
-	}
-	return s.cache.Load().lookUp(sum, now)
-}
-
-// Follow keeps the copy of the table fresh until ctx ends, even if no request uses
-// it. Otherwise an idle node would have nothing recent for LastKnown to go by.
-func (s *Store) Follow(ctx context.Context) {
-	for {
-		attempt, cancel := context.WithTimeout(ctx, refreshAge)
-		_ = s.refresh(attempt, time.Now().Add(-refreshAge))
-		cancel()
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(refreshAge):
-		}
-	}
-}
-
 // Resembles reports whether a secret is meant for us, be it in force or not.
 func (s *Store) Resembles(secret string) bool {
 	return strings.HasPrefix(secret, SecretPrefix) || s.root[digestOf(secret)] != nil
@@ -206,14 +178,11 @@ func (s *Store) adopt(doc readgate.Document, asOf time.Time) error {
 		next.asOf = asOf
 	}
 	if doc.Version > next.version {
-		t, err := decodeTable(doc)
+		grants, err := grantsIn(doc)
 		if err != nil {
 			return err
 		}
-		next.version, next.grants = doc.Version, make(map[digest]*Grant, len(t.Entries))
-		for _, e := range t.Entries {
-			next.grants[digest(e.SHA256)] = &e.Grant
-		}
+		next.version, next.content, next.grants = doc.Version, doc.Content, grants
 	}
 	s.cache.Store(&next)
 	return nil

@@ -64,3 +64,16 @@ func decodeTable(doc readgate.Document) (*table, error) {
 	}
 	return t, nil
 }
+
+// grantsIn returns what each token in a version of the table allows.
+func grantsIn(doc readgate.Document) (map[digest]*Grant, error) {
+	t, err := decodeTable(doc)
+	if err != nil {
+		return nil, err
+	}
+	grants := make(map[digest]*Grant, len(t.Entries))
+	for _, e := range t.Entries {
+		grants[digest(e.SHA256)] = &e.Grant
+	}
+	return grants, nil
+}

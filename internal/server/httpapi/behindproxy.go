@@ -8,7 +8,7 @@ import (
 
 // A reverse proxy can hide two things from a node: that an agent has hung up, and that a
 // request is the proxy's repeat of one that another node may have applied. The configurations
-// in packaging hide neither. This file has what they rely on, and what helps behind others.
+// in packaging/proxies hide neither. This file has what they rely on, and what helps behind others.
 
 // cameThroughProxy reports whether the request has a header that proxies add.
 func (x *exchange) cameThroughProxy() bool {

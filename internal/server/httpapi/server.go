@@ -68,6 +68,7 @@ type Config struct {
 
 	Tokens     TokenPolicy
 	AdminToken string // honoured besides the issued tokens, even without a quorum
+	TokensFile string // if set, keeps the hashes of the issued tokens for a start without a quorum
 	// AllowedHosts are the names, besides loopback's, by which a request
 	// without a token may address a listener on loopback.
 	// A request that uses the node as a proxy may ask for these, and for OwnHost.
@@ -158,7 +159,7 @@ func (s *Server) Serve(ln net.Listener) error {
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
 	if s.cfg.Tokens.requiresToken(loopback) {
-		s.serving.Go(func() { s.tokens.Follow(s.streams) })
+		s.serving.Go(func() { s.tokens.Follow(s.streams, s.cfg.TokensFile) })
 	}
 	for {
 		accepted, err := ln.Accept()

@@ -31,6 +31,8 @@ type Config struct {
 	// The node's directory, for the free space around it.
 	FS  vfs.FS
 	Dir string
+	// CertificateExpiry is nil unless agents are served over TLS.
+	CertificateExpiry func() time.Time
 }
 
 // Handler serves the node's metrics, and those of its process and the Go runtime.
@@ -50,6 +52,7 @@ func Handler(cfg Config) http.Handler {
 			s.holdings(&status)
 			s.peers(cfg.Traffic)
 			s.disk(cfg.FS, cfg.Dir)
+			s.certificate(cfg.CertificateExpiry)
 		}),
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})

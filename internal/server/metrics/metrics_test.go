@@ -46,7 +46,7 @@ func scrapeNewNode(t *testing.T, events []httpapi.Event) string {
 	var traffic transport.Traffic
 	traffic[rpc.Raft].Frames.Add(3)
 	traffic[rpc.Raft].Writes.Add(2)
-	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Traffic: &traffic, Version: "v1", FS: vfs.Default, Dir: t.TempDir()})
+	handler := metrics.Handler(metrics.Config{Node: n, Monitor: m, Traffic: &traffic, Version: "v1", FS: vfs.Default, Dir: t.TempDir(), CertificateExpiry: time.Now})
 	w := httptest.NewRecorder()
 	handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
 	if w.Code != 200 {

@@ -21,7 +21,7 @@ import (
 	"time"
 )
 
-// These tests run the configurations in packaging, with only their addresses changed.
+// These tests run the configurations in packaging/proxies, with only their addresses changed.
 
 // nginxMain is what a distribution's main file provides. Its cache is one that the
 // operator has turned on for other sites.
@@ -66,7 +66,7 @@ func (c *cluster) startProxy(program string, upstreams []string) *proxy {
 	if filepath.Base(program) == "nginx" {
 		shipped, frame, arguments = "nginx.conf", nginxMain, []string{program, "-p", dir, "-c", file, "-e", "stderr"}
 	}
-	text, err := os.ReadFile(filepath.Join("../../../packaging", shipped))
+	text, err := os.ReadFile(filepath.Join("../../../packaging/proxies", shipped))
 	must(c.t, err)
 	must(c.t, os.WriteFile(file, fmt.Appendf(nil, frame, strings.NewReplacer(replacements...).Replace(string(text))), 0o600))
 	cmd := c.spawn(filepath.Join(c.dir, "proxy.log"), arguments...)

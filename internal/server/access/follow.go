@@ -1,0 +1,63 @@
+package access
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"readgate"
+)
+
+// Operators need a node's metrics most when the cluster has no quorum, and the table of tokens
+// cannot be fetched then. So a node keeps its last copy fresh, and in a file for its next start.
+// That copy may have a token that has since been revoked, so only LastKnown goes by it.
+
+// LastKnown is Authenticate for requests that only watch the node. After a short wait
+// for the table it trusts the last copy, however old.
+func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*Grant, error) {
+	sum := digestOf(secret)
+	if s.lastCopy().grants[sum] == nil {
+		return s.Authenticate(ctx, secret, now)
+	}
+	if now.Sub(s.cache.Load().asOf) >= refreshAge {
+		ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
+		defer cancel()
+		_ = s.refresh(ctx, now)
+	}
+	return s.lastCopy().lookUp(sum, now)
+}
+
+// lastCopy returns the table as last fetched, or as last saved if it has not been fetched since the start.
+func (s *Store) lastCopy() *snapshot {
+	cached, saved := s.cache.Load(), s.saved.Load()
+	if cached.asOf.IsZero() && saved != nil {
+		return saved
+	}
+	return cached
+}
+
+// Follow keeps the copy of the table fresh until ctx ends, even if no request uses it.
+// It also keeps it in a file, unless that name is empty.
+func (s *Store) Follow(ctx context.Context, file string) {
+	// A file that is missing or damaged is as good as none: it will be written again.
+	if content, err := os.ReadFile(file); err == nil {
+		grants, _ := grantsIn(readgate.Document{Exists: true, Content: content})
+		s.saved.Store(&snapshot{grants: grants})
+	}
+	var written readgate.Position
+	for {
+		attempt, cancel := context.WithTimeout(ctx, refreshAge)
+		_ = s.refresh(attempt, time.Now().Add(-refreshAge))
+		cancel()
+		if cached := s.cache.Load(); file != "" && cached.version != written {
+			if err := os.WriteFile(file, cached.content, 0o600); err == nil {
+				written = cached.version
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(refreshAge):
+		}
+	}
+}
