@@ -146,7 +146,7 @@ func (g *tokenTable) Commit(ctx context.Context, r gateway.CommitRequest) (readg
 
 func TestWaitForTheTokenTableCountsAgainstTheDeadline(t *testing.T) {
 	g := &tokenTable{stub: newStub(), rights: `"admin": true`, delay: 300 * time.Millisecond, deadlines: make(chan time.Time, 1)}
-	const timeout = time.Minute
+	const timeout = 20 * time.Second // deadlines are rounded to 1/128 of it, which must be less than the delay
 	serve(t, httpapi.Config{Gateway: g, Timeout: timeout}).do("PUT", "/t/rg_secret/s/a/v1/shards/a", "text").ok()
 	if left := time.Until(<-g.deadlines); left > timeout-g.delay {
 		t.Errorf("the commit had %v left after waiting %v of %v", left, g.delay, timeout)
