@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -25,6 +26,8 @@ type document struct {
 	depth, deltaBytes int           // of its chain
 	asOf              atomic.Uint64 // the latest position at which it is known to be current
 	withheld          *withheld     // set in place of body, if that was larger than asked for
+	// buffer is set if the body lies in a borrowed one; see borrow.go.
+	buffer *[]byte
 }
 
 // withheld describes content that has not been loaded.
@@ -91,6 +94,7 @@ type bodies struct {
 	partitions *replica.Store
 	cache      *otter.Cache[readgate.ID, *document]
 	loads      singleflight.Group
+	misses     misses
 }
 
 func newBodies(partitions *replica.Store, budgetBytes int64) *bodies {
@@ -102,12 +106,12 @@ func newBodies(partitions *replica.Store, budgetBytes int64) *bodies {
 }
 
 // version returns a given version of a shard, or replica.ErrGone. Its content is withheld
-// if more than maxBytes would have to be loaded for it.
+// if more than maxBytes would have to be loaded for it. The caller may release it.
 func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgate.Position, maxBytes int) (*document, error) {
-	have, done := b.nearest(shard, version)
-	if done {
-		return have, nil
+	if doc := b.versionWithin(shard, version, maxBytes); doc != nil && doc.withheld == nil {
+		return doc, nil
 	}
+	have := b.cached(shard)
 	// When a shard that everyone reads changes, one of them fetches it.
 	key := binary.AppendUvarint(binary.BigEndian.AppendUint64(shard[:], uint64(version)), uint64(maxBytes))
 	wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over
@@ -133,27 +137,37 @@ func (b *bodies) cached(shard readgate.ID) *document {
 	return doc
 }
 
-// nearest returns the version of a shard that is at hand, if any, and whether it is the one wanted.
-func (b *bodies) nearest(shard readgate.ID, wanted readgate.Position) (have *document, done bool) {
-	if wanted == 0 {
-		return new(document), true
-	}
-	have = b.cached(shard)
-	return have, have.versionOrNone() == wanted
-}
-
 // versionHere is version without another node's help. It returns nil if that is not enough.
 func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *document {
-	have, done := b.nearest(shard, version)
-	if done {
+	return b.versionWithin(shard, version, admission.SmallBytes)
+}
+
+// versionWithin is versionHere with a limit. Only small content is ever loaded, since
+// requests for the same large content should share one load.
+func (b *bodies) versionWithin(shard readgate.ID, version readgate.Position, maxBytes int) *document {
+	if version == 0 {
+		return new(document)
+	}
+	have := b.cached(shard)
+	if have.versionOrNone() == version {
 		return have
 	}
-	parts, err := b.partitions.LocalContent(replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version, MaxBytes: admission.SmallBytes})
+	maxBytes = min(cmp.Or(maxBytes, admission.SmallBytes), admission.SmallBytes)
+	request := replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version, MaxBytes: maxBytes}
+	if have == nil && !b.misses.frequent(shard, version) {
+		return b.borrow(request)
+	}
+	return b.keep(shard, b.buildHere(have, request))
+}
+
+// buildHere makes a version from this node's replica, or returns nil.
+func (b *bodies) buildHere(have *document, request replica.ContentRequest) *document {
+	parts, err := b.partitions.LocalContent(request)
 	if err != nil {
 		return nil
 	}
-	doc, _ := b.build(shard, have, parts) // version will meet the same error
-	return b.keep(shard, doc)
+	doc, _ := b.build(request.Shard, have, parts) // version will meet the same error
+	return doc
 }
 
 // load fetches a version and caches it.

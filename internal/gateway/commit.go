@@ -105,6 +105,9 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		if c.arrival != c.Arrival {
 			c.arrival.Close()
 		}
+		for _, t := range c.targets {
+			t.base.release()
+		}
 	}()
 	if err := c.begin(ctx); err != nil {
 		return readgate.Outcome{}, err

@@ -12,7 +12,9 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			c.bodies.keep(t.subject.id, t.written(at))
+			if c.bodies.wantsSuccessor(t.subject.id, t.base) {
+				c.bodies.keep(t.subject.id, t.written(at))
+			}
 		}
 	}
 	outcome := c.outcome(&j.outcome, at)

@@ -89,6 +89,13 @@ func (r *Reading) Content() []byte { return r.g.bodies.whole(r.shard, r.doc).Con
 // Body returns the same as it is cached, which may spare a copy.
 func (r *Reading) Body() delta.Body { return r.doc.body }
 
+// Release lets a later read use the memory of Content and Body, which nothing may still refer to.
+// Without it that memory is garbage, which is only slower.
+func (r *Reading) Release() {
+	r.doc.release()
+	r.doc = nil
+}
+
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -164,6 +165,8 @@ type ContentRequest struct {
 	Want, AtLeast readgate.Position
 	// MaxBytes, unless it is 0, is the size of the largest blob to read and send.
 	MaxBytes int
+	// Buffer, if not nil, is where this node's own replica reads a blob. It is not sent to others.
+	Buffer *[]byte
 }
 
 // Content returns the parts of a version. It fails with ErrGone if the shard's
@@ -234,7 +237,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.Bytes, nil
 	case t.Whole && rev.Form == event.Staged:
-		t.Base, err = r.blob(rev.Blob)
+		t.Base, err = r.blob(rev.Blob, cmp.Or(q.Buffer, new([]byte)))
 	case t.Whole:
 		t.Base = rev.Data
 	}
@@ -243,8 +246,8 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 
 // blob reads a blob. If one that a current version needs has been damaged, it
 // is fetched again.
-func (r *replica) blob(id blob.ID) ([]byte, error) {
-	data, err := r.store.blobs.Get(id)
+func (r *replica) blob(id blob.ID, buffer *[]byte) ([]byte, error) {
+	data, err := r.store.blobs.GetInto(id, buffer)
 	if !errors.Is(err, blob.ErrNotFound) {
 		return data, err
 	}

@@ -206,5 +206,6 @@ func (x *exchange) leave(f *fetch) {
 
 func (f *fetch) clear() {
 	f.caller.Clear()
+	f.reading.Release()
 	*f = fetch{request: request{caller: f.caller}}
 }

@@ -200,7 +200,10 @@ func (s *Store) Await(id ID, done func(error)) bool {
 
 // Get returns a blob in memory that is the caller's. A blob that turns out to
 // be damaged is dropped and reported as ErrNotFound, so that it can be put again.
-func (s *Store) Get(id ID) ([]byte, error) {
+func (s *Store) Get(id ID) ([]byte, error) { return s.GetInto(id, new([]byte)) }
+
+// GetInto is Get with the result inside *buf, which it replaces if that is too small.
+func (s *Store) GetInto(id ID, buf *[]byte) ([]byte, error) {
 	s.mu.Lock()
 	at, ok := s.blobs[id]
 	if err := s.err; err != nil || !ok {
@@ -213,7 +216,10 @@ func (s *Store) Get(id ID) ([]byte, error) {
 	s.mu.Unlock()
 	defer s.running.Done()
 	defer seg.readers.Done()
-	return s.read(seg, entry{id, at.extent}, make([]byte, at.recordBytes()))
+	if int64(cap(*buf)) < at.recordBytes() {
+		*buf = make([]byte, at.recordBytes())
+	}
+	return s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()])
 }
 
 // read reads a blob into buf, and drops it if it is damaged.
