@@ -43,6 +43,7 @@ func (m *member) tick() {
 		m.standIn += m.forget(lead)
 	}
 	m.standIn--
+	//sim:plant vote-below-the-bound true 3
 	if m.standIn <= 0 && !m.retiring && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
 		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {

@@ -92,26 +92,35 @@ func TestAnOldDiskThatNoReachablePeerKnowsOfCompletesNoMajority(t *testing.T) {
 	}
 }
 
-// Nobody has stored a word of the last commit but the leader's log.
+// The copy is taken in the middle of a commit. At some moments it lacks the commit, and yet is
+// as far along as the leader has stored. Only the end of the leader's log then shows the loss.
 func TestADiskThatIsTooLittleOldToNoticeElectsNobodyWhoLacksACommit(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		knows, forgets, misses := s.roles()
-		s.on(knows, "owner put plan 1 => accepted v1", "sleep 1s")
-		s.isolate(misses)
-		old := s.copyOfDisk(forgets)
-		s.on(knows, "owner put plan 2 => accepted v2")
-		s.Crash(s.all()...)
-		s.Disks[forgets] = old
-		s.Net.Heal()
-		mend := s.lose(rpc.Raft, knows, anyNode) // all hear from it, but it cannot be elected
-		for _, i := range s.all() {
-			s.Restart(i)
-		}
-		s.refuse(forgets, misses)
-		mend()
-		s.AwaitReady()
-		s.on(forgets, "auditor get plan => v2 2")
-	})
+	for after := hop / 2; after < 10*hop; after += hop {
+		t.Run(after.String(), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				knows, forgets, misses := s.roles()
+				s.on(knows, "owner put plan 1 => accepted v1", "sleep 1s")
+				s.isolate(misses)
+				commit := s.Go(fmt.Sprint("owner put plan 2 node=", knows))
+				time.Sleep(after)
+				old := s.copyOfDisk(forgets)
+				s.expect(commit, "accepted v2")
+				s.Crash(s.all()...)
+				s.Disks[forgets] = old
+				s.Net.Heal()
+				mend := s.lose(rpc.Raft, knows, anyNode) // all hear from it, but it cannot be elected
+				for _, i := range s.all() {
+					s.Restart(i)
+				}
+				if got := s.Do(fmt.Sprint("auditor get plan within=20s node=", misses)); got != "unavailable" && got != "v2 2" {
+					s.t.Fatal("the commit is lost:", got)
+				}
+				mend()
+				s.AwaitReady()
+				s.on(forgets, "auditor get plan => v2 2")
+			})
+		})
+	}
 }
 
 func TestAfterAPowerCutAMajorityWaitsForTheLastNodeOrAnOperator(t *testing.T) {
@@ -182,6 +191,23 @@ func TestAKilledNodeMayLoseItsDiskWhileAPeerIsDead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The one peer that is up lacks what the note says, so it must not get the node's vote.
+func TestAKilledNodeThatLostItsDiskElectsNobodyWhoLacksACommit(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		knows, forgets, misses := s.roles()
+		s.isolate(misses)
+		s.on(knows, "owner put plan 1 => accepted v1")
+		s.Kill(forgets)
+		s.Disks[forgets] = vfs.NewCrashableMem()
+		s.isolate(knows)
+		s.Restart(forgets)
+		s.refuse(forgets, misses)
+		s.Net.Heal()
+		s.AwaitReady()
+		s.on(misses, "auditor get plan => v1 1")
+	})
 }
 
 func TestSurvivorsOfALongAbsenceProveEachOther(t *testing.T) {
