@@ -109,3 +109,14 @@ but for one excuse that was then narrowed to the thinkers.
 The simulation found neither the swap of seats with a host that comes back ([restarts.md](restarts.md)) nor the listing that was no
 snapshot ([one-log.md](one-log.md)). It now runs two hosts with one number, and finds the first when it is planted. The checker now asks that a page be one snapshot,
 and flags the second on real processes, but 60 seeds did not reach it. The simulation calls the gateway directly, so it does not run the poller or the HTTP side of a batch.
+
+## Parallel requests without faults
+
+Only one run in twenty has no faults, and only those are checked strictly. Once agents made parallel commits, 100 seeds were run with faults switched off, and four failed.
+
+- Three were the audit's fault. Replicas differed on the hint that a name is shared, which is not stored and decides nothing. The comparison now leaves that field out.
+- Seed 1013 was the product's. A fetch was answered, a commit arrived, a parallel commit retired the old read, and only then came the fetch's receipt. It found nothing to replace, so
+  the commit in between was rejected for the old read. A receipt now also shortens reads that have ended since its answer, and such a commit waits for it. The session's model had
+  the same gap, since it kept whichever end it was told of first; it now keeps the earliest, as rule 4 says.
+
+Afterwards 200 such seeds passed. A change of the source changes every seed's run, so the case has a test of its own.

@@ -34,9 +34,10 @@ func (m *model) counting(at readgate.Position, subject readgate.Subject) (reads 
 	return reads
 }
 
+// retire ends some reads at a position, unless they have ended earlier.
 func (m *model) retire(until readgate.Position, match func(*modelRead) bool) {
 	for _, r := range m.reads {
-		if r.until == 0 && match(r) {
+		if (r.until == 0 || until < r.until) && match(r) {
 			r.until = until
 		}
 	}

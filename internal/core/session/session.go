@@ -65,6 +65,12 @@ type ended struct {
 	time  time.Duration
 }
 
+// shortens reports whether r, once delivered, replaces a record that something else has ended
+// since r was answered. That matters to a commit which arrived in between.
+func (r *record) shortens(old *ended) bool {
+	return r.answered() < old.until && r.Subject == old.Subject && r.replaces(&old.record)
+}
+
 // A State is one session's read log. The zero value is a new session.
 type State struct {
 	records  []record // by subject, then position
@@ -134,6 +140,11 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		read.fetched = read.fetched && kind == event.KindDelivered
 		read.keepReplaced(records)
 		records = s.end(records, read.answered(), read.replaces)
+		for i := range s.ended {
+			if old := &s.ended[i]; read.shortens(old) {
+				old.until = read.answered()
+			}
+		}
 		read.ticket, read.began = 0, 0
 		return absorb(records, read)
 	})
@@ -162,7 +173,11 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 // delivery replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
 	from, to := s.span(receipt.Subject)
-	return to == from || to == from+1 && s.records[from].ticket == receipt.Ticket
+	if to != from+1 || s.records[from].ticket != receipt.Ticket {
+		return to == from
+	}
+	read := &s.records[from]
+	return s.accepted < read.first || !slices.ContainsFunc(s.ended, func(old ended) bool { return read.shortens(&old) })
 }
 
 // Decide applies the end of a commit or a reset.

@@ -69,6 +69,28 @@ func TestViewIsUnsettledOnlyWhileAReplacementIsInDoubt(t *testing.T) {
 	}
 }
 
+// A commit arrives after a fetch was answered. Before the fetch's receipt comes, a
+// parallel commit retires the read that the fetch replaces.
+func TestAFetchReplacesAReadThatEndedBeforeItsReceipt(t *testing.T) {
+	a := newAgent()
+	a.deliver(a.read("plan", 1))
+	a.decide(event.Rejected, a.now)
+	parallel := a.now
+	receipt := a.read("plan", 2)
+	arrival := a.now
+	a.decide(event.AcceptedOnly, parallel)
+	if v, _ := a.View(arrival); !v.Unsettled || a.Alone(receipt) {
+		t.Errorf("the commit must wait for the receipt, and that must be sent: %+v", v)
+	}
+	a.deliver(receipt)
+	if v, _ := a.View(arrival); v.Unsettled || len(v.Reads) != 1 || v.Reads[0].Version != 2 {
+		t.Errorf("want the new read alone, got %+v", v)
+	}
+	if v, _ := a.View(parallel); len(v.Reads) != 1 || v.Reads[0].Version != 1 {
+		t.Errorf("want the old read for a commit that came before the fetch, got %+v", v)
+	}
+}
+
 func TestOldResetSparesTheNextMemory(t *testing.T) {
 	a := newAgent()
 	a.read("old", 0)

@@ -59,6 +59,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for i := range s.ended {
 		if r := &s.ended[i]; r.first <= to && from < r.until {
 			v.Reads = append(v.Reads, s.counted(&r.record, from))
+			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
 	if len(v.Reads) > live {
@@ -83,6 +84,15 @@ func (s *State) wouldReplace(i int) bool {
 		}
 	}
 	return false
+}
+
+// wouldBeShortened reports whether a fetch of another version, if it turns out to have
+// been delivered, had replaced an ended record by a position.
+func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
+	from, to := s.span(old.Subject)
+	return slices.ContainsFunc(s.records[from:to], func(r record) bool {
+		return r.ticket != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
+	})
 }
 
 // Fields implements wire.Message.
