@@ -106,7 +106,7 @@ func explainTroubles(out io.Writer, name string, s *operator.Session) error {
 		switch t.Reason {
 		case monitor.NearReadLimit: // told below, from the exact count
 		case monitor.SharedName:
-			fmt.Fprintf(&text, "\nThe name %s looks shared: it has got in its own way %s since %s.\n%s\n", name, count(t.Count, "time"), moment(t.Since), t.Remedy)
+			fmt.Fprintf(&text, "\nThe name %s looks shared: %s of several agents since %s.\n%s\n", name, count(t.Count, "sign"), moment(t.Since), t.Remedy)
 		default:
 			fmt.Fprintf(&text, "\n%s keeps failing: %s in a row since %s.\n%s\n", name, count(t.Count, "commit"), moment(t.Since), t.Remedy)
 		}

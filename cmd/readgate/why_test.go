@@ -49,6 +49,13 @@ func TestALauncherAsksWhyOfItsOwnSessions(t *testing.T) {
 	ask(http.MethodPut, task+"plans/c", "1")
 	typeIn(t, "", `secret/b.*finance/clerk.*has used 3 of its 4 distinct reads`, "why", "planners/task-1")
 
+	for _, method := range []string{http.MethodGet, http.MethodPut} {
+		for range 8 {
+			ask(method, clerk+"plans/a", "")
+		}
+	}
+	typeIn(t, "", "finance/clerk looks shared.*name of its own", "why", "finance/clerk")
+
 	t.Setenv("READGATE_TOKEN", launcher)
 	for _, name := range []string{"task-1", "planners/task-1"} {
 		typeIn(t, "", `plans/a +0 +STALE.*by finance/\*.*other 1 read \(1 stale\).*2 stale reads`, "why", name)

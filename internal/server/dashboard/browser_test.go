@@ -176,7 +176,7 @@ func TestPageInABrowser(t *testing.T) {
 		b.await("troubles", session, shard, "name of its own", "--read-scope commit")
 		b.await("rejections", session, shard, "stale_read", "writer", "carried")
 		b.click("rejections", "admin/"+session)
-		b.await("lookup", "1 stale read", shard, "first task", "3 in a row")
+		b.await("lookup", "1 stale read", shard, "first task", "3 failures in a row")
 		b.click("lookup", "diff")
 		b.await("lookup", shard, "-rent 10", "+"+line)
 		if got := b.eval(`document.title + document.querySelectorAll("u, body script").length`); got != "Readgate0" {

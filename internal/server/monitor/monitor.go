@@ -54,7 +54,9 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 	m.counters.count(e)
 	switch {
 	case e.Kind == httpapi.KindRead, e.Kind == httpapi.KindList:
-		m.readers.saw(e.Session)
+		if m.readers.picks(e.Duration) {
+			m.readers.add(e.Session)
+		}
 	case failed(e):
 		m.noteFailure(e)
 	case e.Outcome.Replayed: // the accept that it repeats may be old
@@ -70,7 +72,7 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 func (m *Monitor) noteFailure(e *httpapi.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
-	m.troubles.failed(&r)
+	m.troubles.failed(&r, e.Began)
 	// One agent seldom gets in its own way, but agents that share a name often do.
 	for i := range e.Outcome.Stale {
 		if s := &e.Outcome.Stale[i]; s.By == e.Session && !r.Replayed {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // A session's distinct reads are counted only by its replicas, and only when they are
@@ -35,12 +36,16 @@ func (r *readers) setLimit(maxReads int) {
 	r.chance.Store(uint32(min(picksPerLimit/float64(maxReads), 1) * math.MaxUint32))
 }
 
-// saw takes no lock and allocates nothing. A pick is dropped if its slot is taken,
+// picks reports whether to pick a read that took some time. The nanoseconds of that
+// are as good as random, and scrambling them is cheaper than drawing a number.
+func (r *readers) picks(took time.Duration) bool {
+	const scrambler = 0x9e3779b97f4a7c15
+	return uint32(uint64(took)*scrambler>>32) <= r.chance.Load()
+}
+
+// add takes no lock and allocates nothing. A pick is dropped if its slot is taken,
 // which bounds what the picks can cost.
-func (r *readers) saw(session string) {
-	if rand.Uint32() >= r.chance.Load() {
-		return
-	}
+func (r *readers) add(session string) {
 	slot := &r.slots[rand.N(len(r.slots))]
 	if slot.state.CompareAndSwap(slotEmpty, slotClaimed) {
 		slot.session = session

@@ -229,10 +229,14 @@ func (f *followed) listed() (list []Trouble) {
 	return list
 }
 
-func (t *troubles) failed(r *Rejection) {
+// failed takes note of a commit that began at some time. One that began before the
+// last failure was answered is no retry, but a parallel call, and does not count again.
+func (t *troubles) failed(r *Rejection, began time.Time) {
 	t.update(r.Session, func(f *followed) {
-		f.streak.extend(r)
-		f.last = r.Time
+		if !began.Before(f.streak.Last) {
+			f.streak.extend(r)
+			f.last = r.Time
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,7 +44,7 @@ func (w *watched) serve(node int, session string, e httpapi.Event, call func(con
 	}
 	c.Announce()
 	c.Settle(true)
-	e.Session, e.Outcome = session, c.Outcome
+	e.Session, e.Outcome, e.Duration = session, c.Outcome, time.Since(e.Began)
 	w.monitors[node].Observe(&e)
 	return e.Code
 }
@@ -160,6 +161,20 @@ func TestRecoveryThroughAnotherNodeEndsTheListing(t *testing.T) {
 	})
 }
 
+func TestParallelCommitsThatFailTogetherAreNoRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := watchThree(t)
+		w.get(0, "bob", "counter")
+		w.put(0, "owner", "counter", "1")
+		var calls sync.WaitGroup
+		for i := range 2 * failingByAnyCause {
+			calls.Go(func() { equal(t, "answer", w.put(0, "bob", fmt.Sprint(i), ""), api.StaleRead) })
+		}
+		calls.Wait()
+		equal(t, "troubles", w.troubles(), "")
+	})
+}
+
 func TestASessionThatOnlyReadsIsListedBeforeItIsPruned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := watch(t, nodetest.Options{Nodes: 3, MaxReads: 20})
@@ -172,6 +187,21 @@ func TestASessionThatOnlyReadsIsListedBeforeItIsPruned(t *testing.T) {
 		equal(t, "troubles", w.troubles(), "reader near_read_limit 15")
 		equal(t, "answer", w.put(0, "reader", "0", ""), "")
 	})
+}
+
+func TestReadsArePickedAtTheIntendedRate(t *testing.T) {
+	var r readers
+	r.setLimit(10_000)
+	// Some clocks count in steps of 10 or 100 ns.
+	for _, step := range []time.Duration{1, 10, 100} {
+		picked := 0
+		for i := range time.Duration(10_000) {
+			if r.picks(3*time.Millisecond + i*step) {
+				picked++
+			}
+		}
+		equal(t, fmt.Sprint("whether ", picked, " picks are about right"), picked > picksPerLimit/2 && picked < 2*picksPerLimit, true)
+	}
 }
 
 func TestOperatorIsToldTheRemediesButNotOften(t *testing.T) {

@@ -26,7 +26,7 @@ export const shardLink = (shard) => link({ shard }, name(shard));
 export const subjectLink = (subject) => (subject.listing ? link({ folder: subject.name }, name(`${subject.name}*`)) : shardLink(subject.name));
 
 /** @type {(shard: string, from: number, to: number) => HTMLElement} */
-export const diffLink = (shard, from, to) => link({ diff: shard, from: String(from), to: String(to) }, "diff");
+export const diffLink = (shard, from, to) => link({ diff: shard, from: String(from), to: String(to) }, tag("blue", "diff"));
 
 /** @type {Record<string, [tone: string, label: string]>} */
 const REASONS = {
@@ -60,10 +60,10 @@ export function troubleList(f) {
 
 /** @param {Trouble} t */
 function evidence(t) {
-  const what = { shared_name: "times in its own way", near_read_limit: "distinct reads" }[t.reason] ?? `in a row, last ${t.code}`;
+  const what = { shared_name: "signs of several agents", near_read_limit: "distinct reads" }[t.reason] ?? `failures in a row, the last ${t.code}`;
   const { cause } = t;
-  const subject = cause.name || cause.listing ? parts(subjectLink(cause), diffOf(cause)) : "";
-  return el("div", "", `${count(t.count)} ${what}`, el("div", "muted", `${clock(t.since)} to ${clock(t.last)}`), subject);
+  const subject = cause.name || cause.listing ? [subjectLink(cause), diffOf(cause)] : [];
+  return el("div", "", `${count(t.count)} ${what}`, parts(el("span", "muted", `${clock(t.since)} to ${clock(t.last)}`), ...subject));
 }
 
 /** @param {Findings} f */

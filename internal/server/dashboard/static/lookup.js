@@ -80,6 +80,13 @@ const isStale = (r) => r.current > r.read;
 
 /** @param {Session} s */
 function describeSession(s) {
+  const [summary, reads] = describeReads(s);
+  const troubles = s.troubles?.length ? block("Needs attention", ...troubleList(s)) : "";
+  return [summary, troubles, reads, block("Its latest rejections", ...rejectionList(s))];
+}
+
+/** @param {Session} s */
+function describeReads(s) {
   const stale = s.reads.filter(isStale);
   const reads = table(
     [
@@ -93,9 +100,7 @@ function describeSession(s) {
   );
   return [
     verdict(s, stale.length),
-    s.troubles?.length ? block("Needs attention", ...troubleList(s)) : "",
     block(`Reads that count: ${count(s.distinct_reads.used)} of at most ${count(s.distinct_reads.limit)}`, reads, rest(s.reads.length, "reads, stale ones first")),
-    block("Its latest rejections", ...rejectionList(s)),
   ];
 }
 
@@ -177,7 +182,7 @@ async function folder(prefix) {
 function find(text) {
   const asSession = fetchSession(text).then((s) => {
     const known = s.reads.length > 0 || s.pruned;
-    return known ? [el("h3", "", "Session ", sessionLink(text)), ...describeSession(s).slice(0, -1)] : [el("p", "empty", "No session of exactly this name has a read that counts.")];
+    return known ? [el("h3", "", "Session ", sessionLink(text)), ...describeReads(s)] : [el("p", "empty", "No session of exactly this name has a read that counts.")];
   });
   const asShard = fetchHistory(text)
     .catch(absent)
