@@ -149,7 +149,13 @@ func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
 	h.mu.Lock()
 	chunks, since := slices.Clone(h.chunks), h.since
 	h.mu.Unlock()
-	needle := []byte(cmp.Or(filter.Session, filter.Text))
+	needle := []byte(filter.Text)
+	if filter.Session != "" {
+		// With its length before it, even a short name is seldom found in the wrong chunk.
+		c := wire.Writer(nil)
+		c.String(&filter.Session)
+		needle = c.Buffer()
+	}
 	for _, chunk := range slices.Backward(chunks) {
 		if len(found) >= maxRows {
 			break
