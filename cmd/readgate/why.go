@@ -98,6 +98,9 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 // explainTroubles adds what the nodes have seen of the session's commits, and its room for reads.
 func explainTroubles(out io.Writer, name string, s *operator.Session) error {
 	var text strings.Builder
+	if s.Observing {
+		text.WriteString("\nObserve mode is on, for the cluster or for a token of its holder. A commit made in that mode is applied all the same.\n")
+	}
 	if len(s.Rejections) > 0 {
 		last := s.Rejections[0]
 		fmt.Fprintf(&text, "\nIts last failed commit got %s at %s.\n", last.Code, moment(last.Time))

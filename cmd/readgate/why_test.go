@@ -56,6 +56,9 @@ func TestALauncherAsksWhyOfItsOwnSessions(t *testing.T) {
 	}
 	typeIn(t, "", "finance/clerk looks shared.*name of its own", "why", "finance/clerk")
 
+	issue("finance", "--write", "/", "--observe")
+	typeIn(t, "", "Observe mode is on", "why", "finance/clerk")
+
 	t.Setenv("READGATE_TOKEN", launcher)
 	for _, name := range []string{"task-1", "planners/task-1"} {
 		typeIn(t, "", `plans/a +0 +STALE.*by finance/\*.*other 1 read \(1 stale\).*2 stale reads`, "why", name)

@@ -62,9 +62,8 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 	case e.Outcome.Replayed: // the accept that it repeats may be old
 	case e.Outcome.Verdict == readgate.Accepted, e.Kind == httpapi.KindReset && e.Code == "":
 		m.troubles.recovered(e.Session)
-		if crowd := e.Outcome.Crowd; crowd != nil && crowd.Writes >= smallestCrowd {
-			// The more writes in a row, the less likely it is that one agent made them.
-			m.troubles.looksShared(e.Session, crowd.Shard, e.Outcome.Position, crowd.Writes >= certainCrowd)
+		if e.Outcome.Crowd != nil || e.Outcome.Stale != nil { // stale, if it was accepted in observe mode
+			m.noteSharing(e)
 		}
 	}
 }
@@ -73,11 +72,22 @@ func (m *Monitor) noteFailure(e *httpapi.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
 	m.troubles.failed(&r, e.Began)
+	if !r.Replayed {
+		m.noteSharing(e)
+	}
+}
+
+// noteSharing looks in a commit's outcome for a sign that several agents use its session's name.
+func (m *Monitor) noteSharing(e *httpapi.Event) {
+	if crowd := e.Outcome.Crowd; crowd != nil && crowd.Writes >= smallestCrowd {
+		// The more writes in a row, the less likely it is that one agent made them.
+		m.troubles.looksShared(e.Session, crowd.Shard, e.Outcome.Position, crowd.Writes >= certainCrowd)
+	}
 	// One agent seldom gets in its own way, but agents that share a name often do.
 	for i := range e.Outcome.Stale {
-		if s := &e.Outcome.Stale[i]; s.By == e.Session && !r.Replayed {
+		if s := &e.Outcome.Stale[i]; s.By == e.Session {
 			m.troubles.looksShared(e.Session, s.Name, s.Current, false)
-			break
+			return
 		}
 	}
 }

@@ -11,7 +11,8 @@ import (
 // A session's distinct reads are counted only by its replicas, and only when they are
 // asked. To find the sessions that near the limit, the monitor picks reads at random
 // and asks about their sessions. On average it picks picksPerLimit of as many reads as
-// the limit allows, so eight in the last quarter: it misses one such session in 3,000.
+// the limit allows, so eight in the last quarter: a node that drops no pick misses one
+// such session in 3,000.
 const picksPerLimit = 32
 
 // readers holds the sessions of the reads that were picked, until they are asked about.

@@ -46,7 +46,11 @@ func TestTenAgentsUnderOneNameLookShared(t *testing.T) {
 		"in a tight loop":         func(w *watched) { w.increment(10, 0) },
 		"thinking briefly":        func(w *watched) { w.increment(10, 20*time.Millisecond) },
 		"once, thinking for long": func(w *watched) { w.increment(1, 10*time.Second) },
-		"likewise, after a commit": func(w *watched) {
+		"in observe mode": func(w *watched) {
+			w.grant.Observe = true
+			w.increment(10, 0)
+		},
+		"once, after another commit": func(w *watched) {
 			w.put(0, "team", "earlier", "")
 			w.increment(1, 10*time.Second)
 		},

@@ -24,10 +24,11 @@ type watched struct {
 	*nodetest.Cluster
 	t        *testing.T
 	monitors []*Monitor
+	grant    access.Grant
 }
 
 func watch(t *testing.T, options nodetest.Options) *watched {
-	w := &watched{Cluster: nodetest.Start(t, options), t: t}
+	w := &watched{Cluster: nodetest.Start(t, options), t: t, grant: access.Grant{Admin: true}}
 	for _, n := range w.Nodes {
 		m := New(n, slog.New(slog.DiscardHandler))
 		w.monitors = append(w.monitors, m)
@@ -37,7 +38,7 @@ func watch(t *testing.T, options nodetest.Options) *watched {
 }
 
 func (w *watched) serve(node int, session string, e httpapi.Event, call func(context.Context, *api.Caller) *api.Problem) readgate.Code {
-	c := &api.Caller{Gateway: w.Nodes[node].Gateway(), Grant: &access.Grant{Admin: true}, Session: session}
+	c := &api.Caller{Gateway: w.Nodes[node].Gateway(), Grant: &w.grant, Session: session}
 	e.Began = time.Now()
 	if p := call(w.t.Context(), c); p != nil {
 		e.Code = p.Code

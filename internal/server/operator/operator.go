@@ -43,12 +43,13 @@ const patience = 25 * time.Second
 
 type routes struct {
 	*gateway.Gateway
-	node *node.Node
+	node   *node.Node
+	server *httpapi.Server
 }
 
 // Mount adds the routes to a node's server.
 func Mount(server *httpapi.Server, n *node.Node) {
-	o := &routes{n.Gateway(), n}
+	o := &routes{n.Gateway(), n, server}
 	server.MountForLaunchers("GET "+SessionPath, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return nil, vouch(n, r) })
 	for pattern, serve := range map[string]func(*http.Request) (any, error){

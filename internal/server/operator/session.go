@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ type Session struct {
 	// Quarantine is set if the cluster treats every session that it has not seen reset as pruned.
 	Quarantine bool         `json:"quarantine"`
 	Room       gateway.Room `json:"distinct_reads"`
+	// Observing is set if observe mode is on for the cluster, or for a token of the session's holder.
+	Observing bool `json:"observing,omitzero"`
 	monitor.Findings
 }
 
@@ -53,6 +56,8 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 		return nil, err
 	}
 	s := Session{Name: name, Reads: []Read{}, Pruned: standing.Pruned, Quarantine: o.Directory.Map().Settings.Restored, Room: standing.Room}
+	holder, _, _ := strings.Cut(name, "/")
+	s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
 	for _, counted := range standing.Reads {
 		read := Read{Name: counted.Name, Listing: counted.Listing, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
 		if read.Current > read.Read {

@@ -106,6 +106,10 @@ function describeReads(s) {
 
 /** @type {(s: Session, stale: number) => HTMLElement} */
 function verdict(s, stale) {
+  if (s.observing && (s.pruned || stale > 0)) {
+    const state = s.pruned ? "It is pruned" : "It has a stale read";
+    return el("p", "notice", `${state}. Its commits are applied all the same if they are made in observe mode, and fail otherwise.`);
+  }
   if (s.pruned) {
     return el("p", "notice", "It is pruned, so every commit gets 410 until its launcher clears the agent's memory and sends DELETE /v1/session.");
   }

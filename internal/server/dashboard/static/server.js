@@ -12,7 +12,7 @@
  * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, since: string, silent: number[] | null}} Findings
  * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
  * @typedef {{name: string, listing?: boolean, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
- * @typedef {Findings & {reads: Read[], pruned: boolean, distinct_reads: {used: number, limit: number}}} Session
+ * @typedef {Findings & {reads: Read[], pruned: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
  * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
