@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -107,10 +108,13 @@ func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() b
 	return w.Answer(0), err
 }
 
-// SubmitAll is Submit for a batch. Its caller has left a pause to gather it, so it is sent at once.
-func (c *Client) SubmitAll(ctx context.Context, ops *Ops) error { return c.await(ctx, ops, true) }
+// SubmitAll is Submit for a batch. One that has already waited for the node's tick is urgent, and is sent at once.
+func (c *Client) SubmitAll(ctx context.Context, ops *Ops, urgent bool) error {
+	return c.await(ctx, ops, urgent)
+}
 
 func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
+	wait.Before(ctx)
 	if w.ctx = ctx; w.done == nil {
 		w.done = make(chan struct{}, 1)
 	}

@@ -57,7 +57,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	}
 	if unstaged != nil {
 		c.beforeWaiting()
-		err := forEach(unstaged, func(t *target) (err error) {
+		err := forEach(ctx, unstaged, func(t *target) (err error) {
 			t.lives, err = c.Partitions.Stage(ctx, t.revision.Blob, t.content)
 			return err
 		})

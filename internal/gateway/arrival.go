@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -52,8 +53,13 @@ func (g *Gateway) Arrive() *Arrival {
 }
 
 // Pipelined returns the arrival of a request that was sent behind others, and may have begun
-// at any time since a. It needs no Close.
-func (a *Arrival) Pipelined() *Arrival { return &Arrival{barrier: a.barrier, early: true} }
+// at any time since a. It needs no Close. It may be called on nil.
+func (a *Arrival) Pipelined() *Arrival {
+	if a == nil {
+		return nil
+	}
+	return &Arrival{barrier: a.barrier, early: true}
+}
 
 // Close ends the arrival's work. It may be called on nil.
 func (a *Arrival) Close() {
@@ -62,8 +68,12 @@ func (a *Arrival) Close() {
 	}
 }
 
-// Await returns once the arrival's position is known, or why it is not.
+// Await returns once the arrival's position is known, or why it is not. It may be called on nil.
 func (a *Arrival) Await(ctx context.Context) error {
+	if a == nil {
+		return nil
+	}
+	wait.Before(ctx)
 	select {
 	case <-a.done:
 		return a.err
@@ -121,6 +131,7 @@ func (a *Arrival) heldView(ctx context.Context) *session.View {
 	if a == nil || a.held == nil {
 		return nil
 	}
+	wait.Before(ctx)
 	select {
 	case <-a.held.done:
 		return a.held.view

@@ -27,7 +27,7 @@ func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
 // describeBases takes the first step.
 func (c *commit) describeBases(ctx context.Context) error {
-	return forEach(c.targets, func(t *target) error {
+	return forEach(ctx, c.targets, func(t *target) error {
 		if t.base != nil && t.base.Version == t.subject.head.Version {
 			return nil
 		}
@@ -72,7 +72,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, err
 	}
 	c.beforeWaiting()
-	return nil, forEach(withheld, func(t *target) error { return c.loadBase(ctx, t, anySize) })
+	return nil, forEach(ctx, withheld, func(t *target) error { return c.loadBase(ctx, t, anySize) })
 }
 
 // loadBase finds a write's base, and forgets what was worked out from any other.

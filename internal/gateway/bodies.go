@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
@@ -112,6 +113,7 @@ func (b *bodies) version(ctx context.Context, shard readgate.ID, version readgat
 		return doc, nil
 	}
 	have := b.cached(shard)
+	wait.Before(ctx)
 	// When a shard that everyone reads changes, one of them fetches it.
 	key := binary.AppendUvarint(binary.BigEndian.AppendUint64(shard[:], uint64(version)), uint64(maxBytes))
 	wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over

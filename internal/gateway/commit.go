@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -18,7 +19,32 @@ import (
 
 // Commit decides a commit. A rejection is an outcome, not an error.
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
+	var round Round
+	c := g.BeginCommit(ctx, &round, request)
+	round.Submit(ctx, false)
+	return g.FinishCommit(ctx, c)
+}
+
+// Committing is a commit that has been begun.
+type Committing struct{ commit *commit }
+
+// BeginCommit judges a commit on what is known, and adds the judgement to a round.
+// Call FinishCommit once the round has been submitted.
+func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitRequest) Committing {
 	c := g.newCommit(request, false)
+	c.err = c.begin(ctx)
+	if c.err == nil && !c.hasOutcome() && !c.retractable() {
+		c.err = c.prepare(ctx)
+	}
+	if c.err == nil && c.attempt != nil {
+		round.add(g, c, c.attempt.op)
+	}
+	return Committing{c}
+}
+
+// FinishCommit takes whatever steps a commit has left, mostly none, and returns what Commit does.
+func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
+	c := begun.commit
 	outcome, err := c.run(ctx)
 	c.endObserved(&outcome)
 	c.bill.pass.Rest() // a rejection may now be held
@@ -28,8 +54,17 @@ func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.O
 
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	outcome, err := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey, HungUp: request.HungUp}, true).run(ctx)
+	c := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey, HungUp: request.HungUp}, true)
+	c.err = c.begin(ctx)
+	outcome, err := c.run(ctx)
 	return outcome.Replayed, refusal(err)
+}
+
+// An attempt is a judgement on its way through the sequencer.
+type attempt struct {
+	*judgement
+	op     *sequencer.Op
+	answer consensus.Answer
 }
 
 // A commit is one request on its way to an outcome.
@@ -46,6 +81,9 @@ type commit struct {
 	arrival, pipelined *Arrival
 
 	bill bill
+	// attempt is the one that has not been acted on yet, and err ends the commit.
+	attempt *attempt
+	err     error
 
 	view *replica.View
 	// fence is the position whose reads the commit is judged by, once the
@@ -109,26 +147,42 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			t.base.release()
 		}
 	}()
-	if err := c.begin(ctx); err != nil {
-		return readgate.Outcome{}, err
+	for c.err == nil && !c.hasOutcome() {
+		if c.attempt == nil {
+			c.submit(ctx)
+			continue
+		}
+		a := c.attempt
+		if a.answer.Status == sequencer.Placed && !a.deferred {
+			return c.finish(a.judgement, a.answer.Position)
+		}
+		c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 	}
-	for c.view.Outcome == nil && !c.view.Expired {
-		judgement, err := c.judgeByRules(ctx)
-		if err != nil {
-			return readgate.Outcome{}, err
-		}
-		answer, err := c.submit(ctx, judgement)
-		if err != nil {
-			return readgate.Outcome{}, err
-		}
-		if answer.Status == sequencer.Placed && !judgement.deferred {
-			return c.finish(judgement, answer.Position)
-		}
-		if err := c.catchUp(ctx, answer); err != nil {
-			return readgate.Outcome{}, err
-		}
+	if c.err != nil {
+		return readgate.Outcome{}, c.err
 	}
 	return c.replay()
+}
+
+// hasOutcome reports whether the commit's key has been used.
+func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expired }
+
+// prepare judges the commit, and makes the operation that orders the judgement.
+func (c *commit) prepare(ctx context.Context) error {
+	j, err := c.judgeByRules(ctx)
+	if err == nil {
+		c.attempt = &attempt{judgement: j, op: c.op(j)}
+	}
+	return err
+}
+
+// hear takes the sequencer's answer to the attempt.
+func (c *commit) hear(answer consensus.Answer, err error, _ time.Time) {
+	c.attempt.answer, c.err = answer, err
+	c.bill.resent = c.bill.resent || answer.Resent
+	if err == nil && answer.Status == sequencer.Placed {
+		c.payForLog(c.attempt.op)
+	}
 }
 
 // begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
@@ -138,14 +192,13 @@ func (c *commit) begin(ctx context.Context) error {
 	}
 	if _, alive := c.Directory.Leader(); !alive {
 		c.beforeWaiting()
+		wait.Before(ctx)
 	}
 	if _, err := c.Directory.Serving(ctx); err != nil {
 		return err
 	}
-	if c.Arrival != nil {
-		if err := c.Arrival.Await(ctx); err != nil {
-			return err
-		}
+	if err := c.Arrival.Await(ctx); err != nil {
+		return err
 	}
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
@@ -162,23 +215,19 @@ func (c *commit) begin(ctx context.Context) error {
 // having no key with which to learn its outcome.
 func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
 
-// submit hands a judgement to the sequencer, unless its client has gone.
+// submit makes an attempt outside any round, unless the commit's client has gone.
 //
 // What a leader has been sent cannot be called back, however long it then waits
 // for a majority. So a retractable commit stays here until its barrier shows one.
-func (c *commit) submit(ctx context.Context, j *judgement) (consensus.Answer, error) {
-	if c.retractable() {
-		if err := c.arrival.Await(ctx); err != nil {
-			return consensus.Answer{}, err
-		}
+func (c *commit) submit(ctx context.Context) {
+	c.err = c.prepare(ctx)
+	if c.err == nil && c.retractable() {
+		c.err = c.arrival.Await(ctx)
 	}
-	op := c.op(j)
-	answer, err := c.Sequencer.Submit(ctx, op, c.HungUp)
-	c.bill.resent = c.bill.resent || answer.Resent
-	if err == nil && answer.Status == sequencer.Placed {
-		c.payForLog(op)
+	if c.err == nil {
+		answer, err := c.Sequencer.Submit(ctx, c.attempt.op, c.HungUp)
+		c.hear(answer, err, time.Time{})
 	}
-	return answer, err
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.
@@ -186,9 +235,7 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 	if !c.fenced {
 		c.fenced, c.fence = true, c.view.At
 		if answer.Status == sequencer.Behind {
-			if c.arrival != nil {
-				_ = c.arrival.Await(ctx) // without it the answer's own barrier does
-			}
+			_ = c.arrival.Await(ctx) // without it the answer's own barrier does
 			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -60,6 +61,7 @@ func (g *Gateway) formed(ctx context.Context) error {
 	if m := g.Directory.Map(); m != nil && m.Formed {
 		return nil
 	}
+	wait.Before(ctx)
 	_, err := g.Directory.Serving(ctx)
 	return err
 }
@@ -95,6 +97,7 @@ func newTicket() event.Ticket { return event.Ticket(rand.Uint64() | 1) }
 
 // pause leaves a moment before asking again.
 func pause(ctx context.Context) error {
+	wait.Before(ctx)
 	time.Sleep(time.Millisecond)
 	return ctx.Err()
 }
@@ -103,9 +106,12 @@ func pause(ctx context.Context) error {
 const maxParallel = 64
 
 // forEach calls f on all items side by side, and returns the first error.
-func forEach[T any](items []T, f func(T) error) error {
+func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
 	if len(items) == 1 {
 		return f(items[0])
+	}
+	if len(items) > 0 {
+		wait.Before(ctx)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxParallel)

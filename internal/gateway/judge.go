@@ -92,7 +92,7 @@ func (c *commit) gather() {
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.
 func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
 	asker := replica.Asker{Session: c.CommitRequest.Session, Arrival: c.arrived()}
-	return forEach(subjects, func(s *subject) error {
+	return forEach(ctx, subjects, func(s *subject) error {
 		if err := ctx.Err(); err != nil { // a local replica would answer all the same
 			return err
 		}

@@ -23,21 +23,21 @@ type prefetch struct {
 // cached version is so likely to be current that it is not worth asking.
 const freshFor = 1 << 15
 
-// prefetch adds a shard to the batch's prefetch from its source and returns that,
+// prefetch adds a shard to the round's prefetch from its source and returns that,
 // or nil if there is no call for one.
-func (b *Batch) prefetch(shard readgate.ID, have *document) *prefetch {
-	if have != nil && have.head().AsOf+freshFor > b.g.Directory.Stamp().Position && have.head().AsOf >= b.g.Sequencer.Horizon() {
+func (r *Round) prefetch(g *Gateway, shard readgate.ID, have *document) *prefetch {
+	if have != nil && have.head().AsOf+freshFor > g.Directory.Stamp().Position && have.head().AsOf >= g.Sequencer.Horizon() {
 		return nil
 	}
-	source, ok := b.g.Partitions.Source(shard)
+	source, ok := g.Partitions.Source(shard)
 	if !ok {
 		return nil
 	}
-	i := slices.IndexFunc(b.prefetches, func(p *prefetch) bool { return p.source == source })
+	i := slices.IndexFunc(r.prefetches, func(p *prefetch) bool { return p.source == source })
 	if i < 0 {
-		i, b.prefetches = len(b.prefetches), append(b.prefetches, &prefetch{source: source, done: make(chan struct{})})
+		i, r.prefetches = len(r.prefetches), append(r.prefetches, &prefetch{source: source, done: make(chan struct{})})
 	}
-	p, request := b.prefetches[i], replica.ContentRequest{
+	p, request := r.prefetches[i], replica.ContentRequest{
 		Shard: shard, Have: have.versionOrNone(), AtLeast: have.versionOrNone(), MaxBytes: admission.SmallBytes,
 	}
 	if !slices.Contains(p.requests, request) {
@@ -46,8 +46,35 @@ func (b *Batch) prefetch(shard readgate.ID, have *document) *prefetch {
 	return p
 }
 
+func (r *Round) startPrefetches() {
+	if len(r.prefetches) == 0 {
+		return
+	}
+	bodies, fetched := r.g.bodies, make(chan struct{}, len(r.prefetches))
+	r.fetched = fetched
+	for _, p := range r.prefetches {
+		go func() {
+			p.run(bodies)
+			close(p.done)
+			fetched <- struct{}{}
+		}()
+	}
+}
+
+// Fetching reports whether the read lacks its content, and its round's call for that has yet to end.
+func (r *Reading) Fetching() bool {
+	if r.prefetch == nil || r.err != nil || r.atHand() {
+		return false
+	}
+	select {
+	case <-r.prefetch.done:
+		return false
+	default:
+		return true
+	}
+}
+
 func (p *prefetch) run(b *bodies) {
-	defer close(p.done)
 	for i, parts := range b.partitions.Contents(context.Background(), p.source, p.requests) {
 		if parts != nil {
 			doc, _ := b.build(p.requests[i].Shard, p.have[i], parts) // a read will meet the same error

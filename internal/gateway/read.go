@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -40,21 +41,51 @@ type Reading struct {
 // Read records that the session reads a shard, and returns the version recorded.
 // Call Announce before the last of the answer is written, and Settle after.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
-	call := g.call(request.Call)
+	var round Round
+	var r Reading
+	if err := g.BeginRead(ctx, &round, &r, request); err != nil {
+		return readgate.Document{}, Receipt{}, err
+	}
+	round.Submit(ctx, false)
+	doc, _, err := g.FinishRead(ctx, &r)
+	if err != nil {
+		return readgate.Document{}, Receipt{}, err
+	}
+	doc.Content = g.bodies.whole(r.shard, r.doc).Content
+	return doc, r.Receipt, nil
+}
+
+// BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
+// to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
+func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
+	r.call, r.shard = g.call(request.Call), readgate.ShardID(request.Shard)
 	if err := g.open(ctx, request.Session); err != nil {
-		return readgate.Document{}, Receipt{}, refusal(err)
+		return refusal(err)
 	}
 	g.awaitTurnToRead(ctx, request)
 	if err := charge(ctx, admission.ReadWork); err != nil {
-		return readgate.Document{}, Receipt{}, refusal(err)
+		return refusal(err)
 	}
-	r := Reading{shard: readgate.ShardID(request.Shard), call: call}
-	g.begin(&r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
-	doc, receipt, err := r.Finish(ctx)
-	if err == nil {
-		doc.Content = r.Content()
+	guess, doc, ok := g.guessHere(r.shard, g.Sequencer.Horizon())
+	if !ok {
+		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
 	}
-	return doc, receipt, err
+	r.doc, r.prefetch = doc, round.prefetch(g, r.shard, doc)
+	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	round.add(g, r, round.scratch.of(r, &guess))
+	return nil
+}
+
+// FinishRead takes whatever steps a read has left: mostly none. It returns the version recorded,
+// with its content as it is cached. The read's Receipt must then be announced and settled.
+func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document, delta.Body, error) {
+	if err := r.run(ctx); err != nil {
+		g.retract(r.Receipt, event.KindWithdrawn)
+		return readgate.Document{}, delta.Body{}, refusal(err)
+	}
+	shown := r.doc.Document
+	shown.Version = g.shown(shown.Version)
+	return shown, r.doc.body, nil
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -72,24 +103,7 @@ func (r *Reading) takeTicket() {
 	}
 }
 
-// Finish takes whatever steps a read has left, and returns what Read does but for the content.
-func (r *Reading) Finish(ctx context.Context) (readgate.Document, Receipt, error) {
-	if err := r.run(ctx); err != nil {
-		r.g.retract(r.Receipt, event.KindWithdrawn)
-		return readgate.Document{}, Receipt{}, refusal(err)
-	}
-	shown := r.doc.Document
-	shown.Version = r.g.shown(shown.Version)
-	return shown, r.Receipt, nil
-}
-
-// Content returns a finished read's content.
-func (r *Reading) Content() []byte { return r.g.bodies.whole(r.shard, r.doc).Content }
-
-// Body returns the same as it is cached, which may spare a copy.
-func (r *Reading) Body() delta.Body { return r.doc.body }
-
-// Release lets a later read use the memory of Content and Body, which nothing may still refer to.
+// Release lets a later read use the memory of the content, which nothing may still refer to.
 // Without it that memory is garbage, which is only slower.
 func (r *Reading) Release() {
 	r.doc.release()
@@ -99,13 +113,16 @@ func (r *Reading) Release() {
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
-	if r.prefetch != nil && r.err == nil && !r.AtHand() {
-		<-r.prefetch.done
+	if r.prefetch != nil && r.err == nil && !r.atHand() {
+		if r.Fetching() {
+			wait.Before(ctx)
+			<-r.prefetch.done
+		}
 		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
 		}
 	}
-	for !r.AtHand() {
+	for !r.atHand() {
 		if r.resolveDoubt(ctx); r.placed() {
 			r.doc = nil // it is not to be kept in memory during a wait
 			r.doc, err = r.g.content(ctx, r.shard, r.result.Version)
@@ -158,21 +175,21 @@ func (r *Reading) startAgain() {
 	}
 }
 
-// AtHand reports whether the read is recorded and has its content, so that Finish will not wait.
-func (r *Reading) AtHand() bool {
+// atHand reports whether the read is recorded and has its content, so that FinishRead will not wait.
+func (r *Reading) atHand() bool {
 	return r.placed() && r.doc != nil && r.doc.Version == r.result.Version && (r.doc.small() || r.charged)
 }
 
 // record puts a read in the log.
 func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
-	r.note(answer, err)
+	r.hear(answer, err, time.Now())
 }
 
-func (r *Reading) note(answer consensus.Answer, err error) {
+func (r *Reading) hear(answer consensus.Answer, err error, now time.Time) {
 	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
 	r.tried, r.result, r.err = true, answer.Result, err
-	r.replaceable, r.decided, r.recordedAt = answer.Replaceable, answer.Decided, time.Now()
+	r.replaceable, r.decided, r.recordedAt = answer.Replaceable, answer.Decided, now
 	if answer.Status == sequencer.Shed {
 		//sim:probe read shed
 		r.err = errShed

@@ -40,7 +40,7 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 	for _, r := range receipts {
 		ops.Add(r.op(event.KindLate))
 	}
-	return g.Sequencer.SubmitAll(ctx, &ops)
+	return g.Sequencer.SubmitAll(ctx, &ops, false)
 }
 
 // Announce says that nothing but the network can now keep some reads' answers from their

@@ -82,7 +82,7 @@ func (g *Gateway) moved(ctx context.Context, name string, reads []session.Counte
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
-	err := forEach(doubts, func(d *doubt) (err error) {
+	err := forEach(ctx, doubts, func(d *doubt) (err error) {
 		d.head, err = g.Partitions.Head(ctx, d.Subject, replica.Asker{Session: name, Arrival: at}, at)
 		return err
 	})

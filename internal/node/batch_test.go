@@ -27,15 +27,16 @@ func writeAll(s *stage, edition int) {
 // readAll reads them in one batch, and expects an edition.
 func readAll(t *testing.T, n *node.Node, edition int) {
 	t.Helper()
-	batch, readings := n.Gateway().NewBatch(), make([]gateway.Reading, batchShards)
+	var round gateway.Round
+	g, readings := n.Gateway(), make([]gateway.Reading, batchShards)
 	for i := range readings {
-		if !batch.Add(&readings[i], gateway.ReadRequest{Session: "reader", Shard: fmt.Sprint("doc", i), Glance: true}) {
-			t.Fatalf("doc%d was left out of the batch", i)
+		if err := g.BeginRead(t.Context(), &round, &readings[i], gateway.ReadRequest{Session: "reader", Shard: fmt.Sprint("doc", i), Glance: true}); err != nil {
+			t.Fatalf("doc%d: %v", i, err)
 		}
 	}
-	batch.Record(t.Context())
+	round.Submit(t.Context(), true)
 	for i := range readings {
-		if _, _, err := readings[i].Finish(t.Context()); err != nil || !bytes.Equal(readings[i].Content(), text(edition)) {
+		if _, content, err := g.FinishRead(t.Context(), &readings[i]); err != nil || !bytes.Equal(content.AppendTo(nil), text(edition)) {
 			t.Fatalf("doc%d is not edition %d: %v", i, edition, err)
 		}
 	}

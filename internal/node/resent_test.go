@@ -42,20 +42,20 @@ func TestBatchRecordedTwiceAnswersItsFirstRecords(t *testing.T) {
 		read(s.t, s.Nodes[leader], "owner", "plan")
 		put(s.t, s.Nodes[leader], "owner", "plan", text(1), readgate.Accepted)
 		read(s.t, s.Nodes[a], "another", "plan") // so that the batch has a guess
-		batch, reading := s.Nodes[a].Gateway().NewBatch(), new(gateway.Reading)
-		if !batch.Add(reading, gateway.ReadRequest{Session: "agent", Shard: "plan", Glance: true}) {
-			s.t.Fatal("the read was left out of the batch")
+		g, round, reading := s.Nodes[a].Gateway(), new(gateway.Round), new(gateway.Reading)
+		if err := g.BeginRead(s.t.Context(), round, reading, gateway.ReadRequest{Session: "agent", Shard: "plan", Glance: true}); err != nil {
+			s.t.Fatal(err)
 		}
 		mend, recorded := s.lose(rpc.Verdicts, leader, a), make(chan struct{})
 		go func() {
 			defer close(recorded)
-			batch.Record(s.t.Context())
+			round.Submit(s.t.Context(), true)
 		}()
 		time.Sleep(10 * hop)
 		put(s.t, s.Nodes[leader], "owner", "plan", text(2), readgate.Accepted)
 		mend()
 		<-recorded
-		if _, _, err := reading.Finish(s.t.Context()); err != nil || !bytes.Equal(reading.Content(), text(1)) {
+		if _, content, err := g.FinishRead(s.t.Context(), reading); err != nil || !bytes.Equal(content.AppendTo(nil), text(1)) {
 			s.t.Fatalf("it did not answer the first edition: %v", err)
 		}
 	})

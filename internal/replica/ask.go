@@ -115,6 +115,7 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 // askPeers asks a partition's other replicas: the next as soon as the last has failed
 // or is slow. While any has yet to reply, those that were behind or out of reach are asked again.
 func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
+	wait.Before(ctx)
 	sources := s.sources(partition, true)
 	replies, calls := make(chan rpc.Reply, len(sources)+len(again)), make([]uint64, 0, len(sources))
 	defer func() { s.RPC.Forget(calls...) }()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
@@ -71,6 +72,7 @@ func (s *Store) put(b *staging, done func(error)) {
 // make it busier. So it is only asked whether it has the blob. That question follows the blob
 // on the same lane, and the blob is sent again only if the answer is no.
 func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
+	wait.Before(ctx)
 	st := &stager{
 		Store: s, partition: s.Directory.Map().PartitionOf(id.Shard), blob: &staging{id, data},
 		replies: make(chan rpc.Reply, maxStageCalls),

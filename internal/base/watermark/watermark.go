@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/base/wait"
 )
 
 // A Mark starts at 0. Its zero value is ready to use.
@@ -39,6 +41,7 @@ func (m *Mark) Await(ctx context.Context, v uint64, patience time.Duration) uint
 	if now := m.Get(); now >= v {
 		return now
 	}
+	wait.Before(ctx)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for {

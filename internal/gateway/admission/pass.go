@@ -4,6 +4,8 @@ import (
 	"context"
 	"hash/maphash"
 	"time"
+
+	"readgate/internal/base/wait"
 )
 
 // A Pass is what one request has been charged. One goroutine at a time may use it, and it
@@ -65,8 +67,8 @@ func (p *Pass) Waited() time.Duration {
 	return p.waited
 }
 
-// TryWork is Work for a request that cannot wait. If it reports false, the request holds no work.
-func (p *Pass) TryWork(cost int) bool {
+// tryWork is Work without the wait. If it reports false, the request holds no work.
+func (p *Pass) tryWork(cost int) bool {
 	if p.free() || cost <= p.cost {
 		return true
 	}
@@ -89,9 +91,13 @@ func (p *Pass) TryWork(cost int) bool {
 // was charged for before. It holds that charge until Rest. If it has to wait, it first calls
 // beforeWaiting, unless that is nil.
 func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
-	if p.TryWork(cost) {
+	if sizeOf(cost) > 0 {
+		wait.Before(ctx) // the work itself would hold up others
+	}
+	if p.tryWork(cost) {
 		return nil
 	}
+	wait.Before(ctx)
 	pool := &p.controller.work[sizeOf(cost)]
 	c := pool.workOf(cost)
 	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
@@ -141,6 +147,7 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if bytes <= SmallBytes {
 		return p.Keep(bytes)
 	}
+	wait.Before(ctx)
 	p.Rest()
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
 		return p.tryMore(&c.buffers, &p.buffers, bytes)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/base/wait"
 )
 
 const (
@@ -190,6 +192,7 @@ func (c *Controller) refuse(ctx context.Context) error {
 		return errNoLeader
 	}
 	if ctx.Err() == nil {
+		wait.Before(ctx)
 		time.Sleep(refusalDelay)
 	}
 	return ErrOverloaded

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 )
@@ -156,6 +157,7 @@ func (c *Client) tell(r Request) {
 
 // ask waits for the keeper's answer, for as long as its node leads.
 func (c *Client) ask(ctx context.Context, r Request) (answer Answer) {
+	wait.Before(ctx)
 	changed := c.directory.Changed()
 	leader, alive := c.directory.Leader()
 	if !alive {
@@ -185,6 +187,7 @@ func (c *Client) ask(ctx context.Context, r Request) (answer Answer) {
 }
 
 func (c *Client) sleep(ctx context.Context, d time.Duration) {
+	wait.Before(ctx)
 	select {
 	case <-time.After(d):
 	case <-c.released:

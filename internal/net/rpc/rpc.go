@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
@@ -155,6 +156,7 @@ func (e *Endpoint) Forget(ids ...uint64) {
 
 // Call makes one call and waits for its answer, for timeout at most.
 func (e *Endpoint) Call(ctx context.Context, timeout time.Duration, to string, kind Kind, request, answer wire.Message) error {
+	wait.Before(ctx)
 	replies := make(chan Reply, 1)
 	defer e.Forget(e.Go(to, kind, request, replies))
 	timer := time.NewTimer(timeout)

@@ -15,11 +15,11 @@ import (
 // A descriptor is a non-blocking socket that a poller watches. It allows one
 // reader and one writer at a time, and each sets its own deadline.
 type descriptor struct {
-	poller    *poller
-	number    int32
-	hungUp    atomic.Bool
-	impatient bool
-	owner     any // for the poller's handler
+	poller      *poller
+	hungUp      atomic.Bool
+	nonBlocking bool
+	onWait      func() // or nil
+	owner       any    // for the poller's handler
 
 	mu sync.Mutex // held for each system call, so that none meets a reused fd
 	fd int        // -1 once closed
@@ -76,8 +76,12 @@ func (d *descriptor) alert(w *direction) {
 // do makes a system call, and waits for as long as that would block.
 func (d *descriptor) do(w *direction, call func(fd int) syscall.Errno) error {
 	for {
-		if err := d.try(w, call); !errors.Is(err, ErrWouldWait) || d.impatient {
+		err := d.try(w, call)
+		if err == nil || d.nonBlocking || !errors.Is(err, ErrWouldWait) {
 			return err
+		}
+		if d.onWait != nil {
+			d.onWait()
 		}
 		if w.woken == nil {
 			w.woken = make(chan struct{}, 1)
@@ -136,15 +140,18 @@ func (d *descriptor) Park(owner any) {
 	}
 	d.owner = owner
 	if d.setTimer(&d.in); !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
-		d.poller.Ready([]any{owner})
+		d.poller.readyAtNextBeat(owner)
 	}
 }
 
 // HasInput implements Conn.
 func (d *descriptor) HasInput() bool { return !d.in.exhausted || d.in.state.Load() == changed }
 
-// SetImpatient implements Conn.
-func (d *descriptor) SetImpatient(impatient bool) { d.impatient = impatient }
+// SetNonBlocking implements Conn.
+func (d *descriptor) SetNonBlocking(nonBlocking bool) { d.nonBlocking = nonBlocking }
+
+// OnWait implements Conn.
+func (d *descriptor) OnWait(f func()) { d.onWait = f }
 
 // Control calls f with the socket, unless that has been closed.
 func (d *descriptor) Control(f func(fd uintptr)) error {
@@ -164,9 +171,8 @@ func (d *descriptor) Close() error {
 	if d.fd < 0 {
 		return net.ErrClosed
 	}
-	err := unix.Close(d.fd)
+	err := d.poller.forget(d.fd)
 	d.fd = -1
-	d.poller.forget(d)
 	d.hungUp.Store(true)
 	d.alert(&d.in)
 	d.alert(&d.out)

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"errors"
 	"net"
 	"time"
 )
@@ -23,9 +22,18 @@ type Conn interface {
 	Park(owner any)
 	// HasInput reports whether anything had come, at the last poll, that has not been read.
 	HasInput() bool
-	// SetImpatient makes reads and writes fail with ErrWouldWait instead of waiting.
-	SetImpatient(bool)
+	// SetNonBlocking makes reads and writes fail with ErrWouldWait instead of waiting.
+	SetNonBlocking(bool)
+	// OnWait has f called, on the same goroutine, whenever a read or a write is about to wait.
+	OnWait(f func())
 }
 
-// ErrWouldWait is the error of an impatient Conn. It is as usable as before.
-var ErrWouldWait = errors.New("the socket is not ready")
+// ErrWouldWait is the error of a non-blocking Conn, which is as usable as before.
+// It is temporary, so that TLS over the Conn stays usable too.
+var ErrWouldWait net.Error = wouldWait{}
+
+type wouldWait struct{}
+
+func (wouldWait) Error() string   { return "the socket is not ready" }
+func (wouldWait) Timeout() bool   { return false }
+func (wouldWait) Temporary() bool { return true }

@@ -97,7 +97,7 @@ func TestParkedConnIsReadyWhenAReadWouldNotWait(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachPace(t, func(t *testing.T, conn socket.Conn, client net.Conn, ready <-chan any) {
-				conn.SetImpatient(true)
+				conn.SetNonBlocking(true)
 				if c.cause == nil {
 					must(t, conn.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
 				}

@@ -30,8 +30,8 @@ type poller struct {
 
 	mu       sync.Mutex // held for a poll
 	events   [512]unix.EpollEvent
-	watched  map[int32]*descriptor // by a number that, unlike a descriptor's, is not soon reused
-	last     int32
+	watched  []*descriptor // by their numbers, with gaps
+	watching int
 	unparked []any
 	pausing  bool // the alarm is set, so the next beat will hand those over
 }
@@ -45,7 +45,7 @@ func newPoller(pacing Pacing) (*poller, error) {
 		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	p := &poller{
 		sockets: sockets, gate: os.NewFile(uintptr(gate), "gate"), alarm: os.NewFile(uintptr(alarm), "alarm"),
-		Pacing: pacing, began: time.Now(), watched: map[int32]*descriptor{},
+		Pacing: pacing, began: time.Now(),
 	}
 	if err != nil {
 		p.close()
@@ -109,6 +109,16 @@ func (p *poller) hurry() {
 	p.handOver()
 }
 
+// readyAtNextBeat hands over a connection whose next request came before it was parked.
+func (p *poller) readyAtNextBeat(owner any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unparked = append(p.unparked, owner)
+	if !p.pausing || p.watching == 0 {
+		p.handOver()
+	}
+}
+
 // refresh polls, unless that has been done within maxAge.
 func (p *poller) refresh(maxAge time.Duration) {
 	if time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {
@@ -124,7 +134,7 @@ func (p *poller) refresh(maxAge time.Duration) {
 // poll tells descriptors of their events, and returns how many there were.
 func (p *poller) poll() (events int) {
 	now := time.Since(p.began)
-	for n := len(p.events); n == len(p.events) && len(p.watched) > 0; events += n {
+	for n := len(p.events); n == len(p.events) && p.watching > 0; events += n {
 		n = readyNow(p.sockets, p.events[:])
 		for _, e := range p.events[:n] {
 			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events) {
@@ -156,24 +166,28 @@ func readyNow(epoll int, events []unix.EpollEvent) int {
 func (p *poller) watch(d *descriptor, fd int) error {
 	d.poller, d.fd = p, fd
 	p.mu.Lock()
-	for p.last++; p.watched[p.last] != nil; {
-		p.last++
-	}
-	d.number, p.watched[p.last] = p.last, d
+	p.watched = append(p.watched, make([]*descriptor, max(0, fd+1-len(p.watched)))...)
+	p.watched[fd] = d
+	p.watching++
 	p.mu.Unlock()
 	err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd,
-		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: d.number})
+		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
 	if err != nil {
 		_ = d.Close()
 	}
 	return os.NewSyscallError("epoll_ctl", err)
 }
 
-func (p *poller) forget(d *descriptor) {
+// forget closes a socket. No event of it can then reach another that is given its number.
+func (p *poller) forget(fd int) error {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if delete(p.watched, d.number); len(p.watched) == 0 {
+	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil) // it fails only if it was never added
+	p.watched[fd] = nil
+	p.watching--
+	if p.watching == 0 {
 		p.handOver()
 		p.close()
 	}
+	p.mu.Unlock()
+	return unix.Close(fd)
 }

@@ -8,16 +8,24 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
+	"readgate/internal/storage/delta"
 )
 
 // Gateway is the part of a *gateway.Gateway that serves agents.
 type Gateway interface {
 	access.Shards
+	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
+	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
+	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
+	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
+	SetTick(time.Duration)
+	Arrive() *gateway.Arrival
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
@@ -27,7 +35,7 @@ type Gateway interface {
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
-// calls Announce, completes the answer, and then calls Settle.
+// announces its Receipts, completes the answer, and then calls Settle.
 type Caller struct {
 	Gateway Gateway
 	Grant   *access.Grant
@@ -56,14 +64,12 @@ func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
 // Overdue reports whether the answer has taken so long that it needs Late.
 func (c *Caller) Overdue() bool { return c.Unsettled() && c.receipts[0].Overdue() }
 
-// Late tells the gateway that the answer was still incomplete just now. It comes before Announce.
+// Late tells the gateway that the answer was still incomplete just now. It comes before the announcement.
 func (c *Caller) Late(ctx context.Context) error { return c.Gateway.Late(ctx, c.receipts...) }
 
-// Announce tells the gateway that the answer is about to be completed. Only then
+// Receipts returns the reads to announce, just before the answer is completed. Only then
 // may the agent write what it has fetched.
-func (c *Caller) Announce() {
-	c.Gateway.Announce(c.receipts...)
-}
+func (c *Caller) Receipts() []gateway.Receipt { return c.receipts }
 
 // Settle tells the gateway whether the agent was given what it has read. Only
 // then may those reads replace earlier ones.

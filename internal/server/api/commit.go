@@ -12,13 +12,29 @@ import (
 // Commit applies writes together, or none of them. It returns the position of
 // an accepted commit; a rejection is a Problem, like a refusal.
 func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write) (readgate.Position, *Problem) {
-	if p := c.checkCommit(key, writes); p != nil {
+	var round gateway.Round
+	committing, p := c.BeginCommit(ctx, &round, key, writes)
+	if p != nil {
 		return 0, p
 	}
-	outcome, err := c.Gateway.Commit(ctx, gateway.CommitRequest{
+	round.Submit(ctx, false)
+	return c.FinishCommit(ctx, committing)
+}
+
+// BeginCommit adds a commit to a round. Unless it fails, call FinishCommit once that has been submitted.
+func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write) (gateway.Committing, *Problem) {
+	if p := c.checkCommit(key, writes); p != nil {
+		return gateway.Committing{}, p
+	}
+	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
 		Writes: writes, Call: c.Call, Arrival: c.Arrival, HungUp: c.HungUp,
-	})
+	}), nil
+}
+
+// FinishCommit returns what Commit would have.
+func (c *Caller) FinishCommit(ctx context.Context, committing gateway.Committing) (readgate.Position, *Problem) {
+	outcome, err := c.Gateway.FinishCommit(ctx, committing)
 	if err != nil {
 		return 0, c.unanswered(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/storage/delta"
 )
 
 // The number of names on a page of a listing.
@@ -24,15 +25,22 @@ func (c *Caller) Read(ctx context.Context, shard string, glance bool) (readgate.
 	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance, Call: c.Call}))
 }
 
-// BeginRead begins a GET as part of a batch, for FinishRead to finish. If it
-// reports false it has done nothing, and Read will wait or say what is wrong.
-func (c *Caller) BeginRead(batch *gateway.Batch, r *gateway.Reading, shard string) bool {
-	return c.mayRead(shard) == nil && batch.Add(r, gateway.ReadRequest{Session: c.Session, Shard: shard})
+// BeginRead adds a read to a round. Unless it fails, call FinishRead once that has been submitted.
+func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway.Reading, shard string, glance bool) *Problem {
+	if p := c.mayRead(shard); p != nil {
+		return p
+	}
+	if err := c.Gateway.BeginRead(ctx, round, r, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance, Call: c.Call}); err != nil {
+		return ProblemOf(err)
+	}
+	return nil
 }
 
-// FinishRead returns what Read would have, once the batch is recorded. The content stays in r.
-func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, *Problem) {
-	return c.took(r.Finish(ctx))
+// FinishRead returns what Read would have, but with the content as it is cached.
+func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, delta.Body, *Problem) {
+	doc, content, err := c.Gateway.FinishRead(ctx, r)
+	doc, p := c.took(doc, r.Receipt, err)
+	return doc, content, p
 }
 
 func (c *Caller) took(doc readgate.Document, receipt gateway.Receipt, err error) (readgate.Document, *Problem) {

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"context"
-
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
@@ -21,23 +19,16 @@ func (x *exchange) admit() *api.Problem {
 	if p := x.identify(); p != nil {
 		return p
 	}
-	if !x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session) {
+	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
+	x.setDeadline(x.shared.Context)
+	if !entered {
 		return overloaded()
 	}
-	x.ctx = x.withPass(x.ctx)
 	return nil
 }
 
 // dismiss gives back all that the request has been charged.
 func (x *exchange) dismiss() { x.pass.Leave() }
-
-// withPass returns a context that carries the request's pass, in the way that suits the request.
-func (x *exchange) withPass(ctx context.Context) context.Context {
-	if x.batched { // the request may yet move, and its pass with it
-		return ctx
-	}
-	return x.pass.In(ctx)
-}
 
 // watchTransfer lets the connection be cut if it keeps memory from others, and does not move.
 func (x *exchange) watchTransfer() *admission.Transfer {
@@ -45,24 +36,23 @@ func (x *exchange) watchTransfer() *admission.Transfer {
 	return x.server.admission.Transfer(func() { _ = socket.Close() })
 }
 
-// sendParts writes x.parts, of which bodyBytes are the body. The node's work on the
-// request is done, and what is left depends on the client.
-func (x *exchange) sendParts(bodyBytes int) error {
+// sendParts writes parts, of which bodyBytes are the body, and notes if the client cannot have
+// them. The node's work on the request is done, and what is left depends on the client.
+func (x *exchange) sendParts(parts [][]byte, bodyBytes int) {
 	x.pass.Rest()
 	if bodyBytes <= admission.SmallBytes {
-		return x.conn.send(x.parts)
+		x.broken = x.conn.send(parts) != nil || x.broken
+		return
 	}
+	x.GoAlone()
 	x.pass.Holding(max(bodyBytes, x.pass.Held()))
 	transfer := x.watchTransfer()
 	defer transfer.End()
-	for rest := x.parts; len(rest) > 0; transfer.Step() {
+	for rest := parts; len(rest) > 0 && !x.broken; transfer.Step() {
 		var step [][]byte
 		step, rest = cutParts(rest, admission.StepBytes)
-		if err := x.conn.send(step); err != nil {
-			return err
-		}
+		x.broken = x.conn.send(step) != nil
 	}
-	return nil
 }
 
 // cutParts returns the first n bytes of parts, and the rest.

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -84,35 +83,50 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 	x.complete(x.head, body)
 }
 
-// complete writes the end of the answer, having announced any reads in it. If the
-// answer may stall, that waits until only its last byte is left.
+// complete writes the end of the answer. If that shows a read, it leaves the writing to the
+// batch, which first announces it.
 func (x *exchange) complete(head []byte, body delta.Body) {
-	if x.caller.Unsettled() && !x.batched {
-		content, _ := body.Flat() // only a batch sends pieces
-		mayStall := len(content) > 0 && socket.MayStall(x.conn.socket, len(content))
-		if mayStall {
-			x.transmit(head, delta.Whole(content[:len(content)-1]))
-			head, body = nil, delta.Whole(content[len(content)-1:])
+	if x.caller.Unsettled() {
+		x.conn.hungUp() // which polls, so that what has come behind the request is known
+	}
+	followed := x.lookBehind()
+	if x.caller.Unsettled() {
+		mayStall := !x.isHead && body.Len() > 0 && socket.MayStall(x.conn.socket, body.Len())
+		if mayStall { // so it is announced only when one byte is left
+			head, body = x.transmitAllButLastByte(head, body), delta.Body{}
 		}
-		if x.broken || !x.announce(mayStall) {
-			x.caller.Settle(false)
+		if mayStall || followed || x.caller.Overdue() {
+			x.answerLate()
 		}
 	}
-	x.transmit(head, body)
+	if x.caller.Unsettled() {
+		x.head, x.content = head, body
+	} else {
+		x.transmit(head, body)
+	}
 }
 
 // transmit writes part of the answer, and notes if the client cannot have it.
 func (x *exchange) transmit(head []byte, body delta.Body) {
-	if x.parts = append(x.parts[:0], head); !x.isHead {
-		x.parts = body.AppendPieces(x.parts)
+	x.sendParts(x.partsOf(head, body), body.Len())
+}
+
+func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
+	first, rest := cutParts(x.partsOf(head, body), len(head)+body.Len()-1)
+	last = slices.Concat(rest...)
+	x.sendParts(first, body.Len())
+	return last
+}
+
+func (x *exchange) partsOf(head []byte, body delta.Body) [][]byte {
+	b := x.batch
+	clear(b.parts)
+	b.parts = append(b.parts[:0], head)
+	if !x.isHead {
+		b.parts = body.AppendPieces(b.parts)
 		x.event.SentBytes += body.Len()
 	}
-	err := x.sendParts(body.Len())
-	if errors.Is(err, socket.ErrWouldWait) {
-		x.unsent, err = slices.Concat(x.parts...), nil
-	}
-	x.broken = x.broken || err != nil
-	clear(x.parts)
+	return b.parts
 }
 
 func (x *exchange) sendJSON(contentType string, value any) {

@@ -2,10 +2,7 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"time"
-
-	"readgate/internal/net/socket"
 )
 
 // This file keeps rule 11: a commit arrives with its first byte. The gateway takes a
@@ -15,46 +12,30 @@ import (
 
 // arrive fixes the request's arrival, because it is about to wait for something.
 func (x *exchange) arrive() {
-	if x.caller.Arrival == nil && x.server.batcher != nil {
-		x.caller.Arrival = x.server.batcher.Arrive()
+	if x.caller.Arrival == nil {
+		x.caller.Arrival = x.server.cfg.Gateway.Arrive()
 	}
 	x.caller.Arrival.Hold(x.caller.Session)
 }
 
-// notePipeline reports whether another request has begun to arrive behind this one. If so it
+// lookBehind reports whether another request has begun to arrive behind this one. If so it
 // fixes an arrival for all requests until one has nothing behind it.
-func (x *exchange) notePipeline() (followed bool) {
+func (x *exchange) lookBehind() (followed bool) {
 	c := x.conn
-	if x.last || x.server.batcher == nil {
+	if x.last {
 		return false
 	}
-	buffered, _ := x.in.Peek(x.in.Buffered())
-	following := len(bytes.Trim(buffered, "\r\n")) + len(bytes.Trim(c.pending, "\r\n"))
+	x.returnInput()
+	c.lookAhead(x.batch.ahead[:])
 	if x.unread {
-		following -= x.header.ContentLength()
+		followed = len(c.pending) > x.length
+	} else {
+		followed = len(bytes.Trim(c.pending, "\r\n")) > 0 || c.records.midRecord()
 	}
-	if following > 0 && c.pipeline == nil {
-		c.pipeline = x.server.batcher.Arrive()
+	if followed && c.pipeline == nil {
+		c.pipeline = x.server.cfg.Gateway.Arrive()
 	}
-	return following > 0
-}
-
-// lookAhead takes into pending whatever has come on the connection, and does not wait.
-func (c *conn) lookAhead() {
-	if len(c.pending) > 0 {
-		return
-	}
-	switch {
-	case c.paced != nil:
-		c.paced.SetImpatient(true)
-		defer c.paced.SetImpatient(false)
-	case socket.Readable(c.socket):
-		c.setReadDeadline(time.Now().Add(stallTimeout))
-	default: // TLS may hold records that the socket no longer does
-		c.setReadDeadline(time.Now())
-	}
-	n, _ := c.stream.Read(c.first[:]) // the next read will meet any error again
-	c.pending = c.first[:n]
+	return followed
 }
 
 // endPipeline forgets the arrival of pipelined requests.
@@ -63,34 +44,13 @@ func (c *conn) endPipeline() {
 	c.pipeline = nil
 }
 
-// announce tells the gateway that the answer's reads are about to reach their client, and reports
-// whether they may count as delivered. An answer that has waited, or that its client did not
-// wait for, first takes a new place in the order.
-func (x *exchange) announce(waited bool) bool {
-	x.conn.lookAhead()
-	followed := x.notePipeline()
-	if waited || followed || x.caller.Overdue() {
-		ctx := x.ctx
-		if ctx.Err() != nil { // a slow download does not use up the gateway's time
-			ctx = x.server.clock.at(time.Now()).ctx
-		}
-		if x.late(ctx, followed) != nil {
-			return false
-		}
+// answerLate gives the answer's reads a new place in the order, because the answer has waited
+// or its client has not waited for it. If that fails they cannot count as delivered.
+func (x *exchange) answerLate() {
+	if x.ctx.Err() != nil { // a slow download does not use up the gateway's time
+		x.setDeadline(x.server.clock.at(time.Now()).ctx)
 	}
-	// A write to a client that has gone succeeds, so look first. Looking
-	// afterwards would mistake a client that read and left for one that did not.
-	if x.broken = x.conn.hungUp(); !x.broken {
-		x.caller.Announce()
+	if x.broken || x.conn.pipeline.Await(x.ctx) != nil || x.caller.Late(x.ctx) != nil {
+		x.caller.Settle(false)
 	}
-	return !x.broken
-}
-
-func (x *exchange) late(ctx context.Context, followed bool) error {
-	if followed {
-		if err := x.conn.pipeline.Await(ctx); err != nil {
-			return err
-		}
-	}
-	return x.caller.Late(ctx)
 }

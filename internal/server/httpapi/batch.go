@@ -1,211 +1,198 @@
 package httpapi
 
 import (
-	"bytes"
-	"errors"
+	"context"
+	"iter"
 	"slices"
 
-	"readgate"
 	"readgate/internal/gateway"
-	"readgate/internal/gateway/admission"
-	"readgate/internal/net/socket"
 	"readgate/internal/server/api"
-	"readgate/internal/storage/delta"
 )
 
 // maxBatch bounds the connections in a batch, so that a busy node uses more cores.
 const maxBatch = 64
 
-// A batch serves the connections that one poll found ready. Most have a plain GET,
-// and one goroutine takes all of those through each step in turn. That costs far
-// less than a goroutine for each, whose stack and buffers go cold while it waits.
+// A batch serves the connections that one poll found ready. One goroutine takes all their
+// requests through each step in turn, and they share one round of Raft. That costs far less
+// than a goroutine for each, whose stack and buffers go cold while it waits.
 //
-// Nothing here waits for one client. A request that is anything else, or that
-// turns out to need a wait, gets a goroutine of its own.
+// Every request takes this path, whatever it asks for. One that has to wait for anything
+// of its own (the rest of its body, a token, a turn, another node, a full socket) calls
+// GoAlone first. The rest of the batch then moves to a new goroutine, and the request
+// carries on from where it is, as a batch of one. So the code for a step is plain blocking
+// code, and is written once.
 type batch struct {
 	server *Server
-	x      *exchange
-	conns  []*conn
-	in     bytes.Reader
+	parser parser
+	parts  [][]byte // of one write
+	ahead  [lookAheadBytes]byte
 
-	reads    *gateway.Batch // nil if the gateway has none
-	fetches  []fetch
+	work
 	receipts []gateway.Receipt
 }
 
-// A fetch is a GET in a batch.
-type fetch struct {
-	request
-	reading gateway.Reading
-	// These are set once the read is finished.
-	finished bool
-	doc      readgate.Document
-	problem  *api.Problem
+// work is what a batch has left to do. Each request is in one queue, but for the one being served.
+type work struct {
+	round    gateway.Round
+	deadline context.Context // of the first request in the round
+	polled   bool            // the requests have waited for the tick
+
+	ready     queue[*conn]     // a request has begun to arrive
+	begun     queue[*exchange] // it has an operation in the round
+	fetching  queue[*exchange] // its content is on the way from another node
+	composed  queue[*exchange] // its answer is ready, and shows a read
+	announced queue[*exchange] // nothing is left but to write that
+	answered  queue[*exchange]
 }
 
-func newBatch(s *Server) *batch {
-	b := &batch{server: s, x: newExchange(s), fetches: make([]fetch, 0, maxBatch)}
-	if s.batcher != nil {
-		b.reads = s.batcher.NewBatch()
-	}
-	return b
-}
-
-// serveReady is told of parked connections that have something to read.
+// serveReady is told of connections that have something to read.
 func (s *Server) serveReady(owners []any) {
 	for chunk := range slices.Chunk(owners, maxBatch) {
 		b := s.batches.Get().(*batch)
+		b.polled = true
 		for _, c := range chunk {
-			b.conns = append(b.conns, c.(*conn))
+			b.ready.push(c.(*conn))
 		}
 		s.workers.run(b)
 	}
+	s.ticker.requests.Add(int64(len(owners)))
 }
 
+// serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) serve() {
-	for _, c := range b.conns {
-		b.receive(c)
+	for c := range b.ready.drain() {
+		b.begin(c) // parse it, check its rights, and add its read or commit to the round
 	}
-	if len(b.fetches) > 0 {
-		b.reads.Record(b.fetches[0].ctx)
+	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
+	for {
+		for x := range b.begun.drain() {
+			b.finish(x) // build the answer
+		}
 		b.announce()
-		b.answer()
+		for x := range b.announced.drain() {
+			b.turnTo(x)
+			x.transmit(x.head, x.content)
+			b.answered.push(x)
+		}
+		// Settling may wait for a replica, and nothing may come between an announcement and its answer.
+		for x := range b.answered.drain() {
+			b.turnTo(x)
+			x.conclude()
+		}
+		if b.fetching.empty() {
+			break
+		}
+		b.round.AwaitFetch()
+		b.begun, b.fetching = b.fetching, b.begun
 	}
-	clear(b.conns)
-	b.conns, b.fetches = b.conns[:0], b.fetches[:0]
+	b.round.Reset()
+	b.deadline = nil
 	b.server.batches.Put(b)
 }
 
-// receive reads what has come on a connection, and adds it to the batch if it can.
-func (b *batch) receive(c *conn) {
-	c.paced.SetImpatient(true)
-	err := c.receive()
-	c.paced.SetImpatient(false)
+// begin takes the request that has come on a connection as far as it can go without the sequencer.
+func (b *batch) begin(c *conn) {
+	if !c.receive(b.parser.in) {
+		return
+	}
+	x := newExchange(c)
+	b.turnTo(x)
+	x.parser = &b.parser
+	p := x.readHeader()
+	if p == nil {
+		p = x.route()
+	}
+	b.advance(x, p)
+}
+
+// finish takes a request on from the sequencer's answer.
+func (b *batch) finish(x *exchange) {
+	if x.reading.Fetching() {
+		b.fetching.push(x)
+		return
+	}
+	b.turnTo(x)
+	resume := x.resume
+	x.resume = nil
+	b.advance(x, resume(x))
+}
+
+// advance puts a request in the queue for its next step, once a handler has returned.
+func (b *batch) advance(x *exchange, p *api.Problem) {
+	if p != nil {
+		x.refuse(p)
+	}
+	x.releaseParser()
 	switch {
-	case errors.Is(err, socket.ErrWouldWait):
-		c.paced.Park(c)
-	case err != nil:
-		c.end()
-	case !b.begin(c):
-		b.server.workers.run(c)
-	}
-}
-
-// begin starts the read that a plain GET asks for. Otherwise it leaves the request
-// as it came, and whoever serves that will say what may be wrong with it.
-func (b *batch) begin(c *conn) bool {
-	if b.reads == nil || !bytes.HasPrefix(c.pending, []byte("GET ")) || !bytes.HasSuffix(c.pending, []byte("\r\n\r\n")) {
-		return false
-	}
-	x, f := b.x, &b.fetches[:len(b.fetches)+1][len(b.fetches)]
-	x.request, f.conn, f.batched = &f.request, c, true
-	b.in.Reset(c.pending)
-	x.in.Reset(&b.in)
-	if x.readHeader() == nil && x.in.Buffered() == 0 && !x.unread && x.resolve() && x.admit() == nil && x.condition() == nil {
-		if shard, p := x.shardAfter(shardsPath); p == nil && x.pass.TryWork(admission.ReadWork) && x.caller.BeginRead(b.reads, &f.reading, shard) {
-			c.pending, b.fetches = nil, b.fetches[:len(b.fetches)+1]
-			return true
+	case x.resume != nil:
+		if b.deadline == nil {
+			b.deadline = x.shared.Context
 		}
-	}
-	x.dismiss()
-	f.clear()
-	return false
-}
-
-// resolve reports whether the request is for a shard.
-func (x *exchange) resolve() bool {
-	_, p := x.match()
-	return p == nil && x.event.Kind == KindRead
-}
-
-// announce finishes the reads, and announces those whose clients are still there.
-func (b *batch) announce() {
-	for i := range b.fetches {
-		f := &b.fetches[i]
-		if f.reading.AtHand() {
-			f.finish()
-		}
-		if !f.finished || socket.MayStall(f.conn.socket, f.reading.Body().Len()) || f.reading.Overdue() || f.conn.hungUp() || f.conn.paced.HasInput() {
-			b.detach(f)
-		} else {
-			b.receipts = append(b.receipts, f.reading.Receipt)
-		}
-	}
-	b.server.batcher.Announce(b.receipts...)
-	clear(b.receipts)
-	b.receipts = b.receipts[:0]
-}
-
-func (b *batch) answer() {
-	for i := range b.fetches {
-		f := &b.fetches[i]
-		if f.conn == nil {
-			continue // it was detached
-		}
-		f.conn.paced.SetImpatient(true)
-		b.x.answerFetch(f)
-		if f.conn.paced.SetImpatient(false); f.unsent != nil {
-			b.detach(f)
-		}
-	}
-	// Settling may wait for a replica, and nothing may come between an announcement and its answer.
-	for i := range b.fetches {
-		if f := &b.fetches[i]; f.conn != nil {
-			b.x.leave(f)
-		}
-	}
-}
-
-// detach gives a fetch a goroutine of its own.
-func (b *batch) detach(f *fetch) {
-	own := *f
-	*f, own.batched = fetch{}, false
-	b.server.workers.run(&own)
-}
-
-// serve takes a detached fetch through the steps that it has left.
-func (f *fetch) serve() {
-	s := f.conn.server
-	x := s.exchanges.Get().(*exchange)
-	defer s.exchanges.Put(x)
-	if x.request = &f.request; f.unsent != nil {
-		x.transmit(f.unsent, delta.Body{})
-	} else {
-		x.answerFetch(f)
-	}
-	x.leave(f)
-}
-
-func (f *fetch) finish() {
-	if !f.finished {
-		f.doc, f.problem = f.caller.FinishRead(f.pass.In(f.ctx), &f.reading)
-		f.finished = true
-	}
-}
-
-func (x *exchange) answerFetch(f *fetch) {
-	x.request = &f.request
-	switch f.finish(); {
-	case f.problem != nil:
-		x.refuse(f.problem)
-	case f.batched:
-		x.sendShard(x.event.Shard, f.doc, f.reading.Body())
+		b.begun.push(x)
+	case x.caller.Unsettled():
+		b.composed.push(x)
 	default:
-		x.sendShard(x.event.Shard, f.doc, delta.Whole(f.reading.Content()))
+		x.conclude()
 	}
 }
 
-// leave ends a fetch that has been answered, and parks its connection.
-func (x *exchange) leave(f *fetch) {
-	x.request = &f.request
-	c, keep := f.conn, x.conclude()
-	f.clear()
-	x.request = &x.own
-	c.park(keep)
+// announce tells the sequencer, in one message, of the reads whose clients are still there.
+// Only then do they let their sessions write.
+func (b *batch) announce() {
+	for x := range b.composed.drain() {
+		// A write to a client that has gone succeeds, so look first. Looking
+		// afterwards would mistake a client that read and left for one that did not.
+		x.broken = x.broken || x.conn.hungUp()
+		if !x.broken {
+			b.receipts = append(b.receipts, x.caller.Receipts()...)
+		}
+		b.announced.push(x)
+	}
+	if len(b.receipts) > 0 {
+		b.server.cfg.Gateway.Announce(b.receipts...)
+		clear(b.receipts)
+		b.receipts = b.receipts[:0]
+	}
 }
 
-func (f *fetch) clear() {
-	f.caller.Clear()
-	f.reading.Release()
-	*f = fetch{request: request{caller: f.caller}}
+// turnTo makes x the request that is being served.
+func (b *batch) turnTo(x *exchange) { x.batch = b }
+
+// GoAlone implements wait.Sharer. It leaves the batch nothing to do but this request.
+func (x *exchange) GoAlone() {
+	b := x.batch
+	if b.idle() {
+		return
+	}
+	rest := b.server.batches.Get().(*batch)
+	rest.work, b.work = b.work, rest.work
+	b.polled = false
+	b.server.workers.run(rest)
+}
+
+func (w *work) idle() bool {
+	return w.ready.empty() && w.begun.empty() && w.fetching.empty() && w.composed.empty() && w.announced.empty() && w.answered.empty()
+}
+
+// A queue is first in, first out. It keeps its memory.
+type queue[T any] struct {
+	items []T
+	taken int
+}
+
+func (q *queue[T]) push(item T) { q.items = append(q.items, item) }
+func (q *queue[T]) empty() bool { return q.taken == len(q.items) }
+
+// drain takes items until there are none. The queue may be swapped for another meanwhile.
+func (q *queue[T]) drain() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for !q.empty() {
+			q.taken++
+			if !yield(q.items[q.taken-1]) {
+				return
+			}
+		}
+		clear(q.items)
+		q.items, q.taken = q.items[:0], 0
+	}
 }

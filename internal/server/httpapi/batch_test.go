@@ -2,10 +2,8 @@ package httpapi_test
 
 import (
 	"fmt"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,25 +12,13 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
-// A condition that every version passes keeps a GET out of a batch.
-const alone = `If-None-Match: "0"`
-
-func TestBatchedGetIsAnsweredLikeAnyOther(t *testing.T) {
+func TestContentThatIsCachedInPiecesArrivesWhole(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	text := strings.Repeat("a line of the plan\n", 1000)
-	s.do("PUT", "/s/ann/v1/shards/large", strings.Repeat(text, 20)).ok()
 	for i := range 30 {
 		text = text[:600*i] + fmt.Sprint("change ", i) + text[600*i+3:]
 		s.do("PUT", "/s/ann/v1/shards/plan", text).ok()
 		equal(t, "content", s.do("GET", "/s/bob/v1/shards/plan", "").ok().body, text)
-	}
-	for _, path := range []string{"/s/bob/v1/shards/plan", "/s/bob/v1/shards/large", "/s/bob/v1/shards/none", "/s/bob/v1/shards/a//b", "/v1/shards/plan"} {
-		got, want := s.do("GET", path, ""), s.do("GET", path, "", alone)
-		got.header.Del("Date")
-		want.header.Del("Date")
-		if got.status != want.status || got.body != want.body || !maps.EqualFunc(got.header, want.header, slices.Equal) {
-			t.Errorf("%s: got %d %v, want %d %v", path, got.status, got.header, want.status, want.header)
-		}
 	}
 }
 

@@ -31,12 +31,17 @@ func (x *exchange) proxyKey() string {
 	return string(x.header.Peek("Proxy-Idempotency-Key"))
 }
 
+// proxyMayRepeat reports whether the request may have come through a proxy that gives it no key.
+// nginx by default adds no header, and speaks HTTP/1.0.
+func (x *exchange) proxyMayRepeat() bool {
+	return x.caller.ProxyKey == "" && (x.cameThroughProxy() || !x.isHTTP11)
+}
+
 // warnOfRepeat adds to the refusal of a commit that has no key, if a proxy may have repeated
 // it. The first copy may then be the very change that this one is refused for.
 func (x *exchange) warnOfRepeat(p *api.Problem) *api.Problem {
 	decidedByState := p.Status == http.StatusConflict || p.Status == http.StatusPreconditionFailed || p.Status == http.StatusUnprocessableEntity
-	// nginx by default adds no header, and speaks HTTP/1.0.
-	if decidedByState && x.caller.ProxyKey == "" && (x.cameThroughProxy() || !x.isHTTP11) {
+	if decidedByState && x.mayBeRepeat {
 		p.Detail += " A proxy may have sent this request twice, so check whether your change is already there."
 	}
 	return p

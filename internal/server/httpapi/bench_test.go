@@ -6,11 +6,13 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/storage/delta"
 )
 
 // An instant is a gateway that costs nothing.
@@ -19,14 +21,24 @@ type instant struct {
 	content []byte
 }
 
-func (g instant) Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
-	return readgate.Document{Version: 7, Exists: true, Content: g.content}, gateway.Receipt{}, nil
+func (instant) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error {
+	return nil
+}
+
+func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error) {
+	return readgate.Document{Version: 7, Exists: true}, delta.Whole(g.content), nil
 }
 
 func (instant) Announce(...gateway.Receipt)  {}
 func (instant) Settle(gateway.Receipt, bool) {}
+func (instant) SetTick(time.Duration)        {}
+func (instant) Arrive() *gateway.Arrival     { return nil }
 
-func (instant) Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error) {
+func (instant) BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing {
+	return gateway.Committing{}
+}
+
+func (instant) FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error) {
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, nil
 }
 

@@ -30,7 +30,7 @@ var buffers [bits.UintSize]sync.Pool
 
 // readBody returns the request's body, which is valid until it is answered.
 func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
-	length := x.header.ContentLength()
+	length := x.length
 	if encoding := x.header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
 		return nil, api.Problemf(api.UnsupportedEncoding, "Content-Encoding %.40q is not supported: send the body uncompressed.", encoding)
 	}
@@ -43,11 +43,12 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	if p := x.growBody(min(max(length, 1024), trustedBodyBytes), 0); p != nil {
 		return nil, p
 	}
-	if x.expectsContinue() {
+	if x.awaitsContinue {
 		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
 	var p *api.Problem
 	if length == chunked {
+		x.GoAlone() // its framing may be any length
 		p = x.readChunks(limitBytes)
 	} else {
 		p = x.fill((*unbuffered)(x), length)
@@ -61,8 +62,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, p
 	}
 	x.unread = false
-	x.conn.lookAhead()
-	x.notePipeline()
+	x.lookBehind()
 	x.restartClock()
 	return *x.body, x.confirmToken()
 }
@@ -71,14 +71,9 @@ func tooLarge(limitBytes int) *api.Problem {
 	return api.Problemf(readgate.TooLarge, "The body is over the limit of %d bytes and nothing was written: split it into smaller shards or commits.", limitBytes)
 }
 
-func (x *exchange) expectsContinue() bool {
-	return x.header.IsHTTP11() && bytes.EqualFold(x.header.Peek("Expect"), []byte("100-continue"))
-}
-
 // skippable reports whether the unread body is short and sure to come.
 func (x *exchange) skippable() bool {
-	length := x.header.ContentLength()
-	return length != chunked && length <= maxSkippedBytes && !x.expectsContinue()
+	return x.length != chunked && x.length <= maxSkippedBytes && !x.awaitsContinue
 }
 
 // fill reads into the body until it has n bytes or r ends.
@@ -133,7 +128,7 @@ func (x *exchange) readChunks(limitBytes int) *api.Problem {
 
 // growBody moves the body to a buffer of n bytes or more, on its way to mostBytes at most.
 func (x *exchange) growBody(n, mostBytes int) *api.Problem {
-	if n > trustedBodyBytes && x.header.ContentLength() != chunked {
+	if n > trustedBodyBytes && x.length != chunked {
 		n = mostBytes
 	}
 	class := bits.Len(uint(n - 1))

@@ -61,12 +61,18 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	if p != nil {
 		return p
 	}
-	position, p := x.caller.Commit(x.ctx, key, writes)
-	if p != nil && key == "" {
-		return x.warnOfRepeat(p)
+	x.mayBeRepeat = key == "" && x.proxyMayRepeat()
+	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, key, writes)
+	if p == nil {
+		x.resume = (*exchange).answerCommit
 	}
+	return p
+}
+
+func (x *exchange) answerCommit() *api.Problem {
+	position, p := x.caller.FinishCommit(x.ctx, x.committing)
 	if p != nil {
-		return p
+		return x.warnOfRepeat(p)
 	}
 	x.begin(http.StatusOK)
 	x.setVersion(position)

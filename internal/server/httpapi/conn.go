@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -38,93 +38,97 @@ type conn struct {
 	server   *Server
 	socket   net.Conn
 	stream   net.Conn    // the socket, or TLS over it
-	corked   *corked     // under TLS
-	paced    socket.Conn // the stream, if it needs no goroutine between requests
+	records  *records    // under TLS
+	paced    socket.Conn // the socket, if it needs no goroutine between requests
 	loopback bool        // the listener is
 	surplus  bool        // over the limit on connections
 	state    atomic.Int32
 	window   uint32 // see ticker
 	hungUp   func() bool
-	// serving has the request that is being read, and pipeline the arrival of those behind it.
-	serving  *exchange
-	pipeline *gateway.Arrival
 
-	checkedHost string  // the last to pass checkHost
-	tunnel      *tunnel // if the client has sent a CONNECT
+	exchange *exchange        // nil between requests
+	pipeline *gateway.Arrival // of requests that were sent behind others
+	pending  []byte           // has been taken from the stream, and not yet used
+	began    time.Time        // when the request's first bytes came
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.
 	readDeadline, writeDeadline time.Time
 
-	began   time.Time // when the request's first bytes came
-	first   [1024]byte
-	pending []byte // what is left of them
+	checkedHost string  // the last to pass checkHost
+	tunnel      *tunnel // if the client has sent a CONNECT
 }
 
 func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
 	// A client that abandons a large answer must break the write, or its read
 	// would count as delivered. Usual answers are smaller, and never wait.
 	socket.LimitUnsent(accepted)
-	quick := socket.Quick(accepted)
-	c := &conn{server: s, socket: accepted, stream: quick, loopback: loopback}
-	if s.cfg.TLS != nil {
-		c.corked = &corked{Conn: quick}
-		c.stream = tls.Server(c.corked, s.cfg.TLS)
-	} else {
-		c.paced, _ = quick.(socket.Conn)
+	c := &conn{server: s, socket: accepted, stream: accepted, loopback: loopback, hungUp: socket.HangUpProbe(accepted)}
+	if paced, ok := accepted.(socket.Conn); ok {
+		c.paced = paced
+		paced.OnWait(c.beforeWaiting)
 	}
-	c.hungUp = socket.HangUpProbe(accepted)
+	if s.cfg.TLS != nil {
+		c.records = &records{Conn: accepted}
+		c.stream = tls.Server(c.records, s.cfg.TLS)
+	}
 	return c
 }
 
 // start sees to a new connection, and does not wait.
 func (c *conn) start() {
-	if c.paced != nil {
-		c.park(true)
+	secure, ok := c.stream.(*tls.Conn)
+	if !ok {
+		c.park()
 		return
 	}
 	go func() {
-		if secure, ok := c.stream.(*tls.Conn); (!ok || c.handshake(secure)) && c.rest() && c.receive() == nil {
-			c.serve()
-		} else {
+		if !c.handshake(secure) {
 			c.end()
+			return
 		}
+		c.lookAhead(make([]byte, lookAheadBytes)) // a request may have come with the handshake's end
+		c.park()
 	}()
 }
 
-// serve answers the request that has begun, and goes on until the connection is parked or has ended.
-func (c *conn) serve() {
-	for {
-		x := c.server.exchanges.Get().(*exchange)
-		keep := x.serve(c)
-		if c.server.exchanges.Put(x); c.paced != nil {
-			c.park(keep)
-			return
-		}
-		if !keep || !c.rest() || c.receive() != nil {
-			c.end()
-			return
-		}
+// park leaves the connection to wait for its next request.
+func (c *conn) park() {
+	if len(c.pending) > 0 {
+		c.server.serveReady([]any{c})
+		return
+	}
+	if !c.records.midRecord() {
+		c.endPipeline()
+	}
+	switch {
+	case !c.rest():
+		c.end()
+	case c.paced != nil:
+		c.paced.Park(c)
+	default:
+		go c.awaitRequest()
 	}
 }
 
-// park leaves a paced connection to wait for its next request, if it may have one, and else ends it.
-func (c *conn) park(keep bool) {
-	switch {
-	case keep && len(c.pending) > 0:
-		c.server.workers.run(c)
-	case keep && c.rest():
-		c.paced.Park(c)
-	default:
+// awaitRequest stands in for the poller, on a connection that has none.
+func (c *conn) awaitRequest() {
+	first := make([]byte, lookAheadBytes)
+	n, _ := c.stream.Read(first)
+	if n == 0 {
 		c.end()
+		return
 	}
+	c.pending = first[:n]
+	c.server.serveReady([]any{c})
 }
 
 // rest makes the connection idle, and reports whether it may have another request.
 func (c *conn) rest() bool {
 	// Shutdown sets closing and then looks for idle conns. This does the
 	// reverse, so one of the two sees the other.
-	if c.state.Store(idle); c.server.closing.Load() {
+	c.state.Store(idle)
+	if c.server.closing.Load() {
 		return false
 	}
 	if c.surplus {
@@ -135,23 +139,85 @@ func (c *conn) rest() bool {
 	return true
 }
 
-// receive takes the first bytes of a request: for most, that is all of them.
-func (c *conn) receive() error {
-	n, err := c.stream.Read(c.first[:])
-	switch c.pending = c.first[:n]; {
-	case n == 0:
-		return cmp.Or(err, io.ErrNoProgress)
-	case !c.state.CompareAndSwap(idle, busy):
-		return net.ErrClosed
+// receive takes the first bytes of a request: for most, that is all of them. If there
+// are none it parks or ends the connection, and reports false.
+func (c *conn) receive(in *bufio.Reader) bool {
+	in.Reset(c)
+	first, err := in.Peek(1)
+	for ; err == nil && (first[0] == '\r' || first[0] == '\n'); first, err = in.Peek(1) {
+		_, _ = in.Discard(1) // some clients send a blank line after a body
+		if in.Buffered() == 0 && len(c.pending) == 0 && c.records == nil {
+			err = socket.ErrWouldWait // a stream of them must not hold up the batch
+			break
+		}
 	}
-	c.server.ticker.count(c)
-	return nil
+	nothingYet := errors.Is(err, socket.ErrWouldWait)
+	switch {
+	case nothingYet && !c.records.midRecord():
+		c.park()
+	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
+		c.end()
+	default:
+		c.server.ticker.count(c)
+		return true
+	}
+	return false
+}
+
+// lookAheadBytes is enough to tell a request from blank lines.
+const lookAheadBytes = 1024
+
+// lookAhead takes into pending whatever has come on the connection, and does not wait.
+func (c *conn) lookAhead(room []byte) {
+	nothingNew := c.paced != nil && !c.paced.HasInput() && c.records == nil // TLS may hold records of its own
+	if len(c.pending) == 0 && !nothingNew {
+		n, _ := c.readNow(room[:min(len(room), lookAheadBytes)]) // the next read will meet any error again
+		c.pending = append([]byte(nil), room[:n]...)
+	}
+}
+
+// readNow is a read of the stream that fails with socket.ErrWouldWait instead of waiting.
+func (c *conn) readNow(p []byte) (int, error) {
+	if c.paced != nil {
+		c.paced.SetNonBlocking(true)
+		defer c.paced.SetNonBlocking(false)
+		return c.stream.Read(p)
+	}
+	deadline := time.Now()
+	if socket.Readable(c.socket) {
+		deadline = deadline.Add(stallTimeout)
+	}
+	c.setReadDeadline(deadline)
+	n, err := c.stream.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = socket.ErrWouldWait
+	}
+	return n, err
+}
+
+// beforeWaiting is called when the socket has no bytes to read, or no room to write.
+func (c *conn) beforeWaiting() {
+	x := c.exchange
+	if x == nil {
+		return
+	}
+	x.GoAlone()
+	if x.event.Status == 0 { // it is the request that is slow, and not the answer
+		x.arrive()
+	}
 }
 
 func (c *conn) end() {
 	c.endPipeline()
-	_ = c.stream.Close()
-	c.server.forget(c)
+	finish := func() {
+		_ = c.stream.Close()
+		c.server.forget(c)
+	}
+	if c.records == nil {
+		finish()
+	} else {
+		go finish() // TLS's farewell may have to wait
+	}
 }
 
 // closeIfIdle spares a connection whose request has arrived, and is yet to be read.
@@ -161,15 +227,18 @@ func (c *conn) closeIfIdle() {
 	}
 }
 
-// Read reads more of the request that has begun.
+// Read reads more of the request that has begun. Between requests it does not wait.
 func (c *conn) Read(p []byte) (int, error) {
 	if len(c.pending) > 0 {
 		n := copy(p, c.pending)
 		c.pending = c.pending[n:]
 		return n, nil
 	}
-	if !socket.Readable(c.socket) {
-		c.serving.arrive()
+	if c.exchange == nil {
+		return c.readNow(p)
+	}
+	if c.paced == nil && !socket.Readable(c.socket) {
+		c.beforeWaiting()
 	}
 	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
 	n, err := c.stream.Read(p)
@@ -191,8 +260,11 @@ func (c *conn) send(parts [][]byte) error {
 		c.writeDeadline = time.Now().Add(sendTimeout)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
 	}
-	if c.corked != nil {
-		return c.corked.send(c.stream, parts)
+	if c.paced == nil && c.exchange != nil {
+		c.exchange.GoAlone() // such a socket gives no notice of a wait
+	}
+	if c.records != nil {
+		return c.records.send(c.stream, parts)
 	}
 	return socket.WriteAll(c.stream, parts)
 }

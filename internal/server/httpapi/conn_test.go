@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ func TestBytesThatHaveComeAreNotTooSlow(t *testing.T) {
 	defer client.Close()
 	defer accepted.Close()
 	c := newConn(New(Config{}), accepted, true)
-	c.serving = newExchange(c.server)
+	newExchange(c).batch = new(batch)
+	c.exchange.event.Status = http.StatusOK // so that waiting asks no gateway for an arrival
 	c.began = time.Now().Add(-2 * receiveTimeout)
 
 	if _, err := c.Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -8,134 +8,146 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/storage/delta"
 )
 
 // MaxHeaderBytes bounds a request's line and headers together.
 const MaxHeaderBytes = 16 << 10
 
-// An exchange has the buffers with which a request is read and answered. It is pooled.
-type exchange struct {
-	server *Server
+// A parser has the buffers with which a request's head is read. A batch's requests use them in turn.
+type parser struct {
 	in     *bufio.Reader
 	header fasthttp.RequestHeader
 	query  fasthttp.Args
-	write  [1]readgate.Write
-	head   []byte       // the answer's status line and headers
-	text   bytes.Buffer // its body, unless that is a shard's content
-	parts  [][]byte     // of one write
-
-	*request // own, or one of a batch
-	own      request
 }
 
-// A request is the part of an exchange that starts afresh each time. It is all
-// that answering a read needs.
-type request struct {
-	conn   *conn
+// An exchange is one request and its answer. It is pooled.
+type exchange struct {
+	server  *Server
+	conn    *conn
+	batch   *batch
+	*parser // nil once the request's handler has returned
+
 	caller api.Caller
 	pass   admission.Pass
-	ctx    context.Context
+	shared wait.Shared
+	ctx    context.Context // has both of those
 	date   []byte
 	target target
 	token  presentedToken
 	body   *[]byte // see readBody
 	event  Event
 
+	// resume is the rest of a handler that has added an operation to the batch's round.
+	resume     handler
+	wanted     *readgate.Condition // of a read
+	reading    gateway.Reading
+	write      [1]readgate.Write
+	committing gateway.Committing
+
+	head    []byte       // the answer's status line and headers
+	text    bytes.Buffer // its body, unless that is a shard's content
+	content delta.Body   // what is left to write after head, once the answer is composed
+	// afterAnswer, if set, is called once the answer has been written.
+	afterAnswer func()
+
 	isHead, isHTTP11 bool
+	length           int  // of the body, or chunked
 	unread           bool // the client has more of the request to send
+	awaitsContinue   bool // and will not until it is told to
 	last             bool // the connection ends with this answer
 	broken           bool // part of the answer did not reach the client
-	// A batched request must not wait. Its batch announces it, and sees to what is unsent.
-	batched bool
-	unsent  []byte
+	mayBeRepeat      bool // see warnOfRepeat
 }
 
-func newExchange(s *Server) *exchange {
-	x := &exchange{server: s, in: bufio.NewReaderSize(nil, MaxHeaderBytes)}
-	x.request = &x.own
+var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+func newExchange(c *conn) *exchange {
+	x := exchanges.Get().(*exchange)
+	x.server, x.conn, c.exchange = c.server, c, x
+	x.caller.Arrival = c.pipeline.Pipelined()
 	return x
 }
 
-// serve answers the request that has begun on c, and any that were sent behind
-// it. It reports whether the connection can be used again.
-func (x *exchange) serve(c *conn) bool {
-	x.in.Reset(c)
-	c.serving = x
-	keep := true
-	for keep && x.requestBuffered(c) {
-		keep = x.serveOne(c)
-	}
-	x.in.Reset(nil)
-	c.endPipeline()
-	c.serving = nil
-	return keep
-}
-
-// requestBuffered skips the blank line that some clients send after a body.
-func (x *exchange) requestBuffered(c *conn) bool {
-	buffered, _ := x.in.Peek(min(x.in.Buffered()+len(c.pending), MaxHeaderBytes))
-	_, _ = x.in.Discard(len(buffered) - len(bytes.TrimLeft(buffered, "\r\n")))
-	return x.in.Buffered() > 0
-}
-
-func (x *exchange) serveOne(c *conn) (keep bool) {
-	x.conn = c
-	if c.pipeline != nil {
-		x.caller.Arrival = c.pipeline.Pipelined()
-	}
-	p := x.readHeader()
-	if p == nil {
-		x.notePipeline()
-		p = x.route()
-	}
-	if p != nil {
-		x.refuse(p)
-	}
-	keep = x.conclude()
-	if keep && c.pipeline != nil {
-		c.lookAhead() // the pipeline lasts while more has come
-	}
-
-	x.caller.Arrival.Close()
-	x.caller.Clear()
-	x.own, x.write = request{caller: x.caller}, [1]readgate.Write{}
-	if x.text.Cap() > maxKeptTextBytes {
-		x.text = bytes.Buffer{}
-	}
-	return keep
-}
-
-// conclude does all that follows an answer, and reports whether the connection can be used again.
-func (x *exchange) conclude() (keep bool) {
+// conclude does all that follows an answer, and leaves the connection to its next request.
+func (x *exchange) conclude() {
 	x.caller.Settle(!x.broken)
+	if x.afterAnswer != nil {
+		x.afterAnswer()
+	}
 	x.observe()
 	x.releaseBody()
 	x.dismiss()
-	return x.finish()
+	c, keep := x.conn, x.finish()
+	c.exchange = nil
+	x.release()
+	if keep {
+		c.park()
+	} else {
+		c.end()
+	}
+}
+
+func (x *exchange) release() {
+	x.caller.Arrival.Close()
+	x.caller.Clear()
+	x.reading.Release()
+	if x.text.Cap() > maxKeptTextBytes {
+		x.text = bytes.Buffer{}
+	}
+	caller, head, text := x.caller, x.head, x.text
+	*x = exchange{}
+	x.caller, x.head, x.text = caller, head, text
+	exchanges.Put(x)
 }
 
 func (x *exchange) readHeader() *api.Problem {
 	x.conn.began, x.event.Kind = time.Now(), KindOther
 	err := x.header.Read(x.in)
 	x.isHead, x.isHTTP11 = x.header.IsHead(), x.header.IsHTTP11()
-	if x.startClock(); err != nil {
+	x.startClock()
+	if err != nil {
 		x.unread, x.last = true, true
 		if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
 			return api.Problemf(api.HeadersTooLarge, "The URL and headers are over %d bytes: send fewer or shorter ones.", MaxHeaderBytes)
 		}
 		return x.unreadable(err)
 	}
-	length := x.header.ContentLength()
-	x.unread = length > 0 || length == chunked
+	x.length = x.header.ContentLength()
+	x.unread = x.length > 0 || x.length == chunked
 	x.last = x.header.ConnectionClose() || x.conn.surplus
+	if x.unread {
+		x.awaitsContinue = x.isHTTP11 && bytes.EqualFold(x.header.Peek("Expect"), []byte("100-continue"))
+	} else {
+		x.lookBehind()
+	}
 	return nil
+}
+
+// returnInput gives the connection back whatever the parser has taken from it and not used.
+func (x *exchange) returnInput() {
+	if x.parser != nil && x.in.Buffered() > 0 {
+		buffered, _ := x.in.Peek(x.in.Buffered())
+		x.conn.pending = slices.Concat(buffered, x.conn.pending)
+		x.in.Reset(x.conn)
+	}
+}
+
+// releaseParser leaves the parser to the batch's next request.
+func (x *exchange) releaseParser() {
+	x.returnInput()
+	x.parser = nil
 }
 
 // unreadable explains a request that did not arrive whole. It does not quote
@@ -154,14 +166,22 @@ func (x *exchange) unreadable(err error) *api.Problem {
 // startClock gives the request its deadline.
 func (x *exchange) startClock() {
 	tick := x.server.clock.at(x.conn.began)
-	x.ctx, x.date = tick.ctx, tick.date
+	x.date = tick.date
+	x.setDeadline(tick.ctx)
+}
+
+// setDeadline makes the request's context from one that has only a deadline.
+func (x *exchange) setDeadline(ctx context.Context) {
+	x.shared = wait.Shared{Context: ctx, Sharer: x}
+	x.ctx = x.pass.In(&x.shared)
 }
 
 // restartClock gives it a new one after its upload. The time that its client took does not
 // count against the gateway's, but the time that it waited to be admitted does.
 func (x *exchange) restartClock() {
 	tick := x.server.clock.before(x.pass.Waited())
-	x.ctx, x.date = x.withPass(tick.ctx), tick.date
+	x.date = tick.date
+	x.setDeadline(tick.ctx)
 }
 
 // finish disposes of a body that was not wanted, and reports whether another
@@ -171,9 +191,12 @@ func (x *exchange) finish() bool {
 	case x.broken, x.event.Status == http.StatusRequestTimeout:
 		return false
 	case x.unread && x.last:
+		x.GoAlone()
 		x.conn.linger()
 	case x.unread:
-		_, err := x.in.Discard(x.header.ContentLength())
+		_, err := io.CopyN(io.Discard, x.conn, int64(x.length))
+		x.unread = false
+		x.lookBehind()
 		return err == nil
 	}
 	return !x.last

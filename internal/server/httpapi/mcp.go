@@ -31,7 +31,10 @@ func (x *exchange) serveMCP() *api.Problem {
 		return p
 	}
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive})
-	defer answer.Release()
+	x.afterAnswer = func() {
+		x.observeCalls(answer.Calls)
+		answer.Release()
+	}
 	x.begin(answer.Status)
 	if answer.Client != "" {
 		x.set(mcpClientHeader, answer.Client)
@@ -44,7 +47,6 @@ func (x *exchange) serveMCP() *api.Problem {
 	} else {
 		x.send(jsonType, answer.Body)
 	}
-	x.observeCalls(answer.Calls)
 	return nil
 }
 

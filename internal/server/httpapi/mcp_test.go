@@ -272,10 +272,10 @@ type deadlines struct {
 	seen chan time.Time
 }
 
-func (d deadlines) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+func (d deadlines) BeginCommit(ctx context.Context, round *gateway.Round, r gateway.CommitRequest) gateway.Committing {
 	deadline, _ := ctx.Deadline()
 	d.seen <- deadline
-	return d.stub.Commit(ctx, r)
+	return d.stub.BeginCommit(ctx, round, r)
 }
 
 func TestMCPDeadlineStartsAfterTheUpload(t *testing.T) {

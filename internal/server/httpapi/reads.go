@@ -23,13 +23,22 @@ func (x *exchange) shardAfter(route string) (name string, p *api.Problem) {
 	return x.event.Shard, p
 }
 
+// read serves a GET or HEAD of a shard, up to the round that records it.
 func (x *exchange) read() *api.Problem {
 	shard, p := x.shardAfter(shardsPath)
 	if p != nil {
 		return p
 	}
-	condition := x.condition()
-	doc, p := x.caller.Read(x.ctx, shard, x.header.IsHead())
+	if p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, shard, x.isHead); p != nil {
+		return p
+	}
+	x.wanted, x.resume = x.condition(), (*exchange).answerRead
+	return nil
+}
+
+func (x *exchange) answerRead() *api.Problem {
+	shard, condition := x.event.Shard, x.wanted
+	doc, content, p := x.caller.FinishRead(x.ctx, &x.reading)
 	switch {
 	case p != nil:
 		return p
@@ -43,7 +52,7 @@ func (x *exchange) read() *api.Problem {
 		x.beginShard(http.StatusNotModified, doc.Version)
 		x.send("", nil)
 	default:
-		x.sendShard(shard, doc, delta.Whole(doc.Content))
+		x.sendShard(shard, doc, content)
 	}
 	return nil
 }

@@ -14,6 +14,9 @@ type handler func(*exchange) *api.Problem
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	handle, p := x.match()
+	if x.event.Kind != KindRead && x.event.Kind != KindCommit {
+		x.GoAlone() // the others have no use for the round, and some take long
+	}
 	if p == nil && x.event.Kind != KindPublic {
 		p = x.admit()
 	}

@@ -11,6 +11,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -23,7 +24,6 @@ import (
 	"time"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/access"
@@ -87,7 +87,6 @@ type Config struct {
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
 	cfg       Config
-	batcher   *gateway.Gateway // cfg.Gateway, if it can take reads in batches
 	tokens    *access.Store
 	anyone    *access.Grant // of a request that needs no token
 	admin     *http.ServeMux
@@ -96,11 +95,11 @@ type Server struct {
 
 	forLaunchers []string // patterns of admin
 
-	clock              clock
-	admission          *admission.Controller
-	exchanges, batches sync.Pool
-	workers            workers
-	ticker             ticker
+	clock     clock
+	admission *admission.Controller
+	batches   sync.Pool
+	workers   workers
+	ticker    ticker
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
@@ -132,9 +131,7 @@ func New(cfg Config) *Server {
 		admission: admission.New(cfg.Admission),
 		conns:     make(map[*conn]struct{}),
 	}
-	s.batcher, _ = cfg.Gateway.(*gateway.Gateway)
-	s.exchanges.New = func() any { return newExchange(s) }
-	s.batches.New = func() any { return newBatch(s) }
+	s.batches.New = func() any { return &batch{server: s, parser: parser{in: bufio.NewReaderSize(nil, MaxHeaderBytes)}} }
 	s.streams, s.drain = context.WithCancel(context.Background())
 	s.mountAdmin()
 	return s
@@ -182,8 +179,8 @@ func (s *Server) Serve(ln net.Listener) error {
 // pause returns how long requests may wait to be read together.
 func (s *Server) pause() time.Duration {
 	tick, changed := s.ticker.review(time.Now())
-	if changed && s.batcher != nil {
-		s.batcher.Sequencer.SetTick(tick)
+	if changed {
+		s.cfg.Gateway.SetTick(tick)
 	}
 	return tick
 }

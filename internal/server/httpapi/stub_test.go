@@ -10,12 +10,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/storage/delta"
 )
 
 // A stub is a gateway that reports what it is asked, for tests of what only
@@ -40,28 +43,50 @@ func newStub() *stub {
 	}
 }
 
-func (s *stub) wait() {
+func (s *stub) wait(ctx context.Context) {
 	if s.hold != nil {
+		wait.Before(ctx)
 		<-s.hold
 	}
 }
 
-func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+func (s *stub) Read(ctx context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
 	s.reads <- r
-	s.wait()
+	s.wait(ctx)
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
+
+func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, _ *gateway.Reading, r gateway.ReadRequest) error {
+	s.reads <- r
+	return nil
+}
+
+func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Document, delta.Body, error) {
+	s.wait(ctx)
+	return readgate.Document{Version: 7, Exists: true}, delta.Whole(s.content), s.err
+}
+
+func (*stub) SetTick(time.Duration)    {}
+func (*stub) Arrive() *gateway.Arrival { return nil }
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }
 
-func (s *stub) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+func (s *stub) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+	return s.FinishCommit(ctx, s.BeginCommit(ctx, nil, r))
+}
+
+func (s *stub) BeginCommit(_ context.Context, _ *gateway.Round, r gateway.CommitRequest) gateway.Committing {
 	r.Writes = append([]readgate.Write(nil), r.Writes...)
 	for i := range r.Writes {
 		r.Writes[i].Content = []byte(string(r.Writes[i].Content))
 	}
 	s.commits <- r
-	s.wait()
+	return gateway.Committing{}
+}
+
+func (s *stub) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
+	s.wait(ctx)
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, s.err
 }
 

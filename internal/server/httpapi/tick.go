@@ -32,9 +32,8 @@ type ticker struct {
 	tick  time.Duration
 }
 
-// count notes a request on a connection, which remembers the last window in which it had one.
+// count notes a connection, which remembers the last window in which it had a request.
 func (t *ticker) count(c *conn) {
-	t.requests.Add(1)
 	if window := t.window.Load() + 1; c.window != window {
 		c.window = window
 		t.conns.Add(1)

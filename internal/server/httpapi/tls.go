@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/http"
@@ -29,31 +30,63 @@ func (c *conn) handshake(secure *tls.Conn) bool {
 	return err == nil
 }
 
-// A corked is the socket under TLS. It gathers the records of one answer into
-// one write, where crypto/tls would make a write of each.
-type corked struct {
+const (
+	recordHeaderBytes = 5
+	maxRecordBytes    = 16 << 10
+)
+
+// records is the socket under TLS. It gathers the records of one answer into one write, where
+// crypto/tls would make a write of each. It also follows the records that come in, since
+// crypto/tls shows nothing of one until it is whole, and a commit arrives with its first byte.
+type records struct {
 	net.Conn
 	gathered *bufio.Writer // during send
+
+	header       [recordHeaderBytes]byte
+	headerBytes  int // of the record that is coming in
+	missingBytes int // of its body
 }
 
-var corks = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
-
-func (c *corked) Write(p []byte) (int, error) {
-	if c.gathered != nil {
-		return c.gathered.Write(p)
+func (r *records) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	for rest := p[:n]; len(rest) > 0; {
+		body := min(r.missingBytes, len(rest))
+		header := copy(r.header[r.headerBytes:], rest[body:])
+		r.missingBytes, r.headerBytes, rest = r.missingBytes-body, r.headerBytes+header, rest[body+header:]
+		if r.headerBytes == recordHeaderBytes {
+			r.headerBytes, r.missingBytes = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+		}
 	}
-	return c.Conn.Write(p)
+	return n, err
 }
 
-func (c *corked) send(secure net.Conn, answer [][]byte) error {
-	c.gathered = corks.Get().(*bufio.Writer)
-	c.gathered.Reset(c.Conn)
-	err := socket.WriteAll(secure, answer)
-	if err == nil {
-		err = c.gathered.Flush()
+// midRecord reports whether part of a record has come. It may be called on nil.
+func (r *records) midRecord() bool { return r != nil && r.headerBytes+r.missingBytes > 0 }
+
+func (r *records) Write(p []byte) (int, error) {
+	if r.gathered != nil {
+		return r.gathered.Write(p)
 	}
-	c.gathered.Reset(nil)
-	corks.Put(c.gathered)
-	c.gathered = nil
+	return r.Conn.Write(p)
+}
+
+// sendBuffers make full records of an answer's pieces, and one write of those records.
+type sendBuffers struct{ plain, sealed *bufio.Writer }
+
+var spareSendBuffers = sync.Pool{New: func() any {
+	return &sendBuffers{bufio.NewWriterSize(nil, maxRecordBytes), bufio.NewWriterSize(nil, socket.MaxUnsentBytes)}
+}}
+
+func (r *records) send(secure net.Conn, answer [][]byte) error {
+	b := spareSendBuffers.Get().(*sendBuffers)
+	defer spareSendBuffers.Put(b)
+	b.plain.Reset(secure)
+	b.sealed.Reset(r.Conn)
+	r.gathered = b.sealed
+	for _, part := range answer {
+		_, _ = b.plain.Write(part) // it keeps its first error for Flush
+	}
+	err := errors.Join(b.plain.Flush(), b.sealed.Flush())
+	r.gathered = nil
 	return err
 }

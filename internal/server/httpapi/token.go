@@ -23,8 +23,9 @@ func (x *exchange) lookUpToken(now time.Time) (*access.Grant, *api.Problem) {
 	if grant := tokens.Known(x.token.value, now); grant != nil {
 		return grant, nil
 	}
-	if x.batched {
-		return nil, overloaded() // which takes it out of the batch
+	x.GoAlone()
+	if !x.header.IsGet() {
+		x.arrive()
 	}
 	authenticate := tokens.Authenticate
 	if x.header.IsGet() && showsHealth(x.target.path) {
@@ -71,7 +72,8 @@ func (x *exchange) confirmToken() *api.Problem {
 	if x.token.waited > 0 {
 		deadline, _ := x.ctx.Deadline()
 		ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(-x.token.waited))
-		x.ctx, _ = ctx, cancel // the deadline frees the context, as it does the clock's
+		_ = cancel // the deadline frees the context, as it does the clock's
+		x.setDeadline(ctx)
 	}
 	_, p := x.lookUpToken(time.Now())
 	return p

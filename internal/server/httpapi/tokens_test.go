@@ -138,10 +138,10 @@ func (g *tokenTable) Peek(context.Context, string, readgate.Position) (readgate.
 	return readgate.Document{Version: 1, Exists: true, Content: table}, nil
 }
 
-func (g *tokenTable) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+func (g *tokenTable) BeginCommit(ctx context.Context, round *gateway.Round, r gateway.CommitRequest) gateway.Committing {
 	deadline, _ := ctx.Deadline()
 	g.deadlines <- deadline
-	return g.stub.Commit(ctx, r)
+	return g.stub.BeginCommit(ctx, round, r)
 }
 
 func TestWaitForTheTokenTableCountsAgainstTheDeadline(t *testing.T) {

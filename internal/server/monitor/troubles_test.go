@@ -43,7 +43,7 @@ func (w *watched) serve(node int, session string, e httpapi.Event, call func(con
 	if p := call(w.t.Context(), c); p != nil {
 		e.Code = p.Code
 	}
-	c.Announce()
+	c.Gateway.Announce(c.Receipts()...)
 	c.Settle(true)
 	e.Session, e.Outcome, e.Duration = session, c.Outcome, time.Since(e.Began)
 	w.monitors[node].Observe(&e)

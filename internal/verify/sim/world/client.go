@@ -121,7 +121,7 @@ func (c *client) askIfExists(shard string) {
 
 func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte) {
 	return c.send(op, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := readEitherWay(ctx, g, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen, Call: call})
+		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen, Call: call})
 		x.Version, x.Status = doc.Version, http.StatusOK
 		switch {
 		case !doc.Exists:
@@ -133,20 +133,6 @@ func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte)
 		}
 		return &receipt, err
 	})
-}
-
-// readEitherWay takes a read through a batch or by itself, as the HTTP server may.
-func readEitherWay(ctx context.Context, g *gateway.Gateway, request gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
-	batch, r := g.NewBatch(), new(gateway.Reading)
-	if chance(0.5) || !batch.Add(r, request) {
-		return g.Read(ctx, request)
-	}
-	batch.Record(ctx)
-	doc, receipt, err := r.Finish(ctx)
-	if err == nil {
-		doc.Content = r.Content()
-	}
-	return doc, receipt, err
 }
 
 // list reads a prefix page by page, and reports whether it got to the end.

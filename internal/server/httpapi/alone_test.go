@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate/internal/node/nodetest"
+)
+
+// Each of these requests has to wait for something of its own. They share one batch with
+// two plain reads, which must not wait with them.
+func TestRequestThatWaitsHoldsUpNoOtherInItsBatch(t *testing.T) {
+	const plain = "GET /s/plain/v1/shards/a HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	for name, slow := range map[string]string{
+		"for its head":    "GET /s/slow/v1/sha",
+		"for its body":    "PUT /s/slow/v1/shards/b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\nx",
+		"for its client":  "GET /s/slow/v1/shards/a HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		"for a stale read": "GET /s/slow/v1/session?wait HTTP/1.1\r\nHost: localhost\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
+				s := New(Config{Gateway: n.Gateway(), Tokens: TokensOptional})
+				defer func() { _ = s.Shutdown(t.Context()) }()
+				var clients []net.Conn
+				var ready []any
+				for _, request := range []string{plain, slow, plain} {
+					client, server := net.Pipe()
+					defer client.Close()
+					c := newConn(s, server, true)
+					c.pending = []byte(request)
+					s.admit(c)
+					clients, ready = append(clients, client), append(ready, c)
+				}
+				began := time.Now()
+				s.serveReady(ready)
+				for _, client := range []net.Conn{clients[0], clients[2]} {
+					answer, err := http.ReadResponse(bufio.NewReader(client), nil)
+					if err != nil || answer.StatusCode != http.StatusNotFound || time.Since(began) > time.Second {
+						t.Fatalf("got %v, %v after %v", answer, err, time.Since(began))
+					}
+					_, _ = io.Copy(io.Discard, answer.Body)
+				}
+			})
+		})
+	}
+}
