@@ -24,3 +24,6 @@ export function bytes(n) {
 
 /** @param {string | number} time */
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+
+/** @param {string} time */
+export const moment = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });

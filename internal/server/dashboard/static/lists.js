@@ -2,7 +2,7 @@
 // and the links that start a lookup.
 
 import { el, name, parts, table, tag } from "./dom.js";
-import { clock, count } from "./format.js";
+import { clock, count, moment } from "./format.js";
 
 /**
  * @typedef {import("./server.js").Findings} Findings
@@ -76,7 +76,7 @@ export function rejectionList(f) {
       { title: "Cause", wide: true, cell: (r) => el("div", "", ...(r.causes ?? []).map(cause), r.more > 0 ? el("span", "muted", `and ${count(r.more)} more`) : "") },
     ],
     f.rejections,
-    `None since ${new Date(f.since).toLocaleString("en-GB")}${f.silent?.length ? " on the nodes that answer" : ""}. Earlier ones may not have been kept.`,
+    `None since ${moment(f.since)}${f.silent?.length ? " on the nodes that answer" : ""}. Earlier ones may not have been kept.`,
   );
   return [...gap(f), content];
 }

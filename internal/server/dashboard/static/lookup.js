@@ -2,7 +2,7 @@
 // fragment says which.
 
 import { byId, el, name, parts, table, tag } from "./dom.js";
-import { bytes, clock, count } from "./format.js";
+import { bytes, clock, count, moment } from "./format.js";
 import { diffLink, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
 import { Problem, fetchDiff, fetchFindings, fetchHistory, fetchNames, fetchSession } from "./server.js";
 
@@ -134,7 +134,7 @@ function describeHistory(subject, versions) {
   const content = table(
     [
       { title: "Version", cell: (c) => String(c.version) },
-      { title: "Time", cell: (c) => (c.time ? new Date(c.time).toLocaleString("en-GB") : "–") },
+      { title: "Time", cell: (c) => (c.time ? moment(c.time) : "–") },
       { title: "Written by", cell: (c) => sessionLink(c.by) },
       { title: "Size", number: true, cell: (c) => (c.deleted ? "deleted" : bytes(c.bytes)) },
       { title: "", cell: (c) => diffLink(subject, c.before, c.version) },
