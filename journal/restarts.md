@@ -1,5 +1,7 @@
 # Coming back on a disk that may be old
 
+The rule for resuming an old ID, under "Options", later lost commits and was replaced: see [old disks](old-disks.md).
+
 ## The problem
 
 A node may be restarted by the same command on its own disk, an older copy or an empty one, and cannot tell which.

@@ -61,6 +61,7 @@ func (p *Peer) onPulse(m *pulse) {
 		p.RPC.Notify(from.Address, rpc.Echo, &echo{Reply: rejoin.Reply{From: p.Self.ID}, life: from.Life, differs: true, serving: p.serving()})
 		return
 	}
+	p.checkSoleVoter(m.committed)
 	if !p.sight(from.ID, from.Address, from.Seat) {
 		return
 	}
@@ -103,6 +104,7 @@ func (p *Peer) onEcho(from string, e *echo) {
 		p.diverged(e.From, e.serving)
 		return
 	}
+	p.checkSoleVoter(e.committed)
 	if !p.sight(e.From, from, e.member) {
 		return
 	}

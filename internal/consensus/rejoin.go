@@ -86,6 +86,20 @@ func (p *Peer) hear(from string, e *echo) {
 	}
 }
 
+// checkSoleVoter notices a disk from when its node was the only voter. Such a node has had nobody
+// to hear from, and may already lead itself; but no peer can have committed more than a sole voter.
+// It has served nobody yet, since a cluster does not until it has all its voters.
+func (p *Peer) checkSoleVoter(peer raftlog.Landmark) {
+	own := p.rejoin.Voters()
+	if len(own.Members) != 1 || len(own.Outgoing) > 0 || own.Of(p.Self.ID) == 0 || peer.Index <= p.Log.Standing().LastIndex {
+		return
+	}
+	if p.member != nil {
+		p.vacate("other voters have joined since this disk was last used")
+	}
+	p.outdate()
+}
+
 func (p *Peer) outdate() {
 	news := p.rejoin.Outdate()
 	if news {

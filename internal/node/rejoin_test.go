@@ -344,3 +344,37 @@ func TestAReplicaWhoseCommitsWereLostStops(t *testing.T) {
 		})
 	}
 }
+
+// A copy from before the other nodes joined has one voter, and so nobody to wait for.
+func TestACopyFromWhenTheFounderWasAloneLeadsNobody(t *testing.T) {
+	for _, alone := range []time.Duration{0, time.Second} {
+		t.Run(fmt.Sprint("cut off for ", alone), func(t *testing.T) {
+			noSeeds := func(cfg *node.Config) { cfg.Seeds = nil }
+			play(t, nodetest.Options{Nodes: 3, Configure: noSeeds}, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1")
+				s.Crash(s.all()...)
+				s.restart(s.all()...)
+				s.Crash(0)
+				s.restart(0)       // under a new ID, so no Raft message is for the copy
+				s.Run("sleep 30s") // the log is cut, so nobody can compare its start
+				s.Crash(0)
+				founder := []cluster.Node{{Address: nodetest.Address(0), Seat: cluster.NewSeat(0, 0)}}
+				s.Disks[0] = vfs.NewCrashableMem()
+				if err := node.Format(s.Disks[0], "/data", "test", 0, placement.Genesis(founder, 16, cluster.Settings{Replicas: 3, MaxReads: 10})); err != nil {
+					s.t.Fatal(err)
+				}
+				s.isolate(0)
+				s.Restart(0)
+				time.Sleep(alone)
+				s.Net.Heal()
+				for range 20 {
+					if got := s.Do("auditor get plan within=200ms node=0"); got != "unavailable" && got != "v1 1" {
+						s.t.Fatal("it answered", got)
+					}
+				}
+				s.AwaitReady()
+				s.on(0, "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
+			})
+		})
+	}
+}
