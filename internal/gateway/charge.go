@@ -68,7 +68,12 @@ func (c *commit) admit(ctx context.Context) error {
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
 		return err
 	}
-	return c.pay(ctx)
+	return b.pass.Work(ctx, b.writes, func() {
+		c.beforeWaiting()
+		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival
+			c.arrival.Hold(c.CommitRequest.Session)
+		}
+	})
 }
 
 // pay returns when the commit may do all the work on its bill.

@@ -22,6 +22,7 @@ type target struct {
 	base    *document // the version that it follows
 
 	content  []byte // the shard's content after it
+	failure  error  // in place of content
 	revision *event.Revision
 	lives    []uint64 // of the nodes that have its blob
 }
@@ -39,13 +40,15 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	if refusal, err := c.completeBases(ctx); refusal != nil || err != nil {
 		return refusal, err
 	}
+	c.composeSlowest(ctx)
 	total := 0
 	for _, t := range c.targets {
-		if err := t.compose(ctx); err != nil {
-			if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
-				return refusal, nil
-			}
-			return nil, err
+		t.compose(ctx)
+		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
+			return refusal, nil
+		}
+		if t.failure != nil {
+			return nil, t.failure
 		}
 		total += len(t.content)
 		switch {
@@ -58,24 +61,39 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	return nil, nil
 }
 
-// compose works out the shard's new content, unless an earlier round has.
-func (t *target) compose(ctx context.Context) (err error) {
+// composeSlowest composes the writes that have many edits side by side, since each may take half a second.
+func (c *commit) composeSlowest(ctx context.Context) {
+	var slow []*target
+	for _, t := range c.targets {
+		if _, indexed := searchedBytes(t.base.size(), t.Edits); indexed {
+			slow = append(slow, t)
+		}
+	}
+	if len(slow) > 1 {
+		_ = forEach(ctx, slow, func(t *target) error { // each keeps its own failure
+			t.compose(ctx)
+			return nil
+		})
+	}
+}
+
+// compose works out the shard's new content, unless that has been done.
+func (t *target) compose(ctx context.Context) {
 	if t.Kind == readgate.Put {
 		t.content = t.Content
 	}
-	if t.content != nil || !t.changesBase() {
-		return nil
+	if t.content != nil || t.failure != nil || !t.changesBase() {
+		return
 	}
 	text, refusal := t.baseText()
 	switch {
 	case refusal != nil:
-		return refusal
+		t.failure = refusal
 	case t.Kind == readgate.Append:
 		t.content = append(text, t.Content...)
 	default:
-		t.content, err = edit(ctx, t.Shard, text, t.Edits)
+		t.content, t.failure = edit(ctx, t.Shard, text, t.Edits)
 	}
-	return err
 }
 
 func commitTooLarge() *readgate.Refusal {

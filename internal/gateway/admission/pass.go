@@ -76,6 +76,7 @@ func (p *Pass) tryWork(cost int) bool {
 	c := pool.workOf(cost)
 	if p.cost > 0 && sizeOf(p.cost) == sizeOf(cost) {
 		// It has had its turn among requests of this size.
+		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
 		pool.force(p.slot(), charge{c.session - p.work.session, c.node - p.work.node})
 	} else {
 		p.Rest()
@@ -100,6 +101,11 @@ func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	wait.Before(ctx)
 	pool := &p.controller.work[sizeOf(cost)]
 	c := pool.workOf(cost)
+	if p.lineKey().starting {
+		// A first read brings a commit in its wake. Charged for itself alone, it would be let in with
+		// thousands of others, whose commits would then have to wait while their reads went stale.
+		c = pool.workOf(cost + CommitWork)
+	}
 	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
 		return err
 	}
@@ -152,8 +158,12 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
 		return p.tryMore(&c.buffers, &p.buffers, bytes)
 	}
-	// There is no point in receiving a body that would then be refused.
-	if p.commit && p.waited == 0 && c.work[sizeOf(bytes)].tooLong(p, int64(bytes)) {
+	// The work comes next, and there is no point in waiting for the memory if the two waits are too long.
+	wait := c.buffers.expectedWait(p, int64(bytes))
+	if p.commit {
+		wait += c.work[sizeOf(bytes)].expectedWait(p, int64(bytes))
+	}
+	if p.waited == 0 && wait > c.cfg.MaxWait && c.cfg.Serving() {
 		return c.refuse(ctx)
 	}
 	taken := c.buffers.chargeOf(int64(bytes))

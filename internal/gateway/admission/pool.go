@@ -12,9 +12,12 @@ import (
 const (
 	// refusalDelay holds back a refusal, so that a client which retries at once cannot
 	// turn the node's cores to refusing it.
-	refusalDelay = 60 * time.Millisecond
+	refusalDelay = 40 * time.Millisecond
 	// A request stops waiting when less than this share of MaxWait is left to do it in.
 	lastChanceShare = 3
+	// A burst is let into a queue before its speed is known. After reviewWaitAfter it is, and those
+	// that cannot be served by their deadlines are refused then, and not when the deadlines come.
+	reviewWaitAfter = minSample + 2*maxGap
 )
 
 // A pool is a resource that requests take and give back. A request passes two limits in
@@ -121,7 +124,7 @@ func (p *pool) wait(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if forSession {
 		q, key = p.queueOf(pass.slot()), lineKey{}
 	}
-	if refusable && q.tooLong(key, cost, cfg.MaxWait) || p.controller.crowded(q.waitersWith(key)) {
+	if refusable && q.expectedWait(key, cost) > cfg.MaxWait || p.controller.crowded(q.waitersWith(key)) {
 		p.mu.Unlock()
 		return ErrOverloaded
 	}
@@ -137,25 +140,38 @@ func (p *pool) wait(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if beforeWaiting != nil {
 		beforeWaiting()
 	}
+	defer func() { pass.waited += max(1, time.Since(w.joined)) }()
+	giveUp := w.joined.Add(time.Hour)
 	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-cfg.MaxWait/lastChanceShare))
-		defer cancel()
+		giveUp = deadline.Add(-cfg.MaxWait / lastChanceShare)
 	}
-	select {
-	case <-w.ready:
-	case <-ctx.Done():
+	review := time.NewTimer(min(reviewWaitAfter, time.Until(giveUp)))
+	defer review.Stop()
+	for {
+		select {
+		case <-w.ready:
+			return nil
+		case <-ctx.Done():
+			giveUp = time.Time{}
+		case <-review.C:
+			review.Reset(time.Until(giveUp))
+		}
+		if p.abandon(q, w, pass, giveUp) {
+			return ErrOverloaded
+		}
 	}
-	pass.waited += max(1, time.Since(w.joined))
+}
 
+// abandon takes a waiter out of its queue, unless it has had its turn or can expect it before a time.
+func (p *pool) abandon(q *queue, w *waiter, pass *Pass, by time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w.granted() {
-		return nil
+	if w.granted() || w.expectedWait() < time.Until(by) {
+		return false
 	}
 	q.leave(w)
 	p.dispatchSession(pass.slot())
-	return ErrOverloaded
+	return true
 }
 
 func (p *pool) queueOf(slot int) *queue {
@@ -167,16 +183,15 @@ func (p *pool) queueOf(slot int) *queue {
 	return q
 }
 
-// tooLong reports whether a request would be refused, if it asked for a cost now.
-func (p *pool) tooLong(pass *Pass, cost int64) bool {
-	cfg := &p.controller.cfg
-	if !cfg.Serving() {
-		return false
-	}
+// expectedWait returns how long a request would wait if it asked for a cost now, or 0 if that is not known.
+func (p *pool) expectedWait(pass *Pass, cost int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	own := p.sessions[pass.slot()]
-	return p.node.tooLong(pass.lineKey(), cost, cfg.MaxWait) || own != nil && own.tooLong(lineKey{}, cost, cfg.MaxWait)
+	wait := p.node.expectedWait(pass.lineKey(), cost)
+	if own := p.sessions[pass.slot()]; own != nil {
+		wait += own.expectedWait(lineKey{}, cost)
+	}
+	return wait
 }
 
 // shortage reports whether requests are waiting for the pool, and whether more than all of it is held.

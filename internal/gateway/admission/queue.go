@@ -11,8 +11,8 @@ import (
 // after every maxPassedOver, or else agents that only ever read would keep out all newcomers. And
 // one that has waited for overdueAfter goes next: it came in a burst, and was promised its turn.
 const (
-	maxPassedOver = 8
-	overdueAfter  = 2500 * time.Millisecond
+	maxPassedOver = 16
+	overdueAfter  = 2 * time.Second
 )
 
 // A queue holds the requests that wait at one limit. Its pool's lock guards it.
@@ -52,11 +52,13 @@ type line struct {
 
 type fifo struct {
 	waiters list.List // of *waiter
+	joined  int64     // the cost of all that have, ever
 	backlog
 }
 
 type waiter struct {
 	cost   int64
+	after  int64 // fifo.joined, before it did
 	joined time.Time
 	ready  chan struct{} // closed when it is granted
 	line   *line         // nil once it has left
@@ -65,6 +67,11 @@ type waiter struct {
 }
 
 func (w *waiter) granted() bool { return w.line == nil }
+
+// expectedWait returns the least that it has yet to wait, or 0 if that is not known.
+func (w *waiter) expectedWait() time.Duration {
+	return w.line.timeFor(min(w.after-w.fifo.first().after, w.fifo.queued))
+}
 
 func (f *fifo) first() *waiter {
 	if f.waiters.Len() == 0 {
@@ -103,20 +110,18 @@ func (q *queue) waitersWith(key lineKey) int {
 	return 0
 }
 
-// tooLong reports whether a request that joined now is expected to wait for longer than limit.
-func (q *queue) tooLong(key lineKey, cost int64, limit time.Duration) bool {
+// expectedWait returns how long a request would wait if it joined now, or 0 if that is not known.
+func (q *queue) expectedWait(key lineKey, cost int64) time.Duration {
 	l := q.lines[key.holder]
 	switch {
 	case q.queued == 0:
-		return false
+		return 0
 	case l == nil: // it waits for one request of each other line, or for as much as its own costs
-		return q.timeFor(min(q.queued, cost*int64(len(q.lines)))) > limit
-	case time.Since(l.moved) > limit:
-		return true
+		return q.timeFor(min(q.queued, cost*int64(len(q.lines))))
 	case key.starting:
-		return l.timeFor(l.queued) > limit || l.starting.timeFor(l.starting.queued) > limit
+		return max(time.Since(l.moved), l.timeFor(l.queued), l.starting.timeFor(l.starting.queued))
 	default:
-		return l.timeFor(l.continuing.queued) > limit
+		return max(time.Since(l.moved), l.timeFor(l.continuing.queued))
 	}
 }
 
@@ -132,6 +137,8 @@ func (q *queue) join(key lineKey, cost int64) *waiter {
 		heap.Push(&q.due, l)
 	}
 	w := &waiter{cost: cost, joined: time.Now(), ready: make(chan struct{}), line: l, fifo: l.fifoFor(key)}
+	w.after = w.fifo.joined
+	w.fifo.joined += cost
 	w.place = w.fifo.waiters.PushBack(w)
 	for _, b := range q.backlogsOf(w) {
 		b.add(cost, w.joined)
