@@ -176,7 +176,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if o.seedsFile != "" {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 	}
-	config.Gateway, config.Ready, config.Logger = n.Gateway(), n.Ready, logger
+	config.Gateway, config.Ready, config.Spared, config.Logger = n.Gateway(), n.Ready, n.Spared, logger
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
 	go memory.Yield(ctx, n.Gateway().Cache())
 	go heap.Claim(ctx, n.DataBytes)
@@ -278,6 +278,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		URL:          o.url,
 		Zone:         o.zone,
 		Seeds:        o.seeds,
+		PreferMember: o.preferMember,
 		FS:           vfs.Default,
 		Dir:          string(o.dir),
 		Network:      network,

@@ -18,6 +18,7 @@ type place struct {
 	address, peerListen string
 	listen, url         string
 	zone                string
+	preferMember        bool
 	seeds               []string
 	tlsCert, tlsKey     pathValue
 	tlsClientCA         pathValue
@@ -29,6 +30,7 @@ func (p *place) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&p.listen, "listen", "", fmt.Sprintf("`host:port` to accept agents on (default: port %d of the same host)", local.DefaultPort))
 	f.StringVar(&p.url, "advertise-url", "", "`URL` at which agents reach this node (default: from --address and --listen)")
 	f.StringVar(&p.zone, "zone", "", "`name` of the rack or zone; replicas are spread over zones")
+	f.BoolVar(&p.preferMember, "prefer-member", false, "make this machine a member of the sequencer in preference to others")
 	f.StringSliceVar(&p.seeds, "seeds", nil, "`addresses` of nodes through which to find the cluster")
 	f.Var(&p.tlsCert, "tls-cert", "PEM `file` of the certificate with which to serve agents over TLS")
 	f.Var(&p.tlsKey, "tls-key", "PEM `file` of its key")

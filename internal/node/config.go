@@ -28,6 +28,8 @@ type Config struct {
 	URL       string // where agents reach it
 	Zone      string
 	Seeds     []string // addresses at which to look for the cluster
+	// PreferMember is as in cluster.Node.
+	PreferMember bool
 
 	FS       vfs.FS
 	Dir      string

@@ -95,7 +95,7 @@ func open(cfg Config) (*Node, error) {
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n = &Node{
 		cfg:       cfg,
-		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, Life: rand.Uint64() | 1},
+		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Life: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(time.Now), endpoint: rpc.New(cfg.Address, cfg.Network),
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -175,6 +175,12 @@ func (n *Node) Ready() bool {
 	defer cancel()
 	at, err := n.sequencer.Barrier(ctx)
 	return err == nil && n.store.CaughtUp(ctx, at) && n.inPlace()
+}
+
+// Spared reports whether a load balancer should keep agents off the node. It serves any that come.
+func (n *Node) Spared() bool {
+	m := n.directory.Map()
+	return m != nil && m.Spares(n.self.ID, n.peer.Silent())
 }
 
 // inPlace reports whether the map knows this life of the node, and the node has

@@ -44,6 +44,9 @@ type Node struct {
 	Seat Seat
 	// Leaving is set once an operator has asked for the node's removal.
 	Leaving bool
+	// PreferMember is set on a machine that an operator wants as a member. Fields leaves
+	// it out, since format 4 had none; the map and a report each code it after their nodes.
+	PreferMember bool
 }
 
 // A Partition says where one share of the sessions and shards is kept.
@@ -137,6 +140,39 @@ func (m *Map) AllNodes() []Node {
 	return m.Nodes
 }
 
+// Large reports whether the cluster has so many nodes that its members do nothing but keep
+// the log. Every request waits for them, so any other work there would delay all agents.
+// Nodes that are down count too: the loss of one must not move partitions back.
+func (m *Map) Large() bool {
+	const leastNodes, nodesPerMember = 12, 4
+	staying := 0
+	for _, n := range m.Nodes {
+		if !n.Leaving {
+			staying++
+		}
+	}
+	return staying >= max(leastNodes, nodesPerMember*m.Settings.Replicas)
+}
+
+// Spares reports whether agents should be kept off a node, given the nodes that are silent.
+// That holds for the members of a large cluster, while most of the other nodes are up.
+func (m *Map) Spares(id NodeID, silent []NodeID) bool {
+	if n := m.Node(id); n == nil || n.Seat == 0 || !m.Large() {
+		return false
+	}
+	others, up := 0, 0
+	for _, n := range m.Nodes {
+		if n.Seat != 0 {
+			continue
+		}
+		others++
+		if !slices.Contains(silent, n.ID) {
+			up++
+		}
+	}
+	return 2*up > others
+}
+
 // Clone returns a copy that shares nothing with m.
 func (m *Map) Clone() *Map {
 	c := *m
@@ -180,6 +216,11 @@ type mapAdditions Map
 func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(1, m.Settings.Rules != Rules{}) {
 		m.Settings.Rules.Fields(c)
+	}
+	if c.Added(2, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.PreferMember })) {
+		for i := range m.Nodes {
+			c.Bool(&m.Nodes[i].PreferMember)
+		}
 	}
 }
 

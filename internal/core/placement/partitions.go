@@ -9,10 +9,9 @@ import (
 )
 
 // A sequencer member is kept busy by the log, the more so the larger the cluster.
-// From lightenAtNodes on it holds less than other nodes, and from relieveAtNodes nothing.
+// From lightenAtNodes on it holds lightWeight of what other nodes do, and in a large cluster nothing.
 const (
-	lightenAtNodes = 9
-	relieveAtNodes = 20
+	lightenAtNodes, lightWeight = 9, 0.5
 	// noWeight is so small that a node takes only what no other node may hold.
 	noWeight = 1e-6
 )
@@ -70,13 +69,14 @@ func (p *plan) endMoves() {
 
 // weigh fills in every node's tally.
 func (p *plan) weigh() {
-	staying, total := count(p.members, (*member).staying), 0.0
+	staying, large, total := count(p.members, (*member).staying), p.Large(), 0.0
 	for _, m := range p.members {
 		m.weight, m.partners = 1, map[*member]int{}
-		if !m.staying() {
+		switch {
+		case !m.staying(), m.seated() && large:
 			m.weight = noWeight
-		} else if m.seated() && staying >= lightenAtNodes {
-			m.weight = max(float64(relieveAtNodes-staying)/relieveAtNodes, noWeight)
+		case m.seated() && staying >= lightenAtNodes:
+			m.weight = lightWeight
 		}
 		total += m.weight
 	}

@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
+	"readgate/internal/net/wire"
 )
 
 func TestGenesisIsBalancedAndStays(t *testing.T) {
@@ -27,11 +28,58 @@ func TestGenesisIsBalancedAndStays(t *testing.T) {
 }
 
 func TestMembersHoldLessInLargeClusters(t *testing.T) {
-	for nodes, want := range map[int]int{3: 256, 8: 96, 9: 55, 12: 30, 20: 0, 60: 0} {
+	for nodes, want := range map[int]int{3: 256, 8: 96, 9: 51, 11: 40, 12: 0, 60: 0} {
 		w := newWorld(t, nodes, 3, cluster.MaxPartitions)
 		if got := w.loads()[w.members()[0]]; got < want-1 || got > want+1 || want == 0 && got != 0 {
 			t.Errorf("of %d nodes a member holds %d partitions, want %d", nodes, got, want)
 		}
+	}
+}
+
+func TestALostNodeGivesTheMembersOfALargeClusterNoPartitions(t *testing.T) {
+	w := newWorld(t, 12, 3, cluster.MaxPartitions)
+	w.hosts[11].down = true
+	for range placement.DefaultGoneAfter / tickInterval {
+		w.tick()
+	}
+	if w.settle(); w.loads()[11] != 0 || w.loads()[w.members()[0]] != 0 {
+		t.Errorf("members %v, loads %v", w.members(), w.loads())
+	}
+}
+
+func TestPreferredMachinesBecomeTheMembers(t *testing.T) {
+	w := newWorld(t, 14, 3, cluster.MaxPartitions, "a", "b", "c")
+	preferred := []cluster.NodeID{5, 8, 13}
+	for _, id := range preferred {
+		w.hosts[id].report.Node.PreferMember = true
+	}
+	if w.settle(); !slices.Equal(w.members(), preferred) || w.loads()[5] != 0 || w.loads()[0] == 0 {
+		t.Fatalf("members %v, loads %v", w.members(), w.loads())
+	}
+	w.hosts[8].down = true
+	for range placement.DefaultGoneAfter / tickInterval {
+		w.tick()
+	}
+	if w.settle(); len(w.members()) != 3 || slices.Contains(w.members(), 8) {
+		t.Fatalf("with node 8 gone the members are %v", w.members())
+	}
+	w.restart(8)
+	if w.settle(); !slices.Equal(w.members(), preferred) {
+		t.Errorf("with node 8 back the members are %v", w.members())
+	}
+	var stored cluster.Map
+	if err := wire.Unmarshal(wire.Marshal(w.m), &stored); err != nil || !slices.Equal(stored.Nodes, w.m.Nodes) {
+		t.Errorf("the map was stored as %+v: %v", stored.Nodes, err)
+	}
+}
+
+func TestAgentsAreKeptOffMembersWhileOtherNodesCanTakeThem(t *testing.T) {
+	small, large := newWorld(t, 11, 3, 4).m, newWorld(t, 12, 3, 4).m
+	if small.Spares(0, nil) || !large.Spares(0, nil) || large.Spares(3, nil) {
+		t.Error("the members of a large cluster, and no other nodes, should be spared")
+	}
+	if !large.Spares(0, []cluster.NodeID{3, 4, 5, 6}) || large.Spares(0, []cluster.NodeID{3, 4, 5, 6, 7}) {
+		t.Error("members should take agents once five of the nine other nodes are silent, and no sooner")
 	}
 }
 

@@ -28,7 +28,8 @@ func (p *plan) renewSeats() {
 }
 
 // moveSeat takes one step toward a sequencer of the right size, on nodes that
-// stay, in different zones. A live member gives up its seat only after its
+// stay, that the operator prefers, and in different zones.
+// A live member gives up its seat only after its
 // successor votes, so that the move never lowers the number of faults survived.
 func (p *plan) moveSeat() {
 	seated := filter(p.members, (*member).seated)
@@ -46,9 +47,9 @@ func (p *plan) moveSeat() {
 	}
 	worst := worstSeated(seated)
 	short := count(seated, (*member).staying) < p.Settings.Replicas
-	spreads := len(seated) == p.Settings.Replicas &&
-		neighbours(best, filter(seated, func(m *member) bool { return m != worst })) < neighbours(worst, seated)
-	if short || spreads {
+	rest := filter(seated, func(m *member) bool { return m != worst })
+	better := cmp.Or(first(best.PreferMember, worst.PreferMember), cmp.Compare(neighbours(best, rest), neighbours(worst, rest))) < 0
+	if short || better && len(seated) == p.Settings.Replicas {
 		best.Seat, p.changed = best.offer, true
 		if worst.gone && len(seated) >= p.Settings.Replicas {
 			p.unseat(worst)
@@ -78,12 +79,17 @@ func (p *plan) bestForSeat() *member {
 		return nil
 	}
 	staying := filter(p.members, func(m *member) bool { return m.seated() && m.staying() })
-	return slices.MinFunc(candidates, func(a, b *member) int { return cmp.Compare(neighbours(a, staying), neighbours(b, staying)) })
+	return slices.MinFunc(candidates, func(a, b *member) int {
+		return cmp.Or(first(a.PreferMember, b.PreferMember), cmp.Compare(neighbours(a, staying), neighbours(b, staying)))
+	})
 }
 
 // worstSeated returns the member that should be the next to give up its seat.
 func worstSeated(seated []*member) *member {
-	return slices.MinFunc(seated, func(a, b *member) int { return cmp.Or(worstFirst(a, b, seated), cmp.Compare(b.ID, a.ID)) })
+	return slices.MinFunc(seated, func(a, b *member) int {
+		unwanted := first(!a.staying() || !a.PreferMember, !b.staying() || !b.PreferMember)
+		return cmp.Or(unwanted, worstFirst(a, b, seated), cmp.Compare(b.ID, a.ID))
+	})
 }
 
 // worstFirst orders a group's members by how much it would gain by replacing them.

@@ -142,6 +142,7 @@ func TestOperatorsRoutes(t *testing.T) {
 	equal(t, "leader", decode[struct{ Leader int }](s.do("GET", "/v1/cluster", "").ok()).Leader, 0)
 	s.do("GET", "/healthz", "").ok()
 	s.do("GET", "/readyz", "").ok()
+	s.do("GET", "/routez", "").ok()
 	s.do("DELETE", "/v1/cluster/nodes/x", "").want(400, api.BadRequest)
 	s.do("DELETE", "/v1/cluster/nodes/9", "").want(404, api.NotFound)
 	s.do("DELETE", "/v1/cluster/nodes/0", "").want(400, api.BadRequest)

@@ -233,6 +233,13 @@ paths:
       summary: Check that the node can serve and has caught up, so that the next one may be taken down.
       security: []
       responses: *healthy
+  /routez:
+    get:
+      operationId: checkRoutable
+      tags: *operators
+      summary: Check that a load balancer should send agents to the node. It is ready, and is no member of a large cluster's sequencer.
+      security: []
+      responses: *healthy
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}

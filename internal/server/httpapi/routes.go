@@ -85,6 +85,8 @@ func (x *exchange) handler() (Kind, handler) {
 		return KindPublic, (*exchange).alive
 	case path == "/readyz":
 		return KindPublic, (*exchange).ready
+	case path == "/routez":
+		return KindPublic, (*exchange).routable
 	case h.IsConnect():
 		return KindOther, (*exchange).openTunnel
 	}
@@ -112,4 +114,12 @@ func (x *exchange) ready() *api.Problem {
 		return api.Problemf(readgate.Unavailable, "This node is catching up, cut off or stopping: use another node, or try again in a second.")
 	}
 	return x.alive()
+}
+
+// routable answers a load balancer's health check.
+func (x *exchange) routable() *api.Problem {
+	if spared := x.server.cfg.Spared; spared != nil && spared() {
+		return api.Problemf(readgate.Unavailable, "This node keeps the log of a large cluster, and is best left to that: send agents to the other nodes.")
+	}
+	return x.ready()
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Ready   func() bool
 	Status  func() any // the JSON of /v1/cluster
 	Remove  func(context.Context, cluster.NodeID) error
+	// Spared, if set, reports whether a load balancer should keep agents off the node.
+	Spared func() bool
 
 	// Timeout is how long the gateway has for a request that has arrived whole.
 	Timeout time.Duration

@@ -22,7 +22,7 @@ type ShardMount struct {
 // yield to a mount that names a host. An entry covers itself and all beneath it.
 var (
 	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/diffs", "/v1/session", "/mcp", "/s", "/t"}
-	operatorsPaths = []string{"/v1/admin", "/v1/cluster", "/v1/openapi.json", "/healthz", "/readyz", metricsPath, "/dashboard", "/debug"}
+	operatorsPaths = []string{"/v1/admin", "/v1/cluster", "/v1/openapi.json", "/healthz", "/readyz", "/routez", metricsPath, "/dashboard", "/debug"}
 )
 
 func beneathAny(path string, parents []string) bool {

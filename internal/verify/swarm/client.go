@@ -63,10 +63,10 @@ const (
 // send tries r until it has a final answer or the agent's patience ends. After
 // a lost connection, a 429 or a 503, it sends the same request to the next node.
 func (c *client) send(r *request) {
-	at := c.home
-	if c.habits.RandomNode {
-		at = rand.IntN(len(c.nodes))
+	if c.habits.RandomNode || c.nodes[c.home%len(c.nodes)].spared.Load() {
+		c.home = c.anyWilling()
 	}
+	at := c.home
 	began := c.clock.Nanos()
 	for tries := 0; ; tries++ {
 		at = c.firstUp(at)
@@ -84,10 +84,25 @@ func (c *client) send(r *request) {
 	}
 }
 
-// firstUp returns the first node from i on that is up, or i if none is.
+// anyWilling draws one of the nodes that want agents, or any node if none does.
+func (c *client) anyWilling() int {
+	chosen, willing := rand.IntN(len(c.nodes)), 0
+	for i, n := range c.nodes {
+		if n.spared.Load() {
+			continue
+		}
+		willing++
+		if rand.IntN(willing) == 0 {
+			chosen = i
+		}
+	}
+	return chosen
+}
+
+// firstUp returns the first node from i on that is up and wants agents, or i if there is none.
 func (c *client) firstUp(i int) int {
 	for step := range c.nodes {
-		if at := (i + step) % len(c.nodes); !c.nodes[at].down.Load() {
+		if at := (i + step) % len(c.nodes); !c.nodes[at].down.Load() && !c.nodes[at].spared.Load() {
 			return at
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	spareConnections = 4096 // per node, for agents that keep none of their own
 	dialTimeout      = 2 * time.Second
 	probeInterval    = 250 * time.Millisecond
+	// routeInterval is how often a node that is up is asked whether it wants agents.
+	routeInterval = 5 * time.Second
 	// trustedIdle is how long a connection is taken to be open without a look.
 	trustedIdle = 500 * time.Millisecond
 )
@@ -36,6 +38,8 @@ type node struct {
 	// down steers requests away, as a load balancer would, from the moment the
 	// node is out of reach until it says that it is ready.
 	down atomic.Bool
+	// spared is set while the node is ready, but tells load balancers to send agents elsewhere.
+	spared atomic.Bool
 }
 
 type connection struct {
@@ -96,17 +100,28 @@ func (n *node) closeSpares() {
 	}
 }
 
-// watch clears down whenever the node is ready again, until ctx ends.
+// watch keeps spared up to date, and clears down whenever the node is ready again, until ctx ends.
 func (n *node) watch(ctx context.Context) {
 	prober := &http.Client{Timeout: dialTimeout, Transport: &http.Transport{TLSClientConfig: n.tls.Clone(), DisableKeepAlives: true}}
-	for wait.For(ctx, probeInterval) {
-		if !n.down.Load() {
-			continue
+	status := func(path string) int {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.url.JoinPath(path).String(), nil) // the URL has been parsed
+		answer, err := prober.Do(request)
+		if err != nil {
+			return 0
 		}
-		n.closeSpares()
-		if answer, err := prober.Get(n.url.JoinPath("readyz").String()); err == nil {
-			answer.Body.Close()
-			n.down.Store(answer.StatusCode != http.StatusOK)
+		answer.Body.Close()
+		return answer.StatusCode
+	}
+	var asked time.Time
+	for ; ctx.Err() == nil; wait.For(ctx, probeInterval) {
+		if n.down.Load() {
+			n.closeSpares()
+			n.down.Store(status("readyz") != http.StatusOK)
+		} else if time.Since(asked) >= routeInterval {
+			// The second look at /routez tells a node that is spared from one that has only just become ready.
+			refuses := func() bool { return status("routez") == http.StatusServiceUnavailable }
+			n.spared.Store(refuses() && status("readyz") == http.StatusOK && refuses())
+			asked = time.Now()
 		}
 	}
 }
