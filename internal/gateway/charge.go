@@ -15,7 +15,7 @@ import (
 const (
 	// A listing asks every partition, whatever it finds.
 	listingWork = 128 << 10
-	// An inspection of a session goes through reads whose number is not known beforehand.
+	// An inspection of a session goes through its reads, whose number may not be known beforehand.
 	inspectionWork = 128 << 10
 	// freeReads is how many reads a commit's basic charge covers.
 	freeReads = admission.CommitWork / admission.ItemWork
@@ -68,7 +68,7 @@ func (c *commit) admit(ctx context.Context) error {
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
 		return err
 	}
-	return b.pass.Work(ctx, b.writes, func() {
+	return b.pass.Work(ctx, b.writes+b.pass.Reads()*admission.ItemWork, func() {
 		c.beforeWaiting()
 		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival
 			c.arrival.Hold(c.CommitRequest.Session)
@@ -85,6 +85,7 @@ func (c *commit) pay(ctx context.Context) error {
 // payForReads charges for the reads in the commit's view, if there are more than before.
 func (c *commit) payForReads(ctx context.Context) error {
 	b := &c.bill
+	b.pass.NoteReads(max(0, len(c.view.Reads)-freeReads))
 	more := len(c.view.Reads) - freeReads - b.reads/admission.ItemWork
 	if more <= 0 || c.view.Outcome != nil {
 		return nil

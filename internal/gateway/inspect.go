@@ -8,6 +8,7 @@ import (
 	"readgate"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
 
@@ -35,14 +36,18 @@ func (g *Gateway) stateOf(view *replica.View) SessionState {
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
-	if err := charge(ctx, inspectionWork); err != nil {
+	if err := charge(ctx, inspectionWork+admission.From(ctx).Reads()*admission.ItemWork); err != nil {
 		return nil, err
 	}
 	at, err := g.barrier(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return g.view(ctx, replica.ViewRequest{Session: session, AtLeast: at}, func() {})
+	view, err := g.view(ctx, replica.ViewRequest{Session: session, AtLeast: at}, func() {})
+	if err == nil {
+		admission.From(ctx).NoteReads(max(0, len(view.Reads)-freeReads))
+	}
+	return view, err
 }
 
 // Holds reports whether a session is known to have been sent a version of a shard,

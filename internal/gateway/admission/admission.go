@@ -119,7 +119,9 @@ type Controller struct {
 	// attempts holds part of the hash of each session that has read, and has yet to commit.
 	// A session whose entry another has overwritten only loses its place in a queue.
 	attempts [attemptSlots]atomic.Uint32
-	debts    debts
+	// reads holds the mark of each session that was last seen to have many reads, and their number.
+	reads [sessionSlots]atomic.Uint64
+	debts debts
 }
 
 // New returns a controller with nothing charged.

@@ -288,6 +288,21 @@ func TestSessionPaysForTheLogWithTime(t *testing.T) {
 	})
 }
 
+func TestReadsAreRememberedForTheirSessionAlone(t *testing.T) {
+	c := New(Config{})
+	var first, later Pass
+	c.Enter(&first, "", "a")
+	first.NoteReads(9000)
+	c.Enter(&later, "", "a")
+	if later.Reads() != 9000 {
+		t.Errorf("it remembers %d", later.Reads())
+	}
+	later.hash ^= 1 << 40 // another session in the same slot
+	if later.Reads() != 0 {
+		t.Errorf("another session has %d", later.Reads())
+	}
+}
+
 func usualRead(c *Controller, p *Pass) {
 	c.Enter(p, "holder", "holder/agent-1234")
 	ctx := p.In(context.Background())

@@ -134,6 +134,28 @@ func (p *Pass) admitted(cost int, c charge) {
 	}
 }
 
+// Reads returns what NoteReads was last told of the request's session, or 0. With it a request
+// can be charged before it copies thousands of reads, and not only once it has.
+func (p *Pass) Reads() int {
+	if p.free() {
+		return 0
+	}
+	entry := p.controller.reads[p.slot()].Load()
+	if _, mark := p.attempt(); uint32(entry>>32) != mark {
+		return 0
+	}
+	return int(uint32(entry))
+}
+
+// NoteReads remembers a number of reads that the request's session has.
+func (p *Pass) NoteReads(n int) {
+	if p.free() || n == p.Reads() {
+		return
+	}
+	_, mark := p.attempt()
+	p.controller.reads[p.slot()].Store(uint64(mark)<<32 | uint64(n))
+}
+
 func (p *Pass) attempt() (slot int, mark uint32) {
 	return int(p.hash % attemptSlots), uint32(p.hash>>32) | 1
 }
