@@ -77,7 +77,7 @@ It also has to refute five simpler rules, and does so within 120,000 worlds each
 ## The simulation
 
 It has the fault now, and its excuse is gone. Its only operator vouches for sound disks that wait for a host which is gone for good.
-200 ordinary seeds passed. So did 400 with the faults of disks, power and partitions made frequent, in which 633 old disks were put back unseen and 99 absent voters were removed.
+400 ordinary seeds passed, the last 200 at `de150ac`. So did 400 with the faults of disks, power and partitions made frequent, in which 633 old disks were put back unseen and 99 absent voters were removed.
 With the old rule planted, seed 12 failed. With the bound's entry ignored, seed 185 did.
 
 ## Logs that differ
