@@ -43,6 +43,9 @@ func (set *replicaSet) leadsTo(index uint64, stretch *consensus.Stretch) bool {
 		return true
 	}
 	at, next := set[i].at.stamp, event.Open(stretch.Entries[j].Batch).Header
+	if next.Restored && at == (cluster.Stamp{}) {
+		return true // it has applied no batch yet, and a restored cluster's positions do not begin at 0
+	}
 	return next.Barrier <= at.Position && at.Position <= next.Position && at.Time <= next.Time
 }
 
