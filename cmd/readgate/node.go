@@ -139,7 +139,7 @@ func (t *tuning) resolveMemory(nodes int) error {
 }
 
 func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
-	heap := memory.Enforce(int64(o.memoryBytes))
+	memory.Enforce(int64(o.memoryBytes))
 	usableCores := cmp.Or(o.procs, runtime.GOMAXPROCS(0))
 	if o.procs > 0 {
 		runtime.GOMAXPROCS(o.procs)
@@ -179,7 +179,6 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Gateway, config.Ready, config.Spared, config.Logger = n.Gateway(), n.Ready, n.Spared, logger
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
 	go memory.Yield(ctx, n.Gateway().Cache())
-	go heap.Claim(ctx, n.DataBytes)
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)

@@ -92,6 +92,3 @@ func (n *Node) Status() Status {
 	}
 	return s
 }
-
-// DataBytes estimates the size of all the cluster's shards, from this node's share of them.
-func (n *Node) DataBytes() int64 { return n.store.DataBytes() }

@@ -277,17 +277,6 @@ func (r *replica) whole(at readgate.Position) bool {
 	return readgate.Position(r.position.Load()) >= at && (earliest == 0 || readgate.Position(earliest) > at)
 }
 
-// DataBytes estimates the size of all partitions' blobs, from those that are here.
-// It is 0 while the store has too few partitions to tell.
-func (s *Store) DataBytes() int64 {
-	const fewest = 8
-	m, held := s.Directory.Map(), s.held.Load()
-	if m == nil || held < fewest {
-		return 0
-	}
-	return s.blobs.DiskBytes() * int64(len(m.Partitions)) / held
-}
-
 // Usage is what a store holds.
 type Usage struct {
 	Partitions                 int

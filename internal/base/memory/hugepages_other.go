@@ -2,6 +2,4 @@
 
 package memory
 
-func preferHugePages(int64) Heap { return Heap{} }
-
-func populate(_, _ uintptr) bool { return false }
+func preferHugePages(int64) {}

@@ -15,10 +15,6 @@ const (
 	MaxDefaultBytes = 5632 << 20
 )
 
-// gcPercent lets the heap grow to five times its live size, or to the limit if
-// that comes first. Memory within the budget is there to be traded for CPU.
-const gcPercent = 400
-
 // DefaultBudget returns the bytes for each of some nodes on this machine, or in
 // this container. Half is left to the page cache, through which bodies are read.
 func DefaultBudget(nodes int) (int64, error) {
@@ -44,15 +40,15 @@ const agentsBytes = 256 << 20
 // Usable returns the part of a budget by which a node sizes its caches.
 func Usable(budgetBytes int64) int64 { return budgetBytes - min(budgetBytes/2, agentsBytes) }
 
-// Enforce sets the garbage collector by a budget, unless GOMEMLIMIT or GOGC has.
-// An eighth is held back for what Pebble allocates outside Go's heap.
-func Enforce(budgetBytes int64) Heap {
-	heap := preferHugePages(budgetBytes)
+// Enforce limits the heap by a budget, unless GOMEMLIMIT has. An eighth is held back
+// for what Pebble allocates outside Go's heap.
+//
+// Below the limit the heap keeps Go's usual room for garbage. Four times as much saves no
+// CPU that we can measure, and the first touch of a page is dear: on a virtual machine,
+// 2 to 3 s a gigabyte. See journal/memory.md.
+func Enforce(budgetBytes int64) {
+	preferHugePages(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit((budgetBytes - fixedBytes) / 8 * 7)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	return heap
 }
