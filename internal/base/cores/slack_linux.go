@@ -1,17 +1,16 @@
-//go:build cgo
+//go:build !cgo
 
 package cores
 
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
 // Go's monitor thread wakes every 20 µs for as long as any goroutine runs after a
-// system call that could block, and a node syncs hundreds of times a second. Slack
-// lets the kernel stretch those sleeps. A thread inherits it from the one that starts
-// it, so it has to be set before Go's runtime starts.
-
-/*
-#include <sys/prctl.h>
-
-__attribute__((constructor)) static void loosen_timers(void) {
-	prctl(PR_SET_TIMERSLACK, 250000);
+// system call that could block, and a node makes thousands of those a second. Slack
+// lets the kernel stretch its sleeps, which saves 5% of the CPU; see journal/cores.md.
+func init() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, 250_000, 0) // without it the node is only slower
 }
-*/
-import "C"
