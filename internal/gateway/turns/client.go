@@ -118,15 +118,13 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 		c.sleep(ctx, min(streak.backoff(), patience(ctx, answerMargin)))
 		return
 	}
-	if !contested && streak.losses >= readerStreak {
-		r.Reads = staleShards(outcome.Stale)
-	}
 	r.Writes = r.Writes[:min(len(r.Writes), maxClaims)]
+	r.Reads = staleInputs(outcome.Stale, r.Writes)
 	switch {
 	case hot != nil:
 		r.Patience = patience(ctx, answerMargin)
 		c.ask(ctx, r)
-	case contested || r.Reads != nil:
+	case contested || r.Reads != nil && streak.losses >= readerStreak:
 		c.tell(r)
 	}
 }
@@ -225,9 +223,10 @@ func staleFirst(shards []string, stale []readgate.Stale) bool {
 	return moved > 0
 }
 
-func staleShards(stale []readgate.Stale) (shards []string) {
+// staleInputs returns the stale shards that a commit only read.
+func staleInputs(stale []readgate.Stale, writes []string) (shards []string) {
 	for _, s := range stale {
-		if !s.Listing && len(shards) < maxClaims {
+		if len(shards) < maxClaims && !s.Listing && !slices.Contains(writes, s.Name) {
 			shards = append(shards, s.Name)
 		}
 	}

@@ -36,16 +36,21 @@ type world struct {
 	began, lastAccept time.Time
 }
 
+func newWorld(t *testing.T) *world {
+	w := &world{T: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3}), timeout: timeout}
+	for i, n := range w.Nodes {
+		if i != w.Leader() { // so that the leader can be crashed
+			w.gateways = append(w.gateways, n.Gateway())
+		}
+	}
+	w.began, w.lastAccept = time.Now(), time.Now()
+	return w
+}
+
 func inWorld(t *testing.T, test func(w *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3}), timeout: timeout}
-		for i, n := range w.Nodes {
-			if i != w.Leader() { // so that the leader can be crashed
-				w.gateways = append(w.gateways, n.Gateway())
-			}
-		}
-		w.began, w.lastAccept = time.Now(), time.Now()
+		w := newWorld(t)
 		defer w.agents.Wait()
 		test(w)
 	})

@@ -84,7 +84,7 @@ func (h *hold) admit(now time.Time) bool {
 		return true
 	}
 	var guards []*shard
-	if w.starving(now) {
+	if w.outpaced() && w.starving(now) {
 		guards = w.reads
 	}
 	blocked := slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.keptFrom(w) }) ||

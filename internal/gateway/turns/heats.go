@@ -18,7 +18,7 @@ const (
 
 // races reports whether the waiter's turn is a heat, given how long reads can be held.
 func (w *waiter) races(patience time.Duration) bool {
-	return len(w.writes) == 1 && len(w.reads) == 0 && patience <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
+	return len(w.writes) == 1 && !w.outpaced() && patience <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
 }
 
 // slow reports whether the writer of one shard takes too long ever to win a heat.

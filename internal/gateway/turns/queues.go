@@ -111,7 +111,8 @@ func (q *Queues) committing(now time.Time, w *waiter) bool {
 func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	if w != nil {
 		w.committed(now)
-		if w.phase == holding && w.shared {
+		// A turn is not wasted if it promised nothing about what the commit lost on.
+		if unguarded := len(r.Reads) > 0 && len(w.guards) == 0; w.shared || unguarded {
 			w.end(now)
 		} else if w.phase == holding {
 			w = q.waste(now, w)
@@ -133,6 +134,9 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	q.unclaim(w)
 	w.writes = q.claim(r.Writes, nil)
 	w.reads = q.claim(reads, w.writes)
+	if w.inputLosses++; len(r.Reads) == 0 {
+		w.inputLosses = 0
+	}
 	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
 		w.joinedAt = w.writes[0].accepts
 	}
@@ -172,6 +176,9 @@ func (q *Queues) remove(now time.Time, w *waiter) {
 	for _, s := range w.writes {
 		if s.awaited == w {
 			s.awaited = nil
+		}
+		if s.nextGuarded == w {
+			s.nextGuarded = nil
 		}
 	}
 	w.phase = thinking // so that whatever it has on hold goes free
@@ -215,7 +222,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for _, s := range q.shards {
-		s.queue, s.crowd, s.hot, s.awaited = 0, 0, false, nil
+		s.queue, s.crowd, s.hot, s.awaited, s.nextGuarded = 0, 0, false, nil, nil
 	}
 	// Sessions that gave up, or won unnoticed, must not fill the queues.
 	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
@@ -237,7 +244,7 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		if s.awaited != nil && (!s.crowded || !s.awaited.overdue()) {
 			s.awaited = nil
 		}
-		if s.crowded || s.hot || s.taken() {
+		if s.hot = s.hot || s.crowded || s.taken(); s.hot {
 			hot = append(hot, name)
 		} else if s.claims == 0 && !now.Before(s.restsTil) {
 			delete(q.shards, name)
@@ -245,7 +252,28 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 	}
 	q.dispatch(now)
 	slices.Sort(hot)
-	return hot[:min(len(hot), maxHot)]
+	hot = append(hot, q.hotInputs(now)...)
+	hot = hot[:min(len(hot), maxHot)]
+	slices.Sort(hot)
+	return hot
+}
+
+// hotInputs returns, in order, the inputs on which writers of hot shards have just lost, leaving
+// out those that are hot themselves. A writer must be held at whichever of its shards it reads
+// first, because an input that it read before a hold would go stale during it.
+func (q *Queues) hotInputs(now time.Time) (inputs []string) {
+	for _, w := range q.waiters {
+		if w.inputLosses == 0 || !w.present(now) || !slices.ContainsFunc(w.writes, func(s *shard) bool { return s.hot }) {
+			continue
+		}
+		for _, s := range w.reads {
+			if !s.hot {
+				inputs = append(inputs, s.name)
+			}
+		}
+	}
+	slices.Sort(inputs)
+	return slices.Compact(inputs)
 }
 
 // count adds a waiter that is present to what a review learns of its shards.
@@ -262,6 +290,13 @@ func (w *waiter) count(now time.Time) {
 	if w.awaitable(now) {
 		if s := w.writes[0]; s.awaited == nil || w.place < s.awaited.place {
 			s.awaited = w
+		}
+	}
+	if w.needsGuard() {
+		for _, s := range w.writes {
+			if s.nextGuarded == nil || w.place < s.nextGuarded.place {
+				s.nextGuarded = w
+			}
 		}
 	}
 	if w.starving(now) {

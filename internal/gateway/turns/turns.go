@@ -29,7 +29,7 @@ type Step uint8
 const (
 	Reading    Step = iota // it asks for Reads[0]
 	Committing             // it sent a commit of Writes, and nothing is known against it
-	Lost                   // its commit of Writes was rejected; Reads are stale reads to protect
+	Lost                   // its commit of Writes was rejected; Reads are the other shards that were stale
 	Won                    // its commit of Writes was accepted
 	Failed                 // its commit came to nothing, for a reason that no turn would help
 )

@@ -12,6 +12,9 @@ const (
 	crowdOff = 5
 	// starvingLosses in a row earn a session a turn however few it competes with.
 	starvingLosses = 8
+	// A session's inputs are the shards that it reads and does not write. After outpacedLosses
+	// in a row on them, they are taken to change faster than it thinks.
+	outpacedLosses = 3
 
 	// A turn lasts for a multiple of the think time, and leaseSlack for the requests.
 	leaseSlack = 100 * time.Millisecond
@@ -51,6 +54,7 @@ type waiter struct {
 
 	phase          phase
 	losses, wasted int
+	inputLosses    int              // its latest losses in a row in which an input was stale
 	joinedAt       int              // the accepts of its first shard when it joined
 	returned       bool             // it has tried again, so it is no passer-by
 	think          time.Duration    // the longest seen, as far as it is believed
@@ -80,6 +84,9 @@ type shard struct {
 	// awaited is the oldest waiter, if it is overdue. It is seldom on hold just when a
 	// turn ends, so no other turn begins while it is due back.
 	awaited *waiter
+	// nextGuarded is the oldest of its writers that need their inputs guarded. Guards are
+	// scarce and only one of these writers can use each, so they take them in order.
+	nextGuarded *waiter
 
 	turns, lapses, accepts int
 
@@ -131,24 +138,39 @@ func (w *waiter) active(now time.Time) bool { return w.returned && w.present(now
 
 // deserves reports whether the waiter should be given a turn, rather than left to race.
 func (w *waiter) deserves(now time.Time) bool {
-	return w.starving(now) || slices.ContainsFunc(w.writes, func(s *shard) bool { return s.crowded })
+	return w.starving(now) || !w.outpaced() && slices.ContainsFunc(w.writes, func(s *shard) bool { return s.crowded })
+}
+
+// outpaced reports whether the waiter's inputs change so often that a turn is of no use
+// to it unless they are guarded. Such a turn would only keep other writers waiting.
+func (w *waiter) outpaced() bool { return w.inputLosses >= outpacedLosses }
+
+// needsGuard reports whether the waiter has earned a turn that guards its inputs.
+func (w *waiter) needsGuard() bool {
+	return w.losses >= starvingLosses && w.outpaced() && w.think <= maxGuardedThink
 }
 
 // starving reports whether the waiter keeps losing, and a turn now would end that.
 func (w *waiter) starving(now time.Time) bool {
-	return w.losses >= starvingLosses && (len(w.reads) == 0 || w.guardable(now))
+	if !w.outpaced() {
+		return w.losses >= starvingLosses
+	}
+	yields := slices.ContainsFunc(w.writes, func(s *shard) bool {
+		return s.nextGuarded != nil && s.nextGuarded.place < w.place && s.nextGuarded.guardable(now)
+	})
+	return w.needsGuard() && w.guardable(now) && !yields
 }
 
 // awaitable reports whether the waiter's shard would stand idle for about a turn at
 // most, if it were kept for the waiter.
 func (w *waiter) awaitable(now time.Time) bool {
-	return len(w.writes) == 1 && w.phase != holding && !w.slow() && now.Sub(w.seen) < w.lease()
+	return len(w.writes) == 1 && w.phase != holding && !w.slow() && !w.outpaced() && now.Sub(w.seen) < w.lease()
 }
 
 // guardable reports whether a turn that began now could guard the waiter's reads.
 // Readers share a guard, but only those who come soon after the first.
 func (w *waiter) guardable(now time.Time) bool {
-	return w.think <= maxGuardedThink && !slices.ContainsFunc(w.reads, func(s *shard) bool {
+	return !slices.ContainsFunc(w.reads, func(s *shard) bool {
 		return now.Before(s.restsTil) || s.guards > 0 && now.Sub(s.guarded) > w.think
 	})
 }
