@@ -56,6 +56,9 @@ type Client struct {
 	stopped chan struct{}
 	hurried bool // the last pause was cut short; run owns it
 
+	watcher        Watcher
+	sessionHorizon atomic.Uint64
+
 	mu     sync.Mutex
 	queue  []*Ops
 	sent   []sent // oldest first
@@ -318,6 +321,7 @@ func (c *Client) requeue(n int) {
 func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.directory.Learn(v.stamp, nil)
 	c.horizon.Store(uint64(v.horizon))
+	c.sessionHorizon.Store(uint64(v.sessionHorizon))
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })
 	if i < 0 || len(v.results) != c.sent[i].ops() {
@@ -336,6 +340,7 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 		if w.results, w.barrier = results, v.barrier; w.failed != 0 {
 			c.Account(w.failed)
 		}
+		c.tellWatcher(w, v)
 		w.finish(nil)
 	}
 }

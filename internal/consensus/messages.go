@@ -110,6 +110,9 @@ type verdicts struct {
 	barrier readgate.Position
 	horizon readgate.Position
 	results []sequencer.Result
+
+	sessionHorizon readgate.Position
+	maxReads       int // of the batch's header
 }
 
 func (v *verdicts) Fields(c *wire.Codec) {
@@ -117,6 +120,8 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
+	wire.Int(c, &v.sessionHorizon)
+	wire.Int(c, &v.maxReads)
 	wire.Slice(c, &v.results)
 }
 

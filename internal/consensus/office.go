@@ -122,7 +122,7 @@ func (o *office) propose() time.Duration {
 	for i := range answers {
 		v := &answers[i].verdicts
 		v.stamp, v.barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
-		v.horizon = o.sequencer.Horizon()
+		v.horizon, v.sessionHorizon, v.maxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
 	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})

@@ -14,6 +14,8 @@ import (
 type Ops struct {
 	encoded wire.Codec
 	count   int
+	// sessionEvents has those for the Watcher, each after the index of its operation.
+	sessionEvents wire.Codec
 	// These are nil if nobody waits.
 	ctx      context.Context
 	unwanted func() bool
@@ -30,6 +32,7 @@ type Ops struct {
 // Add adds an operation, and keeps none of its memory.
 func (o *Ops) Add(op *sequencer.Op) *Ops {
 	op.Fields(&o.encoded)
+	o.noteSessionEvent(op)
 	o.count++
 	return o
 }
@@ -44,12 +47,16 @@ func (o *Ops) Answer(i int) Answer {
 
 // Reset readies o for other operations.
 func (o *Ops) Reset() {
+	*o = Ops{encoded: emptied(o.encoded), sessionEvents: emptied(o.sessionEvents), done: o.done}
+}
+
+// emptied returns a writer with the memory of another, unless that is large.
+func emptied(c wire.Codec) wire.Codec {
 	const maxKeptBytes = 64 << 10
-	room := o.encoded.Buffer()[:0]
-	if cap(room) > maxKeptBytes {
-		room = nil
+	if cap(c.Buffer()) > maxKeptBytes {
+		return wire.Writer(nil)
 	}
-	*o = Ops{encoded: wire.Writer(room), done: o.done}
+	return wire.Writer(c.Buffer()[:0])
 }
 
 func (o *Ops) finish(err error) {

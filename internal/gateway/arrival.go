@@ -147,6 +147,13 @@ func (c *commit) beforeWaiting() {
 	}
 }
 
+// beforeAsking is beforeWaiting for a question to a replica, which may be on another node.
+func (c *commit) beforeAsking() {
+	if !c.Partitions.HoldsAll() {
+		c.beforeWaiting()
+	}
+}
+
 // viewRequest asks for the reads at the commit's arrival, as far as that is known.
 func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
 	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}

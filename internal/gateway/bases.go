@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
@@ -25,21 +26,43 @@ func (t *target) changesBase() bool { return t.Kind == readgate.Append || t.Kind
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
+// maxSharedTargets is the most writes whose bases a commit looks for on a goroutine that others share.
+const maxSharedTargets = 8
+
 // describeBases takes the first step.
 func (c *commit) describeBases(ctx context.Context) error {
-	return forEach(ctx, c.targets, func(t *target) error {
-		if t.base != nil && t.base.Version == t.subject.head.Version {
-			return nil
+	if len(c.targets) > maxSharedTargets {
+		wait.Before(ctx)
+	}
+	var missing []*target
+	for _, t := range c.targets {
+		s := t.subject
+		if t.base != nil && t.base.Version == s.head.Version {
+			continue
 		}
-		maxBytes := noContent
-		switch {
-		case t.changesBase():
-			maxBytes = min(admission.SmallBytes, maxUnchargedBytes/len(c.targets))
-		case t.Kind == readgate.Put && len(t.Content) > maxInlineBytes:
-			maxBytes = maxDiffedBytes(len(t.Content))
+		base := c.bodies.versionWithin(s.id, s.head.Version, c.unchargedBytes(t))
+		if base == nil || base.withheld != nil {
+			missing = append(missing, t)
+		} else {
+			*t = target{Write: t.Write, subject: s, base: base}
 		}
-		return c.loadBase(ctx, t, maxBytes)
-	})
+	}
+	if missing == nil {
+		return nil
+	}
+	c.beforeAsking()
+	return forEach(ctx, missing, func(t *target) error { return c.loadBase(ctx, t, c.unchargedBytes(t)) })
+}
+
+// unchargedBytes returns the most content that the first step may bring for a write.
+func (c *commit) unchargedBytes(t *target) int {
+	switch {
+	case t.changesBase():
+		return min(admission.SmallBytes, maxUnchargedBytes/len(c.targets))
+	case t.Kind == readgate.Put && len(t.Content) > maxInlineBytes:
+		return maxDiffedBytes(len(t.Content))
+	}
+	return noContent
 }
 
 // completeBases takes the second step, unless it finds that the commit could never be done in time.

@@ -203,7 +203,7 @@ func (c *commit) begin(ctx context.Context) error {
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
 	}
-	if !c.Partitions.HoldsAll() || c.retractable() {
+	if c.retractable() {
 		c.beforeWaiting()
 	}
 	now := c.Directory.Stamp()

@@ -21,6 +21,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/observe"
 	"readgate/internal/gateway/turns"
+	"readgate/internal/gateway/views"
 	"readgate/internal/replica"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Turns      *turns.Client
 	// CacheBytes is the memory for shards' content.
 	CacheBytes int64
+	// ViewBytes is the memory for copies of sessions.
+	ViewBytes int64
 }
 
 // A Gateway is safe for concurrent use. Its methods fail only with a
@@ -39,14 +42,17 @@ type Config struct {
 type Gateway struct {
 	Config
 	bodies         *bodies
+	views          *views.Table
 	held           atomic.Bool // see HoldCommits
 	observed       observe.Counter
 	observedQueues observe.Queues
 }
 
-// New returns a gateway.
+// New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	return &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes)}
+	g := &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	cfg.Sequencer.Watch(g.views)
+	return g
 }
 
 // Serving reports whether the cluster has formed and has a leader.

@@ -159,6 +159,7 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 		}
 	}
 	if ask != nil {
+		c.beforeAsking()
 		err = c.refresh(ctx, ask, 0)
 	}
 	for i := range c.subjects {

@@ -66,9 +66,14 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.retract(receipt, event.KindBroken)
-	case receipt.replaceable && !g.Partitions.Alone(receipt.session, &receipt.read, receipt.decided):
+	case receipt.replaceable && !g.alone(&receipt):
 		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
+}
+
+// alone reports whether a read is known to have nothing to replace.
+func (g *Gateway) alone(r *Receipt) bool {
+	return g.views.Alone(r.session, &r.read, r.decided) || g.Partitions.Alone(r.session, &r.read, r.decided)
 }
 
 // retract tells the log that a read's answer failed.

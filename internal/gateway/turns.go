@@ -41,6 +41,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 		limit = maxCommitHold - (c.Directory.Stamp().Time - c.began)
 	}
 	if slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
+		c.beforeAsking()
 		c.bill.pass.Rest()
 	}
 	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, limit); {

@@ -12,7 +12,7 @@ import (
 // firstLook takes the session's latest reads, unless that was so slow that they
 // are known to be from after the commit's arrival.
 func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.look(ctx, atLeast); err != nil {
+	if err := c.lookAtLatest(ctx, atLeast); err != nil {
 		return err
 	}
 	if at := c.arrival.earliest(c.view.At); at < c.view.At {
@@ -22,6 +22,19 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	return nil
 }
 
+// lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
+func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) error {
+	if c.pipelined == nil {
+		c.view = c.views.View(c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon())
+	}
+	if c.view != nil {
+		//sim:probe commit judged by a kept view
+		return c.adoptView(ctx)
+	}
+	c.beforeAsking()
+	return c.look(ctx, atLeast)
+}
+
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
@@ -29,8 +42,16 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 	if errors.Is(err, replica.ErrGone) {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
-	if err != nil || c.reset {
+	if err != nil {
 		return err
+	}
+	return c.adoptView(ctx)
+}
+
+// adoptView makes the reads of a new view the commit's subjects.
+func (c *commit) adoptView(ctx context.Context) error {
+	if c.reset {
+		return nil
 	}
 	if err := c.payForReads(ctx); err != nil {
 		return err

@@ -75,6 +75,7 @@ const (
 	sessionPercent  = 40
 	databasePercent = 6
 	windowPercent   = 2
+	viewPercent     = 2
 	logPercent      = 1
 )
 

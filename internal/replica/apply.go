@@ -12,6 +12,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
 )
@@ -119,8 +120,7 @@ func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluste
 
 // scratch is room to decode the most frequent events in, and to encode a record in.
 type scratch struct {
-	read     event.Read
-	decision event.Decision
+	session  session.Event
 	revision event.Revision
 	value    []byte
 }
@@ -150,40 +150,21 @@ func (r *replica) applyToSession(h *event.Header, e *event.Event) {
 	if !s.dirty {
 		s.dirty, r.sessions[e.Owner] = true, s
 	}
-	switch b := &r.scratch; e.Kind {
-	case event.KindRead:
-		if !r.decode(e.Body, &b.read) {
-			return
-		}
-		version := e.Version
-		if b.read.Subject.Listing {
-			version = e.Position // a listing's version is when it was read
-		}
-		s.Read(h, e.Position, version, &b.read)
-	case event.KindDelivered, event.KindBroken, event.KindWithdrawn:
-		if r.decode(e.Body, &b.read.Receipt) {
-			s.Settle(h, e.Position, e.Kind, &b.read.Receipt)
-		}
-	case event.KindLate:
-		if r.decode(e.Body, &b.read.Receipt) {
-			s.Late(h, e.Position, &b.read.Receipt)
-		}
-	case event.KindCancel:
-		if r.decode(e.Body, &b.read.Call.ID) {
-			s.Cancel(h, e.Position, b.read.Call.ID)
-		}
-	case event.KindDecision:
-		if d := &b.decision; r.decode(e.Body, d) {
-			if d.Effect == event.Reset {
-				r.unmark(e.Owner, s)
-			}
-			s.Decide(h, e.Position, d)
-			held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
-			r.stored.add(d.Key)
-			r.put(outcomes, d.Key, &held)
-		}
-	default:
+	decoded := &r.scratch.session
+	if err := decoded.Decode(e); err != nil {
+		r.check(pebbledb.Damaged(err))
+		return
 	}
+	if d := &decoded.Decision; e.Kind == event.KindDecision {
+		if d.Effect == event.Reset {
+			r.unmark(e.Owner, s)
+		}
+		held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
+		r.stored.add(d.Key)
+		r.put(outcomes, d.Key, &held)
+		r.listKey(e, d)
+	}
+	s.Apply(h, decoded)
 }
 
 func (r *replica) revise(h *event.Header, e *event.Event, rev *event.Revision) {

@@ -160,6 +160,7 @@ func (s *Store) serveQueries() {
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
 	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)
+	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)

@@ -67,7 +67,7 @@ const (
 // A checkpoint comes between that and the filling, so the database then has all that the former had.
 func (s *Store) tidyFilters(r *replica) error {
 	if !r.stored.complete { // only this goroutine sets it
-		return errors.Join(s.fill(r, &r.stored, sessions, outcomes), s.fill(r, &r.fingerprints, prunedNames, expiredKeys))
+		return errors.Join(s.fill(r, &r.stored, sessions, outcomes), s.fill(r, &r.fingerprints, prunedNames, expiredKeys, usedKeys))
 	}
 	_ = r.with(func() { // if it has gone, nothing asks
 		// Partitions wear at different times, so that the work is spread out.

@@ -29,6 +29,9 @@ const (
 	horizon     table = 't' // → trimmed
 	folders     table = 'f' // folder ID → folder
 	names       table = 'n' // shard name → nothing
+
+	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
+	allKeysListed table = 'l' // → nothing
 )
 
 func (r *replica) key(t table, rest ...byte) []byte {

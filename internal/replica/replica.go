@@ -62,8 +62,12 @@ type replica struct {
 	dirtyHeads   map[readgate.ID]struct{}
 	missing      map[readgate.ID]missingBlob // by shard
 	stored       filter                      // of the sessions and outcomes that it has, and of sessions' decisions since
-	fingerprints filter                      // of pruned names and expired keys; in time it fills up, and stops helping
+	fingerprints filter                      // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
 	err          error                       // the first failure of the disk; the node is stopping
+
+	// See usedkeys.go.
+	usedKeys      []usedKey
+	allKeysListed bool
 }
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
@@ -78,6 +82,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	}
 	r.reach(r.at.stamp)
 	r.get(r.key(cutoffs), &r.cutoff)
+	r.loadAllKeysListed()
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.fingerprints = newFilter(filterBytes), newFilter(filterBytes)
@@ -192,6 +197,7 @@ func (r *replica) head(shard readgate.ID) head {
 func (r *replica) checkpoint() (index uint64, err error) {
 	err = r.with(func() {
 		r.catchUpAll()
+		r.saveUsedKeys()
 		for id, s := range r.sessions {
 			if s.dirty {
 				r.saveSession(id, s)

@@ -84,6 +84,7 @@ func ownerOf(partition int) (owner readgate.ID) {
 }
 
 func (r *replica) spend(e *event.Event) {
+	r.noteUnlistedKeys()
 	var spent event.Spent
 	if r.decode(e.Body, &spent) {
 		for _, key := range spent.Keys {

@@ -81,6 +81,7 @@ type Store struct {
 	holds   holds
 	lowDisk atomic.Bool
 
+	running context.Context // until Stop
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 }
@@ -114,6 +115,7 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 	for number := range genesis.Partitions {
 		if r := (replica{number: number}); genesis.Partitions[number].Holds(self) {
 			err = errors.Join(err, db.Set(r.key(checkpoints), wire.Marshal(&checkpoint{index: consensus.GenesisIndex}), pebble.NoSync))
+			err = errors.Join(err, db.Set(r.key(allKeysListed), nil, pebble.NoSync))
 		}
 	}
 	return errors.Join(err, db.Flush(), db.Close())
@@ -122,7 +124,8 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 // Open loads the replicas on disk and registers the store's handlers. Call Start
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{Config: cfg, stop: func() {}, lastWrites: newLastWrites(cfg.MemoryBytes)}
+	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes)}
+	s.running, s.stop = context.WithCancel(context.Background())
 	s.orphans.suspects = map[blob.ID]struct{}{}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
@@ -154,10 +157,8 @@ func Open(cfg Config) (*Store, error) {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
 	for _, work := range []func(context.Context){s.follow, s.keep, s.tidyAll, s.recallAll, s.place, s.repair, s.sweep} {
-		s.workers.Go(func() { work(ctx) })
+		s.workers.Go(func() { work(s.running) })
 	}
 }
 

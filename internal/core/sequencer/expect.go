@@ -26,6 +26,7 @@ func (s *Sequencer) Expect(ops []Op) {
 		for j := range op.Events {
 			if e := &op.Events[j]; e.Kind == event.KindRead || e.Kind == event.KindDecision {
 				slots = s.emptied.homes(s.decided.homes(s.activity.homes(slots, e.Owner), e.Owner), e.Owner)
+				slots = s.linked.homes(slots, e.Owner)
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 // conditions on which they get one; an Op with neither always does. One with no
 // events changes nothing, but is checked all the same.
 //
+// An Op has at most one event of a session, and that comes last.
 // Every Op may be submitted again when its result is lost.
 type Op struct {
 	Read   *Read
@@ -94,6 +95,8 @@ type Result struct {
 	// a position after which the session has had no decision.
 	Replaceable bool
 	Decided     readgate.Position
+	// Link is set if the Op placed an event of a session.
+	Link Link
 }
 
 // DecodeOps returns the operations that are encoded one after the other in buf, up
@@ -158,4 +161,5 @@ func (r *Result) Fields(c *wire.Codec) {
 	wire.Ints(c, &r.Moved)
 	c.Bool(&r.Replaceable)
 	wire.Int(c, &r.Decided)
+	r.Link.Fields(c)
 }

@@ -31,6 +31,8 @@ type Sequencer struct {
 	decided, emptied *Window
 	// failed has each session's last read whose answer did not arrive, or was late, or its last cancelled call.
 	failed *Window
+	// linked has each session's last event of any kind.
+	linked *Window
 	// pruned has each partition's last prune in this term.
 	pruned   [cluster.MaxPartitions]readgate.Position
 	position readgate.Position
@@ -52,7 +54,7 @@ type Sequencer struct {
 func New(position readgate.Position, writes *Window, ledgers event.Ledgers, activitySize int) *Sequencer {
 	recent := func() *Window { return NewWindow(activitySize, position) }
 	return &Sequencer{
-		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(),
+		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(), linked: recent(),
 		position: position, ledgers: slices.Clone(ledgers),
 	}
 }
@@ -112,6 +114,9 @@ func (s *Sequencer) Order(op *Op) Result {
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, r.Version)
+		if e := &op.Events[len(op.Events)-1]; e.Kind.OfSession() {
+			r.Link = s.link(e)
+		}
 		if e := &op.Events[0]; e.Kind == event.KindRead {
 			r.Replaceable, r.Decided = s.replaceable(e.Owner)
 		}

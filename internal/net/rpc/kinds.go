@@ -49,6 +49,8 @@ const (
 	Rules    // a change of the cluster's rules, to the leader
 	Observed // a node's count of commits in observe mode
 
+	Pasts // several sessions' states and keys, for a gateway to keep
+
 	kinds
 )
 

@@ -46,5 +46,6 @@ var kindNames = map[Kind]string{
 	Ledger:     "ledger",
 	Contents:   "contents",
 	Rules:      "rules",
+	Pasts:      "pasts",
 	Observed:   "observed",
 }

@@ -17,9 +17,9 @@ import (
 func TestRequestThatWaitsHoldsUpNoOtherInItsBatch(t *testing.T) {
 	const plain = "GET /s/plain/v1/shards/a HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	for name, slow := range map[string]string{
-		"for its head":    "GET /s/slow/v1/sha",
-		"for its body":    "PUT /s/slow/v1/shards/b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\nx",
-		"for its client":  "GET /s/slow/v1/shards/a HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		"for its head":     "GET /s/slow/v1/sha",
+		"for its body":     "PUT /s/slow/v1/shards/b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\nx",
+		"for its client":   "GET /s/slow/v1/shards/a HTTP/1.1\r\nHost: localhost\r\n\r\n",
 		"for a stale read": "GET /s/slow/v1/session?wait HTTP/1.1\r\nHost: localhost\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {

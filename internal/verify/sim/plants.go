@@ -22,6 +22,13 @@ var plants = map[string]int{
 	"cancelled-fetch-replaces": 1, // what a cancelled fetch replaced does not count again
 	"glance-permits":           1, // a read that showed no content lets its session write
 
+	// Gateways' copies of sessions.
+	"kept-view-ignores-gaps":        1, // a copy goes on after an event that it has not seen
+	"kept-view-outlives-prune":      1, // the sequencer does not tell it of a cutoff
+	"kept-view-ignores-keys":        1, // it takes every key for new
+	"kept-view-ignores-fingerprint": 1, // it starts from a pruned session as from a new one
+	"forgotten-keys":                1, // a checkpoint drops the list of a session's keys
+
 	// The sequencer.
 	"trusting-window": 1, // what the window has forgotten passes
 	"unchecked-key":   1, // a key may have got an outcome since the gateway looked

@@ -7,6 +7,9 @@ const reachedPrefix = "reached: "
 // Each has a marker in the product's source; see markers.go.
 var probes = []string{
 	"stale view refreshed",
+	"commit judged by a kept view",
+	"kept view missed an event",
+	"kept views evicted",
 	"checks refreshed",
 	"blob staged again",
 	"read older than the window",

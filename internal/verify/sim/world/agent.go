@@ -27,10 +27,12 @@ type agent struct {
 	memory map[string]readgate.Document
 	// unsure is set once the session may have read or written more than memory shows.
 	unsure bool
+	// loyalty is the chance that a task uses the same node as the last, which may then keep a copy of the session.
+	loyalty float64
 }
 
 func (w *world) runAgent() {
-	a := &agent{client: client{world: w}}
+	a := &agent{client: client{world: w}, loyalty: pick(0, 0, 0.8, 0.95)}
 	if w.faults != nil {
 		a.flakiness = pick(0, 0.01, 0.1)
 	}
@@ -48,8 +50,8 @@ func (a *agent) forget() {
 func (a *agent) shard() string { return shardName(rand.IntN(1 + rand.IntN(a.shards))) }
 
 func (a *agent) task() {
-	if a.via = nil; chance(0.5) {
-		a.via = pick(a.hosts...)
+	if !chance(a.loyalty) {
+		a.via = pick(nil, pick(a.hosts...))
 	}
 	var reads sync.WaitGroup
 	for range 1 + rand.IntN(3) {
@@ -58,6 +60,12 @@ func (a *agent) task() {
 		}
 	}
 	reads.Wait()
+	if chance(0.05) { // a node that keeps a copy of the session does not see this read
+		home := a.via
+		a.via = nil
+		a.glanceOrFetch()
+		a.via = home
+	}
 	a.think()
 
 	// What else the session does while the commit is in flight must not be judged with it.

@@ -1,0 +1,31 @@
+package event
+
+import (
+	"encoding/binary"
+
+	"readgate"
+	"readgate/internal/net/wire"
+)
+
+// OfSession reports whether an event of this kind is owned by a session, and changes its state.
+func (k Kind) OfSession() bool {
+	switch k {
+	case KindRead, KindDelivered, KindBroken, KindWithdrawn, KindLate, KindCancel, KindDecision:
+		return true
+	default:
+		return false
+	}
+}
+
+// A KeyHash stands for a key among those of one session. Two keys may share one.
+type KeyHash uint32
+
+// HashOfKey returns the KeyHash of a key's ID.
+func HashOfKey(key readgate.ID) KeyHash { return KeyHash(binary.LittleEndian.Uint32(key[:])) }
+
+// Keyed reports whether a client chose the decision's key, and so may send it again.
+func (d *Decision) Keyed() bool {
+	internal, c := false, wire.Reader(d.Outcome)
+	c.Bool(&internal) // the first field of an Outcome
+	return !internal
+}

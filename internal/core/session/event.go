@@ -1,0 +1,51 @@
+package session
+
+import (
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// An Event is one of a session's events with its body decoded. It can be used again and again.
+type Event struct {
+	kind        event.Kind
+	at, version readgate.Position
+	read        event.Read
+	// Decision is set if the event is one.
+	Decision event.Decision
+}
+
+// Decode takes over an event whose kind is OfSession. The result points into its body.
+func (v *Event) Decode(e *event.Event) error {
+	v.kind, v.at, v.version = e.Kind, e.Position, e.Version
+	switch e.Kind {
+	case event.KindRead:
+		return wire.Unmarshal(e.Body, &v.read)
+	case event.KindCancel:
+		return wire.Unmarshal(e.Body, &v.read.Call.ID)
+	case event.KindDecision:
+		return wire.Unmarshal(e.Body, &v.Decision)
+	default:
+		return wire.Unmarshal(e.Body, &v.read.Receipt)
+	}
+}
+
+// Apply changes the state by an event of the batch that has a header.
+func (s *State) Apply(h *event.Header, e *Event) {
+	switch e.kind {
+	case event.KindRead:
+		version := e.version
+		if e.read.Subject.Listing {
+			version = e.at // a listing's version is when it was read
+		}
+		s.Read(h, e.at, version, &e.read)
+	case event.KindLate:
+		s.Late(h, e.at, &e.read.Receipt)
+	case event.KindCancel:
+		s.Cancel(h, e.at, e.read.Call.ID)
+	case event.KindDecision:
+		s.Decide(h, e.at, &e.Decision)
+	default:
+		s.Settle(h, e.at, e.kind, &e.read.Receipt)
+	}
+}

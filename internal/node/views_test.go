@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate/internal/net/rpc"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+)
+
+// think is long enough for a gateway to fetch a session's past.
+const think = "sleep 300ms"
+
+// onEachOfSix plays a test once for each node, with another node as well. A session's
+// replicas are on three of them, and some are members of the sequencer.
+func onEachOfSix(t *testing.T, configure func(*node.Config), test func(s *stage, home, other int)) {
+	t.Parallel()
+	for home := range 6 {
+		t.Run(fmt.Sprint("node ", home), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6, Configure: configure}, func(s *stage) { test(s, home, (home+1)%6) })
+		})
+	}
+}
+
+// withoutLookup plays lines through a node, and checks that they ask no replica about a session or a version.
+func (s *stage) withoutLookup(node int, lines ...string) {
+	s.t.Helper()
+	sent := s.measure(func() { s.on(node, lines...) })
+	if sent[rpc.View].frames > 0 || sent[rpc.Heads].frames > 0 {
+		s.t.Fatalf("%q asked for %d views and %d heads", lines, sent[rpc.View].frames, sent[rpc.Heads].frames)
+	}
+}
+
+func TestCommitOfAnAgentThatStaysNeedsNoLookup(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, _ int) {
+		for i, scope := range []string{"", " scope=commit"} {
+			agent, shard := fmt.Sprint("agent", i), fmt.Sprint(" plan", i)
+			s.on(home, agent+" get"+shard+" => v0 absent", think)
+			s.withoutLookup(home,
+				fmt.Sprintf("%s put%s a key=a%s => accepted v%d", agent, shard, scope, 2*i+1),
+				fmt.Sprintf("%s get%s => v%d a", agent, shard, 2*i+1),
+				fmt.Sprintf("%s put%s b%s => accepted v%d", agent, shard, scope, 2*i+2))
+		}
+	})
+}
+
+func TestKeptViewHasTheReadsMadeElsewhere(t *testing.T) {
+	for name, after := range map[string][]string{
+		"just before the commit": nil,
+		"before other reads":     {"agent get plan => v0 absent", "agent get plan => v0 absent", "agent get plan => v0 absent", think},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachOfSix(t, nil, func(s *stage, home, other int) {
+				s.on(home, "agent get plan => v0 absent", think)
+				s.on(other, "agent get spec => v0 absent", "owner put spec 1 => accepted v1")
+				s.on(home, after...)
+				s.on(home, "agent put plan 1 key=k => stale_read spec:v0>v1")
+			})
+		})
+	}
+}
+
+func TestKeptViewHasAReadWhoseResultWasLost(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		if home == s.Leader() { // whose messages to itself cannot be lost
+			home, other = other, home
+		}
+		s.on(home, "agent get plan => v0 absent", think)
+		mend := s.lose(rpc.Verdicts, s.Leader(), home)
+		s.on(home, "agent get spec within=100ms => unavailable")
+		mend()
+		s.on(home, "agent get plan => v0 absent", think, think, think)
+		s.on(other, "owner put spec 1 => accepted v1")
+		// The read has been withdrawn by now, so the copy must not have it either.
+		s.on(home, "agent reads => plan:v0", "agent put plan 1 key=k => accepted v2")
+	})
+}
+
+func TestKeptViewKnowsKeysThatWereUsedElsewhere(t *testing.T) {
+	for _, age := range []string{"sleep 1ms", "sleep 30s"} { // before and after a checkpoint
+		t.Run(age, func(t *testing.T) {
+			onEachOfSix(t, nil, func(s *stage, home, other int) {
+				s.on(other, "agent append log x key=old => accepted v1", "agent reset => done", age)
+				s.on(home, "agent get log => v1 x", "agent get log => v1 x", "agent get log => v1 x", think,
+					"agent append log x key=old => accepted v1 replayed")
+				s.withoutLookup(home, "agent append log y key=new => accepted v2")
+				s.on(home, "agent append log y key=new => accepted v2 replayed", "auditor get log => v2 xy")
+			})
+		})
+	}
+}
+
+func TestKeptViewIsPrunedAtTheLimitOfReads(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6, MaxReads: 2}, func(s *stage) {
+		s.on(5, "agent get a => v0 absent", think, "agent get b => v0 absent", "agent get c => v0 absent")
+		s.withoutLookup(5, "agent put a 1 key=k => session_pruned", "agent reset => done", "agent get a => v0 absent", "agent put a 1 key=k => accepted v1")
+	})
+}
+
+func TestAgentThatWandersCostsNoFetchesOfItsPast(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		s.Run("agent get plan => v0 absent \n " + think)
+		sent := s.measure(func() {
+			for range 30 {
+				s.Run("agent get plan => v0 absent")
+				time.Sleep(200 * time.Millisecond)
+			}
+		})
+		if n := sent[rpc.Pasts].frames; n > 0 {
+			t.Errorf("its past was fetched %d times", n)
+		}
+	})
+}

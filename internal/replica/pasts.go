@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// A Past is all that a gateway needs to go on applying a session's events by itself.
+type Past struct {
+	// State is the encoded session.State, with every event up to At and none after.
+	At    readgate.Position
+	State []byte
+	// If KeysListed, Keys has those that the session used between the request's KeysAfter and At.
+	KeysListed bool
+	Keys       []event.KeyHash
+}
+
+// Fields implements wire.Message.
+func (p *Past) Fields(c *wire.Codec) {
+	wire.Int(c, &p.At)
+	c.Bytes(&p.State)
+	c.Bool(&p.KeysListed)
+	wire.Ints(c, &p.Keys)
+}
+
+// A PastRequest asks for a session's past, as of AtLeast or later.
+type PastRequest struct {
+	Session            readgate.ID
+	AtLeast, KeysAfter readgate.Position
+}
+
+const (
+	// pastsTimeout can be long, since no request waits for the call.
+	pastsTimeout = 500 * time.Millisecond
+	// maxPastsBytes is the size past which an answer leaves out the remaining sessions.
+	maxPastsBytes = 1 << 20
+)
+
+// Pasts fetches some sessions' pasts from few nodes, with one call to each. It does not wait, and
+// tries only once. It calls done for each request, on other goroutines, with nil if that failed.
+func (s *Store) Pasts(requests []PastRequest, done func(i int, past *Past)) {
+	type call struct {
+		source   string
+		requests pastRequests
+		indexes  []int
+	}
+	var calls []*call
+	for i, request := range requests {
+		var sources []string
+		if s.local(request.Session, 0) == nil || s.lagging() {
+			sources = s.sources(s.Directory.Map().PartitionOf(request.Session), true)
+		}
+		if len(sources) == 0 {
+			sources = []string{s.Self.Address}
+		}
+		// Any replica will do that is called anyway, but for the last choice, which may be the leader or slow.
+		good := sources[:max(1, len(sources)-1)]
+		j := slices.IndexFunc(calls, func(c *call) bool { return slices.Contains(good, c.source) })
+		if j < 0 {
+			j, calls = len(calls), append(calls, &call{source: sources[0]})
+		}
+		calls[j].requests, calls[j].indexes = append(calls[j].requests, request), append(calls[j].indexes, i)
+	}
+	for _, c := range calls {
+		go func() {
+			for i, past := range s.pastsFrom(c.source, c.requests) {
+				done(c.indexes[i], past)
+			}
+		}()
+	}
+}
+
+func (s *Store) pastsFrom(source string, requests pastRequests) pasts {
+	if source == s.Self.Address {
+		return s.pastsHere(s.running, requests)
+	}
+	var answer pasts
+	if s.RPC.Call(s.running, pastsTimeout, source, rpc.Pasts, &requests, &answer) != nil || len(answer) != len(requests) {
+		s.peers.failed(source)
+		return make(pasts, len(requests))
+	}
+	return answer
+}
+
+func (s *Store) servePasts(ctx context.Context, requests *pastRequests) (*pasts, error) {
+	if s.Directory.Map() == nil || s.lagging() {
+		return nil, ErrBehind
+	}
+	answer := s.pastsHere(ctx, *requests)
+	return &answer, nil
+}
+
+func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
+	var latest readgate.Position
+	for _, request := range requests {
+		latest = max(latest, request.AtLeast)
+	}
+	s.applied.Await(ctx, uint64(latest), minHedge)
+	answer, room := make(pasts, len(requests)), maxPastsBytes
+	for i, request := range requests {
+		if r := s.local(request.Session, request.AtLeast); r != nil && room > 0 {
+			answer[i] = r.past(request)
+		}
+		if past := answer[i]; past != nil {
+			room -= len(past.State) + keyHashBytes*len(past.Keys)
+		}
+	}
+	return answer
+}
+
+// past returns nil for a session whose standing depends on more than its state and its events.
+func (r *replica) past(request PastRequest) (past *Past) {
+	if settings := &r.store.Directory.Map().Settings; settings.Restored || settings.Awaits != 0 {
+		return nil
+	}
+	err := r.with(func() {
+		s := r.session(request.Session, false)
+		//sim:plant kept-view-ignores-fingerprint false
+		if r.marked(request.Session, s) {
+			return
+		}
+		// In the middle of a batch the state is ahead of the replica's position.
+		past = &Past{At: max(readgate.Position(r.position.Load()), s.Active().Position), State: wire.Marshal(&s.State)}
+		past.Keys, past.KeysListed = r.keysSince(request.Session, request.KeysAfter)
+	})
+	if err != nil {
+		return nil
+	}
+	return past
+}
+
+type pastRequests []PastRequest
+
+func (r *pastRequests) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, (*[]PastRequest)(r)) {
+		request := &(*r)[i]
+		c.Array(request.Session[:])
+		wire.Int(c, &request.AtLeast)
+		wire.Int(c, &request.KeysAfter)
+	}
+}
+
+type pasts []*Past
+
+func (p *pasts) Fields(c *wire.Codec) {
+	for i := range wire.Len(c, (*[]*Past)(p)) {
+		wire.Optional(c, &(*p)[i])
+	}
+}
