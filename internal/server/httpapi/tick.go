@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,7 +28,7 @@ type ticker struct {
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
 
-	// The poller's goroutine owns these.
+	mu    sync.Mutex // each listener has a poller of its own, which reviews once for each poll
 	began time.Time
 	tick  time.Duration
 }
@@ -42,6 +43,8 @@ func (t *ticker) count(c *conn) {
 
 // review returns the tick, and whether it is new.
 func (t *ticker) review(now time.Time) (tick time.Duration, changed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	elapsed := now.Sub(t.began)
 	if elapsed < tickWindow {
 		return t.tick, false
