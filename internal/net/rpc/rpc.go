@@ -107,23 +107,33 @@ func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
 	return e.send(to, kind.lane(), encode(kind, 0, m))
 }
 
+// NotifyWith is Notify for a message that should leave at once, or may wait for another.
+func (e *Endpoint) NotifyWith(haste transport.Haste, to string, kind Kind, m wire.Message) bool {
+	return e.sendWith(haste, to, kind.lane(), encode(kind, 0, m))
+}
+
 // Urge is Notify on the lane that Raft and submissions take, whatever the kind's own.
+// The message goes with the next of those, if there is one soon.
 func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
-	return e.send(to, transport.Control, encode(kind, 0, m))
+	return e.sendWith(transport.Whenever, to, transport.Control, encode(kind, 0, m))
 }
 
 // Flush waits, for timeout at most, until the messages of a kind that were sent to
 // some peers have left the process or been dropped.
 func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
+	var expired <-chan time.Time
 	for _, to := range peers {
-		if flushed := e.net.Flush(to, kind.lane()); flushed != nil {
-			select {
-			case <-flushed:
-			case <-timer.C:
-				return
-			}
+		flushed := e.net.Flush(to, kind.lane())
+		if flushed == nil {
+			continue
+		}
+		if expired == nil {
+			expired = time.After(timeout)
+		}
+		select {
+		case <-flushed:
+		case <-expired:
+			return
 		}
 	}
 }
@@ -257,12 +267,19 @@ func (e *Endpoint) Lost(peer string) {
 }
 
 func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
+	return e.sendWith(transport.Gathered, to, lane, frame)
+}
+
+func (e *Endpoint) sendWith(haste transport.Haste, to string, lane transport.Lane, frame []byte) bool {
 	if e.muted.Load() {
 		return false
 	}
 	if to == e.self {
 		e.Receive(to, frame)
 		return true
+	}
+	if scheduler, ok := e.net.(transport.Scheduler); ok {
+		return scheduler.SendWith(to, lane, frame, haste)
 	}
 	return e.net.Send(to, lane, frame)
 }

@@ -16,6 +16,15 @@ type sender interface {
 	send(parts [][]byte) error
 }
 
+// Offer writes as much of p as a connection from Quick has room for, and returns how much
+// that was. It never waits. Any other connection takes nothing, and so does a broken one.
+func Offer(w io.Writer, p []byte) int {
+	if quick, ok := w.(interface{ offer(p []byte) int }); ok {
+		return quick.offer(p)
+	}
+	return 0
+}
+
 // WriteAll writes parts in order, with one system call if the socket has room. It
 // shortens them by what it has written.
 func WriteAll(w io.Writer, parts [][]byte) error {

@@ -23,6 +23,7 @@ type conn struct {
 	unsent            [][]byte
 	one               [1][]byte
 	readErr, writeErr error
+	offering          bool // the write is not to wait for room
 }
 
 // Quick returns c, with raw system calls if it is a TCP connection. The result
@@ -72,6 +73,13 @@ func (c *conn) Write(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *conn) offer(p []byte) int {
+	c.offering = true
+	n, _ := c.Write(p) // the write of the rest meets the error again
+	c.offering = false
+	return n
+}
+
 func (c *conn) send(parts [][]byte) error {
 	c.unsent, c.writeErr = parts, nil
 	err := c.raw.Write(c.write)
@@ -84,7 +92,7 @@ func (c *conn) tryWrite(fd uintptr) (done bool) {
 	if errno != 0 && errno != syscall.EAGAIN {
 		c.writeErr = errno
 	}
-	return errno != syscall.EAGAIN
+	return errno != syscall.EAGAIN || c.offering
 }
 
 func receive(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {

@@ -6,16 +6,17 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"readgate/internal/base/wait"
 	"readgate/internal/net/socket"
 	"readgate/internal/net/wire"
 )
 
-// Each end of a connection sends a beat every beatInterval, and gives the
-// connection up after silenceTimeout without a byte. TCP alone would retransmit
-// into a black hole for minutes, and would not notice a frozen process at all.
+// TCP alone would retransmit into a black hole for minutes, and would not notice a frozen
+// process at all. So an end that has sent a frame expects some byte back within silenceTimeout,
+// or gives the connection up. The other end sends a beat if it has had nothing else to send
+// for beatInterval. A busy connection therefore needs no beats, and an idle one gets none.
 const (
 	beatInterval   = 500 * time.Millisecond
 	silenceTimeout = 2 * time.Second
@@ -26,34 +27,37 @@ const (
 type connection struct {
 	framing
 	raw    net.Conn
-	socket *countedConn // raw, as it is written to
+	socket *bufferedConn // raw, beneath TLS
 	theirs hello
 	r      *bufio.Reader
 
 	writing sync.Mutex
 	w       *bufio.Writer
 	traffic *Traffic
+
+	// These count patrols, so a pause of this process is not taken for the peer's silence.
+	// Each is 0 while there is nothing to wait for.
+	unanswered atomic.Int32 // since the first frame after which no byte has arrived
+	owed       atomic.Int32 // since the first frame that arrived after the last write
+	receiving  atomic.Bool  // a frame is arriving, or being handled
 }
 
 // greet trades hellos over raw, and closes it if that fails. secure is tls.Client or tls.Server.
 func (t *TCP) greet(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, lane Lane) (*connection, error) {
 	// Only Close interrupts a greeting: the peer would take that for a loss.
 	defer context.AfterFunc(t.ctx, func() { _ = raw.Close() })()
-	counted := &countedConn{Conn: socket.Quick(raw)}
-	var stream net.Conn = counted
+	c := &connection{framing: t.framing, raw: raw, traffic: &t.traffic}
+	c.socket = &bufferedConn{Conn: socket.Quick(raw), heard: func() { c.unanswered.Store(0) }}
+	var stream net.Conn = c.socket
 	if t.config.TLS != nil {
 		stream = secure(stream, t.config.TLS)
 	}
-	listener := &impatientReader{conn: stream}
-	c := &connection{
-		framing: t.framing, raw: raw, socket: counted, traffic: &t.traffic,
-		r: bufio.NewReaderSize(listener, bufferBytes), w: bufio.NewWriterSize(stream, bufferBytes),
-	}
+	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
 	if err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}); err != nil {
 		c.close()
 		return nil, err
 	}
-	listener.greeted = true
+	c.socket.writes = 0
 	return c, nil
 }
 
@@ -77,15 +81,78 @@ func (c *connection) tradeHellos(ours hello) error {
 	return c.raw.SetDeadline(time.Time{})
 }
 
-// send writes frames, or a beat if there are none. If that fails the connection is closed.
+// send writes frames. If that fails the connection is closed.
 func (c *connection) send(frames [][]byte) {
+	if len(frames) == 0 {
+		return
+	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	before := c.socket.writes.Load()
+	c.encode(frames, true)
+	c.drain(frames)
+}
+
+// offer writes frames as far as the socket has room. If it reports false, call drain. It requires c.writing.
+func (c *connection) offer(frames [][]byte) bool {
+	if len(frames) == 0 {
+		return true
+	}
+	c.encode(frames, false)
+	if !c.socket.offer() {
+		return false
+	}
+	c.drain(frames)
+	return true
+}
+
+// encode puts frames in the socket's buffer, or a beat if there are none. It requires c.writing.
+func (c *connection) encode(frames [][]byte, mayBlock bool) {
+	c.owed.Store(0)
+	if len(frames) > 0 {
+		c.unanswered.CompareAndSwap(0, 1)
+	}
+	c.socket.hold(mayBlock)
 	if c.write(c.w, frames...) != nil {
 		c.close()
 	}
-	c.traffic.add(frames, c.socket.writes.Load()-before)
+}
+
+// drain writes what is left of the frames that were encoded. It requires c.writing.
+func (c *connection) drain(frames [][]byte) {
+	writes, err := c.socket.drain()
+	if err != nil {
+		c.close()
+	}
+	c.traffic.add(frames, writes)
+}
+
+// review is called at each patrol. It closes a connection that has gone silent, and reports whether a beat is due.
+func (c *connection) review() (beat bool) {
+	if age(&c.unanswered) >= silenceTimeout {
+		c.close()
+	}
+	if c.receiving.Load() {
+		c.owed.CompareAndSwap(0, 1)
+	}
+	return age(&c.owed) >= beatInterval
+}
+
+// age adds a patrol to a count that is running, and returns about how long it has been.
+func age(patrols *atomic.Int32) time.Duration {
+	n := patrols.Load()
+	if n == 0 || !patrols.CompareAndSwap(n, n+1) {
+		return 0
+	}
+	return time.Duration(n) * knockInterval
+}
+
+// beat sends a beat, unless something else is being sent.
+func (c *connection) beat() {
+	if c.writing.TryLock() {
+		defer c.writing.Unlock()
+		c.encode(nil, true)
+		c.drain(nil)
+	}
 }
 
 // close frees a blocked read or write, and never blocks itself, as closing TLS would.
@@ -103,34 +170,17 @@ func (c *connection) reset() {
 func (t *TCP) converse(l *link, c *connection) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, c.close)
-	t.running.Go(func() {
-		for wait.For(ctx, beatInterval) {
-			c.send(nil)
-		}
-	})
-	for {
+	for awaitFrame(c.r) == nil {
+		c.receiving.Store(true)
+		c.owed.CompareAndSwap(0, 1)
 		frame, err := c.read(c.r, MaxFrameBytes)
 		if err != nil || ctx.Err() != nil {
 			break
 		}
 		t.receiver.Receive(c.theirs.address, frame)
+		c.receiving.Store(false)
 	}
 	hangUp()
 	l.detach(c)
 	t.lost(l.to.peer)
-}
-
-// An impatientReader fails after silenceTimeout without a byte, or a little sooner.
-type impatientReader struct {
-	conn    net.Conn
-	greeted bool // until then the greeting's deadline holds
-	renewed time.Time
-}
-
-func (r *impatientReader) Read(p []byte) (int, error) {
-	if r.greeted && time.Since(r.renewed) > beatInterval/5 {
-		r.renewed = time.Now()
-		_ = r.conn.SetReadDeadline(r.renewed.Add(silenceTimeout)) // it fails only if the read will too
-	}
-	return r.conn.Read(p)
 }

@@ -79,17 +79,31 @@ func (l *link) dial(ctx context.Context) error {
 	return l.adopt(raw)
 }
 
-// patrol looks for connections on which TCP is waiting to retransmit, until Close.
+// patrol looks after every connection, until Close.
 func (t *TCP) patrol() {
 	for wait.For(t.ctx, knockInterval) {
 		for _, l := range t.allLinks() {
-			if c := l.connection(); c != nil && t.config.BackingOff(c.raw) && l.bypassing.CompareAndSwap(false, true) {
-				t.running.Go(func() {
-					defer l.bypassing.Store(false)
-					l.bypass(c)
-				})
-			}
+			l.patrol()
 		}
+	}
+}
+
+// patrol gives up a connection that is silent, sends a beat where one is due, and looks
+// for a way round a connection on which TCP is waiting to retransmit.
+func (l *link) patrol() {
+	l.mu.Lock()
+	both, c := [...]*connection{l.dialled, l.accepted}, l.preferred()
+	l.mu.Unlock()
+	for _, each := range both {
+		if each != nil && each.review() {
+			l.net.running.Go(each.beat)
+		}
+	}
+	if c != nil && l.net.config.BackingOff(c.raw) && l.bypassing.CompareAndSwap(false, true) {
+		l.net.running.Go(func() {
+			defer l.bypassing.Store(false)
+			l.bypass(c)
+		})
 	}
 }
 

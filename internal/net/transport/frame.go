@@ -58,12 +58,20 @@ func (f framing) write(w *bufio.Writer, frames ...[]byte) error {
 	return w.Flush()
 }
 
+// awaitFrame skips beats, until a frame's header has arrived.
+func awaitFrame(r *bufio.Reader) error {
+	for {
+		header, err := r.Peek(headerBytes)
+		if err != nil || string(header) != beat {
+			return err
+		}
+		_, _ = r.Discard(headerBytes) // cannot fail after Peek
+	}
+}
+
 // read returns the next frame in a buffer of its own.
 func (f framing) read(r *bufio.Reader, maxBytes uint32) ([]byte, error) {
 	header, err := r.Peek(headerBytes)
-	for ; string(header) == beat; header, err = r.Peek(headerBytes) {
-		_, _ = r.Discard(headerBytes)
-	}
 	if err != nil {
 		return nil, err
 	}

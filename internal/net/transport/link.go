@@ -22,10 +22,13 @@ const (
 	maxQueueBytes = 64 << 20
 	// Each frame counts for this much more, which bounds their number too.
 	frameOverheadBytes = 64
+	// maxDirectBytes is the most that a sender encrypts and writes by itself.
+	maxDirectBytes = 32 << 10
 )
 
 // A link is the sending end of a route: a queue, and a goroutine that writes all
 // that has piled up at once, dialling the peer first if there is no connection.
+// A sender may write the queue in the goroutine's place; see Now.
 type link struct {
 	net  *TCP
 	to   route
@@ -38,7 +41,13 @@ type link struct {
 	// There are two connections only if both nodes dialled at once.
 	dialled, accepted *connection
 
-	queue      [][]byte
+	queue [][]byte
+	spare [][]byte // the memory of the queue before
+	due   bool     // the queue has a frame that should not wait for another
+	// deadline, unless it is zero, is when the timer makes the queue due.
+	deadline   time.Time
+	timer      *time.Timer
+	wrote      time.Time // when the last write began
 	queueBytes int
 	writing    bool          // frames have been taken from the queue, and are not yet written
 	flushed    chan struct{} // if anyone waits: closed at the end of the next write
@@ -55,19 +64,98 @@ func newLink(t *TCP, to route) *link {
 	return &link{net: t, to: to, wake: make(chan struct{}, 1)}
 }
 
-func (l *link) push(frame []byte) bool {
+func (l *link) push(frame []byte, haste Haste) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	if l.down || l.queueBytes >= maxQueueBytes {
 		l.wanted = true
+		l.mu.Unlock()
 		return false
 	}
 	l.queue = append(l.queue, frame)
 	l.queueBytes += len(frame) + frameOverheadBytes
-	if len(l.queue) == 1 {
+	switch {
+	case haste == Gathered:
+		l.makeDue()
+	case haste != Now && time.Since(l.wrote) < Whenever.wait():
+		l.postpone(haste.wait())
+	default:
+		l.writeAndUnlock()
+		return true
+	}
+	l.mu.Unlock()
+	return true
+}
+
+// makeDue leaves the queue to the link's goroutine. It requires l.mu.
+func (l *link) makeDue() {
+	if !l.due {
+		l.due = true
 		l.signal()
 	}
-	return true
+}
+
+// postpone sees to it that the queue is written within some time. It requires l.mu.
+func (l *link) postpone(wait time.Duration) {
+	deadline := time.Now().Add(wait)
+	if l.due || !l.deadline.IsZero() && l.deadline.Before(deadline) {
+		return
+	}
+	l.deadline = deadline
+	if l.timer != nil {
+		l.timer.Reset(wait)
+		return
+	}
+	l.timer = time.AfterFunc(wait, func() {
+		l.mu.Lock()
+		l.writeAndUnlock()
+	})
+}
+
+// writeAndUnlock writes the queue if that cannot block, and else makes it due. It requires l.mu.
+func (l *link) writeAndUnlock() {
+	c := l.preferred()
+	if c == nil || l.writing || l.queueBytes > maxDirectBytes || !c.writing.TryLock() {
+		l.makeDue()
+		l.mu.Unlock()
+		return
+	}
+	frames, flushed := l.take()
+	l.mu.Unlock()
+	if c.offer(frames) {
+		c.writing.Unlock()
+		l.written(frames, flushed)
+		return
+	}
+	go func() { // the socket is full; this ends when it has room or is closed
+		c.drain(frames)
+		c.writing.Unlock()
+		l.written(frames, flushed)
+	}()
+}
+
+// take begins a write. It requires l.mu, and that no write is in progress.
+func (l *link) take() (frames [][]byte, flushed chan struct{}) {
+	if !l.deadline.IsZero() {
+		l.timer.Stop()
+	}
+	frames, flushed = l.queue, l.flushed
+	l.queue, l.spare, l.queueBytes, l.flushed = l.spare, nil, 0, nil
+	l.writing, l.due, l.deadline, l.wrote = true, false, time.Time{}, time.Now()
+	return frames, flushed
+}
+
+// written ends the write that take began.
+func (l *link) written(frames [][]byte, flushed chan struct{}) {
+	if flushed != nil {
+		close(flushed)
+	}
+	clear(frames)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing, l.spare = false, frames[:0]
+	if l.due || l.flushed != nil {
+		l.signal()
+	}
 }
 
 func (l *link) signal() {
@@ -91,23 +179,17 @@ func (l *link) flush() <-chan struct{} {
 	return l.flushed
 }
 
-// write empties the queue into c, and leaves it spare's capacity to fill. It returns the next spare.
-func (l *link) write(c *connection, spare [][]byte) [][]byte {
+// write empties the queue into c, unless a sender is writing. That one then signals again.
+func (l *link) write(c *connection) {
 	l.mu.Lock()
-	frames, flushed := l.queue, l.flushed
-	l.queue, l.queueBytes, l.flushed, l.writing = spare[:0], 0, nil, true
-	l.mu.Unlock()
-	if len(frames) > 0 {
-		c.send(frames)
+	if l.writing {
+		l.mu.Unlock()
+		return
 	}
-	l.mu.Lock()
-	l.writing = false
+	frames, flushed := l.take()
 	l.mu.Unlock()
-	if flushed != nil {
-		close(flushed)
-	}
-	clear(frames)
-	return frames
+	c.send(frames)
+	l.written(frames, flushed)
 }
 
 // revive is called when the peer is known to be up.
@@ -146,6 +228,10 @@ func (l *link) detach(c *connection) {
 func (l *link) connection() *connection {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.preferred()
+}
+
+func (l *link) preferred() *connection {
 	if l.net.config.Address < l.to.peer {
 		return cmp.Or(l.dialled, l.accepted)
 	}
@@ -153,8 +239,6 @@ func (l *link) connection() *connection {
 }
 
 func (l *link) run() {
-	var frames [][]byte
-	var wrote time.Time
 	for {
 		select {
 		case <-l.net.ctx.Done():
@@ -166,16 +250,20 @@ func (l *link) run() {
 			continue
 		}
 		l.report(nil)
-		l.gather(wrote)
-		wrote, frames = time.Now(), l.write(c, frames)
+		l.gather()
+		l.write(c)
 	}
 }
 
 // gather lets more frames join the next write, unless it is urgent: those of senders that are
 // about to run, and on a paced lane all that come until the gap since the last write has passed.
-func (l *link) gather(wrote time.Time) {
-	left := time.Duration(l.net.gap.Load()) - time.Since(wrote)
+func (l *link) gather() {
 	l.mu.Lock()
+	select {
+	case <-l.wake: // this write serves whoever signalled
+	default:
+	}
+	left := time.Duration(l.net.gap.Load()) - time.Since(l.wrote)
 	urgent := l.flushed != nil || l.to.lane == Control
 	l.mu.Unlock()
 	switch {
@@ -184,7 +272,7 @@ func (l *link) gather(wrote time.Time) {
 		runtime.Gosched()
 	default:
 		select {
-		case <-l.wake: // with frames in the queue, only flush signals
+		case <-l.wake: // with frames due, only flush signals
 		case <-time.After(left):
 		}
 	}
@@ -228,7 +316,7 @@ func (l *link) fail(retry context.CancelFunc) bool {
 		return false
 	}
 	dropped := len(l.queue) > 0
-	l.queue, l.queueBytes, l.down, l.retry = nil, 0, true, retry
+	l.queue, l.queueBytes, l.due, l.down, l.retry = nil, 0, false, true, retry
 	l.mu.Unlock()
 	if dropped {
 		l.net.lost(l.to.peer)

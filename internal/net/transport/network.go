@@ -41,6 +41,33 @@ type Network interface {
 	Close() error
 }
 
+// A Haste says when a frame should leave. Frames on one lane keep their order whatever
+// their haste, so one that leaves takes all that are waiting with it.
+type Haste uint8
+
+const (
+	// Gathered wakes the lane's goroutine, which writes all that has been queued by then.
+	Gathered Haste = iota
+	// Now writes a small frame to an idle connection from the caller's goroutine. That saves
+	// a wake-up, and costs the caller a system call that does not block.
+	Now
+	// Soon lets a frame wait 2 ms on a busy lane, to share the packet of another.
+	Soon
+	// Whenever lets it wait 10 ms.
+	Whenever
+)
+
+// wait returns how long a frame may wait for another.
+func (h Haste) wait() time.Duration {
+	return [...]time.Duration{Soon: 2 * time.Millisecond, Whenever: 10 * time.Millisecond}[h]
+}
+
+// A Scheduler is a Network that has packets to save.
+type Scheduler interface {
+	// SendWith is Send with a haste other than Gathered.
+	SendWith(to string, lane Lane, frame []byte, haste Haste) bool
+}
+
 // A Receiver is told what arrives. Its methods are called from many goroutines
 // and hold up the lane while they run.
 type Receiver interface {

@@ -87,11 +87,16 @@ func (t *TCP) Listen(r Receiver) {
 
 // Send implements Network.
 func (t *TCP) Send(to string, lane Lane, frame []byte) bool {
+	return t.SendWith(to, lane, frame, Gathered)
+}
+
+// SendWith implements Scheduler.
+func (t *TCP) SendWith(to string, lane Lane, frame []byte, haste Haste) bool {
 	if len(frame) > MaxFrameBytes {
 		return false
 	}
 	l := t.link(route{to, lane})
-	return l != nil && l.push(frame)
+	return l != nil && l.push(frame, haste)
 }
 
 // Flush implements Network.

@@ -401,3 +401,73 @@ func TestPaceHoldsOnlyQueriesThatFollowClosely(t *testing.T) {
 		}
 	})
 }
+
+func TestFramesThatCanWaitShareThePacketOfOneThatCannot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := (&switchboard{t: t}).connected()
+		expect := func(arrived int) {
+			t.Helper()
+			if synctest.Wait(); len(b.frames) != arrived {
+				t.Fatalf("%d frames have arrived, want %d", len(b.frames), arrived)
+			}
+		}
+		a.SendWith("b", Control, []byte{1}, Whenever)
+		expect(0)
+		a.SendWith("b", Control, []byte{1}, Now)
+		if expect(2); a.Traffic()[1].Writes.Load() != 1 {
+			t.Errorf("they took %d writes", a.Traffic()[1].Writes.Load())
+		}
+		a.SendWith("b", Control, nil, Whenever)
+		a.SendWith("b", Control, nil, Soon)
+		expect(2)
+		time.Sleep(Soon.wait())
+		expect(4)
+		time.Sleep(time.Second)
+		a.SendWith("b", Control, nil, Whenever) // on an idle lane there is nothing to wait for
+		expect(5)
+	})
+}
+
+func TestASenderNeverWaitsForAFullSocket(t *testing.T) {
+	for name, security := range map[string]*tls.Config{"plain": nil, "TLS": newSecurity(t)} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startOnLoopback(t, "blue", security), startOnLoopback(t, "blue", security)
+			a.Send(b.config.Address, Control, nil)
+			<-b.frames
+			// Nobody takes frames from b yet, so it stops reading once its channel is full.
+			frames := cap(b.frames) + 3000
+			frame := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1+i/cap(b.frames)*10_000) }
+			for i := range frames {
+				if !a.SendWith(b.config.Address, Control, frame(i), Haste(1+i%3)) {
+					t.Fatalf("frame %d was refused", i)
+				}
+			}
+			for i := range frames {
+				if got := <-b.frames; !bytes.Equal(got.frame, frame(i)) {
+					t.Fatalf("frame %d came with %d bytes", i, len(got.frame))
+				}
+			}
+		})
+	}
+}
+
+func TestOnlyAConnectionWithFramesInOneDirectionHasBeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := (&switchboard{t: t}).connected()
+		beats := func(during func()) int64 {
+			before := a.Traffic()[0].Frames.Load() + b.Traffic()[0].Frames.Load()
+			for range 100 {
+				during()
+				time.Sleep(100 * time.Millisecond)
+			}
+			return a.Traffic()[0].Frames.Load() + b.Traffic()[0].Frames.Load() - before
+		}
+		oneWay := beats(func() { a.Send("b", Control, []byte{1}) })
+		time.Sleep(time.Second)
+		busy := beats(func() { a.Send("b", Control, []byte{1}); b.Send("a", Control, []byte{1}) })
+		time.Sleep(time.Second)
+		if idle := beats(func() {}); idle != 0 || busy != 0 || oneWay < 10 || oneWay > 21 || len(a.recorder.lost) > 0 {
+			t.Errorf("beats in 10 s: %d idle, %d busy, %d one way; %d losses", idle, busy, oneWay, len(a.recorder.lost))
+		}
+	})
+}

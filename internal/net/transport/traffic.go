@@ -1,9 +1,6 @@
 package transport
 
-import (
-	"net"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // Traffic counts what a node has sent to its peers, by purpose. A frame's purpose
 // is its first byte. Purpose 0 is the transport's own beats.
@@ -35,15 +32,4 @@ func (t *Traffic) of(frame []byte) *Counts {
 		return &t[0]
 	}
 	return &t[frame[0]]
-}
-
-// A countedConn counts its writes. It lies beneath TLS, which makes one for each record.
-type countedConn struct {
-	net.Conn
-	writes atomic.Int64
-}
-
-func (c *countedConn) Write(p []byte) (int, error) {
-	c.writes.Add(1)
-	return c.Conn.Write(p)
 }
