@@ -14,6 +14,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 )
 
 // Errors of Submit.
@@ -31,6 +32,12 @@ const (
 	// resendAfter is how long a leader may take before a submission counts as lost.
 	resendAfter = 500 * time.Millisecond
 	reviewEvery = 20 * time.Millisecond
+	// minPause is the shortest pause that is worth a timer.
+	minPause = 200 * time.Microsecond
+	// batchesWait is how long the batches of one tick wait for one that has not come.
+	batchesWait = time.Millisecond
+	// maxQueryPace bounds the part of a tick for which queries wait to share a packet.
+	maxQueryPace = 3 * time.Millisecond
 )
 
 // An Answer is the sequencer's committed result for one operation.
@@ -48,13 +55,12 @@ type Client struct {
 	*ledger
 	id      uint64
 	wake    chan struct{}
-	hurry   chan struct{} // cuts a pause short
+	asked   atomic.Int64 // the least tick that the leader has asked for
 	waiters sync.Pool
 	horizon atomic.Uint64
 	tick    atomic.Int64 // see SetTick
 	stop    context.CancelFunc
 	stopped chan struct{}
-	hurried bool // the last pause was cut short; run owns it
 
 	watcher        Watcher
 	sessionHorizon atomic.Uint64
@@ -64,6 +70,17 @@ type Client struct {
 	sent   []sent // oldest first
 	number uint64
 	closed bool
+
+	// These say when the queue is next sent; see schedule.
+	coming      int       // batches of this tick that have yet to be queued
+	lastTick    time.Time // when the last of them was
+	lastSent    time.Time
+	refusedTerm uint64    // whose leader could not be reached at lastSent, or 0
+	deadline    time.Time // when the timer fires, or zero
+	timer       *time.Timer
+
+	sending    sync.Mutex // keeps submissions in order
+	submission submission
 }
 
 type sent struct {
@@ -78,7 +95,7 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		ledger: newLedger(self, endpoint, directory, notebook), id: rand.Uint64(),
-		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
+		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
 	}
 	c.waiters.New = func() any { return new(Ops) }
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
@@ -121,10 +138,8 @@ func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
 	if w.ctx = ctx; w.done == nil {
 		w.done = make(chan struct{}, 1)
 	}
-	if !c.enqueue(w) {
+	if !c.enqueue(w, urgent) {
 		w.finish(ErrFull)
-	} else if urgent {
-		signal(c.hurry)
 	}
 	<-w.done
 	return w.err
@@ -132,12 +147,12 @@ func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
 
 // Post submits an operation whose result nobody waits for. It is placed after
 // any that this client was given earlier, unless the node stops or is overrun.
-func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op)) }
+func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op), false) }
 
 // Retract posts an operation which says that a fetch has failed, and accounts
 // for the fetch only when that is in the log.
 func (c *Client) Retract(op *sequencer.Op, fetch event.Ticket) {
-	c.enqueue((&Ops{failed: fetch}).Add(op))
+	c.enqueue((&Ops{failed: fetch}).Add(op), false)
 }
 
 // Barrier returns a position that covers every answer given before the call.
@@ -146,27 +161,72 @@ func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
 	return answer.Position, err
 }
 
-// SetTick tells the client how often its node gathers a batch. Other operations then
-// wait to go with the next one, and queries to share a packet.
-func (c *Client) SetTick(tick time.Duration) {
+// SetTick tells the client how often its node would gather a batch. Other operations then
+// wait to go with the next one, and queries to share a packet. It returns the tick to
+// keep, which is longer if the leader has asked for that.
+func (c *Client) SetTick(tick time.Duration) time.Duration {
+	tick = max(tick, time.Duration(c.asked.Load()))
 	c.tick.Store(int64(tick))
-	c.rpc.Pace(tick)
+	c.rpc.Pace(min(tick, maxQueryPace))
+	return tick
+}
+
+// Expect says that this tick's requests will come as several urgent batches. They then share a message.
+func (c *Client) Expect(batches int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.coming = batches
 }
 
 // Horizon returns the sequencer's horizon as last heard. A check from before it
 // is likely to be sent back.
 func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizon.Load()) }
 
-func (c *Client) enqueue(w *Ops) bool {
+func (c *Client) enqueue(w *Ops, urgent bool) bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if len(c.queue) >= maxQueuedOps && w.failed == 0 || c.closed {
+		c.mu.Unlock()
 		return false
 	}
-	if c.queue = append(c.queue, w); len(c.queue) == 1 {
-		signal(c.wake)
+	c.queue = append(c.queue, w)
+	now := c.schedule(urgent)
+	c.mu.Unlock()
+	if now {
+		c.send()
 	}
 	return true
+}
+
+// schedule sees to it that what has just been queued is sent, or reports that the caller
+// should send it. The aim is one message in a tick: the tick's last batch sends it, and
+// whatever else is queued waits for that. It requires c.mu.
+func (c *Client) schedule(urgent bool) (now bool) {
+	if urgent {
+		c.lastTick, c.coming = time.Now(), max(0, c.coming-1)
+		if c.coming > 0 {
+			c.sendWithin(batchesWait)
+		}
+		return c.coming == 0
+	}
+	if len(c.queue) == 1 {
+		tick := time.Duration(c.tick.Load())
+		c.sendWithin(max(time.Until(c.lastSent.Add(tick)), time.Until(c.lastTick.Add(2*tick))))
+	}
+	return false
+}
+
+// sendWithin requires c.mu.
+func (c *Client) sendWithin(wait time.Duration) {
+	deadline := time.Now().Add(wait)
+	switch {
+	case wait < minPause:
+		signal(c.wake)
+	case c.timer == nil:
+		c.deadline, c.timer = deadline, time.AfterFunc(wait, c.send)
+	case c.deadline.IsZero() || deadline.Before(c.deadline):
+		c.deadline = deadline
+		c.timer.Reset(wait)
+	}
 }
 
 func signal(c chan<- struct{}) {
@@ -180,9 +240,6 @@ func (c *Client) run(ctx context.Context) {
 	defer close(c.stopped)
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
-	rested := time.NewTimer(0)
-	defer rested.Stop()
-	var s submission
 	for changed := c.directory.Changed(); ; {
 		select {
 		case <-ctx.Done():
@@ -193,36 +250,34 @@ func (c *Client) run(ctx context.Context) {
 		case <-c.wake:
 		case <-review.C:
 			c.expire(context.Context.Err)
+			if c.retell(); c.scheduled() {
+				continue
+			}
 		}
-		leader, alive := c.directory.Leader()
-		c.retell(leader)
-		pace, ok := c.fill(&s, leader, alive)
-		if !ok {
-			continue
-		}
-		if !c.rpc.Notify(leader.Address, rpc.Submission, &s) {
-			c.requeueAll()
-			pace = tickEvery
-		}
-		if pace > minPause {
-			c.rest(rested, pace)
-		}
+		c.send()
 	}
 }
 
-// rest leaves a pause after a submission. While batches come at that pace they set
-// the beat, and other operations go with the next.
-func (c *Client) rest(timer *time.Timer, pause time.Duration) {
-	if c.hurried {
-		pause *= 2
+// scheduled reports whether the timer is going to send the queue.
+func (c *Client) scheduled() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.deadline.IsZero()
+}
+
+// send submits what is queued, if there is a leader.
+func (c *Client) send() {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	leader, alive := c.directory.Leader()
+	c.greet(leader)
+	if !c.fill(&c.submission, leader, alive) || c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
+		return
 	}
-	timer.Reset(pause)
-	select {
-	case <-c.hurry:
-		c.hurried = true
-	case <-timer.C:
-		c.hurried = false
-	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refusedTerm = leader.Term
+	c.requeue(len(c.sent))
 }
 
 // expire finishes the waiters whose contexts have ended, as the function tells.
@@ -256,23 +311,23 @@ func (c *Client) shut() {
 	c.expire(func(context.Context) error { return context.Canceled })
 }
 
-// minPause is the shortest pause that is worth a timer.
-const minPause = 200 * time.Microsecond
-
-// fill moves queued operations into s. It reports whether there were any, and
-// how long to leave before the next submission.
-func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace time.Duration, ok bool) {
+// fill moves queued operations into s, and reports whether there were any.
+func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.deadline.IsZero() {
+		c.deadline = time.Time{}
+		c.timer.Stop()
+	}
 	if len(c.sent) > 0 && (c.sent[0].term != leader.Term || time.Since(c.sent[0].at) > resendAfter) {
 		c.requeue(len(c.sent))
 	}
-	if !alive {
-		return 0, false
+	if !alive || c.closed || len(c.queue) == 0 {
+		return false
 	}
-	select {
-	case <-c.hurry: // whoever asked is in the queue
-	default:
+	if rest := tickEvery - time.Since(c.lastSent); c.refusedTerm == leader.Term && rest >= minPause {
+		c.sendWithin(rest)
+		return false
 	}
 	ops, taken := s.ops[:0], 0
 	waiters, counts := make([]*Ops, 0, len(c.queue)), make([]int, 0, len(c.queue))
@@ -288,12 +343,13 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) (pace ti
 		signal(c.wake)
 	}
 	if len(waiters) == 0 {
-		return 0, false
+		return false
 	}
 	c.number++
+	c.lastSent, c.refusedTerm, c.coming = time.Now(), 0, 0
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops
-	c.sent = append(c.sent, sent{s.stream, time.Now(), waiters, counts})
-	return time.Duration(c.tick.Load()), true
+	c.sent = append(c.sent, sent{s.stream, c.lastSent, waiters, counts})
+	return true
 }
 
 func (c *Client) requeueAll() {
@@ -319,6 +375,7 @@ func (c *Client) requeue(n int) {
 }
 
 func (c *Client) onVerdicts(_ string, v *verdicts) {
+	c.asked.Store(int64(v.tick))
 	c.directory.Learn(v.stamp, nil)
 	c.horizon.Store(uint64(v.horizon))
 	c.sessionHorizon.Store(uint64(v.sessionHorizon))

@@ -75,6 +75,8 @@ type Peer struct {
 	// inbox is how other goroutines reach the one that owns the fields below.
 	inbox     chan func()
 	durable   durableQueue
+	intake    intake
+	pushes    chan *push     // for the node's pushed feed
 	committed watermark.Mark // the log index applied here
 	sorted    sortedCache
 	silent    atomic.Pointer[[]cluster.NodeID]
@@ -131,7 +133,7 @@ func NewPeer(cfg Config) *Peer {
 		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		divergences: rate.Sometimes{Interval: time.Minute},
 	}
-	p.durable.ready = make(chan struct{}, 1)
+	p.durable.ready, p.intake.ready, p.pushes = make(chan struct{}, 1), make(chan struct{}, 1), make(chan *push, maxPushesWaiting)
 	p.silent.Store(new([]cluster.NodeID))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		if m := new(pb.Message); proto.Unmarshal(e.message, m) == nil {
@@ -140,14 +142,7 @@ func NewPeer(cfg Config) *Peer {
 	})
 	rpc.OnNotice(p.RPC, rpc.Pulse, func(_ string, m *pulse) { p.post(func() { p.onPulse(m) }) })
 	rpc.OnNotice(p.RPC, rpc.Echo, func(from string, m *echo) { p.post(func() { p.onEcho(from, m) }) })
-	rpc.OnNotice(p.RPC, rpc.Submission, func(from string, s *submission) {
-		s.from = from
-		p.post(func() {
-			if o := p.office(); o != nil {
-				o.admit(s)
-			}
-		})
-	})
+	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
 	rpc.OnNotice(p.RPC, rpc.Ledger, p.onLedgers)
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *nodeRequest, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
@@ -162,6 +157,8 @@ func NewPeer(cfg Config) *Peer {
 		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
 	})
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
+	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
+	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
 	p.RPC.OnLost(func(peer string) {
 		p.post(func() {
 			if p.member != nil {
@@ -204,8 +201,6 @@ func (p *Peer) run(ctx context.Context) {
 	}()
 	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
-	due := time.NewTimer(time.Hour) // when the leader may propose its next batch
-	defer due.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -213,19 +208,24 @@ func (p *Peer) run(ctx context.Context) {
 		case f := <-p.inbox:
 			f()
 		case <-p.durable.ready:
-		case <-due.C:
+		case <-p.intake.ready:
 		case <-ticker.C:
+			p.takeInbox() // after a stall, the leader's word may be waiting there
 			p.tick()
 		}
 		// Take all that has arrived, so that one batch and one sync serve it.
-		for n := len(p.inbox); n > 0; n-- {
-			(<-p.inbox)()
-		}
+		p.takeInbox()
+		p.takeIn()
 		if p.member != nil {
-			if wait := p.member.advance(); wait > 0 {
-				due.Reset(wait)
-			}
+			p.member.advance()
 		}
+		p.intake.setFull(p.office() != nil && len(p.office().flying) >= maxBatchesFlying)
+	}
+}
+
+func (p *Peer) takeInbox() {
+	for n := len(p.inbox); n > 0; n-- {
+		(<-p.inbox)()
 	}
 }
 

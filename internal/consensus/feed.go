@@ -45,6 +45,9 @@ type Feed struct {
 	reached  time.Duration
 	failed   string // the last source to fail
 	failedAt time.Time
+
+	client *Client // set if it subscribes
+	pushed *pushed // set while it is subscribed
 }
 
 // Feed returns a new feed, for use by one goroutine.
@@ -63,7 +66,12 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 				return stretch, nil
 			}
 		}
-		stretch, err := f.pull(ctx, &feedRequest{after, *partitions})
+		request := feedRequest{after, *partitions}
+		if stretch := f.takePush(ctx, request); stretch != nil {
+			f.reached = stretch.reaches()
+			return stretch, nil
+		}
+		stretch, err := f.pull(ctx, &request)
 		switch {
 		case err == nil:
 			f.reached = stretch.reaches()
@@ -98,6 +106,9 @@ func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error)
 			if err = reply.Into(stretch); err != nil || reply.From != sources[0] {
 				f.failed, f.failedAt = sources[0], time.Now()
 			}
+			if err == nil {
+				f.subscribe(reply.From, *request, stretch)
+			}
 			if failures++; err == nil || failures == len(sources) {
 				return stretch, err
 			}
@@ -106,7 +117,7 @@ func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error)
 			if time.Since(asked) > feedPatience+feedHedgeAfter && len(calls) == len(sources) {
 				return nil, cmp.Or[error](err, rpc.ErrUnreachable)
 			}
-			if owed = f.reached != 0 && p.Directory.Stamp().Time > f.reached; !overdue {
+			if owed = f.owed(); !overdue {
 				continue
 			}
 		case <-ctx.Done():
@@ -117,6 +128,9 @@ func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error)
 		}
 	}
 }
+
+// owed reports whether more is known to have committed than the feed has had.
+func (f *Feed) owed() bool { return f.reached != 0 && f.peer.Directory.Stamp().Time > f.reached }
 
 // sources returns the other members that are not known to be down, best first.
 // Nodes share out the followers and spare the leader, which has the most to do.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
 
@@ -33,13 +33,14 @@ type ledger struct {
 	next      atomic.Uint64 // ticket
 	notebook  *Notebook
 
-	mu   sync.Mutex
-	own  event.Ledger
-	told chan struct{} // set while a caller is about to send own; closed once it has left
+	mu  sync.Mutex
+	own event.Ledger
 
-	// The client's goroutine owns these.
-	lastTold time.Time
-	lastTerm uint64
+	announcing sync.Mutex
+	announced  uint64 // the tickets in the last ledger that was
+
+	lastTerm atomic.Uint64 // whose leader has been told all ledgers
+	lastTold time.Time     // the client's goroutine owns it
 }
 
 func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook *Notebook) *ledger {
@@ -60,40 +61,53 @@ func (l *ledger) Account(ticket event.Ticket) {
 }
 
 // Announce sends the ledger, and returns once it would outlive the process.
+// Callers that come while it is being sent share the next message.
 func (l *ledger) Announce() {
 	l.mu.Lock()
-	told, first := l.told, l.told == nil
-	if first {
-		told = make(chan struct{})
-		l.told = told
-	}
+	needed := l.own.Len()
 	l.mu.Unlock()
-	if !first {
-		<-told
+	l.announcing.Lock()
+	defer l.announcing.Unlock()
+	if l.announced >= needed {
 		return
 	}
-	defer close(told)
-	runtime.Gosched() // the reads whose verdicts came with this one join in
-	l.mu.Lock()
-	l.told = nil
-	own := l.own.Clone()
+	own := l.snapshot()
+	l.announced = own.Len()
 	l.notebook.noteOwn(own)
-	l.mu.Unlock()
-	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(l.rpc.Notify, own))
+	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(l.notifyNow, own))
 }
 
-// retell sends all ledgers if the leader is new, or may have missed them.
+func (l *ledger) snapshot() event.Ledger {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.own.Clone()
+}
+
+func (l *ledger) notifyNow(to string, kind rpc.Kind, m wire.Message) bool {
+	return l.rpc.NotifyWith(transport.Now, to, kind, m)
+}
+
+// greet sends all ledgers to a leader that is new.
+func (l *ledger) greet(leader cluster.Leader) {
+	if l.lastTerm.Swap(leader.Term) != leader.Term {
+		l.tellAll()
+	}
+}
+
+// retell sends all ledgers from time to time, in case the leader has missed them.
+func (l *ledger) retell() {
+	if time.Since(l.lastTold) >= retellEvery {
+		l.lastTold = time.Now()
+		l.tellAll()
+	}
+}
+
+// tellAll sends this incarnation's ledger, and those in the notebook.
 //
 // They go the way of submissions, so a node whose reads are ordered is also heard.
 // The first is blank, since noting one might make that lane wait for a disk.
-func (l *ledger) retell(leader cluster.Leader) {
-	if leader.Term == l.lastTerm && time.Since(l.lastTold) < retellEvery {
-		return
-	}
-	l.lastTold, l.lastTerm = time.Now(), leader.Term
-	l.mu.Lock()
-	own := l.own.Clone()
-	l.mu.Unlock()
+func (l *ledger) tellAll() {
+	own := l.snapshot()
 	if own.Len() > 0 || len(l.notebook.earlier) > 0 {
 		l.tell(l.rpc.Urge, append([]event.Ledger{{}, own}, l.notebook.earlier...)...)
 	}
@@ -122,13 +136,5 @@ func (p *Peer) onLedgers(from string, m *page) {
 	if from != p.Self.Address && len(m.ledgers) > 0 && m.ledgers[0].Len() > 0 {
 		p.Notebook.noteHeard(m.ledgers[0])
 	}
-	p.post(func() {
-		for _, l := range m.ledgers {
-			if o := p.office(); o != nil {
-				o.sequencer.Hear(l)
-			} else {
-				p.heard.Add(l)
-			}
-		}
-	})
+	p.intake.addLedgers(m.ledgers)
 }

@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 )
 
 // A member runs Raft in one seat. The peer's goroutine owns it.
@@ -145,9 +146,8 @@ func (p *Peer) keepsPromises(msg *pb.Message) bool {
 	}
 }
 
-// advance does all that Raft has asked for. If the leader has operations that
-// are not yet due, it returns how long until they are.
-func (m *member) advance() (wait time.Duration) {
+// advance does all that Raft has asked for, and orders the waiting operations if it leads.
+func (m *member) advance() {
 	for {
 		for _, msg := range m.durable.drain() {
 			if cluster.Seat(msg.GetTo()) == m.seat {
@@ -158,16 +158,16 @@ func (m *member) advance() (wait time.Duration) {
 			if err := m.handle(m.raft.Ready()); err != nil {
 				m.Fatal(err)
 				m.vacate(err.Error())
-				return 0
+				return
 			}
 		}
 		m.reviewOffice()
 		if m.office != nil {
-			wait = m.office.propose()
+			m.office.propose()
 		}
 		if !m.raft.HasReady() {
 			m.storage.renew(m.applied.index)
-			return wait
+			return
 		}
 	}
 }
@@ -205,7 +205,11 @@ func (m *member) store(msg *pb.Message) error {
 			promises = append(promises, func() { m.durable.push(r) })
 		default:
 			address := m.address(cluster.Seat(r.GetTo()).Node())
-			promises = append(promises, func() { m.transmit(address, r) })
+			haste := transport.Now
+			if r.GetType() == pb.MsgAppResp && !r.GetReject() && len(msg.GetEntries()) == 0 && raft.IsEmptySnap(msg.GetSnapshot()) {
+				haste = transport.Whenever // it acknowledges nothing new
+			}
+			promises = append(promises, func() { m.transmit(haste, address, r) })
 		}
 	}
 	hard := &pb.HardState{Term: msg.Term, Vote: msg.Vote, Commit: msg.Commit}
@@ -269,16 +273,29 @@ func (m *member) send(msg *pb.Message) {
 		}
 		defer m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it is lost, Raft probes and sends another
 	}
-	if !m.transmit(m.address(cluster.Seat(to).Node()), msg) {
+	if !m.transmit(m.hasteOf(msg), m.address(cluster.Seat(to).Node()), msg) {
 		m.raft.ReportUnreachable(to)
 	}
 }
 
+// hasteOf says when a Raft message should leave. In a busy cluster, one that only tells of
+// a new commit index goes with the follower's verdicts or the next batch.
+func (m *member) hasteOf(msg *pb.Message) transport.Haste {
+	switch kind := msg.GetType(); {
+	case kind == pb.MsgHeartbeat, kind == pb.MsgHeartbeatResp:
+		return transport.Soon
+	case kind == pb.MsgApp && len(msg.GetEntries()) == 0 && m.office != nil && m.office.busy:
+		return transport.Soon
+	default:
+		return transport.Now
+	}
+}
+
 // transmit may be called from any goroutine.
-func (p *Peer) transmit(address string, msg *pb.Message) bool {
+func (p *Peer) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
 	encoded, err := proto.Marshal(msg)
 	own := p.Log.Standing()
-	return err == nil && address != "" && p.RPC.Notify(address, rpc.Raft, &envelope{own.Mark, own.Committed, encoded})
+	return err == nil && address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Mark, own.Committed, encoded})
 }
 
 // reviewOffice opens the office once a new leader has applied an entry of its

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -95,7 +96,9 @@ type submission struct {
 	stream
 	ops []byte // encoded one after the other
 
-	from string // not sent
+	// These are not sent.
+	from    string
+	decoded *sequencer.Decoded
 }
 
 func (s *submission) Fields(c *wire.Codec) {
@@ -106,6 +109,7 @@ func (s *submission) Fields(c *wire.Codec) {
 // verdicts answers a submission, once the batch that it went into has committed.
 type verdicts struct {
 	stream
+	tick    time.Duration // the least that the client should leave between submissions
 	stamp   cluster.Stamp
 	barrier readgate.Position
 	horizon readgate.Position
@@ -117,6 +121,7 @@ type verdicts struct {
 
 func (v *verdicts) Fields(c *wire.Codec) {
 	v.stream.Fields(c)
+	wire.Int(c, &v.tick)
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
@@ -134,6 +139,32 @@ type feedRequest struct {
 func (r *feedRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.after)
 	c.Array(r.partitions[:])
+}
+
+// A subscription asks a member to send stretches as they commit, for feedLease.
+type subscription struct {
+	feedRequest
+	id      uint64
+	address string
+	every   time.Duration // the least time between two
+}
+
+func (s *subscription) Fields(c *wire.Codec) {
+	s.feedRequest.Fields(c)
+	wire.Int(c, &s.id)
+	c.String(&s.address)
+	wire.Int(c, &s.every)
+}
+
+// A push is one stretch of a subscription.
+type push struct {
+	Stretch
+	id uint64
+}
+
+func (p *push) Fields(c *wire.Codec) {
+	p.Stretch.Fields(c)
+	wire.Int(c, &p.id)
 }
 
 // An Entry is a committed batch of events.

@@ -11,13 +11,14 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
 
 const (
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
-	// newsWait is how long a ledger waits for a batch to travel with, before it gets its own.
+	// newsWait is how long after the last batch a ledger gets one of its own.
 	newsWait = 6 * time.Millisecond
 
 	maxBatchBytes = 1 << 20
@@ -28,7 +29,13 @@ const (
 	// forgetClientAfter is far longer than a repeated submission can be on its way.
 	forgetClientAfter = time.Hour
 	// activityShare is the window of writes' size over that of sessions and keys.
-	activityShare = 32
+	// Theirs must outlast an agent's think time: with 12 GB of memory it holds
+	// 800,000, which is several seconds at 100,000 commits a second.
+	activityShare = 4
+	// A batch with busyOps operations is a sign that the next is about to follow.
+	busyOps = 8
+	// maxDirectAnswers is how many verdicts the ordering goroutine writes to sockets by itself.
+	maxDirectAnswers = 6
 )
 
 // An office is a leader's state for one term.
@@ -45,7 +52,9 @@ type office struct {
 	waitingBytes int
 	flying       []flight
 	proposed     time.Time
-	ops          []sequencer.Op // reused
+	busy         bool // see busyOps
+	pace         pace
+	results      [][]sequencer.Result // whose memory is free
 }
 
 // admitted is a client's last submission.
@@ -86,23 +95,22 @@ func (o *office) admit(s *submission) {
 	if s.number == 1 { // a node has started: forget those that stopped long ago
 		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > forgetClientAfter })
 	}
-	o.latest[s.client] = admitted{s.number, time.Now()}
+	now := time.Now()
+	o.latest[s.client] = admitted{s.number, now}
+	o.pace.count(s.client, now)
 	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
 }
 
-// propose orders the waiting operations into a batch, if one is due. If one
-// will be due by the clock alone, it returns how long until then.
-func (o *office) propose() time.Duration {
+// propose orders the waiting operations into a batch, if one is due.
+func (o *office) propose() {
 	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
 	case len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
-		return 0
+		return
 	case len(o.waiting) > 0, o.next != nil, since >= idleBatchEvery:
-	case !o.sequencer.HasNews():
-		return 0
-	case since < newsWait:
-		return newsWait - since
+	case !o.sequencer.HasNews(), since < newsWait:
+		return
 	}
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
@@ -131,40 +139,69 @@ func (o *office) propose() time.Duration {
 		o.vacate("a batch was dropped: " + err.Error())
 		o.office = nil
 	}
-	return 0
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
 func (o *office) order() (answers []answer) {
 	shed := o.Log.Bytes() > 2*o.LogBytes
-	taken := 0
+	taken, ordered := 0, 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
 		s := o.waiting[taken]
-		o.ops = sequencer.DecodeOps(o.ops, s.ops) // if it is malformed, the client sees too few results
-		o.sequencer.Expect(o.ops)
-		v := verdicts{stream: s.stream, results: make([]sequencer.Result, len(o.ops))}
-		for i := range o.ops {
-			op := &o.ops[i]
-			if v.results[i].Status = sequencer.Shed; !shed || op.Read == nil && op.Commit == nil {
+		ops := s.decoded.Ops
+		o.sequencer.Expect(ops)
+		v := verdicts{stream: s.stream, tick: o.pace.tick, results: o.newResults(len(ops))}
+		for i := range ops {
+			op := &ops[i]
+			if v.results[i] = (sequencer.Result{Status: sequencer.Shed}); !shed || op.Read == nil && op.Commit == nil {
 				v.results[i] = o.sequencer.Order(op)
 			}
 		}
 		answers = append(answers, answer{s.from, v})
-		o.waitingBytes -= len(s.ops)
+		o.waitingBytes, ordered = o.waitingBytes-len(s.ops), ordered+len(ops)
+		decodedOps.Put(s.decoded)
 	}
-	clear(o.waiting[:taken])
-	o.waiting = o.waiting[taken:]
+	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
 	return answers
+}
+
+// newResults returns room for n results, which is not blank.
+func (o *office) newResults(n int) (room []sequencer.Result) {
+	if last := len(o.results) - 1; last >= 0 {
+		room, o.results = o.results[last], o.results[:last]
+	}
+	return slices.Grow(room[:0], n)[:n]
 }
 
 // release sends the results of the batches that have committed.
 func (o *office) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
-		for i := range o.flying[0].answers {
-			a := &o.flying[0].answers[i]
-			o.RPC.Notify(a.to, rpc.Verdicts, &a.verdicts)
+		answers := o.flying[0].answers
+		for i := range answers {
+			a := &answers[i]
+			o.RPC.NotifyWith(hasteOfAnswer(answers, i), a.to, rpc.Verdicts, &a.verdicts)
+			o.keepResults(a.verdicts.results)
 		}
-		o.flying = o.flying[1:]
+		o.flying = slices.Delete(o.flying, 0, 1)
+	}
+}
+
+// keepResults frees the memory of results that have been sent, for newResults.
+func (o *office) keepResults(results []sequencer.Result) {
+	const maxKept, maxKeptResults = 256, 1024
+	if len(o.results) < maxKept && cap(results) <= maxKeptResults {
+		o.results = append(o.results, results)
+	}
+}
+
+// hasteOfAnswer gives each node one write for a batch. Many are left to the links' goroutines, on other cores.
+func hasteOfAnswer(answers []answer, i int) transport.Haste {
+	switch {
+	case len(answers) > maxDirectAnswers:
+		return transport.Gathered
+	case slices.ContainsFunc(answers[i+1:], func(later answer) bool { return later.to == answers[i].to }):
+		return transport.Soon
+	default:
+		return transport.Now
 	}
 }

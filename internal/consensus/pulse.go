@@ -8,6 +8,7 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 )
 
 // sendPulses reports to the members. A node that has no leader also tries every
@@ -50,7 +51,7 @@ func (p *Peer) sendPulses() {
 	}
 	slices.Sort(targets)
 	for _, address := range slices.Compact(targets) {
-		p.RPC.Notify(address, rpc.Pulse, m)
+		p.RPC.NotifyWith(transport.Whenever, address, rpc.Pulse, m)
 	}
 }
 
@@ -93,7 +94,11 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
 	if o := p.office(); o != nil {
 		e.leads, e.silent = o.term, o.silent()
 	}
-	p.RPC.Notify(to.Address, rpc.Echo, e)
+	haste := transport.Whenever
+	if round == 0 || e.cluster != nil {
+		haste = transport.Gathered // it has news of a leader or a map
+	}
+	p.RPC.NotifyWith(haste, to.Address, rpc.Echo, e)
 }
 
 func (p *Peer) onEcho(from string, e *echo) {

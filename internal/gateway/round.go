@@ -65,5 +65,8 @@ func (r *Round) Reset() {
 	r.prefetches, r.fetched = r.prefetches[:0], nil
 }
 
-// SetTick tells the gateway how often its node gathers a round.
-func (g *Gateway) SetTick(tick time.Duration) { g.Sequencer.SetTick(tick) }
+// SetTick tells the gateway how often its node would gather a round, and returns how often it should.
+func (g *Gateway) SetTick(tick time.Duration) time.Duration { return g.Sequencer.SetTick(tick) }
+
+// Expect says that this tick has several urgent rounds, which should share a message.
+func (g *Gateway) Expect(rounds int) { g.Sequencer.Expect(rounds) }

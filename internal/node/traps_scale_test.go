@@ -39,9 +39,10 @@ func TestFeedCarriesOnlyANodesOwnPartitions(t *testing.T) {
 			}
 			s.Run("agent " + strings.Join(writes, " + ") + " => accepted v1 \n sleep 50ms")
 		})
-		// The feed comes in replies. Each node holds a quarter of the partitions.
-		if whole := (nodes - members) * shards * contentBytes; sent[replies].bytes > whole/2 || sent[replies].bytes < whole/20 {
-			s.t.Errorf("%d bytes were sent, and the whole log to every node would be %d", sent[replies].bytes, whole)
+		// The feed comes in replies and pushes. Each node holds a third of the partitions.
+		fed := sent[replies].bytes + sent[rpc.Push].bytes
+		if whole := (nodes - members) * shards * contentBytes; fed > whole/2 || fed < whole/20 {
+			s.t.Errorf("%d bytes were sent, and the whole log to every node would be %d", fed, whole)
 		}
 	})
 }

@@ -52,7 +52,7 @@ func (set *replicaSet) leadsTo(index uint64, stretch *consensus.Stretch) bool {
 
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
-	feed := s.Peer.Feed()
+	feed := s.Peer.PushedFeed(s.Sequencer)
 	for ctx.Err() == nil {
 		live := s.live.Load()
 		partitions, index := live.cursor()

@@ -99,5 +99,7 @@ func (ls *Ledgers) Add(l Ledger) bool {
 
 // Has reports whether any ledger accounts for a ticket.
 func (ls Ledgers) Has(t Ticket) bool {
-	return slices.ContainsFunc(ls, func(l Ledger) bool { return l.Has(t) })
+	// No gateway numbers this many fetches, so most ledgers are passed over without a look at their runs.
+	const maxTickets = 1 << 52
+	return slices.ContainsFunc(ls, func(l Ledger) bool { return t-l.First < maxTickets && l.Has(t) })
 }

@@ -39,5 +39,7 @@ func (s *Sequencer) Expect(ops []Op) {
 
 // homes adds the slots at which a search for id begins.
 func (w *Window) homes(slots []*slot, id readgate.ID) []*slot {
-	return append(slots, w.young.at(w.young.hash(id)), w.old.at(w.old.hash(id)))
+	young, i := w.young.home(id)
+	old, j := w.old.home(id)
+	return append(slots, young.at(i), old.at(j))
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
 	"readgate"
@@ -97,19 +96,6 @@ type Result struct {
 	Decided     readgate.Position
 	// Link is set if the Op placed an event of a session.
 	Link Link
-}
-
-// DecodeOps returns the operations that are encoded one after the other in buf, up
-// to any that is malformed. It reuses the memory of room.
-func DecodeOps(room []Op, buf []byte) []Op {
-	ops := room[:0]
-	for c := wire.Reader(buf); len(c.Buffer()) > 0; {
-		more := slices.Grow(ops, 1)[:len(ops)+1]
-		if more[len(ops)].Fields(&c); c.Buffer() != nil {
-			ops = more
-		}
-	}
-	return ops
 }
 
 // Fields implements wire.Message.

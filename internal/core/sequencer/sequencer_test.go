@@ -192,10 +192,11 @@ func BenchmarkTenReadCommits(b *testing.B) {
 		writes.Write(id(i), 1)
 	}
 	s, m := New(1, writes, nil, windowSize/32), threeNodes()
-	var ops []Op
+	var decoded Decoded
 	for n := 0; b.Loop(); n++ {
 		s.Open(event.Header{}, m)
-		ops = DecodeOps(ops, submissions[n%len(submissions)])
+		decoded.Decode(submissions[n%len(submissions)])
+		ops := decoded.Ops
 		s.Expect(ops)
 		for i := range ops {
 			if s.Order(&ops[i]).Status != Placed {

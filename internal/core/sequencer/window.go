@@ -7,7 +7,7 @@ import "readgate"
 // It holds two generations, and forgets the older when the newer is full. Its
 // invariant: every write after the horizon is in one of them.
 type Window struct {
-	young, old table
+	young, old *table
 	limit      int
 	horizon    readgate.Position
 	oldEnd     readgate.Position // no write in old is later

@@ -17,6 +17,8 @@ const (
 	Submission // a gateway's operations, to the leader
 	Verdicts   // the results of a submission
 	Feed       // committed events, for a node that is no member
+	Subscribe  // the same, to be pushed as they commit
+	Push       // some of those
 	Remove     // an operator's request to take a node out
 	Vouch      // an operator's word for a node's disk
 

@@ -23,6 +23,8 @@ var kindNames = map[Kind]string{
 	Submission: "submission",
 	Verdicts:   "verdicts",
 	Feed:       "feed",
+	Subscribe:  "subscribe",
+	Push:       "push",
 	Remove:     "remove",
 	Vouch:      "vouch",
 	View:       "view",

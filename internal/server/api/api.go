@@ -24,7 +24,8 @@ type Gateway interface {
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
-	SetTick(time.Duration)
+	SetTick(time.Duration) time.Duration
+	Expect(rounds int)
 	Arrive() *gateway.Arrival
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)

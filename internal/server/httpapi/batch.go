@@ -47,7 +47,11 @@ type work struct {
 
 // serveReady is told of connections that have something to read.
 func (s *Server) serveReady(owners []any) {
-	for chunk := range slices.Chunk(owners, maxBatch) {
+	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
+	if batches > 1 {
+		s.cfg.Gateway.Expect(batches)
+	}
+	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true
 		for _, c := range chunk {

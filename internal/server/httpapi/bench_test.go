@@ -29,10 +29,11 @@ func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Documen
 	return readgate.Document{Version: 7, Exists: true}, delta.Whole(g.content), nil
 }
 
-func (instant) Announce(...gateway.Receipt)  {}
-func (instant) Settle(gateway.Receipt, bool) {}
-func (instant) SetTick(time.Duration)        {}
-func (instant) Arrive() *gateway.Arrival     { return nil }
+func (instant) Announce(...gateway.Receipt)              {}
+func (instant) Settle(gateway.Receipt, bool)             {}
+func (instant) SetTick(tick time.Duration) time.Duration { return tick }
+func (instant) Expect(int)                               {}
+func (instant) Arrive() *gateway.Arrival                 { return nil }
 
 func (instant) BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing {
 	return gateway.Committing{}

@@ -182,9 +182,9 @@ func (s *Server) Serve(ln net.Listener) error {
 func (s *Server) pause() time.Duration {
 	tick, changed := s.ticker.review(time.Now())
 	if changed {
-		s.cfg.Gateway.SetTick(tick)
+		s.ticker.tick = s.cfg.Gateway.SetTick(tick) // the leader may have asked for a longer one
 	}
-	return tick
+	return s.ticker.tick
 }
 
 func (s *Server) admit(c *conn) bool {

@@ -66,8 +66,9 @@ func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Doc
 	return readgate.Document{Version: 7, Exists: true}, delta.Whole(s.content), s.err
 }
 
-func (*stub) SetTick(time.Duration)    {}
-func (*stub) Arrive() *gateway.Arrival { return nil }
+func (*stub) SetTick(tick time.Duration) time.Duration { return tick }
+func (*stub) Expect(int)                               {}
+func (*stub) Arrive() *gateway.Arrival                 { return nil }
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }

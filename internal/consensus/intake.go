@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"sync"
+
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+)
+
+// An intake holds what gateways have sent until the peer's goroutine takes it. It is apart
+// from the inbox so that heartbeats and votes never wait behind operations, or are dropped for them.
+type intake struct {
+	ready chan struct{}
+
+	mu          sync.Mutex
+	submissions []*submission
+	bytes       int
+	ledgers     event.Ledgers
+	// full is set while the leader could not order more, and so need not be woken.
+	full bool
+
+	taken []*submission // the peer's goroutine owns it
+}
+
+var decodedOps = sync.Pool{New: func() any { return new(sequencer.Decoded) }}
+
+// addSubmission runs on the goroutine of the sender's connection, so decoding uses every core.
+func (in *intake) addSubmission(from string, s *submission) {
+	s.from, s.decoded = from, decodedOps.Get().(*sequencer.Decoded)
+	s.decoded.Decode(s.ops) // if it is malformed, the client sees too few results
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.bytes > maxWaitingBytes {
+		return
+	}
+	in.submissions, in.bytes = append(in.submissions, s), in.bytes+len(s.ops)
+	if !in.full {
+		signal(in.ready)
+	}
+}
+
+// addLedgers wakes nobody. A ledger matters only to a commit, which is ordered after the intake
+// has been taken, and it reaches the log by the peer's next tick.
+func (in *intake) addLedgers(ledgers []event.Ledger) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, l := range ledgers {
+		in.ledgers.Add(l)
+	}
+}
+
+func (in *intake) setFull(full bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.full = full; !full && len(in.submissions) > 0 {
+		signal(in.ready)
+	}
+}
+
+// takeIn gives the intake to the sequencer. A node that does not lead keeps the ledgers for when it does.
+func (p *Peer) takeIn() {
+	in := &p.intake
+	in.mu.Lock()
+	ledgers := in.ledgers
+	in.taken, in.submissions, in.bytes, in.ledgers = in.submissions, in.taken[:0], 0, nil
+	in.mu.Unlock()
+	defer clear(in.taken)
+
+	o := p.office()
+	if o == nil {
+		for _, l := range ledgers {
+			p.heard.Add(l)
+		}
+		return
+	}
+	for _, l := range ledgers {
+		o.sequencer.Hear(l)
+	}
+	for _, s := range in.taken {
+		o.admit(s)
+	}
+}
