@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,9 @@ type ledger struct {
 
 	mu  sync.Mutex
 	own event.Ledger
+	// witnessed has other gateways' ledgers; see witness.go.
+	witnessed event.Ledgers
+	unrelayed bool
 
 	announcing sync.Mutex
 	announced  uint64 // the tickets in the last ledger that was
@@ -47,6 +51,7 @@ func newLedger(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	l := &ledger{self: self, rpc: endpoint, directory: directory, notebook: notebook}
 	l.own.First = event.Ticket(1 + rand.Uint64()/2)
 	l.next.Store(uint64(l.own.First))
+	rpc.OnNotice(endpoint, rpc.Witness, l.onWitness)
 	return l
 }
 
@@ -74,6 +79,11 @@ func (l *ledger) Announce() {
 	own := l.snapshot()
 	l.announced = own.Len()
 	l.notebook.noteOwn(own)
+	if witnesses := l.tellWitnesses(own); witnesses != nil {
+		l.urge(own)
+		l.rpc.Flush(rpc.Witness, tellPatience, witnesses)
+		return
+	}
 	l.rpc.Flush(rpc.Ledger, tellPatience, l.tell(l.notifyNow, own))
 }
 
@@ -96,20 +106,31 @@ func (l *ledger) greet(leader cluster.Leader) {
 
 // retell sends all ledgers from time to time, in case the leader has missed them.
 func (l *ledger) retell() {
-	if time.Since(l.lastTold) >= retellEvery {
-		l.lastTold = time.Now()
-		l.tellAll()
+	if time.Since(l.lastTold) < retellEvery {
+		l.relay()
+		return
 	}
+	l.lastTold = time.Now()
+	l.tellAll()
 }
 
-// tellAll sends this incarnation's ledger, and those in the notebook.
-//
-// They go the way of submissions, so a node whose reads are ordered is also heard.
-// The first is blank, since noting one might make that lane wait for a disk.
+// tellAll sends this incarnation's ledger, those that it has witnessed, and those in the notebook.
 func (l *ledger) tellAll() {
-	own := l.snapshot()
-	if own.Len() > 0 || len(l.notebook.earlier) > 0 {
-		l.tell(l.rpc.Urge, append([]event.Ledger{{}, own}, l.notebook.earlier...)...)
+	l.mu.Lock()
+	all := slices.Concat(l.witnessed, l.notebook.earlier)
+	if l.own.Len() > 0 {
+		all = append(all, l.own.Clone())
+	}
+	l.unrelayed = false
+	l.mu.Unlock()
+	l.urge(all...)
+}
+
+// urge sends ledgers the way of submissions, so a node whose reads are ordered is also heard.
+// A blank one goes first, since noting one might make that lane wait for a disk.
+func (l *ledger) urge(ledgers ...event.Ledger) {
+	if len(ledgers) > 0 {
+		l.tell(l.rpc.Urge, append([]event.Ledger{{}}, ledgers...)...)
 	}
 }
 

@@ -44,7 +44,8 @@ const (
 
 	Survey // what a node has seen, for the dashboard
 
-	Ledger // the fetches that a gateway has accounted for, to the members
+	Ledger  // the fetches that a gateway has accounted for, to the members
+	Witness // the same, to another gateway
 
 	Contents // what makes up several shards' current versions
 

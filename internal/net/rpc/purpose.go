@@ -44,6 +44,7 @@ var kindNames = map[Kind]string{
 	Snapshot:   "snapshot",
 	Spent:      "spent",
 	Advance:    "advance",
+	Witness:    "witness",
 	Survey:     "survey",
 	Ledger:     "ledger",
 	Contents:   "contents",

@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+)
+
+// In these clusters nodes 0 to 2 are the members.
+
+func TestOnlyTheMembersOfALargeClusterAreSparedAndTheyStillServe(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
+		for i, n := range s.Nodes {
+			if n.Spared() != (i < 3) || !n.Ready() {
+				s.t.Errorf("node %d: spared is %v, and ready is %v", i, n.Spared(), n.Ready())
+			}
+		}
+		s.on(s.Leader(), "agent put plan 1 => accepted v1", "agent get plan => v1 1")
+	})
+}
+
+func TestAWitnessSpeaksForAGatewayThatIsLostBeforeTheLeaderHearsIt(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
+		s.Run("owner put plan 1 + put notes 1 => accepted v1")
+		s.lose(rpc.Ledger, 11, anyNode)
+		s.on(11, "ann get plan answer=lost => v1 1")
+		time.Sleep(hop)
+		s.Crash(11)
+		s.on(7, "ann put plan 2 => accepted v2")
+
+		// Node 10's witness is the one that has just been lost.
+		time.Sleep(time.Second)
+		s.lose(rpc.Ledger, 10, anyNode)
+		s.on(10, "bob get notes answer=lost => v1 1")
+		time.Sleep(hop)
+		s.Crash(10, s.Leader())
+		s.on(7, "bob put notes 2 => accepted v3")
+	})
+}
+
+func TestALostWitnessCostsNoWrite(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.lose(rpc.Witness, anyNode, anyNode)
+		s.on(5, "ann get plan answer=lost => v1 1")
+		s.on(7, "ann put plan 2 => accepted v2")
+	})
+}
+
+func TestTheFeedIsPushedAndIsAskedForIfPushesAreLost(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+		version := 0
+		commits := func() {
+			for range 100 {
+				version++
+				s.Run(fmt.Sprintf("agent%d put note%[1]d 1 => accepted v%[1]d", version))
+			}
+		}
+		if sent := s.measure(commits); sent[rpc.Push].frames < 200 || 5*(sent[rpc.Feed].frames+sent[rpc.Subscribe].frames) > sent[rpc.Push].frames {
+			s.t.Errorf("%d pushes took %d requests and %d subscriptions", sent[rpc.Push].frames, sent[rpc.Feed].frames, sent[rpc.Subscribe].frames)
+		}
+		s.lose(rpc.Push, anyNode, anyNode)
+		commits()
+	})
+}
