@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,21 +21,26 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// A loneStore has one partition, no peers and no background work.
+// A loneStore has no peers and no background work.
 type loneStore struct {
 	*Store
 	t rapid.TB
 }
 
+// newLoneStore returns a store of one partition, with very little memory.
 func newLoneStore(t rapid.TB) *loneStore {
+	return newStoreOf(t, 1, Budgets{MemoryBytes: 48 << 10, DatabaseBytes: 4 << 20, SessionBytes: 1 << 30})
+}
+
+func newStoreOf(t rapid.TB, partitions int, budgets Budgets) *loneStore {
 	genesis := &cluster.Map{
-		Epoch: 1, Nodes: []cluster.Node{{}}, Settings: cluster.Settings{Replicas: 1},
-		Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}},
+		Epoch: 1, Nodes: []cluster.Node{{}}, Settings: cluster.Settings{Replicas: 1, MaxReads: 10_000},
+		Partitions: slices.Repeat([]cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}}, partitions),
 	}
 	cfg := Config{
 		Env:       pebbledb.Env{FS: vfs.NewMem(), Dir: "/", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }},
 		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil),
-		Budgets: Budgets{MemoryBytes: 48 << 10, DatabaseBytes: 4 << 20, SessionBytes: 1 << 30},
+		Budgets: budgets,
 	}
 	cfg.Directory.Learn(cluster.Stamp{}, genesis)
 	s := &loneStore{&Store{Config: cfg}, t}
