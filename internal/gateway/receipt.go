@@ -73,7 +73,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 
 // alone reports whether a read is known to have nothing to replace.
 func (g *Gateway) alone(r *Receipt) bool {
-	return g.views.Alone(r.session, &r.read, r.decided) || g.Partitions.Alone(r.session, &r.read, r.decided)
+	return g.views.Alone(r.session, &r.read, r.decided) || g.Partitions.Alone(r.session, r.decided)
 }
 
 // retract tells the log that a read's answer failed.

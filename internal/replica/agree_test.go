@@ -61,6 +61,9 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 			if got.Pruned && model[request.Session].Pruned() || !kept && !got.Pruned && h.Time-times[got.At+1] > event.Lifetime {
 				return
 			}
+			if got.Progress == 0 && want.Progress <= cutoff { // an empty session may have been forgotten since
+				want.Progress = 0
+			}
 			if !kept || !reflect.DeepEqual(got.View, want) {
 				t.Fatalf("it shows %+v, not %+v (%v)", got.View, want, kept)
 			}

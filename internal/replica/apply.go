@@ -8,192 +8,193 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
-	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
 )
 
-// A replicaSet is replicas by partition number.
-type replicaSet [cluster.MaxPartitions]*replica
-
-// cursor returns the partitions in the set, and the index that all have applied.
-// Only the goroutine that applies to them may call it.
-func (set *replicaSet) cursor() (partitions cluster.PartitionSet, index uint64) {
-	for _, r := range set {
-		if r != nil {
-			partitions.Add(r.number)
-			if index == 0 || r.at.index < index {
-				index = r.at.index
-			}
-		}
-	}
-	return partitions, index
-}
-
-// leadsTo reports whether a stretch can be what follows the replicas that have applied up to an
-// index. It cannot if they were saved from a history that the cluster has lost. One of them is
-// enough to tell, and the first batch: it starts no earlier than its barrier, and no later than it ends.
-func (set *replicaSet) leadsTo(index uint64, stretch *consensus.Stretch) bool {
-	i := slices.IndexFunc(set[:], func(r *replica) bool { return r != nil && r.at.index == index })
-	j := slices.IndexFunc(stretch.Entries, func(e consensus.Entry) bool { return len(e.Batch) > 0 })
-	if i < 0 || j < 0 {
-		return true
-	}
-	at, next := set[i].at.stamp, event.Open(stretch.Entries[j].Batch).Header
-	if next.Restored && at == (cluster.Stamp{}) {
-		return true // it has applied no batch yet, and a restored cluster's positions do not begin at 0
-	}
-	return next.Barrier <= at.Position && at.Position <= next.Position && at.Time <= next.Time
-}
-
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
-	feed := s.Peer.PushedFeed(s.Sequencer)
+	feed, at := s.Peer.PushedFeed(s.Sequencer), new(cursor)
 	for ctx.Err() == nil {
-		live := s.live.Load()
-		partitions, index := live.cursor()
-		if index == 0 {
-			wait.For(ctx, reviewEvery)
+		at.point(s.live.Load())
+		if at.index() == 0 {
+			s.bells.follow.await(ctx)
 			continue
 		}
-		stretch, err := feed.Next(ctx, index, &partitions)
+		stretch, err := feed.Next(ctx, at.index(), &at.partitions)
 		switch {
 		case errors.Is(err, consensus.ErrCut):
 			//sim:probe replica behind the cut
-			for _, r := range live {
-				if r != nil && r.at.index == index {
+			for _, r := range at.replicas {
+				if r != nil && r.progress.Load().index == at.index() {
 					s.withdraw(r) // it will be copied from a peer
 				}
 			}
-		case err == nil && !live.leadsTo(index, stretch):
+		case err == nil && !at.leadsTo(stretch):
 			s.Env.Fatal(consensus.ErrDiverged)
 			return
 		case err == nil:
 			s.applying.Lock()
-			stamp := s.apply(live, stretch)
+			stamp := s.apply(at, stretch)
 			s.applying.Unlock()
 			s.Directory.Learn(stamp, nil)
 			s.logTime.Store(max(s.logTime.Load(), int64(stamp.Time)))
 			s.applied.Raise(uint64(stamp.Position))
+			if s.roundUsed() >= s.wakeKeepAt.Load() {
+				s.bells.keep.ring()
+			}
 		}
 	}
 }
 
-// apply applies a stretch of the log to each replica that has yet to, and
+// apply applies a stretch of the log to each of a cursor's replicas that has yet to, and
 // returns the stamp of its last batch.
-func (s *Store) apply(set *replicaSet, stretch *consensus.Stretch) (stamp cluster.Stamp) {
+func (s *Store) apply(at *cursor, stretch *consensus.Stretch) (stamp cluster.Stamp) {
 	var index uint64
 	for _, entry := range stretch.Entries {
 		if index = entry.Index; len(entry.Batch) == 0 {
 			continue
 		}
-		batch, bytes := event.Open(entry.Batch), 0
-		for batch.Next() {
-			e := &batch.Event
-			if r := set[e.Partition%len(set)]; r != nil && r.at.index < index && r.lock() == nil {
-				r.apply(&batch.Header, e)
-				r.mu.Unlock()
-				bytes += len(e.Body)
-			}
-		}
+		batch := event.Open(entry.Batch)
+		s.applyBatch(at, index, batch)
 		if err := batch.Err(); err != nil {
 			s.Env.Fatal(pebbledb.Damaged(err))
 			return stamp
 		}
 		stamp = batch.Header.Stamp
-		s.appliedBytes.Add(int64(bytes))
 	}
-	for _, r := range set {
-		if r == nil || r.at.index >= index {
+	for _, p := range at.progresses {
+		if p.index >= index {
 			continue
 		}
-		if r.at.index = index; stamp != (cluster.Stamp{}) {
-			r.reach(stamp)
+		if p.index = index; stamp != (cluster.Stamp{}) {
+			p.reach(stamp)
 		}
 	}
 	return stamp
 }
 
-// scratch is room to decode the most frequent events in, and to encode a record in.
-type scratch struct {
-	session  session.Event
-	revision event.Revision
-	value    []byte
+// A routedEvent is an event and the replica that it is for.
+type routedEvent struct {
+	to *replica
+	event.Event
 }
 
-func (r *replica) apply(h *event.Header, e *event.Event) {
-	switch b := &r.scratch; e.Kind {
-	case event.KindRevision:
-		if r.decode(e.Body, &b.revision) {
-			r.revise(h, e, &b.revision)
+// postponedAtOnce bounds the events that go into backlogs under one lock.
+const postponedAtOnce = 128
+
+func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
+	// Usually all replicas need the batch, and then none has to be looked at to know that.
+	allNeedIt, bytes := at.progresses[len(at.progresses)-1].index < index, 0
+	for batch.Next() {
+		e := &batch.Event
+		r := at.replicas[uint(e.Partition)%cluster.MaxPartitions]
+		if r == nil || e.Kind == event.KindLedger || !allNeedIt && r.progress.Load().index >= index {
+			continue
 		}
+		bytes += len(e.Body)
+		if e.Kind.OfSession() {
+			at.forSessions = append(at.forSessions, routedEvent{r, *e})
+		}
+		// A cutoff must find the sessions' events that came before it.
+		if len(at.forSessions) == postponedAtOnce || e.Kind == event.KindPrune {
+			s.postpone(at, &batch.Header)
+		}
+		if !e.Kind.OfSession() && r.lock() == nil {
+			r.apply(&batch.Header, e)
+			r.mu.Unlock()
+		}
+	}
+	s.postpone(at, &batch.Header)
+	s.appliedBytes.Add(int64(bytes))
+}
+
+// maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
+const maxBacklogBytes = 1 << 20
+
+// postpone puts the sessions' events that a cursor has gathered in their replicas' backlogs.
+func (s *Store) postpone(at *cursor, h *event.Header) {
+	limit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare)))
+	var full []*replica
+	s.backlogs.Lock()
+	// Nothing depends on these loads, so many of them wait for memory at once.
+	var loaded uint32
+	for i := range at.forSessions {
+		loaded += at.forSessions[i].to.backlog.expect(at.forSessions[i].Owner)
+	}
+	for i := range at.forSessions {
+		e := &at.forSessions[i]
+		e.to.backlog.add(h, &e.Event)
+		if len(e.to.backlog.entries) > limit && !slices.Contains(full, e.to) {
+			full = append(full, e.to)
+		}
+	}
+	s.backlogs.Unlock()
+	clear(at.forSessions)
+	at.forSessions, at.loaded = at.forSessions[:0], loaded
+	for _, r := range full {
+		_ = r.with(r.emptyBacklog) // a replica that has gone is given no more
+	}
+}
+
+// scratch is room to encode records in.
+type scratch struct {
+	outcome heldOutcome
+	codec   wire.Codec
+}
+
+// apply applies an event that is not a session's.
+func (r *replica) apply(h *event.Header, e *event.Event) {
+	switch e.Kind {
+	case event.KindRevision:
+		r.revise(h, e)
 	case event.KindTouch:
 		r.touch(e)
-	case event.KindLedger: // it is for the sequencer
 	case event.KindSpent:
 		r.spend(e)
 	case event.KindPrune:
 		r.prune(h, e)
-	case event.KindRead, event.KindDelivered, event.KindBroken, event.KindWithdrawn, event.KindLate, event.KindCancel, event.KindDecision:
-		r.postpone(h, e)
 	default:
 		r.check(errors.New("the log has an event of an unknown kind: this node's version is too old"))
 	}
 }
 
-func (r *replica) applyToSession(h *event.Header, e *event.Event) {
-	s := r.loadSession(e.Owner, h.Restored)
-	if !s.dirty {
-		s.dirty, r.sessions[e.Owner] = true, s
-	}
-	decoded := &r.scratch.session
-	if err := decoded.Decode(e); err != nil {
-		r.check(pebbledb.Damaged(err))
+func (r *replica) revise(h *event.Header, e *event.Event) {
+	r.store.lastWrites.of(e.Owner).Store(uint64(e.Position))
+	var rev outline
+	if !r.checkDecoded(rev.read(e.Body)) {
 		return
 	}
-	if d := &decoded.Decision; e.Kind == event.KindDecision {
-		if d.Effect == event.Reset {
-			r.unmark(e.Owner, s)
-		}
-		held := heldOutcome{cluster.Stamp{Position: e.Position, Time: h.Time}, d.Outcome}
-		r.stored.add(d.Key)
-		r.put(outcomes, d.Key, &held)
-		r.listKey(e, d)
-	}
-	s.Apply(h, decoded)
-}
-
-func (r *replica) revise(h *event.Header, e *event.Event, rev *event.Revision) {
-	r.store.lastWrites.of(e.Owner).Store(uint64(e.Position))
-	old := r.head(e.Owner)
-	now := old
-	if rev.Form != event.Delta {
-		now = head{exists: rev.Form != event.Deleted}
+	now := r.head(e.Owner)
+	existed := now.exists
+	r.linkBytes -= now.linkBytes()
+	if rev.form != event.Delta {
 		delete(r.missing, e.Owner)
-		if old.version != 0 {
+		if now.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
-			r.set(key, wire.Marshal(&oldChain{old.chain, h.Time}))
-			r.at.historyBytes += old.bytes
+			r.set(key, r.encode(&oldChain{now.chain, h.Time}))
+			r.at.historyBytes += now.bytes
 		}
+		now.exists, now.chain = rev.form != event.Deleted, chain{links: now.links[:0]}
 	}
-	if rev.Form == event.Staged {
-		now.staged, now.blob, now.bytes = true, rev.Blob, int64(rev.Bytes)
-		if r.store.orphans.clear(rev.Blob); !r.store.blobs.Has(rev.Blob) {
-			r.miss(missingBlob{rev.Blob, e.Position, time.Now(), int64(rev.Bytes)})
+	if rev.form == event.Staged {
+		now.staged, now.blob, now.bytes = true, rev.blob, int64(rev.bytes)
+		if r.store.orphans.clear(rev.blob); !r.store.blobs.Has(rev.blob) {
+			r.miss(missingBlob{rev.blob, e.Position, time.Now(), int64(rev.bytes)})
 		}
 	}
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
-	stored := now.extend(e.Position, h.WallMillis, e.Body)
-	r.linkBytes += now.linkBytes() - old.linkBytes()
-	r.heads[e.Owner], r.dirtyHeads[e.Owner] = now, struct{}{}
-	r.set(r.revisionKey(e.Owner, e.Position), stored)
+	r.set(r.revisionKey(e.Owner, e.Position), now.extend(e.Position, h.WallMillis, e.Body))
+	r.linkBytes += now.linkBytes()
+	if !now.dirty {
+		now.dirty, r.dirtyHeads = true, append(r.dirtyHeads, e.Owner)
+	}
 
-	if now.exists != old.exists && !readgate.IsSystemShard(rev.Shard) {
-		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, rev.Shard, now.exists})
+	if now.exists != existed && !readgate.IsSystemShard(string(rev.shard)) {
+		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, string(rev.shard), now.exists})
 	}
 }
 

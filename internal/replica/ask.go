@@ -35,8 +35,8 @@ func (s *Store) replica(ctx context.Context, partition int, atLeast readgate.Pos
 	if s.lagging() {
 		return nil, ErrBehind
 	}
-	if r.position.Load() < uint64(atLeast) {
-		if s.applied.Await(ctx, uint64(atLeast), minHedge); r.position.Load() < uint64(atLeast) {
+	if r.position() < atLeast {
+		if s.applied.Await(ctx, uint64(atLeast), minHedge); r.position() < atLeast {
 			return nil, ErrBehind
 		}
 	}

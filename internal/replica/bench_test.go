@@ -22,6 +22,7 @@ type traffic struct {
 	random    *rand.Rand
 	sequencer *sequencer.Sequencer
 	index     uint64
+	cursor    cursor
 	now       time.Duration
 	shards    []string
 	agents    []benchAgent
@@ -214,7 +215,6 @@ func (t *traffic) round(spent map[string]time.Duration) (accepts int) {
 }
 
 func (t *traffic) applyLive(stretch *consensus.Stretch) {
-	live := t.live.Load()
-	live.cursor()
-	t.apply(live, stretch)
+	t.cursor.point(t.live.Load())
+	t.apply(&t.cursor, stretch)
 }

@@ -59,6 +59,7 @@ func (s *Store) put(b *staging, done func(error)) {
 	s.blobs.Put(id, b.data, func(err error) {
 		if err == nil {
 			s.orphans.suspect(id)
+			s.bells.sweep.ring()
 		}
 		done(err)
 	})

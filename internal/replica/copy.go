@@ -51,7 +51,9 @@ func (s *Store) place(ctx context.Context) {
 	// A partition with no live replica may still have keys: an unfinished copy, or
 	// a checkpoint that the log has left behind.
 	var erased [cluster.MaxPartitions]bool
-	for wait.For(ctx, reviewEvery) {
+	var changed <-chan struct{}
+	for ; wait.For(ctx, reviewEvery); s.awaitPlacing(ctx, changed) {
+		changed = s.Directory.Changed()
 		m := s.confirmedMap()
 		if m == nil {
 			continue
@@ -73,8 +75,20 @@ func (s *Store) place(ctx context.Context) {
 			}
 			erased[number] = !holds
 		}
+		if lacking != nil {
+			s.bells.place.ring() // so that it looks again
+		}
 		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 		s.acquireAll(ctx, lacking[:min(len(lacking), copiesPerFlush)])
+	}
+}
+
+// awaitPlacing waits until the map has changed, or a replica may be lacking.
+func (s *Store) awaitPlacing(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-s.bells.place:
+	case <-ctx.Done():
 	}
 }
 
@@ -138,14 +152,15 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	//sim:probe partition copied
 	var alone replicaSet
 	alone[number] = r
-	for more := s.applied.Get() > r.position.Load(); more; {
-		partitions, index := alone.cursor()
-		stretch, err := feed.Next(ctx, index, &partitions)
+	at := new(cursor)
+	at.point(&alone)
+	for more := s.applied.Get() > uint64(r.position()); more; {
+		stretch, err := feed.Next(ctx, at.index(), &at.partitions)
 		if err != nil {
 			r.close()
 			return nil, 0, fmt.Errorf("partition %d: %w", number, err)
 		}
-		s.apply(&alone, stretch)
+		s.apply(at, stretch)
 		more = stretch.More
 	}
 	s.publish(r)

@@ -29,6 +29,11 @@ func (b bitmap) bits(id readgate.ID) (word *uint64, mask uint64) {
 	return &b[binary.LittleEndian.Uint64(id[8:])%uint64(len(b))], mask
 }
 
+func (b bitmap) word(id readgate.ID) uint64 {
+	word, _ := b.bits(id)
+	return *word
+}
+
 func (b bitmap) set(id readgate.ID) {
 	word, mask := b.bits(id)
 	*word |= mask
@@ -42,8 +47,10 @@ func (b bitmap) has(id readgate.ID) bool {
 func newFilter(bytes int64) filter { return filter{bitmap: make(bitmap, max(1, bytes/8))} }
 
 func (f *filter) add(id readgate.ID) {
-	f.set(id)
-	f.added++
+	if !f.has(id) {
+		f.set(id)
+		f.added++
+	}
 }
 
 func (f *filter) mayHave(id readgate.ID) bool {

@@ -4,12 +4,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 const (
-	reviewEvery = 25 * time.Millisecond
+	// reviewEvery is how often a worker looks again at work that it could not finish,
+	// and idleReviewEvery how often it looks for work that no bell announces.
+	reviewEvery, idleReviewEvery = 25 * time.Millisecond, time.Second
+	wakeUpsPerRound              = 32
 	// A round of checkpoints takes at most one position for each of these in the
 	// log's budget. That bounds the log however small this node's share of it is.
 	logBytesPerPosition = 512
@@ -17,22 +18,39 @@ const (
 	memoryPerEventByte = 4
 )
 
+// A round is where the log stood when a round of checkpoints began.
+type round struct {
+	position uint64
+	bytes    int64
+}
+
+// wholeRound is the unit of roundUsed.
+const wholeRound = 1 << 20
+
+// roundUsed returns how much the log has used up of what one round may take.
+func (s *Store) roundUsed() int64 {
+	began := s.round.Load()
+	return int64(wholeRound * max(
+		float64(s.applied.Get()-began.position)*logBytesPerPosition/float64(s.Peer.LogBytes),
+		float64(s.appliedBytes.Load()-began.bytes)*memoryPerEventByte/float64(s.MemoryBytes/batchShare),
+	))
+}
+
 // keep checkpoints the replicas one at a time, evenly over a round, so that
 // none holds up the log for long. It runs until ctx ends.
 func (s *Store) keep(ctx context.Context) {
 	for ctx.Err() == nil {
-		replicas := s.replicas()
-		start, startPosition, startBytes := time.Now(), s.applied.Get(), s.appliedBytes.Load()
+		replicas, start := s.replicas(), time.Now()
+		s.round.Store(&round{s.applied.Get(), s.appliedBytes.Load()})
 		// Nodes that started together would otherwise flush together, perhaps to one disk.
 		length := s.CheckpointEvery - rand.N(s.CheckpointEvery/3)
-		// await waits until a fraction of the round is over, by any measure.
+		// await waits until a fraction of the round is over, by the clock or by the log.
 		await := func(fraction float64) bool {
-			for fraction > max(
-				float64(time.Since(start))/float64(length),
-				float64(s.applied.Get()-startPosition)*logBytesPerPosition/float64(s.Peer.LogBytes),
-				float64(s.appliedBytes.Load()-startBytes)*memoryPerEventByte/float64(s.MemoryBytes/batchShare),
-			) {
-				if !wait.For(ctx, reviewEvery) {
+			s.wakeKeepAt.Store(int64(fraction * wholeRound))
+			due := start.Add(time.Duration(fraction * float64(length)))
+			for time.Now().Before(due) && s.roundUsed() < s.wakeKeepAt.Load() {
+				// On a quiet node each wake-up takes several replicas, which then have little to save.
+				if !s.bells.keep.awaitFor(ctx, max(time.Until(due), length/wakeUpsPerRound)) {
 					return false
 				}
 			}

@@ -17,18 +17,19 @@ import (
 type table byte
 
 const (
-	checkpoints table = 'c' // → checkpoint. A partition is on disk if and only if this is.
-	sessions    table = 's' // session ID → session.State
-	prunedNames table = 'p' // session ID → nothing; before format 4, session.State
-	cutoffs     table = 'i' // → cluster.Stamp; see prune.go
-	outcomes    table = 'o' // key ID → heldOutcome
-	expiredKeys table = 'x' // key ID → nothing
-	heads       table = 'h' // shard ID → head
-	revisions   table = 'r' // shard ID, version → Revision
-	superseded  table = 'q' // position, shard ID → oldChain
-	horizon     table = 't' // → trimmed
-	folders     table = 'f' // folder ID → folder
-	names       table = 'n' // shard name → nothing
+	checkpoints  table = 'c' // → checkpoint. A partition is on disk if and only if this is.
+	sessions     table = 's' // session ID → cachedSession
+	sessionParts table = 'b' // session ID, number → a part; see parts.go
+	prunedNames  table = 'p' // session ID → nothing; before format 4, session.State
+	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
+	outcomes     table = 'o' // key ID → heldOutcome
+	expiredKeys  table = 'x' // key ID → nothing
+	heads        table = 'h' // shard ID → head
+	revisions    table = 'r' // shard ID, version → Revision
+	superseded   table = 'q' // position, shard ID → oldChain
+	horizon      table = 't' // → trimmed
+	folders      table = 'f' // folder ID → folder
+	names        table = 'n' // shard name → nothing
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
 	allKeysListed table = 'l' // → nothing
@@ -38,8 +39,13 @@ func (r *replica) key(t table, rest ...byte) []byte {
 	return append(append(make([]byte, 0, 2+len(rest)+8), byte(r.number), byte(t)), rest...)
 }
 
+// idKey is key for an ID. It is inlined, so that its result need not be allocated.
+func (r *replica) idKey(t table, id readgate.ID) []byte {
+	return append(append(make([]byte, 0, 2+len(id)+8), byte(r.number), byte(t)), id[:]...)
+}
+
 func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []byte {
-	return binary.BigEndian.AppendUint64(r.key(revisions, shard[:]...), uint64(version))
+	return binary.BigEndian.AppendUint64(r.idKey(revisions, shard), uint64(version))
 }
 
 // versionOf returns the version in a revision's key.
@@ -71,6 +77,8 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 type head struct {
 	version readgate.Position
 	exists  bool
+	// These are not stored. A dirty head is in replica.dirtyHeads, and an evicted one is about to leave memory.
+	dirty, evicted bool
 	chain
 }
 
@@ -106,6 +114,16 @@ func (ch *chain) extend(version readgate.Position, wallMillis int64, revision []
 	return ch.cached[from:]
 }
 
+// revision returns an encoded Revision, or nil if it is not cached. Its bytes never change.
+func (ch *chain) revision(version readgate.Position) []byte {
+	for i := len(ch.links) - 1; i >= 0; i-- {
+		if l := ch.links[i]; l.version == version && l.from < l.to {
+			return ch.cached[l.from:l.to]
+		}
+	}
+	return nil
+}
+
 // uncache drops the cached revisions. They must be in the database.
 func (ch *chain) uncache() {
 	ch.cached = nil
@@ -124,8 +142,8 @@ func (ch *chain) Fields(c *wire.Codec) {
 	}
 }
 
-// headBytes is roughly the memory that a head takes without its links.
-const headBytes = 160
+// bytesPerHead is roughly the memory that a head takes without its links.
+const bytesPerHead = 176
 
 func (ch *chain) linkBytes() int { return cap(ch.cached) + 16*cap(ch.links) }
 

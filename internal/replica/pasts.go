@@ -120,13 +120,14 @@ func (r *replica) past(request PastRequest) (past *Past) {
 		return nil
 	}
 	err := r.with(func() {
+		at := r.position()
 		s := r.session(request.Session, false)
 		//sim:plant kept-view-ignores-fingerprint false
 		if r.marked(request.Session, s) {
 			return
 		}
 		// In the middle of a batch the state is ahead of the replica's position.
-		past = &Past{At: max(readgate.Position(r.position.Load()), s.Active().Position), State: wire.Marshal(&s.State)}
+		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
 		past.Keys, past.KeysListed = r.keysSince(request.Session, request.KeysAfter)
 	})
 	if err != nil {

@@ -23,8 +23,8 @@ const (
 	prunedToPercent = 80
 	// sampleSessions is how many a cutoff is chosen from.
 	sampleSessions = 1024
-	// maxShrunk bounds the records that one tidying shrinks, and shrunkPerLock those for which it holds the lock.
-	maxShrunk, shrunkPerLock = 4096, 256
+	// maxShrunk bounds the records that one tidying shrinks.
+	maxShrunk = 4096
 )
 
 // prune applies a cutoff.
@@ -39,9 +39,9 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
 		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
 			if s.Prune(p.Idle); s.Empty() && s.Forgettable(cluster.Stamp{Position: p.Idle, Time: h.Time}) {
-				s.State = session.State{}
+				s.forget()
 			}
-			s.dirty, r.sessions[e.Owner] = true, s
+			s.dirty, *r.sessions.put(e.Owner) = true, s
 		}
 	}
 }
@@ -100,8 +100,10 @@ func (s *Store) chooseCutoff(r *replica, fraction float64) (readgate.Position, e
 	var sample []sampled
 	var excess float64
 	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
-		bytes := float64(recordBytes(len(value)))
-		sample, excess = append(sample, sampled{session.ActiveOf(value).Position, bytes}), excess+fraction*bytes
+		var stored cachedSession
+		_ = stored.read(value) // damage is reported by whatever needs the record
+		bytes := float64(stored.storedBytes)
+		sample, excess = append(sample, sampled{stored.Active().Position, bytes}), excess+fraction*bytes
 		return len(sample) < sampleSessions
 	})
 	if err != nil || sample == nil {
@@ -123,13 +125,13 @@ func (s *Store) shrink(r *replica, cutoff cluster.Stamp, checkpointed int) error
 	if err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(idle, shrunkPerLock) {
+	for i := range idle {
 		if r.lock() != nil {
 			return nil
 		}
 		current := r.checkpointed == checkpointed
-		for i := 0; current && i < len(chunk); i++ {
-			r.saveSession(chunk[i].id, cmp.Or(r.sessions[chunk[i].id], &chunk[i].cachedSession))
+		if current {
+			r.saveSession(idle[i].id, cmp.Or(r.cachedSession(idle[i].id), &idle[i].cachedSession))
 		}
 		if r.unlock() != nil || !current {
 			return nil
@@ -152,9 +154,9 @@ func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []idleSessi
 		if len(idle) == maxShrunk {
 			end = PageEnd{More: true, Next: id}
 		} else if session.ActiveOf(value).Position <= cutoff.Position {
-			idle = append(idle, idleSession{id, cachedSession{storedBytes: recordBytes(len(value))}})
-			stored := &idle[len(idle)-1].State
-			bad = wire.Unmarshal(value, stored)
+			idle = append(idle, idleSession{id: id})
+			stored := &idle[len(idle)-1]
+			bad = stored.read(value)
 			stored.Prune(cutoff.Position) // which frees its reads
 		}
 		return bad == nil && !end.More

@@ -65,8 +65,13 @@ func (s *loneStore) replica() *replica { return s.live.Load()[0] }
 
 func (s *loneStore) happen(h *event.Header, e event.Event) {
 	e.Position = h.Position
-	s.must(s.replica().with(func() { s.replica().apply(h, &e) }))
-	s.replica().reach(h.Stamp)
+	r := s.replica()
+	if e.Kind.OfSession() {
+		s.postpone(&cursor{forSessions: []routedEvent{{r, e}}}, h)
+	} else {
+		s.must(r.with(func() { r.apply(h, &e) }))
+	}
+	r.progress.Load().reach(h.Stamp)
 }
 
 // save takes a checkpoint, and then tidies.
@@ -92,6 +97,10 @@ func (s *loneStore) stored() (records int, bytes int64) {
 	r := s.replica()
 	s.must(pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
 		records, bytes = records+1, bytes+recordBytes(len(value))
+		return true
+	}))
+	s.must(pebbledb.Scan(s.db, r.key(sessionParts), r.key(sessionParts+1), func(_, value []byte) bool {
+		bytes += recordBytes(len(value))
 		return true
 	}))
 	return records, bytes
@@ -160,8 +169,13 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 			"save":    func(*rapid.T) { s.audit(); s.save() },
 			"ask": func(t *rapid.T) {
 				id, state := draw(t)
-				if want, _ := state.View(h.Position); !reflect.DeepEqual(s.view(id, h.Restored), want) {
-					t.Fatalf("it shows %+v, not %+v", s.view(id, h.Restored), want)
+				got := s.view(id, h.Restored)
+				want, _ := state.View(h.Position)
+				if got.Progress == 0 && want.Progress <= cutoff { // a fingerprint does not keep this hint
+					want.Progress = 0
+				}
+				if !reflect.DeepEqual(got, want) {
+					t.Fatalf("it shows %+v, not %+v", got, want)
 				}
 			},
 		})

@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/storage/pebbledb"
 )
 
 // recallAll puts the current revisions of each new replica with their heads, until ctx ends.
 // One pass through the database is far cheaper than a lookup for each delta of each cold read.
 func (s *Store) recallAll(ctx context.Context) {
-	for wait.For(ctx, reviewEvery) {
+	for s.bells.recall.await(ctx) {
 		for _, r := range s.live.Load() {
 			if r != nil && !r.recalled && ctx.Err() == nil {
 				r.recalled = true
@@ -29,12 +28,12 @@ func (s *Store) recall(r *replica) {
 	room := int(s.share(s.MemoryBytes / headShare / 2))
 	adopt := func() (more bool) {
 		_ = r.with(func() { // if it has gone, so has the need
-			if h, ok := r.heads[shard]; ok {
+			if h := r.heads.get(shard); h != nil {
 				r.linkBytes -= h.linkBytes()
 				h.adopt(&stored)
-				r.heads[shard], r.linkBytes = h, r.linkBytes+h.linkBytes()
+				r.linkBytes += h.linkBytes()
 			}
-			more = len(r.heads)*headBytes+r.linkBytes < room
+			more = r.headBytes() < room
 		})
 		stored.links, stored.cached = stored.links[:0], stored.cached[:0]
 		return more

@@ -34,6 +34,7 @@ type missingBlob struct {
 
 func (r *replica) miss(b missingBlob) {
 	r.missing[b.id.Shard] = b
+	r.store.bells.repair.ring()
 	if earliest := r.earliestMissing.Load(); earliest == 0 || uint64(b.version) < earliest {
 		r.earliestMissing.Store(uint64(b.version))
 	}
@@ -63,8 +64,9 @@ func (r *replica) stillMissing() (due []missingBlob) {
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
 func (s *Store) repair(ctx context.Context) {
 	room := semaphore.NewWeighted(repairBytes)
-	for wait.For(ctx, reviewEvery) {
+	for s.bells.repair.await(ctx) && wait.For(ctx, reviewEvery) {
 		if s.Directory.Map() == nil || s.lagging() {
+			s.bells.repair.ring()
 			continue // most of what it lacks may be superseded by the time it has caught up
 		}
 		var fetches errgroup.Group
@@ -73,6 +75,7 @@ func (s *Store) repair(ctx context.Context) {
 			if r.earliestMissing.Load() == 0 {
 				continue
 			}
+			s.bells.repair.ring() // so that it looks again, until none is missing
 			for _, b := range r.stillMissing() {
 				fetches.Go(func() error { return s.repairBlob(ctx, r.number, b, room) })
 			}

@@ -1,8 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,15 +19,39 @@ import (
 // A replica is this node's copy of one partition.
 //
 // What it has applied since its last checkpoint is in memory only: sessions and
-// heads in maps or a backlog, the rest in a batch, through which all reads go. So a
+// heads in indexes or a backlog, the rest in a batch, through which all reads go. So a
 // session that lives for a second costs one write, however much it reads.
 type replica struct {
 	store  *Store
 	number int
 
-	// These are how far it has applied. Its state may already show a later event.
-	position atomic.Uint64
-	logTime  atomic.Int64
+	progress atomic.Pointer[progress]
+
+	// What nearly every use needs comes first, so that it shares few cache lines.
+	mu           sync.Mutex
+	batch        *pebble.Batch // nil once the replica has been dropped
+	err          error         // the first failure of the disk; the node is stopping
+	heads        index[head]
+	linkBytes    int // in heads
+	dirtyHeads   []readgate.ID
+	fresh        writes // those after the batch's
+	sessions     index[*cachedSession]
+	stored       filter        // of the sessions and outcomes that it has, and of sessions' decisions since
+	fingerprints filter        // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
+	cutoff       cluster.Stamp // see prune.go
+	at           checkpoint    // its index and stamp are those of the last one
+	checkpointed int           // times, in this life
+	scratch      scratch
+	nameLog      nameLog
+	missing      map[readgate.ID]missingBlob // by shard
+	loaded       byte                        // keeps the compiler from dropping the loads that only fill the cache
+
+	// See usedkeys.go.
+	usedKeys      []usedKey
+	allKeysListed bool
+
+	// The mutex does not guard the rest.
+	backlog backlog
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
 	// heldSince is one past a position at which the map gave it to this node, in
@@ -45,42 +70,17 @@ type replica struct {
 	recalled bool
 	// readers counts those that are using the database without mu.
 	readers sync.WaitGroup
-
-	mu sync.Mutex
-	// Store.applying, and not mu, guards at.index and at.stamp.
-	at           checkpoint
-	checkpointed int           // times, in this life
-	cutoff       cluster.Stamp // see prune.go
-	batch        *pebble.Batch // nil once the replica has been dropped
-	backlog      backlog
-	scratch      scratch
-	fresh        *pebble.Batch // later writes, which are indexed only if something reads
-	sessions     map[readgate.ID]*cachedSession
-	heads        map[readgate.ID]head
-	linkBytes    int // in heads
-	nameLog      nameLog
-	dirtyHeads   map[readgate.ID]struct{}
-	missing      map[readgate.ID]missingBlob // by shard
-	stored       filter                      // of the sessions and outcomes that it has, and of sessions' decisions since
-	fingerprints filter                      // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
-	err          error                       // the first failure of the disk; the node is stopping
-
-	// See usedkeys.go.
-	usedKeys      []usedKey
-	allKeysListed bool
 }
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
-	r := &replica{
-		store: s, number: number, batch: s.db.NewIndexedBatch(), fresh: s.db.NewBatch(),
-		sessions: map[readgate.ID]*cachedSession{}, heads: map[readgate.ID]head{},
-		dirtyHeads: map[readgate.ID]struct{}{}, missing: map[readgate.ID]missingBlob{},
-	}
+	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[readgate.ID]missingBlob{}}
+	r.backlog.buckets = new([backlogBuckets]bucket)
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err
 	}
-	r.reach(r.at.stamp)
+	r.progress.Store(&progress{index: r.at.index})
+	r.progress.Load().reach(r.at.stamp)
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.loadAllKeysListed()
 	r.nameLog.floor = r.at.stamp.Position
@@ -96,18 +96,12 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		if h.staged && !s.blobs.Has(h.blob) {
 			r.miss(missingBlob{id: h.blob, version: h.version, bytes: h.bytes})
 		}
-		if len(r.heads)*headBytes+r.linkBytes < room {
-			r.heads[readgate.ID(key[2:])], r.linkBytes = h, r.linkBytes+h.linkBytes()
+		if r.headBytes() < room {
+			*r.heads.put(readgate.ID(key[2:])), r.linkBytes = h, r.linkBytes+h.linkBytes()
 		}
 		return true
 	})
 	return r, r.err
-}
-
-func (r *replica) reach(stamp cluster.Stamp) {
-	r.at.stamp = stamp
-	r.position.Store(uint64(stamp.Position))
-	r.logTime.Store(int64(stamp.Time))
 }
 
 // A failure of the disk stops the node. Until it has stopped, lock keeps
@@ -147,81 +141,117 @@ func (r *replica) check(err error) bool {
 	return err == nil
 }
 
+func (r *replica) checkDecoded(err error) bool { return err == nil || r.check(pebbledb.Damaged(err)) }
+
 func (r *replica) decode(value []byte, into wire.Message) bool {
-	err := wire.Unmarshal(value, into)
-	return err == nil || r.check(pebbledb.Damaged(err))
+	return r.checkDecoded(wire.Unmarshal(value, into))
+}
+
+// encode returns an encoding that is good until the next call.
+func (r *replica) encode(m wire.Message) []byte {
+	c := &r.scratch.codec
+	*c = wire.Writer(c.Buffer()[:0])
+	m.Fields(c)
+	return c.Buffer()
 }
 
 // get reads a record, and reports whether there is one.
 func (r *replica) get(key []byte, into wire.Message) bool {
-	value, found, err := pebbledb.Get(r.reader(), key)
-	return r.check(err) && found && r.decode(value, into)
+	value, found := r.lookUp(key)
+	return found && r.decode(value, into)
+}
+
+// maxSearchedWrites is about as many fresh writes as can be searched in the time that Pebble takes for a lookup.
+const maxSearchedWrites = 4096
+
+// lookUp returns a copy of a key's value, if it has one.
+func (r *replica) lookUp(key []byte) (value []byte, found bool) {
+	if len(r.fresh.list) > maxSearchedWrites {
+		r.reader()
+	}
+	w, written := r.fresh.last(key)
+	switch {
+	case !written:
+		value, found, err := pebbledb.Get(r.batch, key)
+		return value, r.check(err) && found
+	case w.valueBytes < 0:
+		return nil, false
+	default:
+		return bytes.Clone(r.fresh.value(w)), true
+	}
 }
 
 // reader returns the database as it will be after the next checkpoint.
 func (r *replica) reader() pebble.Reader {
-	if !r.fresh.Empty() {
-		r.check(r.batch.Apply(r.fresh, nil))
-		r.fresh.Reset()
-	}
+	r.check(r.fresh.moveTo(r.batch))
 	return r.batch
 }
 
-func (r *replica) set(key, value []byte) { r.check(r.fresh.Set(key, value, nil)) }
-func (r *replica) delete(key []byte)     { r.check(r.fresh.Delete(key, nil)) }
+func (r *replica) set(key, value []byte) { r.fresh.set(key, value) }
+func (r *replica) delete(key []byte)     { r.fresh.delete(key) }
 
-// put sets the record of an ID, and returns its size.
-func (r *replica) put(t table, id readgate.ID, m wire.Message) (bytes int) {
-	r.scratch.value = wire.Append(r.scratch.value[:0], m)
-	r.set(r.key(t, id[:]...), r.scratch.value)
-	return len(r.scratch.value)
-}
+// put sets the record of an ID.
+func (r *replica) put(t table, id readgate.ID, m wire.Message) { r.set(r.idKey(t, id), r.encode(m)) }
 
 func (r *replica) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
 	r.check(pebbledb.Scan(from, lower, upper, visit))
 }
 
-func (r *replica) head(shard readgate.ID) head {
-	h, ok := r.heads[shard]
-	if !ok {
-		var stored head
-		r.get(r.key(heads, shard[:]...), &stored)
-		h, r.heads[shard], r.linkBytes = stored, stored, r.linkBytes+stored.linkBytes()
+// head returns a shard's head. The pointer is good until the next call.
+func (r *replica) head(shard readgate.ID) *head {
+	h := r.heads.get(shard)
+	if h == nil {
+		h = r.heads.put(shard)
+		r.get(r.key(heads, shard[:]...), h)
+		r.linkBytes += h.linkBytes()
 	}
 	return h
 }
+
+// headBytes returns the memory that the heads take.
+func (r *replica) headBytes() int { return len(r.heads.items)*bytesPerHead + r.linkBytes }
 
 // checkpoint hands all that the replica has applied to the database, as one
 // batch, and returns the log index that it reaches. It is durable at the next
 // flush. The caller holds Store.applying, so no batch of events is half applied.
 func (r *replica) checkpoint() (index uint64, err error) {
 	err = r.with(func() {
-		r.catchUpAll()
+		r.emptyBacklog()
 		r.saveUsedKeys()
-		for id, s := range r.sessions {
-			if s.dirty {
-				r.saveSession(id, s)
-			}
-		}
-		for id := range r.dirtyHeads {
-			h := r.heads[id]
-			r.put(heads, id, &h)
-		}
-		clear(r.dirtyHeads)
-		r.set(r.key(checkpoints), wire.Marshal(&r.at))
+		r.saveSessions()
+		r.saveHeads()
+		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
+		r.set(r.key(checkpoints), r.encode(&r.at))
 		if r.err == nil {
-			all := r.store.db.NewBatch()
-			r.check(errors.Join(all.Apply(r.batch, nil), all.Apply(r.fresh, nil), all.Commit(pebble.NoSync), all.Close()))
+			r.fresh.shrink()
+			all := r.store.db.NewBatchWithSize(r.batch.Len() + len(r.fresh.data) + batchBytesPerWrite*len(r.fresh.list))
+			r.check(errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all), all.Commit(pebble.NoSync), all.Close()))
 			r.batch.Reset()
-			r.fresh.Reset()
 			index = r.at.index
 			r.checkpointed++
 			r.evict()
 			r.untidy.Store(true)
+			r.store.bells.tidy.ring()
 			r.nameLog.trim(r.at.stamp.Time)
 		}
 	})
 	return index, err
+}
+
+// batchBytesPerWrite is more than a Pebble batch usually takes for a write, apart from its key and value.
+const batchBytesPerWrite = 8
+
+func (r *replica) saveHeads() {
+	dirty := make([]*head, len(r.dirtyHeads))
+	// Lookups that nothing waits for overlap, so this is quicker than one loop.
+	for i, id := range r.dirtyHeads {
+		dirty[i] = r.heads.get(id)
+	}
+	for i, h := range dirty {
+		h.dirty = false
+		r.put(heads, r.dirtyHeads[i], h)
+	}
+	r.dirtyHeads = nil
 }
 
 // idleSessionAge is how long a saved session stays in memory without an event.
@@ -235,58 +265,58 @@ const headShare, sessionShare, filterShare, backlogShare, batchShare = 2, 8, 24,
 // replica's share of the budget. Nothing is dirty.
 func (r *replica) evict() {
 	left := int(r.store.share(r.store.MemoryBytes / sessionShare))
-	for id, s := range r.sessions {
-		if r.at.stamp.Time-s.Active().Time > idleSessionAge || s.MemoryBytes() > left {
-			delete(r.sessions, id)
-		} else {
-			left -= s.MemoryBytes()
+	r.sessions.keep(func(_ readgate.ID, cached **cachedSession) bool {
+		s := *cached
+		if s == nil || r.at.stamp.Time-s.Active().Time > idleSessionAge || s.MemoryBytes() > left {
+			return false
 		}
-	}
+		left -= s.MemoryBytes()
+		return true
+	})
 	budget := int(r.store.share(r.store.MemoryBytes / headShare))
-	for id, h := range r.heads {
-		if len(r.heads)*headBytes+r.linkBytes <= budget {
-			return
-		}
+	if r.headBytes() <= budget {
+		return
+	}
+	count := len(r.heads.items)
+	// Starting anywhere gives every head the same chance.
+	for i, first := 0, rand.N(count); i < len(r.heads.items) && count*bytesPerHead+r.linkBytes > budget; i++ {
+		h := &r.heads.items[(first+i)%len(r.heads.items)].value
+		r.linkBytes -= h.linkBytes()
 		// Applying a write needs the head, so its deltas go first.
-		if r.linkBytes -= h.linkBytes(); len(r.heads)*headBytes > budget/2 {
-			delete(r.heads, id)
+		if count*bytesPerHead > budget/2 {
+			h.evicted, count = true, count-1
 		} else {
 			h.uncache()
-			r.heads[id], r.linkBytes = h, r.linkBytes+h.linkBytes()
+			r.linkBytes += h.linkBytes()
 		}
 	}
+	r.heads.keep(func(_ readgate.ID, h *head) bool { return !h.evicted })
 }
 
 // revision reads one version of a shard whose head is h, and reports whether it is kept.
 func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
-	return r.cachedRevision(h, version, into) || r.get(r.revisionKey(shard, version), into)
-}
-
-func (r *replica) cachedRevision(h *head, version readgate.Position, into *Revision) bool {
-	for _, l := range slices.Backward(h.links) {
-		if l.version == version && l.from < l.to {
-			return r.decode(h.cached[l.from:l.to], into)
-		}
+	if cached := h.revision(version); cached != nil {
+		return r.decode(cached, into)
 	}
-	return false
+	return r.get(r.revisionKey(shard, version), into)
 }
 
-// storedRevision reads a version that is not with its head. The caller does not hold mu.
+// storedRevision returns the encoding of a version that is not with its head, or nil. The caller does not hold mu.
 //
 // Just after a start that is every version, and each may take the disk. Under mu they would
 // hold up the log for all partitions. A revision never changes, so the database can be
 // read without it; only one that is not found there may be waiting for a checkpoint.
-func (r *replica) storedRevision(shard readgate.ID, version readgate.Position, into *Revision) (kept bool, err error) {
+func (r *replica) storedRevision(shard readgate.ID, version readgate.Position) (encoded []byte, err error) {
 	if err := r.with(func() { r.readers.Add(1) }); err != nil {
-		return false, err
+		return nil, err
 	}
 	key := r.revisionKey(shard, version)
-	value, kept, err := pebbledb.Get(r.store.db, key)
-	if r.readers.Done(); kept && err == nil && wire.Unmarshal(value, into) == nil {
-		return true, nil
+	encoded, kept, err := pebbledb.Get(r.store.db, key)
+	if r.readers.Done(); kept && err == nil {
+		return encoded, nil
 	}
-	err = r.with(func() { kept = r.get(key, into) }) // which also reports any failure
-	return kept && err == nil, err
+	err = r.with(func() { encoded, _ = r.lookUp(key) }) // which also reports any failure
+	return encoded, err
 }
 
 // close makes the replica unusable.
@@ -294,7 +324,7 @@ func (r *replica) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.readers.Wait(); r.batch != nil {
-		r.check(errors.Join(r.batch.Close(), r.fresh.Close()))
+		r.check(r.batch.Close())
 	}
-	r.batch, r.sessions, r.heads, r.backlog = nil, nil, nil, backlog{}
+	r.batch, r.sessions, r.heads, r.fresh = nil, index[*cachedSession]{}, index[head]{}, writes{}
 }

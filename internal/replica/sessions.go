@@ -3,7 +3,7 @@ package replica
 import (
 	"readgate"
 	"readgate/internal/core/session"
-	"readgate/internal/storage/pebbledb"
+	"readgate/internal/net/wire"
 )
 
 // A session is pruned if its state says so, or if its name has a fingerprint.
@@ -20,6 +20,8 @@ type cachedSession struct {
 	unmarked bool
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
+	// parts is set for a large session. Its State is then whole only if it is loaded.
+	parts *parts
 }
 
 // recordBytes returns what a session's record costs on disk.
@@ -29,20 +31,31 @@ func recordBytes(valueBytes int) int64 {
 }
 
 // session returns a session's state, with all its events applied, and so its keys' outcomes stored.
+//
+// Events go on arriving in the backlog meanwhile. The state is therefore complete up to
+// the replica's position only if that was read before the call.
 func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
-	r.catchUp(bucketOf(id))
-	return r.loadSession(id, restored)
+	r.catchUp(id)
+	s := r.findSession(id, restored, nil)
+	r.loadParts(id, s)
+	return s
 }
 
-// loadSession returns a session as the cutoff leaves it. Whoever changes it must cache it as dirty.
-func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
-	s, found := r.sessions[id]
+// findSession returns a session as the cutoff leaves it. Whoever changes it must cache it as dirty.
+// One that is not in memory is put in blank, unless that is nil.
+func (r *replica) findSession(id readgate.ID, restored bool, blank *cachedSession) *cachedSession {
+	s := r.cachedSession(id)
+	found := s != nil
 	if !found {
-		s = new(cachedSession)
+		if s = blank; s == nil {
+			s = new(cachedSession)
+		}
 		found = r.stored.mayHave(id) && r.readSession(id, s)
 	}
-	if s.Prune(r.cutoff.Position); found && s.Empty() && s.Forgettable(r.cutoff) {
-		s, found = &cachedSession{storedBytes: s.storedBytes}, false
+	r.applyCutoff(id, s)
+	if found && s.loaded() && s.Empty() && s.Forgettable(r.cutoff) {
+		s.forget()
+		found = false
 	}
 	if !found && restored {
 		s.State = session.Lost()
@@ -50,29 +63,69 @@ func (r *replica) loadSession(id readgate.ID, restored bool) *cachedSession {
 	return s
 }
 
-func (r *replica) readSession(id readgate.ID, into *cachedSession) bool {
-	value, found, err := pebbledb.Get(r.reader(), r.key(sessions, id[:]...))
-	if found = r.check(err) && found && r.decode(value, into); found {
-		into.storedBytes = recordBytes(len(value))
+func (r *replica) cachedSession(id readgate.ID) *cachedSession {
+	if s := r.sessions.get(id); s != nil {
+		return *s
 	}
-	return found
+	return nil
+}
+
+func (r *replica) applyCutoff(id readgate.ID, s *cachedSession) {
+	if s.Active().Position <= r.cutoff.Position {
+		r.loadParts(id, s)
+		s.Prune(r.cutoff.Position)
+	}
+}
+
+// forget makes a session as good as new.
+func (s *cachedSession) forget() {
+	s.State = session.State{}
+	if s.parts != nil {
+		s.parts.rewrite = true
+	}
+}
+
+func (r *replica) readSession(id readgate.ID, into *cachedSession) bool {
+	value, found := r.lookUp(r.key(sessions, id[:]...))
+	return found && r.checkDecoded(into.read(value))
+}
+
+// read fills in a session from its record.
+func (s *cachedSession) read(record []byte) error {
+	err := wire.Unmarshal(record, s)
+	s.storedBytes = recordBytes(len(record)) + s.parts.bytes()
+	return err
+}
+
+func (r *replica) saveSessions() {
+	for i := range r.sessions.items {
+		if it := &r.sessions.items[i]; it.value != nil && it.value.dirty {
+			r.saveSession(it.id, it.value)
+		}
+	}
 }
 
 // saveSession puts a session in the batch, as the cutoff leaves it.
 func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 	r.at.sessionBytes -= s.storedBytes
-	if s.Prune(r.cutoff.Position); s.Forgettable(r.cutoff) {
-		if r.delete(r.key(sessions, id[:]...)); s.Pruned() {
+	r.applyCutoff(id, s)
+	if s.Forgettable(r.cutoff) {
+		r.deleteParts(id, s)
+		if r.delete(r.idKey(sessions, id)); s.Pruned() {
 			//sim:probe fingerprint of a session made
 			r.setFingerprint(prunedNames, id)
 		}
-		delete(r.sessions, id)
+		if cached := r.sessions.get(id); cached != nil {
+			*cached = nil // the next checkpoint drops the item
+		}
 		return
 	}
 	if s.storedBytes == 0 {
 		r.stored.add(id)
 	}
-	s.dirty, s.storedBytes = false, recordBytes(r.put(sessions, id, s))
+	record := r.saveParts(id, s)
+	r.set(r.idKey(sessions, id), record)
+	s.dirty, s.storedBytes = false, recordBytes(len(record))+s.parts.bytes()
 	r.at.sessionBytes += s.storedBytes
 }
 
@@ -89,7 +142,7 @@ func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 		s.State, s.unmarked = session.Lost(), true
 		key := r.key(prunedNames, id[:]...)
 		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.
-		if old, _, err := pebbledb.Get(r.reader(), key); r.check(err) && len(old) > 0 {
+		if old, _ := r.lookUp(key); len(old) > 0 {
 			r.decode(old, &s.State)
 		}
 		r.delete(key)
@@ -105,6 +158,6 @@ func (r *replica) hasFingerprint(t table, id readgate.ID) bool {
 	if !r.fingerprints.mayHave(id) {
 		return false
 	}
-	_, found, err := pebbledb.Get(r.reader(), r.key(t, id[:]...))
-	return r.check(err) && found
+	_, found := r.lookUp(r.key(t, id[:]...))
+	return found
 }

@@ -59,7 +59,7 @@ func (s *Store) LocalHead(shard readgate.ID) (h Head, ok bool) {
 // asOf returns a position at which a version that was just looked up is current.
 // The lock has been held since, so position has not passed a later write.
 func (r *replica) asOf(version readgate.Position) readgate.Position {
-	return max(version, readgate.Position(r.position.Load()))
+	return max(version, r.position())
 }
 
 // Head returns a subject's version and who made it, as of atLeast or later. A
@@ -100,7 +100,7 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 		var rev Revision
 		current := r.head(q.subject)
 		if h.Version = current.version; h.Version != 0 {
-			r.revision(q.subject, &current, h.Version, &rev)
+			r.revision(q.subject, current, h.Version, &rev)
 		}
 		h.AsOf, h.By = r.asOf(h.Version), rev.Session
 		if h.By == q.asking.Session && h.Version > q.asking.Arrival {
@@ -198,20 +198,25 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 }
 
 func (q *contentQuery) answer(r *replica) (*Content, error) {
-	t, rev, found := new(Content), new(Revision), true
+	t, found := new(Content), true
 	var version readgate.Position
+	var rev outline
+	var bad error
 	// walk goes back to the version that the gateway has or to the start of the chain,
 	// for as long as read finds the next.
-	walk := func(read func() bool) {
-		for ; version != q.Have && version != 0 && !t.Whole; version = rev.Base {
-			if found = read(); !found {
+	walk := func(read func() []byte) {
+		for ; version != q.Have && version != 0 && !t.Whole && bad == nil; version = rev.base {
+			encoded := read()
+			if found = encoded != nil; !found {
 				return
 			}
-			if version == t.Version {
-				t.Revision, t.Revision.Data = *rev, nil
+			bad = rev.readStored(encoded)
+			if version == t.Version && bad == nil {
+				bad = wire.Unmarshal(encoded, &t.Revision)
+				t.Revision.Data = nil
 			}
-			if t.Whole = rev.Form != event.Delta; !t.Whole {
-				t.Deltas = append(t.Deltas, rev.Data)
+			if t.Whole = rev.form != event.Delta; !t.Whole {
+				t.Deltas = append(t.Deltas, rev.data)
 			}
 		}
 	}
@@ -221,25 +226,28 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 			t.Version, t.AsOf = h.version, r.asOf(h.version)
 		}
 		version = t.Version
-		walk(func() bool { return r.cachedRevision(&h, version, rev) })
+		walk(func() []byte { return h.revision(version) })
 	})
 	if err == nil && !found {
-		walk(func() (kept bool) {
-			kept, err = r.storedRevision(q.Shard, version, rev)
-			return kept
+		walk(func() (encoded []byte) {
+			encoded, err = r.storedRevision(q.Shard, version)
+			return encoded
 		})
+	}
+	if bad != nil {
+		err = r.with(func() { r.checkDecoded(bad) })
 	}
 	slices.Reverse(t.Deltas)
 	switch {
 	case err != nil:
 	case !found:
 		err = ErrGone
-	case t.Whole && rev.Form == event.Staged && q.MaxBytes > 0 && rev.Bytes > q.MaxBytes:
-		t.WithheldBytes, t.Deltas = rev.Bytes, nil
-	case t.Whole && rev.Form == event.Staged:
-		t.Base, err = r.blob(rev.Blob, cmp.Or(q.Buffer, new([]byte)))
+	case t.Whole && rev.form == event.Staged && q.MaxBytes > 0 && rev.bytes > q.MaxBytes:
+		t.WithheldBytes, t.Deltas = rev.bytes, nil
+	case t.Whole && rev.form == event.Staged:
+		t.Base, err = r.blob(rev.blob, cmp.Or(q.Buffer, new([]byte)))
 	case t.Whole:
-		t.Base = rev.Data
+		t.Base = rev.data
 	}
 	return t, err
 }

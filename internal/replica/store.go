@@ -72,6 +72,12 @@ type Store struct {
 	applied      watermark.Mark // a position
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
+	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
+	backlogs sync.Mutex
+	// round is where the present round of checkpoints began, and wakeKeepAt the Store.roundUsed at which the next one is due.
+	round      atomic.Pointer[round]
+	wakeKeepAt atomic.Int64
+	bells      bells
 
 	lastWrites lastWrites
 	peers      peers
@@ -124,8 +130,9 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 // Open loads the replicas on disk and registers the store's handlers. Call Start
 // once the endpoint has started.
 func Open(cfg Config) (*Store, error) {
-	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes)}
+	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells()}
 	s.running, s.stop = context.WithCancel(context.Background())
+	s.round.Store(new(round))
 	s.orphans.suspects = map[blob.ID]struct{}{}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
@@ -149,6 +156,7 @@ func Open(cfg Config) (*Store, error) {
 		}
 	}
 	s.orphans.suspectAll()
+	s.bells.sweep.ring()
 	s.serveQueries()
 	s.serveBlobs()
 	rpc.OnCall(s.RPC, rpc.Copy, s.serveCopy)
@@ -190,7 +198,7 @@ func (s *Store) replicas() (live []*replica) {
 
 // local returns this node's replica of an ID's partition, if it has one that has applied a position.
 func (s *Store) local(id readgate.ID, atLeast readgate.Position) *replica {
-	if r := s.live.Load()[s.Directory.Map().PartitionOf(id)]; r != nil && r.position.Load() >= uint64(atLeast) {
+	if r := s.live.Load()[s.Directory.Map().PartitionOf(id)]; r != nil && r.position() >= atLeast {
 		return r
 	}
 	return nil
@@ -203,18 +211,22 @@ func (s *Store) publish(r *replica) {
 	next[r.number] = r
 	s.live.Store(&next)
 	s.held.Add(1)
+	s.bells.follow.ring()
+	s.bells.recall.ring()
+	s.bells.repair.ring()
 }
 
 // withdraw takes a replica out of service. Its last checkpoint stays on disk.
 func (s *Store) withdraw(r *replica) {
 	s.membership.Lock()
 	defer s.membership.Unlock()
+	r.close() // first, since it shares its progress with replicas that go on
 	if next := *s.live.Load(); next[r.number] == r {
 		next[r.number] = nil
 		s.live.Store(&next)
 		s.held.Add(-1)
 	}
-	r.close()
+	s.bells.place.ring()
 }
 
 // share returns one replica's part of a budget.
@@ -275,7 +287,7 @@ func (s *Store) CaughtUp(ctx context.Context, at readgate.Position) bool {
 // It takes no lock, since Raft's goroutine calls it.
 func (r *replica) whole(at readgate.Position) bool {
 	earliest := r.earliestMissing.Load()
-	return readgate.Position(r.position.Load()) >= at && (earliest == 0 || readgate.Position(earliest) > at)
+	return r.position() >= at && (earliest == 0 || readgate.Position(earliest) > at)
 }
 
 // Usage is what a store holds.

@@ -51,7 +51,7 @@ func (o *orphans) suspectAll() { o.all.Store(true) }
 
 // take returns some blobs that were born before a log time.
 func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) (taken []blob.ID) {
-	due := func(ids []blob.ID) bool { return len(ids) > 0 && ids[0].Born < bornBefore }
+	due := func(ids []blob.ID) bool { return startsBefore(ids, bornBefore) }
 	if !due(o.unchecked) && o.all.Swap(false) {
 		o.unchecked = blobs.IDs()
 		slices.SortFunc(o.unchecked, func(a, b blob.ID) int { return cmp.Compare(a.Born, b.Born) })
@@ -74,10 +74,20 @@ func (o *orphans) take(blobs *blob.Store, bornBefore time.Duration) (taken []blo
 	return taken
 }
 
+// due reports whether take would go on with more blobs. Only its goroutine may ask.
+func (o *orphans) due(bornBefore time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return startsBefore(o.unchecked, bornBefore) || startsBefore(o.queue, bornBefore)
+}
+
+func startsBefore(ids []blob.ID, born time.Duration) bool { return len(ids) > 0 && ids[0].Born < born }
+
 // sweep deletes the blobs that no commit has named and none still can, and
 // watches the disk's free space, until ctx ends.
 func (s *Store) sweep(ctx context.Context) {
-	for wait.For(ctx, 2*reviewEvery) {
+	// While blobs arrive the disk can fill quickly, and each of them rings the bell.
+	for s.bells.sweep.awaitFor(ctx, idleReviewEvery) && wait.For(ctx, 2*reviewEvery) {
 		if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
 			s.lowDisk.Store(disk.AvailBytes < min(reserveBytes, disk.TotalBytes/10))
 		}
@@ -91,7 +101,11 @@ func (s *Store) sweep(ctx context.Context) {
 			now = s.Directory.Stamp().Time
 		}
 		//sim:plant early-sweep insert now += 2 * event.Lifetime
-		for _, id := range s.orphans.take(s.blobs, now-2*event.Lifetime) {
+		taken := s.orphans.take(s.blobs, now-2*event.Lifetime)
+		if s.orphans.due(now - 2*event.Lifetime) {
+			s.bells.sweep.ring()
+		}
+		for _, id := range taken {
 			partition := m.PartitionOf(id.Shard)
 			named, err := s.isNamed(partition, id)
 			switch {
@@ -112,7 +126,7 @@ func (s *Store) isNamed(partition int, id blob.ID) (named bool, err error) {
 		return false, ErrNotHere
 	}
 	//sim:plant early-sweep false
-	if time.Duration(r.logTime.Load()) <= id.Born+event.Lifetime {
+	if r.logTime() <= id.Born+event.Lifetime {
 		return false, ErrBehind
 	}
 	err = r.with(func() {

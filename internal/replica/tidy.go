@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -23,9 +22,9 @@ const minHistoryAge = 2 * time.Second
 // tidyAll tidies each replica after each of its checkpoints, until ctx ends. That can
 // take long, and checkpoints must not wait for it: they are what frees memory.
 func (s *Store) tidyAll(ctx context.Context) {
-	for wait.For(ctx, reviewEvery) {
-		for _, r := range s.replicas() {
-			if r.untidy.Load() && ctx.Err() == nil {
+	for s.bells.tidy.await(ctx) {
+		for _, r := range s.live.Load() {
+			if r != nil && r.untidy.Load() && ctx.Err() == nil {
 				s.tidy(r)
 				_ = r.with(func() { r.untidy.Store(false) }) // so that only a later checkpoint sets it
 			}
@@ -40,7 +39,7 @@ func (s *Store) tidy(r *replica) {
 	if r.with(func() { historyBytes = r.at.historyBytes }) != nil {
 		return
 	}
-	now := time.Duration(r.logTime.Load())
+	now := r.logTime()
 	err := cmp.Or(s.tidyFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
 	if err == nil {
 		err = s.tidyKeys(r, now)

@@ -63,17 +63,22 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
 }
 
-// Alone reports whether this node can tell at once that a session had nothing of
-// a read's subject at its last decision, which was no later than a position.
-func (s *Store) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) bool {
+// Alone reports whether this node can tell at once that a session has had no decision, so that a read
+// has nothing to replace. Its last one, if any, was no later than a position.
+//
+// It does not look at the session's reads. That costs more than the event that it might save.
+func (s *Store) Alone(session readgate.ID, decided readgate.Position) bool {
 	r := s.local(session, decided)
 	if r == nil || r.lock() != nil {
 		return false
 	}
-	// A session that is not on disk, and has had no decision, need not be looked at.
-	isNew := !r.stored.mayHave(session) && !r.stored.mayHave(decisionOf(session))
-	alone := isNew || r.session(session, false).Alone(receipt)
-	return r.unlock() == nil && alone
+	isNew := !r.stored.mayHave(session) && !r.stored.mayHave(decisionOf(session)) && !r.mayHaveDecision(session)
+	return r.unlock() == nil && isNew
+}
+
+// expectView loads at once what a view would otherwise wait for piece by piece.
+func (r *replica) expectView(session, key readgate.ID) byte {
+	return byte(r.stored.word(session) + r.stored.word(key) + r.fingerprints.word(key) + r.sessions.home(session))
 }
 
 type viewQuery struct {
@@ -98,7 +103,8 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	}
 	v, kept := new(View), false
 	err := r.with(func() {
-		v.KeyAt = readgate.Position(r.position.Load())
+		r.loaded = r.expectView(q.Session, q.Key)
+		v.KeyAt = r.position()
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
@@ -108,7 +114,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		} else {
 			v.View, kept = s.Between(q.Arrival(v.At), v.At)
 		}
-		if held := new(heldOutcome); r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
+		if held := &r.scratch.outcome; r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
 		} else {

@@ -62,9 +62,10 @@ func (v *View) Cancelled(call event.Call) bool {
 func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID) {
 	s.advance(h, at)
 	notice := Notice{call: call, until: unmet, time: h.Time}
-	records, found := cancelAmong(s.records, call)
-	if found {
-		s.records, notice.until = records, at
+	for p := range s.pages.all() {
+		if records, found := cancelAmong(p.records, call); found {
+			p.records, p.decided, notice.until = records, false, at
+		}
 	}
 	for i := range len(s.ended) { // a commit in flight may still be judged by these
 		e := s.ended[i]
@@ -127,7 +128,7 @@ func (s *State) cancellable(r record, call event.Call) record {
 		}
 	}
 	if r.fetched {
-		r.undo = &undo{call: call.ID}
+		r.undo, s.calls = &undo{call: call.ID}, true
 	}
 	return r
 }
@@ -188,13 +189,18 @@ func mergeUndos(a, b *record) *undo {
 // cancelFields codes the notices and the records' undos. They come last in a
 // session's disk format, and are left out if there are none.
 func (s *State) cancelFields(c *wire.Codec) {
-	present := len(s.notices) > 0 || slices.ContainsFunc(s.records, func(r record) bool { return r.undo != nil })
+	present := len(s.notices) > 0 || s.countReplaced() > 0
 	if c.Reading() {
 		s.notices = nil
 	}
 	if c.Added(1, present) {
 		wire.Slice(c, &s.notices)
-		undoFields(c, s.records)
+		for p := range s.pages.all() {
+			undoFields(c, p.records)
+		}
+		if c.Reading() {
+			s.calls = true
+		}
 	}
 }
 
@@ -215,6 +221,15 @@ func (n *Notice) Fields(c *wire.Codec) {
 	n.call.Fields(c)
 	wire.Int(c, &n.until)
 	wire.Int(c, &n.time)
+}
+
+func (s *State) countReplaced() (n int) {
+	if s.calls {
+		for p := range s.pages.all() {
+			n += countReplaced(p.records)
+		}
+	}
+	return n
 }
 
 // countReplaced returns the number of undos among some records, and of the records that those keep.

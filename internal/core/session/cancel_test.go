@@ -69,7 +69,7 @@ func TestRepeatedCallsBringNoReplacedReadBack(t *testing.T) {
 		a.deliver(a.call(2+id, 20))
 	}
 	a.cancel(1 + 5*maxPerSubject)
-	if oldest, fetched := a.standing(); oldest != 20 || !fetched || len(a.records) > maxPerSubject {
+	if oldest, fetched := a.standing(); oldest != 20 || !fetched || a.pages.count() > maxPerSubject {
 		t.Errorf("%+v", a.view())
 	}
 }

@@ -28,17 +28,17 @@ func (r *record) merge(other *record) {
 
 // crowdAfterWrite returns the crowd of the record that a write of a subject will leave.
 func (s *State) crowdAfterWrite(subject readgate.Subject) crowd {
-	from, to := s.span(subject)
-	if to == from+1 && s.records[from].written() {
-		c := s.records[from].crowd
+	records := s.pages.of(subject)
+	if len(records) == 1 && records[0].written() {
+		c := records[0].crowd
 		if c.spare == 0 {
 			return crowd{}
 		}
 		return crowd{spare: c.spare - 1, writes: c.writes + 1}
 	}
 	fetches := 0
-	for i := from; i < to; i++ {
-		if r := &s.records[i]; r.fetched && !r.written() {
+	for i := range records {
+		if r := &records[i]; r.fetched && !r.written() {
 			fetches += 1 + int(r.crowd.spare)
 		}
 	}

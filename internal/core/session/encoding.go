@@ -14,10 +14,26 @@ func (s *State) Fields(c *wire.Codec) {
 	c.Bool(&s.pruned)
 	wire.Int(c, &s.reset)
 	wire.Int(c, &s.accepted)
-	wire.Slice(c, &s.records)
+	s.pages.Fields(c)
 	s.cancelFields(c)
 	if c.Reading() {
-		s.subjects, s.floor = countSubjects(s.records), s.active.Position
+		s.subjects, s.floor = s.pages.countSubjects(), s.active.Position
+	}
+}
+
+// Fields codes the records as one list.
+func (ps *pages) Fields(c *wire.Codec) {
+	if c.Reading() {
+		*ps = pages{}
+		wire.Slice(c, &ps.first.records)
+		ps.split(0)
+		return
+	}
+	wire.Int(c, new(ps.count()))
+	for p := range ps.all() {
+		for i := range p.records {
+			p.records[i].Fields(c)
+		}
 	}
 }
 
@@ -42,8 +58,11 @@ func (r *record) Fields(c *wire.Codec) {
 // MemoryBytes estimates the memory that the state takes.
 func (s *State) MemoryBytes() int {
 	const typicalNameBytes = 48
-	return int(unsafe.Sizeof(*s)) +
-		cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
-		countReplaced(s.records)*int(unsafe.Sizeof(record{})) + cap(s.notices)*int(unsafe.Sizeof(Notice{})) +
-		(len(s.records)+len(s.ended))*typicalNameBytes
+	records, room := len(s.ended), s.countReplaced()
+	for p := range s.pages.all() {
+		records, room = records+len(p.records), room+cap(p.records)
+	}
+	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
+		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + records*typicalNameBytes
 }

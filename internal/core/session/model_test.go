@@ -185,8 +185,8 @@ func (m *machine) reload(t *rapid.T) {
 
 // check compares all that a commit's verdict can depend on, now and a little earlier.
 func (m *machine) check(t *rapid.T) {
-	if m.state.subjects != countSubjects(m.state.records) || len(m.state.records) > m.state.subjects*maxPerSubject {
-		t.Fatalf("%d subjects in %+v", m.state.subjects, m.state.records)
+	if m.state.subjects != m.state.pages.countSubjects() || m.state.pages.count() > m.state.subjects*maxPerSubject {
+		t.Fatalf("%d subjects in %+v", m.state.subjects, m.state.pages)
 	}
 	if m.state.Pruned() != m.model.pruned && (!m.crowded || m.model.pruned) {
 		t.Fatalf("pruned is %v", m.state.Pruned())

@@ -73,8 +73,8 @@ func (r *record) shortens(old *ended) bool {
 
 // A State is one session's read log. The zero value is a new session.
 type State struct {
-	records  []record // by subject, then position
-	subjects int      // distinct among records
+	pages    pages
+	subjects int // distinct among the records
 	pruned   bool
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
@@ -84,16 +84,27 @@ type State struct {
 	// These are not stored: they serve only commits in flight.
 	ended []ended
 	floor readgate.Position // views from before it cannot be rebuilt
+	// calls, if not set, says that no record has an undo.
+	calls bool
 }
 
 // Lost returns the state of a session whose reads are unknown.
 func Lost() State { return State{pruned: true} }
 
+// Summary returns a state that has nothing but the point of its last event.
+func Summary(active cluster.Stamp) State { return State{active: active} }
+
+// Clear makes the state that of a new session, and keeps its memory for that one's reads.
+func (s *State) Clear() {
+	s.Skip(0)
+	*s = State{pages: s.pages, ended: s.ended}
+}
+
 // Pruned reports whether the session's reads are incomplete.
 func (s *State) Pruned() bool { return s.pruned }
 
 // Empty reports whether the session is as good as new.
-func (s *State) Empty() bool { return !s.pruned && len(s.records) == 0 }
+func (s *State) Empty() bool { return !s.pruned && s.subjects == 0 }
 
 // Active returns the point of the session's last event.
 func (s *State) Active() cluster.Stamp { return s.active }
@@ -155,9 +166,9 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
 	s.advance(h, at)
 	//sim:plant late-fetch-permits insert return
-	from, to := s.span(receipt.Subject)
-	for i := from; i < to; i++ {
-		if r := &s.records[i]; r.ticket == receipt.Ticket {
+	records := s.pages.of(receipt.Subject)
+	for i := range records {
+		if r := &records[i]; r.ticket == receipt.Ticket {
 			r.late = at
 		}
 	}
@@ -172,11 +183,11 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 // is that read. If so, and every earlier decision has been applied, its
 // delivery replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
-	from, to := s.span(receipt.Subject)
-	if to != from+1 || s.records[from].ticket != receipt.Ticket {
-		return to == from
+	records := s.pages.of(receipt.Subject)
+	if len(records) != 1 || records[0].ticket != receipt.Ticket {
+		return len(records) == 0
 	}
-	read := &s.records[from]
+	read := &records[0]
 	return s.accepted < read.first || !slices.ContainsFunc(s.ended, func(old ended) bool { return read.shortens(&old) })
 }
 
@@ -200,10 +211,8 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		s.accepted = at
 		s.endAll(at, validated)
 	case event.Accepted, event.Rejected:
-		for i := range s.records {
-			if r := &s.records[i]; r.decided == 0 && validated(r) {
-				r.decided = at
-			}
+		for p := range s.pages.all() {
+			p.decide(at, validated)
 		}
 		if d.Effect == event.Accepted && !s.pruned {
 			s.accepted = at
@@ -213,6 +222,57 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	if s.subjects > h.MaxReads {
 		s.prune()
 	}
+}
+
+// decide gives the validated records their first decision, unless they have had it.
+func (p *page) decide(at readgate.Position, validated func(*record) bool) {
+	if p.decided {
+		return
+	}
+	p.decided = true
+	for i := range p.records {
+		r := &p.records[i]
+		if r.decided == 0 && validated(r) {
+			r.decided = at
+		}
+		p.decided = p.decided && r.decided != 0
+	}
+}
+
+// Expect brings a small session's records into the processor's cache, and changes nothing.
+// Nothing depends on these loads, so they wait for memory together. Keep the result, or the compiler may drop them.
+func (s *State) Expect() (loaded byte) {
+	if len(s.pages.rest) > 0 {
+		return 0
+	}
+	records := s.pages.first.records
+	for i := range records {
+		if r := &records[i]; r.Name != "" {
+			loaded += r.Name[0] + byte(r.ticket)
+		}
+	}
+	for i := range s.ended {
+		loaded += byte(s.ended[i].version + s.ended[i].until)
+	}
+	return loaded
+}
+
+// Room returns how many more reads are sure to do nothing but add a record each, under a limit on
+// distinct reads. So many can be left out if a decision is known to retire them; see Skip.
+func (s *State) Room(maxReads int) int {
+	if len(s.notices) > 0 { // a read may meet one
+		return 0
+	}
+	return maxReads - s.subjects
+}
+
+// Skip stands in for all the events before a decision that retires every read. The state is
+// then as it would be with those events, but gives no view from before the decision.
+func (s *State) Skip(decision readgate.Position) {
+	clear(s.pages.first.records)
+	clear(s.ended)
+	s.pages = pages{first: page{records: s.pages.first.records[:0]}}
+	s.subjects, s.ended, s.floor = 0, s.ended[:0], decision
 }
 
 // wrote replaces the validated reads of each shard with a read of the new version. The
@@ -230,7 +290,7 @@ func (s *State) wrote(at readgate.Position, shards []string, validated func(*rec
 // Prune drops the session's reads if it has had no event after a position.
 // An empty session has nothing to lose, and stays usable.
 func (s *State) Prune(idle readgate.Position) {
-	if s.active.Position <= idle && len(s.records) > 0 {
+	if s.active.Position <= idle && s.subjects > 0 {
 		s.prune()
 	}
 }
@@ -244,7 +304,7 @@ func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 func (s *State) prune() {
 	//sim:probe session pruned
 	//sim:plant silent-prune false
-	s.records, s.subjects, s.ended, s.pruned = nil, 0, nil, true
+	s.pages, s.subjects, s.ended, s.pruned = pages{}, 0, nil, true
 }
 
 func (s *State) advance(h *event.Header, at readgate.Position) {
@@ -276,52 +336,44 @@ func (s *State) end(records []record, until readgate.Position, match func(*recor
 }
 
 func (s *State) endAll(until readgate.Position, match func(*record) bool) {
-	s.records = s.end(s.records, until, match)
-	s.subjects = countSubjects(s.records)
+	for p := range s.pages.all() {
+		p.records = s.end(p.records, until, match)
+	}
+	s.pages.dropEmpty()
+	s.subjects = s.pages.countSubjects()
 }
 
 // insert adds the newest record of its subject.
 func (s *State) insert(r record) {
-	from, to := s.span(r.Subject)
+	number := s.pages.find(r.Subject)
+	p := s.pages.at(number)
+	from, to := p.span(r.Subject)
 	if from == to {
 		s.subjects++
 	}
 	// A read is submitted again if its result is lost, and then answered from its first record.
-	if r.ticket != 0 && slices.ContainsFunc(s.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
+	if r.ticket != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
 		return
 	}
-	if s.records == nil {
-		s.records = make([]record, 0, usualRecords)
+	if p.records == nil {
+		p.records = make([]record, 0, usualRecords)
 	}
-	s.records = slices.Insert(s.records, to, r)
+	p.records, p.decided = slices.Insert(p.records, to, r), false
 	if to-from >= maxPerSubject {
 		s.edit(r.Subject, mergeOldest)
 	}
+	s.pages.split(number)
 }
 
 // edit lets change shorten, in place, the records of one subject.
 func (s *State) edit(subject readgate.Subject, change func([]record) []record) {
-	from, to := s.span(subject)
-	left := len(change(s.records[from:to:to]))
+	p := s.pages.at(s.pages.find(subject))
+	from, to := p.span(subject)
+	left := len(change(p.records[from:to:to]))
 	if left == 0 && from < to {
 		s.subjects--
 	}
-	s.records = slices.Delete(s.records, from+left, to)
-}
-
-// span returns where a subject's records are, or would go.
-func (s *State) span(subject readgate.Subject) (from, to int) {
-	for hi := len(s.records); from < hi; {
-		if mid := (from + hi) / 2; s.records[mid].Compare(subject) < 0 {
-			from = mid + 1
-		} else {
-			hi = mid
-		}
-	}
-	for to = from; to < len(s.records) && s.records[to].Subject == subject; {
-		to++
-	}
-	return from, to
+	p.records = slices.Delete(p.records, from+left, to)
 }
 
 // absorb puts a settled read back among its subject's records. It folds it into
@@ -380,13 +432,4 @@ func mergeLoss(a, b *record) (loss int) {
 		loss++
 	}
 	return loss
-}
-
-func countSubjects(records []record) (n int) {
-	for i := range records {
-		if i == 0 || records[i].Subject != records[i-1].Subject {
-			n++
-		}
-	}
-	return n
 }

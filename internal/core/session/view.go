@@ -48,26 +48,38 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	if from < s.floor {
 		return View{}, false
 	}
-	v := View{Pruned: s.pruned, Progress: max(s.accepted, s.reset), Notices: slices.Clone(s.notices), Reads: make([]Counted, 0, len(s.records))}
-	for i := range s.records {
-		if r := &s.records[i]; r.first <= to {
-			v.Reads = append(v.Reads, s.counted(r, from))
-			v.Unsettled = v.Unsettled || r.ticket != 0 && r.answered() <= from && s.wouldReplace(i)
-		}
-	}
-	live := len(v.Reads)
+	v := View{Pruned: s.pruned, Progress: max(s.accepted, s.reset), Notices: slices.Clone(s.notices)}
+	var since []Counted // those that have ended since
 	for i := range s.ended {
-		if r := &s.ended[i]; r.first <= to && from < r.until {
-			v.Reads = append(v.Reads, s.counted(&r.record, from))
+		if r := &s.ended[i]; from < r.until && r.first <= to {
+			since = append(since, s.counted(&r.record, from))
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
-	if len(v.Reads) > live {
-		slices.SortFunc(v.Reads, func(a, b Counted) int {
-			return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf))
-		})
+	v.Reads = make([]Counted, 0, s.pages.count()+len(since))
+	for p := range s.pages.all() {
+		for i := range p.records {
+			if r := &p.records[i]; r.first <= to {
+				v.Reads = append(v.Reads, s.counted(r, from))
+				v.Unsettled = v.Unsettled || r.ticket != 0 && r.answered() <= from && p.wouldReplace(i)
+			}
+		}
 	}
+	v.Reads = merge(v.Reads, since)
 	return v, true
+}
+
+// merge adds a few reads to many that are in order. It works from the end, so each moves only once.
+func merge(many, few []Counted) []Counted {
+	order := func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) }
+	slices.SortFunc(few, order)
+	unmoved, all := len(many), append(many, few...)
+	for i, read := range slices.Backward(few) {
+		at, _ := slices.BinarySearchFunc(all[:unmoved], read, order)
+		copy(all[at+i+1:], all[at:unmoved])
+		all[at+i], unmoved = read, at
+	}
+	return all
 }
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
@@ -76,10 +88,10 @@ func (s *State) counted(r *record, arrival readgate.Position) Counted {
 }
 
 // wouldReplace reports whether delivering records[i] would retire an older version.
-func (s *State) wouldReplace(i int) bool {
-	r := &s.records[i]
-	for i--; i >= 0 && s.records[i].Subject == r.Subject; i-- {
-		if old := &s.records[i]; r.replaces(old) && old.version != r.version {
+func (p *page) wouldReplace(i int) bool {
+	r := &p.records[i]
+	for i--; i >= 0 && p.records[i].Subject == r.Subject; i-- {
+		if old := &p.records[i]; r.replaces(old) && old.version != r.version {
 			return true
 		}
 	}
@@ -89,8 +101,7 @@ func (s *State) wouldReplace(i int) bool {
 // wouldBeShortened reports whether a fetch of another version, if it turns out to have
 // been delivered, had replaced an ended record by a position.
 func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
-	from, to := s.span(old.Subject)
-	return slices.ContainsFunc(s.records[from:to], func(r record) bool {
+	return slices.ContainsFunc(s.pages.of(old.Subject), func(r record) bool {
 		return r.ticket != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
 	})
 }

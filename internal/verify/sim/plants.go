@@ -12,6 +12,7 @@ var plants = map[string]int{
 	"unannounced-fetch":      1, // a record alone lets its session write
 	"silent-prune":           1, // a session loses its reads and may still commit
 	"ignored-fingerprint":    1, // a pruned session passes for new
+	"lost-part":              1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.
 	"arrival-at-last-byte":     1, // a slow upload is judged by the reads at its end

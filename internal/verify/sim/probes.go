@@ -23,6 +23,8 @@ var probes = []string{
 	"fingerprint of a session made",
 	"fingerprint reset",
 	"filter renewed",
+	"retired reads skipped",
+	"session loaded from parts",
 	"session pruned",
 	"records merged",
 	"log cut",

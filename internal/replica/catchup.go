@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+)
+
+// A workspace is room in which to apply events. It comes from a pool, which
+// gives each processor the one that is already in its cache.
+type workspace struct {
+	events  []deferred
+	decoded session.Event
+	// spare is a new session that nothing refers to.
+	spare *cachedSession
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// bucketsPerLock is how many buckets are applied before others get a turn at the replica's mutex.
+const bucketsPerLock = 64
+
+// catchUp applies the events of a session, and of any others in its bucket.
+func (r *replica) catchUp(id readgate.ID) {
+	var taken [1]bucket
+	entries := r.takeBuckets(bucketOf(id), taken[:])
+	r.applyBuckets(entries, taken[:], true)
+}
+
+// catchUpAll applies all events in the backlog.
+func (r *replica) catchUpAll() {
+	for first := 0; first < backlogBuckets; first += bucketsPerLock {
+		r.catchUpFrom(first)
+	}
+}
+
+// catchUpGently is catchUpAll for a caller that does not hold the mutex, and lets others have it in between.
+func (r *replica) catchUpGently() {
+	// A failure of the disk has been reported.
+	_ = r.with(func() { r.loaded = warm(r.takeBuckets(0, nil)) })
+	for first := 0; first < backlogBuckets; first += bucketsPerLock {
+		_ = r.with(func() { r.catchUpFrom(first) })
+	}
+}
+
+// warm brings memory into the processor's cache. Reading it in order is many times quicker than following chains through it.
+func warm(memory []byte) (loaded byte) {
+	const lineBytes = 64
+	for i := 0; i < len(memory); i += lineBytes {
+		loaded += memory[i]
+	}
+	return loaded
+}
+
+func (r *replica) catchUpFrom(first int) {
+	var taken [bucketsPerLock]bucket
+	entries := r.takeBuckets(first, taken[:])
+	r.applyBuckets(entries, taken[:], false)
+}
+
+// applyBuckets applies events that have been taken from the backlog, one session's at a time.
+func (r *replica) applyBuckets(entries []byte, buckets []bucket, asked bool) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	byOwner := func(a, b deferred) int { return bytes.Compare(a.Owner[:], b.Owner[:]) }
+	for _, k := range buckets {
+		if k.newest == 0 {
+			continue
+		}
+		w.events = chainOf(w.events[:0], entries, k.newest)
+		slices.Reverse(w.events)
+		if ownEvents(w.events) < len(w.events) {
+			slices.SortStableFunc(w.events, byOwner)
+		}
+		for rest := w.events; len(rest) > 0; {
+			n := ownEvents(rest)
+			r.applyToSession(w, rest[:n], asked)
+			rest = rest[n:]
+		}
+	}
+}
+
+// ownEvents counts the events at the start that belong to the same session as the first.
+func ownEvents(events []deferred) (n int) {
+	for n < len(events) && events[n].Owner == events[0].Owner {
+		n++
+	}
+	return n
+}
+
+// applyToSession applies some events of one session.
+func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
+	id := events[0].Owner
+	for i := range events {
+		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
+			d.effect, d.view = w.decoded.Decision.Effect, w.decoded.Decision.View
+			r.remember(d, &w.decoded.Decision)
+		}
+	}
+	if w.spare == nil {
+		w.spare = new(cachedSession)
+	}
+	s := r.findSession(id, events[0].restored, w.spare)
+	if !s.appendToParts(events, &w.decoded.Decision) {
+		r.loadParts(id, s)
+	}
+	if s.loaded() {
+		r.loaded = s.Expect()
+		r.applyEvents(s, skipRetired(&s.State, events), &w.decoded)
+	}
+
+	// With a name for each task, most sessions have ended before anyone looks at them here.
+	if s == w.spare && !asked && s.storedBytes == 0 && r.logTime()-s.Active().Time > idleSessionAge {
+		r.saveSession(id, s)
+		s.Clear()
+		*s = cachedSession{State: s.State}
+		return
+	}
+	if s == w.spare {
+		w.spare = nil
+	}
+	if !s.dirty {
+		s.dirty = true
+		*r.sessions.put(id) = s
+	}
+}
+
+func (r *replica) applyEvents(s *cachedSession, events []deferred, decoded *session.Event) {
+	for i := range events {
+		d := &events[i]
+		if !r.decodeEvent(decoded, &d.Event) {
+			return
+		}
+		if d.Kind == event.KindDecision && d.effect == event.Reset {
+			r.unmark(d.Owner, s)
+		}
+		h := d.header()
+		s.Apply(&h, decoded)
+	}
+}
+
+func (r *replica) decodeEvent(into *session.Event, e *event.Event) bool {
+	return r.checkDecoded(into.Decode(e))
+}
+
+// remember stores the outcome of a decision's key. Each decision comes here once, even if its session skips it.
+func (r *replica) remember(e *deferred, d *event.Decision) {
+	r.stored.add(decisionOf(e.Owner))
+	r.stored.add(d.Key)
+	r.scratch.outcome = heldOutcome{cluster.Stamp{Position: e.Position, Time: e.time}, d.Outcome}
+	r.put(outcomes, d.Key, &r.scratch.outcome)
+	r.listKey(&e.Event, d)
+}
+
+// skipRetired takes a state past the events that no longer matter, and returns the others.
+//
+// In scope commit an accepted commit retires the reads that it was validated against. If those
+// are all of the session's reads, what they were makes no difference afterwards, except to a view
+// from before the commit, and those need be given only for session.KeepEnded. Replicas skip
+// different events, and must still agree. So this stops at whatever leaves another trace: a reset,
+// a cancelled call, a write in scope session, or enough reads to get the session pruned.
+func skipRetired(s *session.State, events []deferred) []deferred {
+	now, lastRead, reads, from := events[len(events)-1].time, s.Active().Position, 0, 0
+scan:
+	for i := range events {
+		switch d := &events[i]; {
+		case now-d.time <= session.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel:
+			break scan
+		case d.Kind == event.KindRead:
+			lastRead, reads = d.Position, reads+1
+		case d.Kind != event.KindDecision, d.effect == event.Rejected:
+		case d.effect != event.AcceptedOnly:
+			break scan
+		case lastRead <= d.view:
+			from, reads = i, 0
+		}
+	}
+	if from > 0 {
+		//sim:probe retired reads skipped
+		s.Skip(events[from].Position)
+	}
+	return events[from:]
+}

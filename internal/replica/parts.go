@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"errors"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/pebbledb"
+)
+
+// A long-lived session may have thousands of reads, and change a few dozen of them between two
+// checkpoints. Writing it whole each time would have every replica read, decode, encode and
+// write all of them. So a large session is stored in parts. The first is its state at some point,
+// and each later one has the events that one checkpoint found. Its record in the table of
+// sessions is then only a summary, and a replica that nobody asks never reads more than that.
+//
+// Once the later parts come to half of the first, the state is written whole again. That bounds
+// the time that loading takes, and spreads the cost of the rewrite over many events.
+//
+// The events in parts change nothing but the state. Whatever depends on more of the replica,
+// which is a reset or a cutoff, is applied to the loaded state, and that is then written whole.
+
+const (
+	// A session is stored in parts if it takes largeSessionBytes, or a replica's
+	// memory over largeSessionShare if that is less.
+	largeSessionBytes, largeSessionShare = 6 << 10, 1 << 14
+	// Events up to minLaterBytes are quick to apply, however small the first part is.
+	minLaterBytes = 2 << 10
+	maxParts      = 32
+	// partsGroup is the group of added fields that follows a summary. It is far above the state's own.
+	partsGroup = 128
+)
+
+var errPartLost = errors.New("a part of a session is missing")
+
+// parts describes how a large session is stored.
+type parts struct {
+	count                  uint8
+	firstBytes, laterBytes int64
+
+	// summary is set while the session's State has only the point of its last event.
+	summary bool
+	// unsaved has the events for the next part.
+	unsaved []byte
+	// rewrite is set once the state has had an event that is in no part.
+	rewrite bool
+}
+
+func (s *cachedSession) loaded() bool { return s.parts == nil || !s.parts.summary }
+
+// Fields implements wire.Message. It is the session's record.
+func (s *cachedSession) Fields(c *wire.Codec) {
+	if s.parts == nil || c.Reading() {
+		s.State.Fields(c)
+	} else {
+		new(session.Summary(s.Active())).Fields(c)
+	}
+	if !c.Added(partsGroup, s.parts != nil) {
+		return
+	}
+	if c.Reading() {
+		s.parts = &parts{summary: true}
+	}
+	wire.Int(c, &s.parts.count)
+	wire.Int(c, &s.parts.firstBytes)
+	wire.Int(c, &s.parts.laterBytes)
+}
+
+// bytes returns what the parts take on disk.
+func (p *parts) bytes() int64 {
+	if p == nil {
+		return 0
+	}
+	return p.firstBytes + p.laterBytes
+}
+
+// Fields codes an event of a later part.
+func (d *deferred) Fields(c *wire.Codec) {
+	wire.Int(c, &d.Kind)
+	wire.Int(c, &d.Position)
+	wire.Int(c, &d.Version)
+	wire.Int(c, &d.barrier)
+	wire.Int(c, &d.time)
+	wire.Int(c, &d.maxReads)
+	c.Bytes(&d.Body)
+}
+
+// appendToParts keeps some events for the session's next part. It reports false
+// if the session is to be written whole instead, and must be loaded for that.
+func (s *cachedSession) appendToParts(events []deferred, scratch *event.Decision) bool {
+	p := s.parts
+	if p == nil || p.rewrite {
+		return false
+	}
+	c := wire.Writer(p.unsaved)
+	for _, d := range events {
+		if d.Kind == event.KindDecision {
+			// After these two the state is small, and the outcome is kept elsewhere.
+			if d.effect == event.Reset || d.effect == event.AcceptedOnly || wire.Unmarshal(d.Body, scratch) != nil {
+				p.rewrite = true
+				return false
+			}
+			scratch.Outcome = nil
+			d.Body = wire.Marshal(scratch)
+		}
+		d.Fields(&c)
+	}
+	if p.count >= maxParts || p.laterBytes+int64(len(c.Buffer())) > max(p.firstBytes/2, minLaterBytes) {
+		p.rewrite = true
+		return false
+	}
+	p.unsaved = c.Buffer()
+	if p.summary {
+		last := &events[len(events)-1]
+		s.State = session.Summary(cluster.Stamp{Position: last.Position, Time: last.time})
+	}
+	return true
+}
+
+func (r *replica) partKey(id readgate.ID, number uint8) []byte {
+	return append(r.key(sessionParts, id[:]...), number)
+}
+
+// loadParts replaces a summary by the whole state.
+func (r *replica) loadParts(id readgate.ID, s *cachedSession) {
+	if s.loaded() {
+		return
+	}
+	//sim:probe session loaded from parts
+	s.parts.summary = false
+	for number := range s.parts.count {
+		part, found := r.lookUp(r.partKey(id, number))
+		switch {
+		case !found:
+			r.check(pebbledb.Damaged(errPartLost))
+		case number == 0:
+			r.decode(part, &s.State)
+		default:
+			r.applyPart(s, part)
+		}
+	}
+	r.applyPart(s, s.parts.unsaved)
+}
+
+func (r *replica) applyPart(s *cachedSession, part []byte) {
+	var decoded session.Event
+	var d [1]deferred // its effect stays Rejected, since no part has a reset
+	c := wire.Reader(part)
+	for len(c.Buffer()) > 0 && r.err == nil {
+		d[0].Fields(&c)
+		r.applyEvents(s, d[:], &decoded)
+	}
+	r.checkDecoded(c.Finish())
+}
+
+// saveParts puts in the batch all of a session but its record. That is nothing for a small one, whose record is returned.
+func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
+	if p := s.parts; p != nil && !p.rewrite && !s.Pruned() {
+		if len(p.unsaved) > 0 {
+			//sim:plant lost-part insert p.unsaved = nil
+			r.set(r.partKey(id, p.count), p.unsaved)
+			p.count, p.laterBytes, p.unsaved = p.count+1, p.laterBytes+recordBytes(len(p.unsaved)), nil
+		}
+		return r.encode(s)
+	}
+	r.deleteParts(id, s)
+	whole := r.encode(s)
+	if int64(len(whole)) < min(largeSessionBytes, r.store.MemoryBytes/largeSessionShare) || s.Pruned() {
+		return whole
+	}
+	r.set(r.partKey(id, 0), whole)
+	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole))}
+	return r.encode(s)
+}
+
+func (r *replica) deleteParts(id readgate.ID, s *cachedSession) {
+	if s.parts != nil {
+		for number := range s.parts.count {
+			r.delete(r.partKey(id, number))
+		}
+		s.parts = nil
+	}
+}
