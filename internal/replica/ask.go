@@ -166,4 +166,5 @@ func (s *Store) serveQueries() {
 	serve[spentQuery, SpentPage](s, rpc.Spent)
 	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(h.at) })
 	serve[namesQuery, namesPage](s, rpc.Names)
+	rpc.OnCall(s.RPC, rpc.NodeNames, s.serveNodeNames)
 }

@@ -2,59 +2,19 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sort"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"readgate"
 	"readgate/internal/core/cluster"
-	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
-const listWorkers = 64
-
-// Names returns, in byte order, up to limit shards under a prefix that come
-// after a name, and whether there are more. All partitions answer as of one
-// position. It fails with ErrGone if that is too far back.
-func (s *Store) Names(ctx context.Context, prefix, after string, limit int, at readgate.Position) (shards []string, more bool, err error) {
-	// Names are spread evenly, so a little over its share from each partition
-	// nearly always fills the page.
-	pages := make([]*namesPage, len(s.Directory.Map().Partitions))
-	share := min(limit, 2*limit/len(pages)+16)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listWorkers)
-	for partition := range pages {
-		group.Go(func() (err error) {
-			pages[partition], err = ask[namesPage](ctx, s, rpc.Names, &namesQuery{target{partition, at}, prefix, after, share})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, false, err
-	}
-	for _, page := range pages {
-		shards = append(shards, page.shards...)
-	}
-	slices.Sort(shards)
-	// Beyond the last name of a partition that has more, there may be holes.
-	end := min(len(shards), limit)
-	for _, page := range pages {
-		if page.more {
-			last, _ := slices.BinarySearch(shards, page.shards[len(page.shards)-1])
-			end, more = min(end, last+1), true
-		}
-	}
-	return shards[:end], more || end < len(shards), nil
-}
-
+// A namesQuery asks one partition for its part of a listing, as of the position in its target.
 type namesQuery struct {
 	target
-	prefix, after string
-	limit         int
+	listing
 }
 
 func (q *namesQuery) Fields(c *wire.Codec) {
@@ -76,7 +36,7 @@ func (q *namesQuery) answer(r *replica) (*namesPage, error) {
 		if existed, kept = r.nameLog.since(q.atLeast); !kept {
 			return
 		}
-		r.scan(r.reader(), r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
+		r.scan(r.batch, r.key(names, []byte(from)...), r.key(names, []byte(to)...), func(key, _ []byte) bool {
 			if _, changed := existed[string(key[2:])]; !changed {
 				page.shards = append(page.shards, string(key[2:]))
 			}
@@ -99,10 +59,11 @@ func (q *namesQuery) answer(r *replica) (*namesPage, error) {
 
 // createOrDelete applies a change to the table of names, and logs it for listings under way.
 func (r *replica) createOrDelete(change nameChange) {
+	// These go straight into the indexed batch, so that a listing need not have all other writes indexed.
 	if key := r.key(names, []byte(change.name)...); change.created {
-		r.set(key, nil)
+		r.check(r.batch.Set(key, nil, nil))
 	} else {
-		r.delete(key)
+		r.check(r.batch.Delete(key, nil))
 	}
 	r.nameLog.changes = append(r.nameLog.changes, change)
 }

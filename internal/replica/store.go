@@ -81,6 +81,7 @@ type Store struct {
 
 	lastWrites lastWrites
 	peers      peers
+	listings   listings
 
 	copies  copies
 	orphans orphans
@@ -132,6 +133,7 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{Config: cfg, lastWrites: newLastWrites(cfg.MemoryBytes), bells: newBells()}
 	s.running, s.stop = context.WithCancel(context.Background())
+	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.round.Store(new(round))
 	s.orphans.suspects = map[blob.ID]struct{}{}
 	var err error

@@ -52,7 +52,8 @@ const (
 	Rules    // a change of the cluster's rules, to the leader
 	Observed // a node's count of commits in observe mode
 
-	Pasts // several sessions' states and keys, for a gateway to keep
+	Pasts     // several sessions' states and keys, for a gateway to keep
+	NodeNames // the part of a listing that is in several of a node's partitions
 
 	kinds
 )

@@ -32,6 +32,7 @@ var kindNames = map[Kind]string{
 	Revisions:  "revisions",
 	History:    "history",
 	Names:      "names",
+	NodeNames:  "node_names",
 	Stage:      "stage",
 	Staged:     "staged",
 	Blob:       "blob",

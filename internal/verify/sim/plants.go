@@ -12,6 +12,7 @@ var plants = map[string]int{
 	"unannounced-fetch":      1, // a record alone lets its session write
 	"silent-prune":           1, // a session loses its reads and may still commit
 	"ignored-fingerprint":    1, // a pruned session passes for new
+	"stale-listing":          1, // a page of names is served again after its folder has changed
 	"lost-part":              1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.
