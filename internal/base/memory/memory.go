@@ -9,7 +9,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// The range of the default budget.
+// The range of the default budget. The upper end keeps a node under 6 GB unless it is given more.
 const (
 	MinBytes        = 128 << 20
 	MaxDefaultBytes = 5632 << 20
