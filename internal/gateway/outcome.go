@@ -3,6 +3,7 @@ package gateway
 import (
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/storage/blob"
 )
 
 // finish answers with a judgement that the sequencer has placed.
@@ -12,7 +13,7 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			if c.bodies.wantsSuccessor(t.subject.id, t.base) {
+			if c.bodies.wantsSuccessor(t.subject.id, t.base) && (!blob.Mapped || t.revision.Form != event.Staged) {
 				c.bodies.keep(t.subject.id, t.written(at))
 			}
 		}
