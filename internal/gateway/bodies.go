@@ -17,7 +17,6 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
-	"readgate/internal/storage/blob"
 	"readgate/internal/storage/delta"
 )
 
@@ -157,7 +156,7 @@ func (b *bodies) versionWithin(shard readgate.ID, version readgate.Position, max
 	}
 	maxBytes = min(cmp.Or(maxBytes, admission.SmallBytes), admission.SmallBytes)
 	request := replica.ContentRequest{Shard: shard, Have: have.versionOrNone(), Want: version, MaxBytes: maxBytes}
-	if have == nil && !blob.Mapped && !b.misses.frequent(shard, version) {
+	if have == nil && !b.misses.frequent(shard, version) {
 		return b.borrow(request)
 	}
 	return b.keep(shard, b.buildHere(have, request))

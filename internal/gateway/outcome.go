@@ -3,7 +3,6 @@ package gateway
 import (
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/storage/blob"
 )
 
 // finish answers with a judgement that the sequencer has placed.
@@ -13,7 +12,7 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			if c.bodies.wantsSuccessor(t.subject.id, t.base) && (!blob.Mapped || t.revision.Form != event.Staged) {
+			if c.bodies.wantsSuccessor(t.subject.id, t.base) {
 				c.bodies.keep(t.subject.id, t.written(at))
 			}
 		}

@@ -169,7 +169,7 @@ func (s *Store) retire(seg *segment) error {
 	delete(s.segments, seg.number)
 	s.sealedBytes -= seg.fileBytes
 	// An oversized file would make its next segment look sparse even when full.
-	reuse := (!Mapped || s.opts.Sequential) && len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
+	reuse := len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
 	if reuse {
 		s.spares = append(s.spares, seg)
 	}

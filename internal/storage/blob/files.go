@@ -35,8 +35,6 @@ type segment struct {
 	name
 	file    vfs.File
 	readers sync.WaitGroup // the calls of Get that are reading file
-	mapOnce sync.Once
-	mapping []byte
 
 	// Guarded by Store.mu.
 	sealed     bool // nothing more will be appended

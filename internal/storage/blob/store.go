@@ -216,11 +216,6 @@ func (s *Store) GetInto(id ID, buf *[]byte) ([]byte, error) {
 	s.mu.Unlock()
 	defer s.running.Done()
 	defer seg.readers.Done()
-	if Mapped && !s.opts.Sequential {
-		if data := seg.view(entry{id, at.extent}); data != nil {
-			return data, nil
-		}
-	}
 	if int64(cap(*buf)) < at.recordBytes() {
 		*buf = make([]byte, at.recordBytes())
 	}
