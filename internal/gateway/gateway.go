@@ -42,6 +42,8 @@ type Config struct {
 type Gateway struct {
 	Config
 	bodies         *bodies
+	prefetcher     prefetcher
+	forecast       forecast
 	views          *views.Table
 	held           atomic.Bool // see HoldCommits
 	observed       observe.Counter
@@ -51,6 +53,7 @@ type Gateway struct {
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g.prefetcher.bodies = g.bodies
 	cfg.Sequencer.Watch(g.views)
 	return g
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -19,13 +18,19 @@ import (
 // A Reading is one read on its way to an answer.
 type Reading struct {
 	Receipt
-	g        *Gateway
-	shard    readgate.ID
-	doc      *document // some version of the shard, or nil
-	prefetch *prefetch // of the shard, or nil
+	g     *Gateway
+	shard readgate.ID
+	doc   *document // some version of the shard, or nil
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 	call     event.Call
+
+	// These are for a shard of which this node has no replica; see remote.go.
+	remote     bool
+	unguessed  bool      // the node knew no version that the sequencer would take as a guess
+	age        uint8     // of the guess otherwise
+	prefetch   *prefetch // of the shard, or nil
+	prefetched int       // the shard's index in it
 
 	// These are from its last round of Raft, if it has had one.
 	tried  bool
@@ -70,7 +75,10 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if !ok {
 		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
 	}
-	r.doc, r.prefetch = doc, round.prefetch(g, r.shard, doc)
+	r.g, r.doc = g, doc
+	if g.Partitions.Remote(r.shard) {
+		r.beginRemote(ctx, round, &guess, ok)
+	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
 	round.add(g, r, round.scratch.of(r, &guess))
 	return nil
@@ -114,10 +122,7 @@ func (r *Reading) Release() {
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch != nil && r.err == nil && !r.atHand() {
-		if r.Fetching() {
-			wait.Before(ctx)
-			<-r.prefetch.done
-		}
+		r.takePrefetched(ctx)
 		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
 		}
@@ -140,6 +145,9 @@ func (r *Reading) run(ctx context.Context) (err error) {
 			return err
 		}
 		r.record(ctx, &guess) // which is sent back if it is older than the window
+	}
+	if r.unguessed {
+		r.g.forecast.forgotten.observe(r.g.beforeWindow(r.doc.Version))
 	}
 	r.doc.confirm(r.result.Position)
 	return nil
@@ -177,8 +185,10 @@ func (r *Reading) startAgain() {
 
 // atHand reports whether the read is recorded and has its content, so that FinishRead will not wait.
 func (r *Reading) atHand() bool {
-	return r.placed() && r.doc != nil && r.doc.Version == r.result.Version && (r.doc.small() || r.charged)
+	return r.placed() && r.hasVersion() && (r.doc.small() || r.charged)
 }
+
+func (r *Reading) hasVersion() bool { return r.doc != nil && r.doc.Version == r.result.Version }
 
 // record puts a read in the log.
 func (r *Reading) record(ctx context.Context, guess *replica.Head) {

@@ -17,8 +17,8 @@ type Round struct {
 	members []member
 	scratch readOp
 
-	prefetches []*prefetch
-	fetched    chan struct{} // gets a token as each of them ends
+	lacking []*Reading    // its reads whose content has yet to be asked for
+	fetched chan struct{} // gets a token when a call for that ends
 }
 
 // A member is a read or a commit that awaits the answer to its operation.
@@ -41,29 +41,48 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 	if len(r.members) == 0 {
 		return
 	}
-	r.startPrefetches()
+	began := r.prefetch()
 	err := r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent)
 	now := time.Now()
+	if !began.IsZero() {
+		r.g.prefetcher.noteRound(now.Sub(began))
+	}
 	for i, m := range r.members {
 		m.hear(r.ops.Answer(i), err, now)
-		if reading, ok := m.(*Reading); ok && reading.placed() && !reading.atHand() && time.Since(now) < buildTimeout {
+		reading, ok := m.(*Reading)
+		switch {
+		case !ok || !reading.placed():
+		case reading.remote:
+			if reading.takeCached() {
+				r.lacking = append(r.lacking, reading)
+			}
+		case !reading.atHand() && time.Since(now) < buildTimeout:
 			reading.doc = r.g.bodies.versionHere(reading.shard, reading.result.Version)
 		}
 	}
+	r.prefetch()
 	clear(r.members)
 	r.members = r.members[:0]
 	r.ops.Reset()
 }
 
-// AwaitFetch returns when one more of the round's calls for content has ended.
+// prefetch asks for the content that its reads lack. It returns the time, or zero if they lack none.
+func (r *Round) prefetch() time.Time {
+	if len(r.lacking) == 0 {
+		return time.Time{}
+	}
+	if r.fetched == nil {
+		r.fetched = make(chan struct{}, 1)
+	}
+	r.g.prefetcher.request(r.lacking, r.fetched)
+	clear(r.lacking)
+	r.lacking = r.lacking[:0]
+	return time.Now()
+}
+
+// AwaitFetch returns when one more of the round's calls for content has ended, or sooner.
 // Call it only if one of its reads is Fetching.
 func (r *Round) AwaitFetch() { <-r.fetched }
-
-// Reset readies the round for other requests.
-func (r *Round) Reset() {
-	clear(r.prefetches)
-	r.prefetches, r.fetched = r.prefetches[:0], nil
-}
 
 // SetTick tells the gateway how often its node would gather a round, and returns how often it should.
 func (g *Gateway) SetTick(tick time.Duration) time.Duration { return g.Sequencer.SetTick(tick) }

@@ -12,9 +12,12 @@ import (
 // maxContentsBytes is the size past which an answer leaves out the remaining shards.
 const maxContentsBytes = 1 << 20
 
+// Remote reports whether this node has no replica of a shard.
+func (s *Store) Remote(shard readgate.ID) bool { return s.local(shard, 0) == nil }
+
 // Source returns the node to ask about a shard, unless this one has a replica or none is up.
 func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
-	if s.local(shard, 0) != nil {
+	if !s.Remote(shard) {
 		return "", false
 	}
 	sources := s.sources(s.Directory.Map().PartitionOf(shard), true)

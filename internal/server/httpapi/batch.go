@@ -89,7 +89,6 @@ func (b *batch) serve() {
 		b.round.AwaitFetch()
 		b.begun, b.fetching = b.fetching, b.begun
 	}
-	b.round.Reset()
 	b.deadline = nil
 	b.server.batches.Put(b)
 }
