@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"readgate/internal/core/cluster"
 )
 
 const (
@@ -48,24 +46,20 @@ func (p *peers) hedgeAfter() time.Duration {
 // hearing from. Last come the leader, which every request waits for, and a peer that
 // has just failed to answer.
 //
-// The rest are in random order, or, if steady, in one that depends only on the nodes.
-// Placement puts many partitions on the same nodes, so each node then asks few others,
-// and its calls share packets.
+// The rest are in random order, or, if steady, nearest first. Each node then asks few
+// others, and its calls share packets.
 func (s *Store) sources(partition int, steady bool) []string {
 	m := s.Directory.Map()
 	leader, _ := s.Directory.Leader()
-	replicas := m.Partitions[partition].Replicas
-	rest := slices.DeleteFunc(slices.Sorted(slices.Values(replicas)), func(id cluster.NodeID) bool { return id == leader.Node })
-	first := int(s.Self.ID)
+	replicas := m.NearestFirst(&s.Self, m.Partitions[partition].Replicas)
 	if !steady {
-		first = int(rand.Int32N(1 << 16))
+		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	}
+	if i := slices.Index(replicas, leader.Node); i >= 0 {
+		replicas = append(slices.Delete(replicas, i, i+1), leader.Node)
 	}
 	addresses := make([]string, 0, len(replicas))
-	for i := range replicas {
-		id := leader.Node
-		if i < len(rest) {
-			id = rest[(first+i)%len(rest)]
-		}
+	for _, id := range replicas {
 		if id != s.Self.ID && !slices.Contains(s.Peer.Silent(), id) {
 			addresses = append(addresses, m.Node(id).Address)
 		}

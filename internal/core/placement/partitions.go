@@ -44,6 +44,11 @@ func (t *tally) strangers(group []*member, except *member) int {
 	return count(group, func(o *member) bool { return o != except && t.partners[o] == 0 })
 }
 
+// inColumn counts those of group, other than except, that are in m's column; see cluster.Map.SameColumn.
+func (p *plan) inColumn(m *member, group []*member, except *member) int {
+	return count(group, func(o *member) bool { return o != except && p.SameColumn(o.ID, m.ID) })
+}
+
 func settled(replicas []cluster.NodeID) cluster.Partition {
 	return cluster.Partition{Replicas: replicas, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}
 }
@@ -140,17 +145,17 @@ func (p *plan) mend(i int) {
 // bestHolder returns the node outside holders that best joins rest, or nil.
 func (p *plan) bestHolder(holders, rest []*member) (best *member) {
 	for _, m := range p.members {
-		if m.available() && !slices.Contains(holders, m) && (best == nil || betterHolder(m, best, rest)) {
+		if m.available() && !slices.Contains(holders, m) && (best == nil || p.betterHolder(m, best, rest)) {
 			best = m
 		}
 	}
 	return best
 }
 
-func betterHolder(a, b *member, rest []*member) bool {
+func (p *plan) betterHolder(a, b *member, rest []*member) bool {
 	order := cmp.Or(cmp.Compare(neighbours(a, rest), neighbours(b, rest)), first(a.underShare(), b.underShare()))
 	if order == 0 && a.underShare() {
-		order = cmp.Compare(a.strangers(rest, nil), b.strangers(rest, nil))
+		order = cmp.Or(cmp.Compare(p.inColumn(a, rest, nil), p.inColumn(b, rest, nil)), cmp.Compare(a.strangers(rest, nil), b.strangers(rest, nil)))
 	}
 	return cmp.Or(order, cmp.Compare(a.costOfOneMore(), b.costOfOneMore())) < 0
 }
@@ -172,7 +177,7 @@ func (p *plan) balance() {
 // bestReplicaFor returns the replica whose move to a node does the most good
 // among those that lower the imbalance and crowd no zone. from is nil if none does.
 func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
-	cost, fewest := to.costOfOneMore(), 0
+	cost, fewest, leastCrowding := to.costOfOneMore(), 0, 0
 	gains := func(m *member) bool { return m.gainOfOneFewer() > cost }
 	if !slices.ContainsFunc(p.members, gains) {
 		return 0, nil
@@ -187,12 +192,14 @@ func (p *plan) bestReplicaFor(to *member) (partition int, from *member) {
 				continue
 			}
 			strangers := to.strangers(holders, m)
+			crowding := p.inColumn(to, holders, m) - p.inColumn(m, holders, m)
 			if from == nil || cmp.Or(
 				cmp.Compare(from.surplus(), m.surplus()),
+				cmp.Compare(crowding, leastCrowding),
 				cmp.Compare(strangers, fewest),
 				cmp.Compare(from.gainOfOneFewer(), m.gainOfOneFewer()),
 			) < 0 {
-				partition, from, fewest = i, m, strangers
+				partition, from, fewest, leastCrowding = i, m, strangers, crowding
 			}
 		}
 	}
