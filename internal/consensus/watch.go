@@ -45,6 +45,10 @@ func (c *Client) tellWatcher(o *Ops, v *verdicts) {
 		e.Fields(&events)
 		if r := &o.results[index]; r.Status == sequencer.Placed {
 			e.Position, e.Version = r.Position, r.Version
+			if len(r.Rejection) > 0 {
+				//sim:plant kept-view-ignores-rejection skip
+				e.Body = r.Rejection
+			}
 			c.watcher.Placed(&header, &e, r.Link)
 		}
 	}

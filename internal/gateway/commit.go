@@ -92,6 +92,8 @@ type commit struct {
 	fenced   bool
 	subjects []subject
 	targets  []*target
+	// readSet stands for the rest of the subjects, if there are many.
+	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.
 	checked bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
@@ -153,6 +155,9 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			continue
 		}
 		a := c.attempt
+		if len(a.answer.Rejection) > 0 {
+			return c.finishRejected(a.answer.Rejection, a.answer.Position)
+		}
 		if a.answer.Status == sequencer.Placed && !a.deferred {
 			return c.finish(a.judgement, a.answer.Position)
 		}
@@ -246,6 +251,9 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		//sim:probe stale view refreshed
 		return c.look(ctx, answer.Position)
 	case sequencer.Moved:
+		if answer.ReadSetMoved {
+			return c.siftAgain(ctx, answer.Position)
+		}
 		//sim:probe checks refreshed
 		c.checked = true
 		moved := make([]*subject, len(answer.Moved))

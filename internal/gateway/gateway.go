@@ -35,6 +35,8 @@ type Config struct {
 	CacheBytes int64
 	// ViewBytes is the memory for copies of sessions.
 	ViewBytes int64
+	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
+	MaxCheckedReads int
 }
 
 // A Gateway is safe for concurrent use. Its methods fail only with a

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -47,46 +46,6 @@ type judgement struct {
 	deferred bool              // in place of either: fix the fence, and judge again
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
-}
-
-// gather lists the subjects of the view and the writes.
-func (c *commit) gather() {
-	c.subjects, c.checked = make([]subject, 0, len(c.view.Reads)+len(c.Writes)), false
-	for i, r := range c.view.Reads {
-		if n := len(c.subjects); n == 0 || c.subjects[n-1].Subject != r.Subject {
-			c.subjects = append(c.subjects, subject{
-				Read: r.Read, id: r.ID(), counted: true,
-				head: replica.Head{Version: r.Version, AsOf: r.AsOf}, known: true,
-			})
-		}
-		last := &c.subjects[len(c.subjects)-1]
-		last.reads = c.view.Reads[i-len(last.reads) : i+1]
-	}
-	read := c.subjects
-	if c.targets == nil {
-		for i := range c.Writes {
-			c.targets = append(c.targets, &target{Write: &c.Writes[i]})
-		}
-	}
-	for _, t := range c.targets {
-		shard := readgate.Subject{Name: t.Shard}
-		i, found := slices.BinarySearchFunc(read, shard, func(s subject, shard readgate.Subject) int { return s.Compare(shard) })
-		if !found {
-			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
-		}
-		t.subject = &c.subjects[i]
-		//sim:plant parallel-overwrites false
-		t.subject.replaced = t.Kind == readgate.Put || t.Kind == readgate.Delete
-	}
-	// This node's own replicas are cheap to ask, and spare most rejections a round.
-	horizon := c.Sequencer.Horizon()
-	for i := range c.subjects {
-		if s := &c.subjects[i]; !s.Listing && (!s.known || s.head.AsOf < horizon || c.Partitions.MayHaveMoved(s.id, s.head.AsOf)) {
-			if head, ok := c.Partitions.LocalHead(s.id); ok && head.AsOf >= s.head.AsOf {
-				s.head, s.known = head, true
-			}
-		}
-	}
 }
 
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.

@@ -14,6 +14,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
 	}
 	decision := c.decision(j)
+	evidence.Seen = c.seen(evidence)
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
 }
@@ -28,7 +29,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
-		evidence.Checks = make([]sequencer.Check, len(c.subjects))
+		evidence.ReadSet, evidence.Checks = c.readSet, make([]sequencer.Check, len(c.subjects))
 		for i := range c.subjects {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}
@@ -37,6 +38,21 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 		}
 	}
 	return evidence
+}
+
+// seen describes the counted reads, so that the sequencer can reject the commit by itself.
+// It returns nil if a write since a read might not call for that.
+func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
+	if evidence.Checks == nil || evidence.ReadSet != nil || c.pipelined != nil || c.isObserved() {
+		return nil
+	}
+	seen := make([]sequencer.Seen, 0, len(c.subjects))
+	for i := range c.subjects {
+		if s := &c.subjects[i]; s.counted { // those come first
+			seen = append(seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
+		}
+	}
+	return seen
 }
 
 // decision marks the judgement's outcome as this request's, and says what it does to the session.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 // finish answers with a judgement that the sequencer has placed.
@@ -22,6 +23,16 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 		outcome.Crowd = c.crowd()
 	}
 	return outcome, nil
+}
+
+// finishRejected answers with the decision that the sequencer has placed instead of the judgement's.
+func (c *commit) finishRejected(body []byte, at readgate.Position) (readgate.Outcome, error) {
+	var decision event.Decision
+	var outcome event.Outcome
+	if wire.Unmarshal(body, &decision) != nil || wire.Unmarshal(decision.Outcome, &outcome) != nil {
+		return readgate.Outcome{}, errUnavailable
+	}
+	return c.outcome(&outcome, at), nil
 }
 
 var (

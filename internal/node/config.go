@@ -54,6 +54,7 @@ type Config struct {
 
 	// Tests shrink these to reach the rare paths.
 	WindowSize      int
+	MaxCheckedReads int
 	CheckpointEvery time.Duration
 	SegmentBytes    int64
 }

@@ -131,7 +131,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
 		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
-		ViewBytes: cfg.percent(viewPercent), Turns: turns.NewClient(n.endpoint, n.directory),
+		ViewBytes: cfg.percent(viewPercent), MaxCheckedReads: cfg.MaxCheckedReads, Turns: turns.NewClient(n.endpoint, n.directory),
 	})
 	return n, nil
 }

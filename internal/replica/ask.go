@@ -161,6 +161,7 @@ func (s *Store) serveQueries() {
 	serve[contentQuery, Content](s, rpc.Revisions)
 	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)
 	rpc.OnCall(s.RPC, rpc.Pasts, s.servePasts)
+	rpc.OnCall(s.RPC, rpc.Versions, s.serveVersions)
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)

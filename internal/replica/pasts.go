@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"readgate"
@@ -45,32 +44,10 @@ const (
 // Pasts fetches some sessions' pasts from few nodes, with one call to each. It does not wait, and
 // tries only once. It calls done for each request, on other goroutines, with nil if that failed.
 func (s *Store) Pasts(requests []PastRequest, done func(i int, past *Past)) {
-	type call struct {
-		source   string
-		requests pastRequests
-		indexes  []int
-	}
-	var calls []*call
-	for i, request := range requests {
-		var sources []string
-		if s.local(request.Session, 0) == nil || s.lagging() {
-			sources = s.sources(s.Directory.Map().PartitionOf(request.Session), true)
-		}
-		if len(sources) == 0 {
-			sources = []string{s.Self.Address}
-		}
-		// Any replica will do that is called anyway, but for the last choice, which may be the leader or slow.
-		good := sources[:max(1, len(sources)-1)]
-		j := slices.IndexFunc(calls, func(c *call) bool { return slices.Contains(good, c.source) })
-		if j < 0 {
-			j, calls = len(calls), append(calls, &call{source: sources[0]})
-		}
-		calls[j].requests, calls[j].indexes = append(calls[j].requests, request), append(calls[j].indexes, i)
-	}
-	for _, c := range calls {
+	for _, sh := range s.shareOut(len(requests), func(i int) readgate.ID { return requests[i].Session }) {
 		go func() {
-			for i, past := range s.pastsFrom(c.source, c.requests) {
-				done(c.indexes[i], past)
+			for i, past := range s.pastsFrom(sh.source, pick(sh, requests)) {
+				done(sh.indexes[i], past)
 			}
 		}()
 	}

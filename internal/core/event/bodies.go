@@ -200,3 +200,11 @@ func Subject(c *wire.Codec, s *readgate.Subject) {
 	c.String(&s.Name)
 	c.Bool(&s.Listing)
 }
+
+// RevisionNames returns the Shard and the Session of an encoded Revision, which they point into.
+func RevisionNames(encoded []byte) (shard, session []byte) {
+	c := wire.Reader(encoded)
+	c.Bytes(&shard)
+	c.Bytes(&session)
+	return shard, session
+}

@@ -46,6 +46,11 @@ type Commit struct {
 	// Key claims that the idempotency key has no outcome.
 	Key    Check
 	Checks []Check
+	// Seen, which may be left out, describes the reads behind the first few checks. With it the
+	// sequencer may place a rejection in place of the Op's events; see reject.go.
+	Seen []Seen
+	// ReadSet, if not nil, stands for many more checks.
+	ReadSet *ReadSet
 	// Fetches are what lets it write, where no receipt has settled that.
 	Fetches []Fetch
 	Staged  []Staged
@@ -94,6 +99,10 @@ type Result struct {
 	// a position after which the session has had no decision.
 	Replaceable bool
 	Decided     readgate.Position
+	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.
+	ReadSetMoved bool
+	// Rejection, unless it is empty, is the body of the decision that was placed instead of the Op's events.
+	Rejection []byte
 	// Link is set if the Op placed an event of a session.
 	Link Link
 }
@@ -124,6 +133,8 @@ func (m *Commit) Fields(c *wire.Codec) {
 	c.Bool(&m.Fenced)
 	m.Key.Fields(c)
 	wire.Slice(c, &m.Checks)
+	wire.Slice(c, &m.Seen)
+	wire.Optional(c, &m.ReadSet)
 	wire.Slice(c, &m.Fetches)
 	wire.Slice(c, &m.Staged)
 	c.Bool(&m.Retires)
@@ -148,4 +159,8 @@ func (r *Result) Fields(c *wire.Codec) {
 	c.Bool(&r.Replaceable)
 	wire.Int(c, &r.Decided)
 	r.Link.Fields(c)
+	if r.Status == Moved {
+		c.Bool(&r.ReadSetMoved)
+	}
+	c.Bytes(&r.Rejection)
 }

@@ -26,6 +26,7 @@ import (
 type Sequencer struct {
 	writes   *Window // shards and folders
 	activity *Window // sessions and keys
+	recent   recentWrites
 	// decided has each session's last decision, and emptied its last that left no
 	// read to be replaced. They only save gateways work: see Result.Replaceable.
 	decided, emptied *Window
@@ -55,7 +56,7 @@ func New(position readgate.Position, writes *Window, ledgers event.Ledgers, acti
 	recent := func() *Window { return NewWindow(activitySize, position) }
 	return &Sequencer{
 		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(), linked: recent(),
-		position: position, ledgers: slices.Clone(ledgers),
+		recent: newRecentWrites(activitySize/2, position), position: position, ledgers: slices.Clone(ledgers),
 	}
 }
 
@@ -111,6 +112,11 @@ func (s *Sequencer) Order(op *Op) Result {
 		r = s.read(op.Read)
 	case op.Commit != nil:
 		r = s.check(op.Commit)
+		if len(r.Moved) > 0 && r.Status == Moved {
+			if rejection := s.reject(op, r.Moved); rejection != nil {
+				r = Result{Rejection: rejection}
+			}
+		}
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, r.Version)
@@ -167,8 +173,9 @@ func (s *Sequencer) check(c *Commit) Result {
 			moved = append(moved, i)
 		}
 	}
-	if moved != nil {
-		return Result{Status: Moved, Moved: moved}
+	readSetMoved := c.ReadSet != nil && !s.recent.proves(c.ReadSet)
+	if moved != nil || readSetMoved {
+		return Result{Status: Moved, Moved: moved, ReadSetMoved: readSetMoved}
 	}
 	for i, fetch := range c.Fetches {
 		//sim:plant unannounced-fetch skip if len(fetch.Tickets) > 0
@@ -207,7 +214,10 @@ func (s *Sequencer) place(op *Op, version readgate.Position) {
 		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, version
 		e.Fields(&s.events)
 		switch e.Kind {
-		case event.KindRevision, event.KindTouch:
+		case event.KindRevision:
+			Observe(s.writes, e)
+			s.recent.add(e)
+		case event.KindTouch:
 			Observe(s.writes, e)
 		case event.KindDelivered:
 			// A view that misses this shows the read as unsettled, and the gateway

@@ -54,6 +54,7 @@ const (
 
 	Pasts     // several sessions' states and keys, for a gateway to keep
 	NodeNames // the part of a listing that is in several of a node's partitions
+	Versions  // many shards' current versions
 
 	kinds
 )

@@ -51,5 +51,6 @@ var kindNames = map[Kind]string{
 	Contents:   "contents",
 	Rules:      "rules",
 	Pasts:      "pasts",
+	Versions:   "versions",
 	Observed:   "observed",
 }

@@ -31,6 +31,12 @@ var plants = map[string]int{
 	"kept-view-ignores-fingerprint": 1, // it starts from a pruned session as from a new one
 	"forgotten-keys":                1, // a checkpoint drops the list of a session's keys
 
+	// Large read sets, and rejections that the leader writes.
+	"unsifted-read-set":           1, // the gateway claims a large read set whatever the replicas say
+	"unchecked-read-set":          1, // the leader does not test the writes since then
+	"leader-rejects-parallel":     1, // it rejects a commit for the session's own parallel write
+	"kept-view-ignores-rejection": 1, // a copy applies the decision that the gateway sent, and not the one placed
+
 	// The sequencer.
 	"trusting-window": 1, // what the window has forgotten passes
 	"unchecked-key":   1, // a key may have got an outcome since the gateway looked

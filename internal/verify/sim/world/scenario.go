@@ -49,6 +49,7 @@ func newScenario() scenario {
 			LogBytes:        pick[int64](64<<10, 256<<10, 1<<30),
 			Rules:           cluster.Choices{cluster.KeyRetention: pick("1s", "1h")},
 			WindowSize:      pick(2, 8, 64, 4096),
+			MaxCheckedReads: pick(0, 0, 2),
 			CheckpointEvery: pick(200*time.Millisecond, time.Second, 5*time.Second),
 			SegmentBytes:    pick[int64](16<<10, 64<<10),
 			Placement:       placement.Policy{GoneAfter: pick(2*time.Second, 5*time.Second, 20*time.Second), MovesPerNode: pick(1, 4)},
@@ -78,8 +79,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, sessions %d, history %d, log %d, keys %v, window %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
+		"memory %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
 		s.nodes, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
-		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.CheckpointEvery, c.Placement,
+		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults)
 }

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
+)
+
+// maxCheckedReads is the most reads that the sequencer is asked to check one by one.
+// It is the default of Config.MaxCheckedReads.
+const maxCheckedReads = 64
+
+// gather lists the subjects of the view and the writes. Of a large read set it lists only those
+// that need attention, as of atLeast or later, and the rest become one claim.
+func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
+	if c.targets == nil {
+		for i := range c.Writes {
+			c.targets = append(c.targets, &target{Write: &c.Writes[i]})
+		}
+	}
+	c.checked, c.readSet = false, nil
+	if len(c.view.Reads) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
+		c.subjects = c.sift(ctx, atLeast)
+	} else {
+		c.subjects = make([]subject, 0, len(c.view.Reads)+len(c.Writes))
+		for reads := range bySubject(c.view.Reads) {
+			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
+		}
+	}
+	c.gatherTargets()
+
+	// This node's own replicas are cheap to ask, and spare some commits the staging of their bodies.
+	horizon := c.Sequencer.Horizon()
+	for i := range c.subjects {
+		if s := &c.subjects[i]; !s.Listing && (!s.known || s.head.AsOf < horizon || c.Partitions.MayHaveMoved(s.id, s.head.AsOf)) {
+			if head, ok := c.Partitions.LocalHead(s.id); ok && head.AsOf >= s.head.AsOf {
+				s.head, s.known = head, true
+			}
+		}
+	}
+}
+
+// bySubject yields the reads of each subject in turn.
+func bySubject(reads []session.Counted) iter.Seq[[]session.Counted] {
+	return func(yield func([]session.Counted) bool) {
+		for from, to := 0, 1; to <= len(reads); to++ {
+			if to < len(reads) && reads[to].Subject == reads[from].Subject {
+				continue
+			}
+			if !yield(reads[from:to]) {
+				return
+			}
+			from = to
+		}
+	}
+}
+
+func subjectOf(reads []session.Counted, id readgate.ID) subject {
+	oldest := &reads[0]
+	return subject{
+		Read: oldest.Read, id: id, counted: true, reads: reads,
+		head: replica.Head{Version: oldest.Version, AsOf: oldest.AsOf}, known: true,
+	}
+}
+
+// gatherTargets gives each write its subject. c.subjects must have room for one more for each.
+func (c *commit) gatherTargets() {
+	read := c.subjects
+	for _, t := range c.targets {
+		shard := readgate.Subject{Name: t.Shard}
+		i, found := slices.BinarySearchFunc(read, shard, func(s subject, shard readgate.Subject) int { return s.Compare(shard) })
+		if !found {
+			i, c.subjects = len(c.subjects), append(c.subjects, subject{Read: readgate.Read{Subject: shard}, id: shard.ID()})
+		}
+		t.subject = &c.subjects[i]
+		//sim:plant parallel-overwrites false
+		t.subject.replaced = t.Kind == readgate.Put || t.Kind == readgate.Delete
+	}
+}
+
+// sift checks a large read set against replicas. It puts the shards that have not moved in
+// c.readSet, unless they are written, and returns the other subjects.
+func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects []subject) {
+	//sim:probe large read set sifted
+	c.beforeWaiting()
+	wait.Before(ctx)
+	ids := make([]readgate.ID, 0, len(c.view.Reads))
+	for reads := range bySubject(c.view.Reads) {
+		ids = append(ids, reads[0].ID())
+	}
+	written := make(map[string]bool, len(c.Writes))
+	for i := range c.Writes {
+		written[c.Writes[i].Shard] = true
+	}
+	since := max(atLeast, c.Directory.Stamp().Position)
+	versions := c.Partitions.Versions(ctx, ids, since)
+	c.readSet = sequencer.NewReadSet(since, len(ids))
+	i := 0
+	for reads := range bySubject(c.view.Reads) {
+		oldest, id, version := &reads[0], ids[i], versions[i]
+		i++
+		//sim:plant unsifted-read-set true 1
+		if version <= oldest.Version && !oldest.Listing && !written[oldest.Name] {
+			c.readSet.Add(id)
+			continue
+		}
+		s := subjectOf(reads, id)
+		if version != replica.Unknown && version >= oldest.Version && !oldest.Listing {
+			s.head = replica.Head{Version: version, AsOf: max(since, version)}
+		}
+		subjects = append(subjects, s)
+	}
+	return slices.Grow(subjects, len(c.Writes))
+}
+
+// siftAgain brings all that is known of a large read set up to a position.
+func (c *commit) siftAgain(ctx context.Context, atLeast readgate.Position) error {
+	//sim:probe large read set sifted again
+	c.gather(ctx, atLeast)
+	c.checked = true
+	var behind []*subject
+	for i := range c.subjects {
+		if s := &c.subjects[i]; s.head.AsOf < atLeast {
+			behind = append(behind, s)
+		}
+	}
+	return c.refresh(ctx, behind, atLeast)
+}
