@@ -37,6 +37,9 @@ func (o *Ops) Add(op *sequencer.Op) *Ops {
 	return o
 }
 
+// Unless has all the operations withheld if unwanted reports true; see Client.Submit.
+func (o *Ops) Unless(unwanted func() bool) { o.unwanted = unwanted }
+
 // Answer returns the answer to the operation that was added after i others.
 func (o *Ops) Answer(i int) Answer {
 	if o.err != nil {

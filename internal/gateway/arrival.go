@@ -52,6 +52,32 @@ func (g *Gateway) Arrive() *Arrival {
 	return &Arrival{barrier: b}
 }
 
+// arrivedAt returns an arrival whose position is known already.
+func (g *Gateway) arrivedAt(at readgate.Position) *Arrival {
+	b := &barrier{g: g, at: at, done: closed}
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	return &Arrival{barrier: b}
+}
+
+var closed = func() chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
+
+// known reports whether the arrival's position has come back. It may be called on nil.
+func (a *Arrival) known() bool {
+	if a == nil {
+		return false
+	}
+	select {
+	case <-a.done:
+		return a.err == nil
+	default:
+		return false
+	}
+}
+
 // Pipelined returns the arrival of a request that was sent behind others, and may have begun
 // at any time since a. It needs no Close. It may be called on nil.
 func (a *Arrival) Pipelined() *Arrival {
@@ -70,7 +96,7 @@ func (a *Arrival) Close() {
 
 // Await returns once the arrival's position is known, or why it is not. It may be called on nil.
 func (a *Arrival) Await(ctx context.Context) error {
-	if a == nil {
+	if a == nil || a.known() {
 		return nil
 	}
 	wait.Before(ctx)
@@ -84,15 +110,8 @@ func (a *Arrival) Await(ctx context.Context) error {
 
 // earliest returns a position, or the barrier if that has come back and is earlier.
 func (a *Arrival) earliest(at readgate.Position) readgate.Position {
-	if a == nil {
-		return at
-	}
-	select {
-	case <-a.done:
-		if a.err == nil {
-			return min(at, a.at)
-		}
-	default:
+	if a.known() {
+		return min(at, a.at)
 	}
 	return at
 }

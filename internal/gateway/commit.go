@@ -33,11 +33,15 @@ type Committing struct{ commit *commit }
 func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitRequest) Committing {
 	c := g.newCommit(request, false)
 	c.err = c.begin(ctx)
-	if c.err == nil && !c.hasOutcome() && !c.retractable() {
+	if c.err == nil && !c.hasOutcome() {
 		c.err = c.prepare(ctx)
 	}
-	if c.err == nil && c.attempt != nil {
-		round.add(g, c, c.attempt.op)
+	switch {
+	case c.err != nil || c.attempt == nil:
+	case !c.retractable():
+		c.addAttempt(round)
+	case c.arrival == nil:
+		c.addBarrier(round)
 	}
 	return Committing{c}
 }
@@ -55,6 +59,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	c := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey, HungUp: request.HungUp}, true)
+	if c.retractable() {
+		c.beforeWaiting() // for the barrier; see retract.go
+	}
 	c.err = c.begin(ctx)
 	outcome, err := c.run(ctx)
 	return outcome.Replayed, refusal(err)
@@ -63,8 +70,10 @@ func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed boo
 // An attempt is a judgement on its way through the sequencer.
 type attempt struct {
 	*judgement
-	op     *sequencer.Op
-	answer consensus.Answer
+	op *sequencer.Op
+	// inRound is set once it has been added to a round, and submitted once it has its answer.
+	inRound, submitted bool
+	answer             consensus.Answer
 }
 
 // A commit is one request on its way to an outcome.
@@ -150,18 +159,18 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		}
 	}()
 	for c.err == nil && !c.hasOutcome() {
-		if c.attempt == nil {
+		switch a := c.attempt; {
+		case a == nil:
+			c.err = c.prepare(ctx)
+		case !a.submitted:
 			c.submit(ctx)
-			continue
-		}
-		a := c.attempt
-		if len(a.answer.Rejection) > 0 {
+		case len(a.answer.Rejection) > 0:
 			return c.finishRejected(a.answer.Rejection, a.answer.Position)
-		}
-		if a.answer.Status == sequencer.Placed && !a.deferred {
+		case a.answer.Status == sequencer.Placed && !a.deferred:
 			return c.finish(a.judgement, a.answer.Position)
+		default:
+			c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 		}
-		c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 	}
 	if c.err != nil {
 		return readgate.Outcome{}, c.err
@@ -181,9 +190,14 @@ func (c *commit) prepare(ctx context.Context) error {
 	return err
 }
 
-// hear takes the sequencer's answer to the attempt.
-func (c *commit) hear(answer consensus.Answer, err error, _ time.Time) {
-	c.attempt.answer, c.err = answer, err
+func (c *commit) addAttempt(round *Round) {
+	c.attempt.inRound = true
+	round.add(c.Gateway, c, c.attempt.op)
+}
+
+// take notes the sequencer's answer to the attempt.
+func (c *commit) take(answer consensus.Answer, err error) {
+	c.attempt.submitted, c.attempt.answer, c.err = true, answer, err
 	c.bill.resent = c.bill.resent || answer.Resent
 	if err == nil && answer.Status == sequencer.Placed {
 		c.payForLog(c.attempt.op)
@@ -208,31 +222,9 @@ func (c *commit) begin(ctx context.Context) error {
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
 	}
-	if c.retractable() {
-		c.beforeWaiting()
-	}
 	now := c.Directory.Stamp()
 	c.began = now.Time
 	return c.firstLook(ctx, now.Position)
-}
-
-// retractable reports whether the client can call the commit off by hanging up,
-// having no key with which to learn its outcome.
-func (c *commit) retractable() bool { return c.Key == "" && c.HungUp != nil }
-
-// submit makes an attempt outside any round, unless the commit's client has gone.
-//
-// What a leader has been sent cannot be called back, however long it then waits
-// for a majority. So a retractable commit stays here until its barrier shows one.
-func (c *commit) submit(ctx context.Context) {
-	c.err = c.prepare(ctx)
-	if c.err == nil && c.retractable() {
-		c.err = c.arrival.Await(ctx)
-	}
-	if c.err == nil {
-		answer, err := c.Sequencer.Submit(ctx, c.attempt.op, c.HungUp)
-		c.hear(answer, err, time.Time{})
-	}
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.

@@ -39,6 +39,8 @@ type work struct {
 
 	ready     queue[*conn]     // a request has begun to arrive
 	begun     queue[*exchange] // it has an operation in the round
+	cleared   queue[*exchange] // it is a commit that needs another round
+	continued queue[*exchange] // the same, handed over by an earlier batch
 	fetching  queue[*exchange] // its content is on the way from another node
 	composed  queue[*exchange] // its answer is ready, and shows a read
 	announced queue[*exchange] // nothing is left but to write that
@@ -67,11 +69,16 @@ func (b *batch) serve() {
 	for c := range b.ready.drain() {
 		b.begin(c) // parse it, check its rights, and add its read or commit to the round
 	}
+	for x := range b.continued.drain() {
+		x.committing.Continue(&b.round)
+		b.advance(x, nil)
+	}
 	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
 	for {
 		for x := range b.begun.drain() {
 			b.finish(x) // build the answer
 		}
+		b.handOverCleared()
 		b.announce()
 		for x := range b.announced.drain() {
 			b.turnTo(x)
@@ -114,10 +121,25 @@ func (b *batch) finish(x *exchange) {
 		b.fetching.push(x)
 		return
 	}
+	if x.committing.NeedsRound() {
+		b.cleared.push(x)
+		return
+	}
 	b.turnTo(x)
 	resume := x.resume
 	x.resume = nil
 	b.advance(x, resume(x))
+}
+
+// handOverCleared gives the commits that need another round a batch of their own.
+func (b *batch) handOverCleared() {
+	if b.cleared.empty() {
+		return
+	}
+	next := b.server.batches.Get().(*batch)
+	next.polled = false
+	next.continued, b.cleared = b.cleared, next.continued
+	b.server.workers.run(next)
 }
 
 // advance puts a request in the queue for its next step, once a handler has returned.
@@ -174,7 +196,8 @@ func (x *exchange) GoAlone() {
 }
 
 func (w *work) idle() bool {
-	return w.ready.empty() && w.begun.empty() && w.fetching.empty() && w.composed.empty() && w.announced.empty() && w.answered.empty()
+	return w.ready.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
+		w.fetching.empty() && w.composed.empty() && w.announced.empty() && w.answered.empty()
 }
 
 // A queue is first in, first out. It keeps its memory.
