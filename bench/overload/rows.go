@@ -54,6 +54,7 @@ var rows = []row{
 	{name: "large-writes", attack: largeWrites},
 	{name: "many-edits", attack: manyEdits},
 	{name: "blind-retries", prepare: readStale, attack: blindRetries},
+	{name: "long-memories", prepare: readMuch, attack: commitWithLongMemories},
 
 	{name: "most-folders", attack: folders(8)},
 	{name: "large-reads", prepare: writeLarge(largeShards), attack: largeReads},

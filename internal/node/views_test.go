@@ -113,3 +113,17 @@ func TestAgentThatWandersCostsNoFetchesOfItsPast(t *testing.T) {
 		}
 	})
 }
+
+func TestKeptViewLearnsThatItsSessionWasPruned(t *testing.T) {
+	cramped := func(cfg *node.Config) { cfg.SessionBytes, cfg.CheckpointEvery = 1, 5*time.Second }
+	for name, idle := range map[string]string{"by a cutoff": "sleep 1ms", "to a fingerprint": "sleep 2m"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 6, Configure: cramped}, func(s *stage) {
+				s.on(5, "agent get spec => v0 absent", think)
+				s.eventually("the session was pruned", func() bool { return s.Do("agent reads") == "pruned" })
+				s.on(5, idle, "agent get plan => v0 absent", "agent get plan => v0 absent", "agent get plan => v0 absent", think,
+					"agent put plan 1 key=k => session_pruned")
+			})
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+func openSequencer(size int) *Sequencer {
+	s := New(0, NewWindow(size, 0), nil, size)
+	s.Open(event.Header{}, threeNodes())
+	return s
+}
+
+func writeShard(s *Sequencer, n int) {
+	s.Order(&Op{Events: []event.Event{event.New(event.KindRevision, id(n), &event.Revision{Shard: fmt.Sprint(n), Session: "writer"})}})
+}
+
+func claimOf(s *Sequencer, since readgate.Position, shards int) *Op {
+	set := NewReadSet(since, shards)
+	set.seed = 0x9e3779b97f4a7c15 // so that no run meets a match by chance
+	for n := range shards {
+		set.Add(id(n))
+	}
+	return &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: s.Position()}, ReadSet: set}}
+}
+
+func TestReadSetIsSentBackOnlyIfItWasWrittenSince(t *testing.T) {
+	const shards = 300
+	s := openSequencer(1 << 14)
+	for n := range shards { // these come to cross the ends of blocks
+		before := s.Position()
+		writeShard(s, n)
+		for other := range 7 {
+			writeShard(s, shards+7*n+other)
+		}
+		if r := s.Order(claimOf(s, before, shards)); r.Status != Moved || !r.ReadSetMoved {
+			t.Fatalf("the write of shard %d was missed: %+v", n, r)
+		}
+		if r := s.Order(claimOf(s, before+1, shards)); r.Status != Placed {
+			t.Fatalf("after the write of shard %d: %+v", n, r)
+		}
+	}
+}
+
+func TestReadSetOlderThanTheListIsSentBack(t *testing.T) {
+	s := openSequencer(2)
+	for n := range 3 * writesPerBlock {
+		writeShard(s, n)
+	}
+	if r := s.Order(claimOf(s, 0, 1)); !r.ReadSetMoved {
+		t.Errorf("%+v", r)
+	}
+}
+
+// BenchmarkLargeReadSet times the leader's decoding and checking of 7,000 reads, 200 writes after the gateway's own check.
+func BenchmarkLargeReadSet(b *testing.B) {
+	const shards, written = 7000, 500_000
+	s := openSequencer(1 << 20)
+	for n := range written {
+		writeShard(s, shards+n)
+	}
+	filtered, listed := claimOf(s, s.Position()-200, shards), &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: s.Position()}}}
+	for n := range shards {
+		listed.Commit.Checks = append(listed.Commit.Checks, Check{id(n), s.Position()})
+	}
+	for name, op := range map[string]*Op{"filter": filtered, "checks": listed} {
+		b.Run(name, func(b *testing.B) {
+			encoded := wire.Marshal(op)
+			var d Decoded
+			for b.Loop() {
+				d.Decode(encoded)
+				s.Expect(d.Ops)
+				if r := s.Order(&d.Ops[0]); r.Status != Placed {
+					b.Fatal(r)
+				}
+			}
+			b.ReportMetric(float64(len(encoded)), "bytes/op")
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+)
+
+func TestRejectionTakesOneRound(t *testing.T) {
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		s.on(home, "agent get plan => v0 absent", "agent get spec => v0 absent", "agent get note => v0 absent", think)
+		s.on(other, "owner put spec 1 => accepted v1", "editor put note 1 => accepted v2")
+		g, request := s.Nodes[home].Gateway(), gateway.CommitRequest{Session: "agent", Key: "k", Writes: []readgate.Write{{Shard: "plan"}}}
+		var round gateway.Round
+		begun := g.BeginCommit(s.t.Context(), &round, request)
+		round.Submit(s.t.Context(), true)
+		submitted := time.Now()
+		outcome, err := g.FinishCommit(s.t.Context(), begun)
+		if err != nil || time.Since(submitted) > 0 || len(outcome.Stale) != 2 || outcome.Stale[0].By != "editor" || outcome.Stale[1].By != "owner" {
+			s.t.Fatalf("got %+v, %v, %v after its round", outcome, err, time.Since(submitted))
+		}
+		replay, err := s.Nodes[other].Gateway().Commit(s.t.Context(), request)
+		if err != nil || !replay.Replayed || fmt.Sprint(replay.Stale) != fmt.Sprint(outcome.Stale) {
+			s.t.Fatalf("it was replayed as %+v, %v", replay, err)
+		}
+		// The rejection was a decision, so these replace the stale reads, in the gateway's copy too.
+		s.on(home, "agent get spec => v1 1", "agent get note => v2 1", think)
+		s.withoutLookup(home, "agent put plan 1 key=next => accepted v3")
+	})
+}
+
+func TestLargeReadSetSendsTheLeaderLittle(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		const reads = 1000
+		_, a, b := s.roles()
+		for i := range reads {
+			read(s.t, s.Nodes[a], "agent", fmt.Sprint("doc", i))
+		}
+		s.Run(think)
+		sent := s.measure(func() { s.on(a, "agent put doc0 1 key=a => accepted v1") })
+		if sent[rpc.Submission].bytes > 5*reads || sent[rpc.Heads].frames > 0 {
+			s.t.Errorf("it sent the leader %d bytes, and asked for %d heads", sent[rpc.Submission].bytes, sent[rpc.Heads].frames)
+		}
+		s.on(b, "owner put doc7 1 + put doc999 1 => accepted v2")
+		s.on(a, "agent put doc0 2 key=b => stale_read doc7:v0>v2 doc999:v0>v2")
+	})
+}
+
+func TestLargeReadSetMeetsAWriteAfterItsGatewayHasChecked(t *testing.T) {
+	playOn(t, []int{3, 6}, func(cfg *node.Config) { cfg.MaxCheckedReads = 1 }, func(s *stage) {
+		_, a, b := s.roles()
+		s.on(a, "agent get spec => v0 absent", "agent get note => v0 absent", "agent list old/ => none", think)
+		mend := s.lose(rpc.Stage, a, anyNode)
+		commit := s.begin(a, "agent put plan LONG key=k")
+		s.on(b, "owner put spec 1 + put old/x 1 => accepted v1")
+		mend()
+		s.expect(commit, "stale_read old/*>v1 spec:v0>v1")
+	})
+}
+
+func TestLargeReadSetDoesWithoutReplicasThatDoNotAnswer(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6, Configure: func(cfg *node.Config) { cfg.MaxCheckedReads = 1 }}, func(s *stage) {
+		for i := range 20 {
+			read(s.t, s.Nodes[5], "agent", fmt.Sprint("doc", i))
+		}
+		defer s.lose(rpc.Versions, 5, anyNode)()
+		s.on(5, "agent put plan 1 key=a => accepted v1", "owner put doc3 1 => accepted v2", "agent put plan 2 key=b => stale_read doc3:v0>v2")
+	})
+}
+
+func TestKeylessCommitsShareTheirRounds(t *testing.T) { playKeylessRounds(t, -1) }
+
+func TestOnlyTheAbandonedCommitOfARoundIsDropped(t *testing.T) { playKeylessRounds(t, 2) }
+
+// playKeylessRounds takes five commits through their two rounds. One's client may hang up in between.
+func playKeylessRounds(t *testing.T, abandoned int) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, a, _ := s.roles()
+		g, ctx, hungUp := s.Nodes[a].Gateway(), s.t.Context(), -1
+		var first, second gateway.Round
+		var commits []gateway.Committing
+		for i := range 5 {
+			commits = append(commits, g.BeginCommit(ctx, &first, gateway.CommitRequest{
+				Session: fmt.Sprint("agent", i), Writes: []readgate.Write{{Shard: fmt.Sprint("doc", i)}},
+				HungUp: func() bool { return hungUp == i },
+			}))
+		}
+		first.Submit(ctx, true)
+		s.Run("auditor get doc0 => v0 absent")
+		hungUp = abandoned
+		for _, c := range commits {
+			if !c.NeedsRound() {
+				s.t.Fatal("a commit was not cleared by its round")
+			}
+			c.Continue(&second)
+		}
+		second.Submit(ctx, true)
+		submitted := time.Now()
+		for i, c := range commits {
+			outcome, err := g.FinishCommit(ctx, c)
+			if accepted := err == nil && outcome.Verdict == readgate.Accepted; c.NeedsRound() || accepted == (i == abandoned) {
+				s.t.Errorf("commit %d got %+v, %v", i, outcome, err)
+			}
+		}
+		if abandoned >= 0 {
+			s.Run("auditor get doc2 => v0 absent")
+		} else if time.Since(submitted) > 0 {
+			s.t.Errorf("they waited %v after their second round", time.Since(submitted))
+		}
+	})
+}
