@@ -39,6 +39,14 @@ func (s *subject) stale() bool {
 // arrived, and that only the session's parallel commits have written since.
 func (s *subject) createdInParallel() bool { return s.head.Own && !s.head.Existed && !s.replaced }
 
+// writtenByOthersAfter reports whether another session may have written the subject after the commit arrived.
+func (s *subject) writtenByOthersAfter(arrival readgate.Position) bool {
+	if s.head.Own {
+		return s.head.Before > arrival
+	}
+	return s.head.Version > arrival
+}
+
 // A judgement is what a commit comes to, if the gateway's knowledge is current.
 type judgement struct {
 	outcome  event.Outcome

@@ -69,8 +69,11 @@ func (c *commit) decision(j *judgement) event.Decision {
 		decision.Effect = event.AcceptedOnly
 	default:
 		decision.Effect = event.Accepted
-		for _, w := range c.Writes {
-			decision.Written = append(decision.Written, w.Shard)
+		for _, t := range c.targets {
+			decision.Written = append(decision.Written, t.Shard)
+			if t.subject.writtenByOthersAfter(decision.View) {
+				decision.Interrupted = append(decision.Interrupted, t.Shard)
+			}
 		}
 	}
 	return decision

@@ -63,6 +63,8 @@ type Decision struct {
 	Key     readgate.ID
 	// Outcome is the encoded Outcome to keep under Key.
 	Outcome []byte
+	// Interrupted names those of Written that another session wrote after the commit had arrived.
+	Interrupted []string
 }
 
 // Fields implements wire.Message.
@@ -72,6 +74,12 @@ func (d *Decision) Fields(c *wire.Codec) {
 	c.Strings(&d.Written)
 	c.Array(d.Key[:])
 	c.Bytes(&d.Outcome)
+	if c.Reading() {
+		d.Interrupted = nil
+	}
+	if c.Added(1, len(d.Interrupted) > 0) {
+		c.Strings(&d.Interrupted)
+	}
 }
 
 // An Outcome is what a key is remembered by.

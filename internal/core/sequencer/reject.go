@@ -54,7 +54,7 @@ func (s *Sequencer) reject(op *Op, moved []int) []byte {
 	}
 	//sim:probe commit rejected by the leader
 	outcome.Verdict, outcome.Shards = readgate.StaleRead, nil
-	decision.Effect, decision.Written, decision.Outcome = event.Rejected, nil, wire.Marshal(&outcome)
+	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome)}
 	e.Body, c.Retires = wire.Marshal(&decision), false
 	op.Events[0], op.Events = *e, op.Events[:1]
 	return op.Events[0].Body

@@ -216,7 +216,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		}
 		if d.Effect == event.Accepted && !s.pruned {
 			s.accepted = at
-			s.wrote(at, d.Written, validated)
+			s.wrote(at, d, validated)
 		}
 	}
 	if s.subjects > h.MaxReads {
@@ -277,9 +277,10 @@ func (s *State) Skip(decision readgate.Position) {
 
 // wrote replaces the validated reads of each shard with a read of the new version. The
 // writes of parallel commits go too: under rule 12 the new version was made from theirs.
-func (s *State) wrote(at readgate.Position, shards []string, validated func(*record) bool) {
-	superseded := func(r *record) bool { return validated(r) || r.written() }
-	for _, shard := range shards {
+// That is not so if another session wrote in between, as it can before a creation.
+func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*record) bool) {
+	for _, shard := range d.Written {
+		superseded := func(r *record) bool { return validated(r) || r.written() && !slices.Contains(d.Interrupted, shard) }
 		subject := readgate.Subject{Name: shard}
 		crowd := s.crowdAfterWrite(subject)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
