@@ -99,7 +99,6 @@ func (r *replica) past(request PastRequest) (past *Past) {
 	err := r.with(func() {
 		at := r.position()
 		s := r.session(request.Session, false)
-		//sim:plant kept-view-ignores-fingerprint false
 		if r.marked(request.Session, s) {
 			return
 		}

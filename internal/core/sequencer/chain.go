@@ -28,7 +28,6 @@ func (s *Sequencer) link(e *event.Event) Link {
 		previous = s.linked.horizon
 	}
 	s.linked.Write(e.Owner, e.Position)
-	//sim:plant kept-view-outlives-prune skip
 	previous = max(previous, s.pruned[e.Partition])
 	return Link{previous, recent}
 }
