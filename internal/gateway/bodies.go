@@ -139,7 +139,7 @@ func (b *bodies) cached(shard readgate.ID) *document {
 	return doc
 }
 
-// versionHere is version without another node's help. It returns nil if that is not enough.
+// versionHere is version without another node or the disk. It returns nil if that is not enough.
 func (b *bodies) versionHere(shard readgate.ID, version readgate.Position) *document {
 	return b.versionWithin(shard, version, admission.SmallBytes)
 }
@@ -159,6 +159,7 @@ func (b *bodies) versionWithin(shard readgate.ID, version readgate.Position, max
 	if have == nil && !b.misses.frequent(shard, version) {
 		return b.borrow(request)
 	}
+	request.Buffer = new([]byte)
 	return b.keep(shard, b.buildHere(have, request))
 }
 

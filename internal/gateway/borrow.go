@@ -14,6 +14,7 @@ import (
 // forty, and most versions are replaced before they have been read a few times. So such a
 // version is cached only once it has been asked for often. Until then each request reads
 // it into a buffer that it borrows, and that is mostly still in the processor's cache.
+// What is not in the page cache is dear to read, so it is loaded and cached like a remote body.
 //
 // A document in a borrowed buffer belongs to one request. Neither it nor a version made
 // from it ever enters the cache, so there are no references to count.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -165,7 +164,8 @@ type ContentRequest struct {
 	Want, AtLeast readgate.Position
 	// MaxBytes, unless it is 0, is the size of the largest blob to read and send.
 	MaxBytes int
-	// Buffer, if not nil, is where this node's own replica reads a blob. It is not sent to others.
+	// Buffer is for LocalContent. If it is not nil, a blob is read into it, and the call
+	// fails with blob.ErrWouldWait rather than go to the disk for that or for a delta.
 	Buffer *[]byte
 }
 
@@ -228,6 +228,9 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 		version = t.Version
 		walk(func() []byte { return h.revision(version) })
 	})
+	if err == nil && !found && q.Buffer != nil {
+		err = blob.ErrWouldWait
+	}
 	if err == nil && !found {
 		walk(func() (encoded []byte) {
 			encoded, err = r.storedRevision(q.Shard, version)
@@ -245,7 +248,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case t.Whole && rev.form == event.Staged && q.MaxBytes > 0 && rev.bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.bytes, nil
 	case t.Whole && rev.form == event.Staged:
-		t.Base, err = r.blob(rev.blob, cmp.Or(q.Buffer, new([]byte)))
+		t.Base, err = r.blob(rev.blob, q.Buffer)
 	case t.Whole:
 		t.Base = rev.data
 	}
@@ -254,8 +257,12 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 
 // blob reads a blob. If one that a current version needs has been damaged, it
 // is fetched again.
-func (r *replica) blob(id blob.ID, buffer *[]byte) ([]byte, error) {
-	data, err := r.store.blobs.GetInto(id, buffer)
+func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
+	if buffer != nil {
+		data, err = r.store.blobs.GetCached(id, buffer)
+	} else {
+		data, err = r.store.blobs.Get(id)
+	}
 	if !errors.Is(err, blob.ErrNotFound) {
 		return data, err
 	}

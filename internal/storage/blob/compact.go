@@ -98,7 +98,7 @@ func (c *compactor) step(seg *segment, entries []entry) (rest []entry, err error
 	for c.buf = c.buf[:0]; len(entries) > 0 && int64(len(c.buf)) < c.stepBytes; entries = entries[1:] {
 		e, start := entries[0], len(c.buf)
 		c.buf = slices.Grow(c.buf, int(e.recordBytes()))[:start+int(e.recordBytes())]
-		data, err := c.read(seg, e, c.buf[start:])
+		data, err := c.read(seg, e, c.buf[start:], false)
 		if err == nil {
 			copies = append(copies, &write{id: e.id, data: data, from: location{seg.number, e.extent}})
 		} else if !errors.Is(err, ErrNotFound) {

@@ -46,8 +46,14 @@ type segment struct {
 func (s *segment) density() float64 { return float64(s.liveBytes) / float64(s.fileBytes+1) }
 
 // read returns e's blob, inside buf, which has the length of its record.
-func (s *segment) read(e entry, buf []byte) ([]byte, error) {
-	n, err := s.file.ReadAt(buf, int64(e.offset))
+func (s *segment) read(e entry, buf []byte, cachedOnly bool) ([]byte, error) {
+	n, err := len(buf), errors.ErrUnsupported
+	if cachedOnly {
+		err = readCached(s.file, buf, e.offset)
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		n, err = s.file.ReadAt(buf, int64(e.offset))
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

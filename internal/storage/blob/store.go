@@ -27,10 +27,11 @@ import (
 
 // The errors of a store that is working as it should.
 var (
-	ErrNotFound = errors.New("blob: not found")
-	ErrBusy     = errors.New("blob: too many puts are waiting for the disk")
-	ErrTooLarge = errors.New("blob: too large")
-	ErrClosed   = errors.New("blob: the store is closed")
+	ErrNotFound  = errors.New("blob: not found")
+	ErrBusy      = errors.New("blob: too many puts are waiting for the disk")
+	ErrTooLarge  = errors.New("blob: too large")
+	ErrWouldWait = errors.New("blob: not in the page cache")
+	ErrClosed    = errors.New("blob: the store is closed")
 )
 
 const (
@@ -200,10 +201,13 @@ func (s *Store) Await(id ID, done func(error)) bool {
 
 // Get returns a blob in memory that is the caller's. A blob that turns out to
 // be damaged is dropped and reported as ErrNotFound, so that it can be put again.
-func (s *Store) Get(id ID) ([]byte, error) { return s.GetInto(id, new([]byte)) }
+func (s *Store) Get(id ID) ([]byte, error) { return s.get(id, new([]byte), false) }
 
-// GetInto is Get with the result inside *buf, which it replaces if that is too small.
-func (s *Store) GetInto(id ID, buf *[]byte) ([]byte, error) {
+// GetCached is Get with the result inside *buf, which it replaces if that is too small.
+// It fails with ErrWouldWait if the system says that the blob would have to come from the disk.
+func (s *Store) GetCached(id ID, buf *[]byte) ([]byte, error) { return s.get(id, buf, true) }
+
+func (s *Store) get(id ID, buf *[]byte, cachedOnly bool) ([]byte, error) {
 	s.mu.Lock()
 	at, ok := s.blobs[id]
 	if err := s.err; err != nil || !ok {
@@ -219,12 +223,12 @@ func (s *Store) GetInto(id ID, buf *[]byte) ([]byte, error) {
 	if int64(cap(*buf)) < at.recordBytes() {
 		*buf = make([]byte, at.recordBytes())
 	}
-	return s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()])
+	return s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()], cachedOnly)
 }
 
 // read reads a blob into buf, and drops it if it is damaged.
-func (s *Store) read(seg *segment, e entry, buf []byte) ([]byte, error) {
-	data, err := seg.read(e, buf)
+func (s *Store) read(seg *segment, e entry, buf []byte, cachedOnly bool) ([]byte, error) {
+	data, err := seg.read(e, buf, cachedOnly)
 	if !errors.Is(err, errDamaged) {
 		return data, err
 	}
