@@ -59,6 +59,7 @@ type Client struct {
 	waiters sync.Pool
 	horizon atomic.Uint64
 	tick    atomic.Int64 // see SetTick
+	coming  atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
 	stop    context.CancelFunc
 	stopped chan struct{}
 
@@ -72,8 +73,7 @@ type Client struct {
 	closed bool
 
 	// These say when the queue is next sent; see schedule.
-	coming      int       // batches of this tick that have yet to be queued
-	lastTick    time.Time // when the last of them was
+	lastTick    time.Time // when a batch of a tick was last queued
 	lastSent    time.Time
 	refusedTerm uint64    // whose leader could not be reached at lastSent, or 0
 	deadline    time.Time // when the timer fires, or zero
@@ -172,11 +172,10 @@ func (c *Client) SetTick(tick time.Duration) time.Duration {
 }
 
 // Expect says that this tick's requests will come as several urgent batches. They then share a message.
-func (c *Client) Expect(batches int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.coming = batches
-}
+//
+// It takes no lock. The poller calls it while holding its own, which is also taken under c.mu,
+// when a commit that is about to be sent looks whether its client has hung up.
+func (c *Client) Expect(batches int) { c.coming.Store(int64(batches)) }
 
 // Horizon returns the sequencer's horizon as last heard. A check from before it
 // is likely to be sent back.
@@ -202,11 +201,12 @@ func (c *Client) enqueue(w *Ops, urgent bool) bool {
 // whatever else is queued waits for that. It requires c.mu.
 func (c *Client) schedule(urgent bool) (now bool) {
 	if urgent {
-		c.lastTick, c.coming = time.Now(), max(0, c.coming-1)
-		if c.coming > 0 {
+		c.lastTick = time.Now()
+		last := c.coming.Add(-1) <= 0
+		if !last {
 			c.sendWithin(batchesWait)
 		}
-		return c.coming == 0
+		return last
 	}
 	if len(c.queue) == 1 {
 		tick := time.Duration(c.tick.Load())
@@ -346,7 +346,8 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) bool {
 		return false
 	}
 	c.number++
-	c.lastSent, c.refusedTerm, c.coming = time.Now(), 0, 0
+	c.lastSent, c.refusedTerm = time.Now(), 0
+	c.coming.Store(0)
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops
 	c.sent = append(c.sent, sent{s.stream, c.lastSent, waiters, counts})
 	return true
