@@ -205,3 +205,57 @@ If it was also the first to be timed on some quiet shard, that became the shard'
 A shard's pace now starts at 250 ms at most, and rises by three eighths a step. In one run each of the same partitions, the ten longest turns that ran out were 6 to 16 s before, and 1.6 to 6 s after.
 That of 6 s had two long attempts behind it.
 Without faults nothing changed. In three runs of each build side by side, on new seeds, accepts/s were within 2% on `hot`, `hot-mixed`, `hot-several` and `hot-moving`, and every slow thinker still won.
+
+# Third pass: planners who share a plan
+
+An input changes every 0.1 s. Planners read it, think for 0.15 s and write one common plan. In 25 s four planners landed 7 to 15 commits, and sixteen landed one or none.
+`planners_test.go` plays this on three nodes in simulated time, where four landed 8 and sixteen none.
+
+## The causes
+
+Only a guard on the input lets such a planner win, and a guard takes eight losses. There were four faults.
+
+1. Ten or more planners make the plan crowded, so each was given turns on it. Those turns guarded nothing and were sure to lose. Three wasted turns cost a waiter its place,
+   and with it its count of losses, so nobody ever got to eight.
+2. A loss was reported with its stale inputs only if the plan was not stale too. Beside writers who keep the plan moving, a planner's input was hardly ever heard of.
+3. A planner that read the input first was held at the plan, and its input went stale during the hold. So turns did harm even with an input that changes slowly.
+4. A guard went to whoever came first after the input's rest, which is a lottery.
+
+## The change
+
+`a3e2cbf` reports stale inputs with every loss that it reports, and counts losses on inputs by themselves. Such a loss wastes no turn, and after three in a row a waiter gets no turn without a guard.
+An input on which a writer of a hot shard has just lost is hot too, so the hold comes at the attempt's first read. Writers of one shard take guards oldest first.
+
+These are the planners' accepts in 25 s of simulated time, from one run each. The planners read the input first.
+
+| the input changes every | 4 planners | 16 | 48 |
+|---|---|---|---|
+| 0.1 s, before | 8 | 0 | 0 |
+| 0.1 s, **after** | 8 | 8 | 8 |
+| 0.4 s, before | 108 | 27 | 32 |
+| 0.4 s, **after** | 105 | 104 | 104 |
+
+In 75 s each of sixteen planners now lands one or two commits. Beside twenty other writers of the plan, four planners landed 1 commit in 30 s before, and 9 after, two or three each.
+The input's writer made 242 changes in 25 s, against 249 when no guard was ever given.
+
+Reasoned, not built:
+
+- Keeping a waiter's losses when it loses its place would mend the first fault alone. The plan would still be reserved nearly all the time for planners who cannot win, which shuts out those who can.
+- A larger share of the input's time for a larger crowd would land more. But then anyone could slow an input's writers by adding readers.
+
+## On real processes
+
+`3862369` and the new build each ran five clusters side by side, for 25 s, once. Every history was checked, with no violation. The builds differ in much else.
+
+| | accepts/s, old | new | attempts per accept, old | new |
+|---|---|---|---|---|
+| `hot-planners`: the planners | 0.4 | 1.8 | 24 | 31 |
+| `hot` | 10.6 | 12.1 | 6.4 | 6.0 |
+| `hot-mixed` | 9.8 | 12.2 | 6.6 | 5.8 |
+| `hot-several` | 17.8 | 17.9 | 4.0 | 4.1 |
+| `hot-reader`: its readers; its writers | 0.3; 12.3 | 0.3; 12.0 | 15; 1.1 | 15; 1.1 |
+
+Eight of the sixteen planners landed nothing with the old build, and none with the new. They land more than in the test because the swarm's think times vary, so a quick attempt sometimes fits between two changes.
+`hot` and `hot-mixed` have no inputs, so this change cannot be what moved them. Those runs are shorter than a round of their queues, and say nothing of fairness.
+
+Planners who wait for a guard now race, where the turns had held them, so they make more attempts: 54 a second against 10. Holding them would save those, and lose the accepts that come by luck.
