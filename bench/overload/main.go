@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type bench struct {
 	rig.Rig
 	systems, rows []string
 	duration      time.Duration
+	memoryMiB     uint64
 }
 
 func main() {
@@ -39,6 +41,7 @@ func main() {
 	pflag.StringSliceVar(&b.rows, "rows", names, "the loads to run")
 	pflag.StringSliceVar(&b.systems, "systems", []string{"readgate"}, "readgate for this checkout, or NAME=PATH for another build")
 	pflag.DurationVar(&b.duration, "duration", 15*time.Second, "whole seconds of each load")
+	pflag.Uint64Var(&b.memoryMiB, "memory-mib", 0, "each node's --memory (default 4096 for floods, and else 1024)")
 	b.AddFlags(pflag.CommandLine)
 	pflag.Parse()
 	for _, name := range b.rows {
@@ -74,7 +77,7 @@ func (b *bench) run(ctx context.Context) error {
 			if !named {
 				program = b.Program
 			}
-			t := &trial{Rig: b.Rig, row: r, duration: b.duration}
+			t := &trial{Rig: b.Rig, row: r, duration: b.duration, memoryBytes: cmp.Or(b.memoryMiB, r.memoryMiB()) << 20}
 			err := t.run(ctx, program)
 			if err == nil {
 				fmt.Printf("%s, %s: %s\n", r.name, name, &t.result)

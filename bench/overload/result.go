@@ -99,7 +99,7 @@ func (t *trial) judge() error {
 		"quick refusals":    quantile(t.answers[http.StatusTooManyRequests], 0.99) <= maxRefusalTime,
 		"answers in time":   t.slowest() <= maxAnswerTime && len(t.answers[http.StatusServiceUnavailable]) == 0,
 		"no election":       t.elections == 0,
-		"memory":            float64(t.residentBytes) <= maxResidentShare*float64(t.memoryBytes()),
+		"memory":            float64(t.residentBytes) <= maxResidentShare*float64(t.memoryBytes),
 	} {
 		if !met {
 			missed = append(missed, target)

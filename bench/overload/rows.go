@@ -31,11 +31,11 @@ const (
 	floodWarmUp = 2 * time.Second
 )
 
-func (r *row) memoryBytes() uint64 {
+func (r *row) memoryMiB() uint64 {
 	if r.flood != "" {
-		return 4 << 30
+		return 4096
 	}
-	return 1 << 30
+	return 1024
 }
 
 var rows = []row{

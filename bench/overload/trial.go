@@ -22,7 +22,8 @@ import (
 type trial struct {
 	rig.Rig
 	row
-	duration time.Duration
+	duration    time.Duration
+	memoryBytes uint64
 
 	cluster *rig.Cluster
 	result
@@ -46,7 +47,7 @@ func (t *trial) run(ctx context.Context, program string) (err error) {
 		t.ServerCPUs = strings.Join(cpus[:min(len(cpus), floodCores)], ",")
 	}
 	t.cluster, err = t.Start(ctx, "up", func(dir string) []string {
-		return append(t.Up(program, dir), "--memory", fmt.Sprint(t.memoryBytes()))
+		return append(t.Up(program, dir), "--memory", fmt.Sprint(t.memoryBytes))
 	})
 	if err != nil {
 		return err
