@@ -142,6 +142,8 @@ type look struct {
 }
 
 func (t *trial) look(ctx context.Context) (l look, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxAnswerTime)
+	defer cancel()
 	for _, node := range t.cluster.Nodes {
 		var status struct{ Term int }
 		if err := rig.GetJSON(ctx, node.URL+"/v1/cluster", &status); err != nil {
