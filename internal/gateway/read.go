@@ -149,6 +149,7 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	if r.unguessed {
 		r.g.forecast.forgotten.observe(r.g.beforeWindow(r.doc.Version))
 	}
+	r.prefetch = nil // or a slow client would keep all of its content in memory
 	r.doc.confirm(r.result.Position)
 	return nil
 }
