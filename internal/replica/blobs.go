@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"time"
 
@@ -37,11 +36,9 @@ type ack struct{ life uint64 }
 func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.life) }
 
 func (s *Store) serveBlobs() {
-	for _, kind := range []rpc.Kind{rpc.Stage, rpc.StageSmall} {
-		rpc.OnCallAsync(s.RPC, kind, func(b *staging, answer func(wire.Message, error)) {
-			s.put(b, func(err error) { answer(&ack{s.Self.Life}, err) })
-		})
-	}
+	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *staging, answer func(wire.Message, error)) {
+		s.put(b, func(err error) { answer(&ack{s.Self.Life}, err) })
+	})
 	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {
 		if !s.blobs.Await(*id, func(err error) { answer(&ack{s.Self.Life}, err) }) {
 			answer(nil, errNotStaged)
@@ -137,8 +134,6 @@ func (st *stager) askHolders() {
 		case h.life != 0 && h.life == node.Life, time.Now().Before(h.due):
 		case h.sent:
 			st.call(h, rpc.Staged, &st.blob.id)
-		case m.Large() && len(st.blob.data) <= 64<<10 && os.Getenv("SHARE") != "":
-			st.call(h, rpc.StageSmall, st.blob)
 		default:
 			st.call(h, rpc.Stage, st.blob)
 		}

@@ -1,9 +1,6 @@
 package rpc
 
-import (
-	"os"
-	"readgate/internal/net/transport"
-)
+import "readgate/internal/net/transport"
 
 // A Kind is a type of message between nodes. Its number is part of the wire
 // format: add new kinds at the end.
@@ -59,8 +56,6 @@ const (
 	NodeNames // the part of a listing that is in several of a node's partitions
 	Versions  // many shards' current versions
 
-	StageSmall // Stage, for a blob that may wait to share the packet of a query
-
 	kinds
 )
 
@@ -72,14 +67,6 @@ const _ = reply - kinds // fails to compile once a kind would need that bit
 
 // IsReply reports whether k marks the answer to a call.
 func (k Kind) IsReply() bool { return k&reply != 0 }
-
-// haste returns how soon a message of the kind, or the answer to one, should leave.
-func (k Kind) haste() transport.Haste {
-	if k == StageSmall || k == Pasts && os.Getenv("SHARE") == "2" {
-		return transport.Whenever
-	}
-	return transport.Gathered
-}
 
 func (k Kind) lane() transport.Lane {
 	switch k {

@@ -34,7 +34,6 @@ var kindNames = map[Kind]string{
 	Names:      "names",
 	NodeNames:  "node_names",
 	Stage:      "stage",
-	StageSmall: "stage_small",
 	Staged:     "staged",
 	Blob:       "blob",
 	Copy:       "copy",

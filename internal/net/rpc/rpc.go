@@ -104,7 +104,7 @@ func (e *Endpoint) Mute() { e.muted.Store(true) }
 // Notify sends a message that has no answer. It reports false if the message
 // was dropped at once.
 func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
-	return e.send(to, kind, encode(kind, 0, m))
+	return e.send(to, kind.lane(), encode(kind, 0, m))
 }
 
 // NotifyWith is Notify for a message that should leave at once, or may wait for another.
@@ -149,7 +149,7 @@ func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<-
 	id = e.nextID
 	e.calls[id] = call{to, replies}
 	e.mu.Unlock()
-	if !e.send(to, kind, encode(kind, id, request)) {
+	if !e.send(to, kind.lane(), encode(kind, id, request)) {
 		e.finish(id, Reply{From: to, err: ErrUnreachable})
 	}
 	return id
@@ -200,9 +200,9 @@ func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(reques
 	e.handlers[kind] = func(from string, id uint64, payload []byte) {
 		answer := func(m wire.Message, err error) {
 			if err != nil {
-				e.send(from, kind, append(encode(failure, id, &None{}), err.Error()...))
+				e.send(from, kind.lane(), append(encode(failure, id, &None{}), err.Error()...))
 			} else {
-				e.send(from, kind, encode(kind|reply, id, m))
+				e.send(from, kind.lane(), encode(kind|reply, id, m))
 			}
 		}
 		request := new(M)
@@ -266,8 +266,8 @@ func (e *Endpoint) Lost(peer string) {
 	}
 }
 
-func (e *Endpoint) send(to string, kind Kind, frame []byte) bool {
-	return e.sendWith(kind.haste(), to, kind.lane(), frame)
+func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
+	return e.sendWith(transport.Gathered, to, lane, frame)
 }
 
 func (e *Endpoint) sendWith(haste transport.Haste, to string, lane transport.Lane, frame []byte) bool {
