@@ -22,17 +22,14 @@ func (l *Link) Fields(c *wire.Codec) {
 }
 
 // link notes that a session's event has been placed.
-func (s *Sequencer) link(e *event.Event) Link {
-	previous, recent := s.linked.last(e.Owner)
-	if !recent {
-		previous = s.linked.horizon
-	}
-	s.linked.Write(e.Owner, e.Position)
+func (s *Sequencer) link(p *past, e *event.Event) Link {
+	previous, recent := p.linked, p.recent
+	p.linked, p.recent = e.Position, true
 	previous = max(previous, s.pruned[e.Partition])
 	return Link{previous, recent}
 }
 
 // SessionHorizon returns the oldest position from which a view of an idle session can be confirmed.
 func (s *Sequencer) SessionHorizon() readgate.Position {
-	return max(s.activity.horizon, s.failed.horizon)
+	return max(s.keys.horizon, s.sessions.horizon)
 }

@@ -1,9 +1,6 @@
 package sequencer
 
-import (
-	"readgate"
-	"readgate/internal/core/event"
-)
+import "readgate"
 
 // Expect brings into the processor's cache what ordering some operations will look
 // up. It changes nothing.
@@ -18,28 +15,28 @@ func (s *Sequencer) Expect(ops []Op) {
 			slots = s.writes.homes(slots, op.Read.Subject)
 		}
 		if c := op.Commit; c != nil {
-			slots = s.activity.homes(slots, c.Key.Subject)
+			slots = s.keys.homes(slots, c.Key.Subject)
 			for _, check := range c.Checks {
 				slots = s.writes.homes(slots, check.Subject)
 			}
 		}
-		for j := range op.Events {
-			if e := &op.Events[j]; e.Kind == event.KindRead || e.Kind == event.KindDecision {
-				slots = s.emptied.homes(s.decided.homes(s.activity.homes(slots, e.Owner), e.Owner), e.Owner)
-				slots = s.linked.homes(slots, e.Owner)
-			}
+		if last := len(op.Events) - 1; last >= 0 {
+			slots = append(slots, s.sessions.young.first(op.Events[last].Owner))
 		}
 	}
 	var sum readgate.Position
-	for _, slot := range slots {
-		sum += slot.after + readgate.Position(slot.id[0]) // it may lie across two lines
+	for _, after := range slots {
+		sum += *after
 	}
 	s.expected, s.loaded = slots, sum
 }
 
-// homes adds the slots at which a search for id begins.
-func (w *Window) homes(slots []*slot, id readgate.ID) []*slot {
-	young, i := w.young.home(id)
-	old, j := w.old.home(id)
-	return append(slots, young.at(i), old.at(j))
+// homes adds a word of each slot at which a search for id begins.
+func (w *window[N]) homes(slots []*readgate.Position, id readgate.ID) []*readgate.Position {
+	return append(slots, w.young.first(id), w.old.first(id))
+}
+
+func (t *table[N]) first(id readgate.ID) *readgate.Position {
+	p, i := t.home(id)
+	return &p.at(i).after
 }

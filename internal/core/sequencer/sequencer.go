@@ -25,15 +25,9 @@ import (
 // A Sequencer serves one leader for one term.
 type Sequencer struct {
 	writes   *Window // shards and folders
-	activity *Window // sessions and keys
+	keys     *Window
+	sessions *window[past]
 	recent   recentWrites
-	// decided has each session's last decision, and emptied its last that left no
-	// read to be replaced. They only save gateways work: see Result.Replaceable.
-	decided, emptied *Window
-	// failed has each session's last read whose answer did not arrive, or was late, or its last cancelled call.
-	failed *Window
-	// linked has each session's last event of any kind.
-	linked *Window
 	// pruned has each partition's last prune in this term.
 	pruned   [cluster.MaxPartitions]readgate.Position
 	position readgate.Position
@@ -46,16 +40,15 @@ type Sequencer struct {
 	events  wire.Codec
 
 	// Expect reuses the first, and sets the second so that the compiler keeps its loads.
-	expected []*slot
+	expected []*readgate.Position
 	loaded   readgate.Position
 }
 
 // New returns a sequencer that goes on from a position. It takes over writes,
 // which must have seen every write up to there; see Observe.
 func New(position readgate.Position, writes *Window, ledgers event.Ledgers, activitySize int) *Sequencer {
-	recent := func() *Window { return NewWindow(activitySize, position) }
 	return &Sequencer{
-		writes: writes, activity: recent(), decided: recent(), emptied: recent(), failed: recent(), linked: recent(),
+		writes: writes, keys: NewWindow(activitySize, position), sessions: newWindow[past](activitySize, position),
 		recent: newRecentWrites(activitySize/2, position), position: position, ledgers: slices.Clone(ledgers),
 	}
 }
@@ -119,13 +112,7 @@ func (s *Sequencer) Order(op *Op) Result {
 		}
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
-		s.place(op, r.Version)
-		if e := &op.Events[len(op.Events)-1]; e.Kind.OfSession() {
-			r.Link = s.link(e)
-		}
-		if e := &op.Events[0]; e.Kind == event.KindRead {
-			r.Replaceable, r.Decided = s.replaceable(e.Owner)
-		}
+		s.place(op, &r)
 	}
 	r.Position = s.position
 	return r
@@ -142,25 +129,17 @@ func (s *Sequencer) read(r *Read) Result {
 	return Result{Version: r.Version}
 }
 
-func (s *Sequencer) replaceable(session readgate.ID) (maybe bool, decided readgate.Position) {
-	decided, ok := s.decided.last(session)
-	if !ok {
-		return true, s.decided.horizon
-	}
-	emptied, _ := s.emptied.last(session)
-	return emptied != decided, decided
-}
-
 func (s *Sequencer) check(c *Commit) Result {
 	if s.header.Time-c.Began > event.Lifetime {
 		return Result{Status: Expired}
 	}
+	session := s.pastOf(c.Session.Subject)
 	// The view must hold all that the session was told before the commit arrived.
 	// It must also show every failed fetch, since ledgers account for those too.
 	//sim:plant unchecked-view true
-	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session, &session)
 	//sim:plant unchecked-key false 3
-	if !complete || !s.failed.proves(Check{c.Session.Subject, c.Key.AsOf}) || !s.activity.proves(c.Key) {
+	if !complete || session.failed > c.Key.AsOf || !s.keys.proves(c.Key) {
 		return Result{Status: Behind}
 	}
 	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
@@ -195,42 +174,51 @@ func (s *Sequencer) check(c *Commit) Result {
 }
 
 // undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
-func (s *Sequencer) undisturbed(session Check) bool {
-	return s.activity.proves(session) && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
+func (s *Sequencer) undisturbed(session Check, p *past) bool {
+	return p.active <= session.AsOf && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
 }
 
-func (s *Sequencer) place(op *Op, version readgate.Position) {
+// place gives an operation's events the next position, and adds to its result what their session's past shows.
+func (s *Sequencer) place(op *Op, r *Result) {
 	s.position++
 	if c := op.Commit; c != nil {
-		s.activity.Write(c.Key.Subject, s.position)
+		s.keys.Write(c.Key.Subject, s.position)
+		p := s.amend(c.Session.Subject)
 		// A decision since the commit's view may have marked reads that it does not retire.
-		if c.Retires && s.decided.proves(c.Session) {
-			s.emptied.Write(c.Session.Subject, s.position)
-		}
-		s.decided.Write(c.Session.Subject, s.position)
+		p.emptied, p.decided = c.Retires && p.decided <= c.Session.AsOf, s.position
 	}
 	for i := range op.Events {
 		e := &op.Events[i]
-		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, version
+		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, r.Version
 		e.Fields(&s.events)
-		switch e.Kind {
-		case event.KindRevision:
+		switch {
+		case e.Kind.OfSession():
+			s.placeInSession(e, r)
+		case e.Kind == event.KindRevision:
 			Observe(s.writes, e)
 			s.recent.add(e)
-		case event.KindTouch:
-			Observe(s.writes, e)
-		case event.KindDelivered:
-			// A view that misses this shows the read as unsettled, and the gateway
-			// waits for it where it matters.
-		case event.KindBroken, event.KindWithdrawn, event.KindCancel:
-			s.failed.Write(e.Owner, s.position)
-		case event.KindLate:
-			s.failed.Write(e.Owner, s.position)
-			s.activity.Write(e.Owner, s.position)
-		case event.KindPrune:
+		case e.Kind == event.KindPrune:
 			s.pruned[e.Partition] = s.position
 		default:
-			s.activity.Write(e.Owner, s.position)
+			Observe(s.writes, e)
 		}
+	}
+}
+
+func (s *Sequencer) placeInSession(e *event.Event, r *Result) {
+	p := s.amend(e.Owner)
+	r.Link = s.link(p, e)
+	switch e.Kind {
+	case event.KindRead:
+		p.active, r.Replaceable, r.Decided = s.position, !p.emptied, p.decided
+	case event.KindDelivered:
+		// A view that misses this shows the read as unsettled, and the gateway
+		// waits for it where it matters.
+	case event.KindBroken, event.KindWithdrawn, event.KindCancel:
+		p.failed = s.position
+	case event.KindLate:
+		p.failed, p.active = s.position, s.position
+	default:
+		p.active = s.position
 	}
 }

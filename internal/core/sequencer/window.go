@@ -2,45 +2,77 @@ package sequencer
 
 import "readgate"
 
-// A Window remembers when each recently written ID was last written.
+// A window remembers when each recently written ID was last written, and a note about it.
 //
 // It holds two generations, and forgets the older when the newer is full. Its
 // invariant: every write after the horizon is in one of them.
-type Window struct {
-	young, old *table
+type window[N any] struct {
+	young, old *table[N]
 	limit      int
 	horizon    readgate.Position
-	oldEnd     readgate.Position // no write in old is later
+	// No write in each generation is later than these.
+	youngEnd, oldEnd readgate.Position
 }
+
+// A Window remembers when each recently written ID was last written.
+type Window = window[struct{}]
 
 // NewWindow returns a window that knows of no write up to horizon, and holds
 // between size and twice size IDs once it is full.
 func NewWindow(size int, horizon readgate.Position) *Window {
-	return &Window{young: newTable(), old: newTable(), limit: size, horizon: horizon, oldEnd: horizon}
+	return newWindow[struct{}](size, horizon)
+}
+
+func newWindow[N any](size int, horizon readgate.Position) *window[N] {
+	return &window[N]{young: newTable[N](), old: newTable[N](), limit: size, horizon: horizon, youngEnd: horizon, oldEnd: horizon}
 }
 
 // Write records a write. Positions never go down from one call to the next.
-func (w *Window) Write(id readgate.ID, at readgate.Position) {
-	w.young.set(id, at)
+func (w *window[N]) Write(id readgate.ID, at readgate.Position) { w.write(id, at) }
+
+func (w *window[N]) write(id readgate.ID, at readgate.Position) (s *slot[N], added bool) {
 	if w.young.used >= w.limit {
 		w.old.clear()
 		w.young, w.old = w.old, w.young
-		w.horizon, w.oldEnd = w.oldEnd, at
+		w.horizon, w.oldEnd = w.oldEnd, w.youngEnd
 	}
+	w.youngEnd = at
+	return w.young.set(id, at)
+}
+
+// annotate is Write, and returns id's note, which is valid until the next write.
+// If the window did not have id, the note is blank and known is false.
+func (w *window[N]) annotate(id readgate.ID, at readgate.Position) (note *N, known bool) {
+	s, added := w.write(id, at)
+	if !added {
+		return &s.note, true
+	}
+	earlier := w.old.get(id)
+	if earlier != nil {
+		s.note = earlier.note
+	}
+	return &s.note, earlier != nil
+}
+
+// get returns id's latest slot, or nil.
+func (w *window[N]) get(id readgate.ID) *slot[N] {
+	if s := w.young.get(id); s != nil {
+		return s
+	}
+	return w.old.get(id)
 }
 
 // last returns the position of the last write to id, if the window has it.
-func (w *Window) last(id readgate.ID) (readgate.Position, bool) {
-	at, ok := w.young.get(id)
-	if !ok {
-		at, ok = w.old.get(id)
+func (w *window[N]) last(id readgate.ID) (readgate.Position, bool) {
+	if s := w.get(id); s != nil {
+		return s.after - 1, true
 	}
-	return at, ok
+	return 0, false
 }
 
 // proves reports whether the window shows the check to be true. False means
 // that it is false or that the window cannot tell.
-func (w *Window) proves(c Check) bool {
+func (w *window[N]) proves(c Check) bool {
 	if at, ok := w.last(c.Subject); ok {
 		return at <= c.AsOf
 	}
