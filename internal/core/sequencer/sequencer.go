@@ -133,13 +133,12 @@ func (s *Sequencer) check(c *Commit) Result {
 	if s.header.Time-c.Began > event.Lifetime {
 		return Result{Status: Expired}
 	}
-	session := s.pastOf(c.Session.Subject)
 	// The view must hold all that the session was told before the commit arrived.
 	// It must also show every failed fetch, since ledgers account for those too.
 	//sim:plant unchecked-view true
-	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session, &session)
+	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
 	//sim:plant unchecked-key false 3
-	if !complete || session.failed > c.Key.AsOf || !s.keys.proves(c.Key) {
+	if !complete || s.pastOf(c.Session.Subject).failed > c.Key.AsOf || !s.keys.proves(c.Key) {
 		return Result{Status: Behind}
 	}
 	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
@@ -174,8 +173,8 @@ func (s *Sequencer) check(c *Commit) Result {
 }
 
 // undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
-func (s *Sequencer) undisturbed(session Check, p *past) bool {
-	return p.active <= session.AsOf && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
+func (s *Sequencer) undisturbed(session Check) bool {
+	return s.pastOf(session.Subject).active <= session.AsOf && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
 }
 
 // place gives an operation's events the next position, and adds to its result what their session's past shows.
