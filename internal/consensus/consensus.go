@@ -20,7 +20,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/base/watermark"
 	"readgate/internal/core/cluster"
@@ -136,9 +135,7 @@ func NewPeer(cfg Config) *Peer {
 	p.durable.ready, p.intake.ready, p.pushes = make(chan struct{}, 1), make(chan struct{}, 1), make(chan *push, maxPushesWaiting)
 	p.silent.Store(new([]cluster.NodeID))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
-		if m := new(pb.Message); proto.Unmarshal(e.message, m) == nil {
-			p.post(func() { p.onRaft(from, e, m) })
-		}
+		p.post(func() { p.onRaft(from, e) })
 	})
 	rpc.OnNotice(p.RPC, rpc.Pulse, func(_ string, m *pulse) { p.post(func() { p.onPulse(m) }) })
 	rpc.OnNotice(p.RPC, rpc.Echo, func(from string, m *echo) { p.post(func() { p.onEcho(from, m) }) })

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
@@ -79,7 +78,8 @@ func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
 }
 
 // onRaft hands a message to Raft, unless this member has a reason to ignore it.
-func (p *Peer) onRaft(from string, e *envelope, msg *pb.Message) {
+func (p *Peer) onRaft(from string, e *envelope) {
+	msg := e.message
 	sender := cluster.Seat(msg.GetFrom()).Node()
 	if p.Log.Contradicts(e.committed) || !p.sight(sender, from, cluster.Seat(msg.GetFrom())) {
 		return
@@ -293,9 +293,8 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 
 // transmit may be called from any goroutine.
 func (p *Peer) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
-	encoded, err := proto.Marshal(msg)
 	own := p.Log.Standing()
-	return err == nil && address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Mark, own.Committed, encoded})
+	return address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Mark, own.Committed, msg})
 }
 
 // reviewOffice opens the office once a new leader has applied an entry of its

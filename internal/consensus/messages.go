@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -17,14 +20,30 @@ import (
 type envelope struct {
 	mark      raftlog.Mark
 	committed raftlog.Landmark
-	message   []byte
+	message   *pb.Message
 }
 
 func (e *envelope) Fields(c *wire.Codec) {
 	e.mark.Fields(c)
 	e.committed.Fields(c)
-	c.Bytes(&e.message)
+	var encoded []byte
+	if c.Reading() {
+		c.Bytes(&encoded)
+		e.message = new(pb.Message)
+		if proto.Unmarshal(encoded, e.message) != nil {
+			c.Fail()
+		}
+		return
+	}
+	// A message may hold a megabyte of entries, so it is encoded in place.
+	size := proto.Size(e.message)
+	wire.Int(c, &size)
+	encoded, _ = proto.MarshalOptions{}.MarshalAppend(c.Buffer(), e.message) // it has no field that can be invalid
+	*c = wire.Writer(encoded)
 }
+
+// BulkBytes implements rpc.Sized.
+func (e *envelope) BulkBytes() int { return proto.Size(e.message) }
 
 // A pulse is a node's regular word to the members.
 type pulse struct {

@@ -322,6 +322,16 @@ func (h *header) Fields(c *wire.Codec) {
 	wire.Int(c, &h.id)
 }
 
+// A Sized message knows the size of its large fields, which spares it a copy.
+type Sized interface{ BulkBytes() int }
+
+// smallFieldsBytes is room for the header and a dozen integers.
+const smallFieldsBytes = 128
+
 func encode(kind Kind, id uint64, m wire.Message) []byte {
+	if large, ok := m.(Sized); ok {
+		frame := make([]byte, 0, smallFieldsBytes+large.BulkBytes())
+		return wire.Append(wire.Append(frame, &header{kind, id}), m)
+	}
 	return wire.Marshal(&header{kind, id}, m)
 }
