@@ -2,14 +2,17 @@ package node_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"readgate/internal/consensus"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
 
-// In these clusters nodes 0 to 2 are the members.
+// In clusters of 12, nodes 0 to 2 are the members.
 
 func TestOnlyTheMembersOfALargeClusterAreSparedAndTheyStillServe(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
@@ -64,5 +67,38 @@ func TestTheFeedIsPushedAndIsAskedForIfPushesAreLost(t *testing.T) {
 		}
 		s.lose(rpc.Push, anyNode, anyNode)
 		commits()
+	})
+}
+
+func TestATicksBatchesAndOtherOperationsShareOneSubmission(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, gateway, _ := s.roles()
+		client := s.Nodes[gateway].Gateway().Sequencer
+		client.SetTick(3 * time.Millisecond)
+		var batches sync.WaitGroup
+		const ticks = 10
+		sent := s.measure(func() {
+			for range ticks {
+				client.Expect(3)
+				for range 3 {
+					batches.Go(func() {
+						if err := client.SubmitAll(s.t.Context(), new(consensus.Ops).Add(&sequencer.Op{}), true); err != nil {
+							s.t.Error(err)
+						}
+					})
+					time.Sleep(100 * time.Microsecond)
+				}
+				client.Post(&sequencer.Op{})
+				time.Sleep(2700 * time.Microsecond)
+			}
+		})
+		if batches.Wait(); sent[rpc.Submission].frames != ticks {
+			s.t.Errorf("%d ticks took %d submissions", ticks, sent[rpc.Submission].frames)
+		}
+		// A batch that has been promised, and never comes, only delays the others.
+		client.Expect(2)
+		if err := client.SubmitAll(s.t.Context(), new(consensus.Ops).Add(&sequencer.Op{}), true); err != nil {
+			s.t.Error(err)
+		}
 	})
 }
