@@ -33,8 +33,9 @@ const (
 	// feedGrudge is how long a source that has failed is passed over.
 	feedGrudge       = 2 * time.Second
 	feedStretchBytes = 2 << 20
-	// sortedBatches is how many batches a member keeps sorted for its subscribers.
-	sortedBatches = 16
+	// sortedBatches is how many batches a member keeps sorted for its subscribers. It must cover
+	// several of their ticks, or each would have every batch sorted again for itself.
+	sortedBatches = 128
 )
 
 // A Feed follows the committed log: from this node's own copy if that keeps up,
