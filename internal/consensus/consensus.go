@@ -72,18 +72,19 @@ type Config struct {
 type Peer struct {
 	Config
 	// inbox is how other goroutines reach the one that owns the fields below.
-	inbox     chan func()
-	durable   durableQueue
-	intake    intake
-	pushes    chan *push     // for the node's pushed feed
-	committed watermark.Mark // the log index applied here
-	sorted    sortedCache
-	silent    atomic.Pointer[[]cluster.NodeID]
-	voting    atomic.Bool
-	counted   atomic.Bool
-	waiting   atomic.Pointer[Waiting]
-	stop      context.CancelFunc
-	stopped   chan struct{}
+	inbox      chan func()
+	durable    durableQueue
+	intake     intake
+	answerer   *answerer
+	pushes     chan *push     // for the node's pushed feed
+	committed  watermark.Mark // the log index applied here
+	sorted     sortedCache
+	silent     atomic.Pointer[[]cluster.NodeID]
+	voting     atomic.Bool
+	counted    atomic.Bool
+	waiting    atomic.Pointer[Waiting]
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
 
 	offer       cluster.Seat
 	rejoin      *rejoin.State
@@ -129,7 +130,7 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages),
-		stopped: make(chan struct{}), addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
+		addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		divergences: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready, p.intake.ready, p.pushes = make(chan struct{}, 1), make(chan struct{}, 1), make(chan *push, maxPushesWaiting)
@@ -171,13 +172,15 @@ func (p *Peer) Start() {
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop, p.offer = stop, cluster.NewSeat(p.Self.ID, rand.Uint64())
 	p.beginSearch()
-	go p.run(ctx)
+	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []answer, maxBatchesUnanswered), stopped: ctx.Done()}
+	p.goroutines.Go(func() { p.answerer.run(ctx) })
+	p.goroutines.Go(func() { p.run(ctx) })
 }
 
 // Stop ends the peer's work.
 func (p *Peer) Stop() {
 	p.stop()
-	<-p.stopped
+	p.goroutines.Wait()
 }
 
 // post queues work for the peer's goroutine. When that is too far behind the
@@ -190,7 +193,6 @@ func (p *Peer) post(f func()) {
 }
 
 func (p *Peer) run(ctx context.Context) {
-	defer close(p.stopped)
 	defer func() {
 		if p.Log.Unreadable() { // Raft then panics, and would hide why the node is stopping
 			_ = recover()

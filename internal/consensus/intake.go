@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sync"
 
 	"readgate/internal/core/event"
@@ -22,12 +23,19 @@ type intake struct {
 	taken []*submission // the peer's goroutine owns it
 }
 
-var decodedOps = sync.Pool{New: func() any { return new(sequencer.Decoded) }}
+// decoded is a submission's operations, and room for their results. It is used again once those are sent.
+type decoded struct {
+	sequencer.Decoded
+	results []sequencer.Result
+}
+
+var decodedOps = sync.Pool{New: func() any { return new(decoded) }}
 
 // addSubmission runs on the goroutine of the sender's connection, so decoding uses every core.
 func (in *intake) addSubmission(from string, s *submission) {
-	s.from, s.decoded = from, decodedOps.Get().(*sequencer.Decoded)
+	s.from, s.decoded = from, decodedOps.Get().(*decoded)
 	s.decoded.Decode(s.ops) // if it is malformed, the client sees too few results
+	s.decoded.results = slices.Grow(s.decoded.results[:0], len(s.decoded.Ops))[:len(s.decoded.Ops)]
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.bytes > maxWaitingBytes {

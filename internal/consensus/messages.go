@@ -117,7 +117,7 @@ type submission struct {
 
 	// These are not sent.
 	from    string
-	decoded *sequencer.Decoded
+	decoded *decoded
 }
 
 func (s *submission) Fields(c *wire.Codec) {

@@ -10,8 +10,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/net/rpc"
-	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
 
@@ -30,12 +28,10 @@ const (
 	forgetClientAfter = time.Hour
 	// activityShare is the window of writes' size over that of sessions and keys.
 	// Theirs must outlast an agent's think time: with 12 GB of memory it holds
-	// 800,000, which is several seconds at 100,000 commits a second.
+	// 500,000, which is five seconds at 100,000 commits a second.
 	activityShare = 4
 	// A batch with busyOps operations is a sign that the next is about to follow.
 	busyOps = 8
-	// maxDirectAnswers is how many verdicts the ordering goroutine writes to sockets by itself.
-	maxDirectAnswers = 6
 )
 
 // An office is a leader's state for one term.
@@ -54,7 +50,6 @@ type office struct {
 	proposed     time.Time
 	busy         bool // see busyOps
 	pace         pace
-	results      [][]sequencer.Result // whose memory is free
 }
 
 // admitted is a client's last submission.
@@ -67,11 +62,6 @@ type admitted struct {
 type flight struct {
 	index   uint64
 	answers []answer
-}
-
-type answer struct {
-	to       string
-	verdicts verdicts
 }
 
 func openOffice(m *member) *office {
@@ -149,59 +139,25 @@ func (o *office) order() (answers []answer) {
 		s := o.waiting[taken]
 		ops := s.decoded.Ops
 		o.sequencer.Expect(ops)
-		v := verdicts{stream: s.stream, tick: o.pace.tick, results: o.newResults(len(ops))}
+		v := verdicts{stream: s.stream, tick: o.pace.tick, results: s.decoded.results}
 		for i := range ops {
 			op := &ops[i]
 			if v.results[i] = (sequencer.Result{Status: sequencer.Shed}); !shed || op.Read == nil && op.Commit == nil {
 				v.results[i] = o.sequencer.Order(op)
 			}
 		}
-		answers = append(answers, answer{s.from, v})
+		answers = append(answers, answer{s.from, v, s.decoded})
 		o.waitingBytes, ordered = o.waitingBytes-len(s.ops), ordered+len(ops)
-		decodedOps.Put(s.decoded)
 	}
 	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
 	return answers
-}
-
-// newResults returns room for n results, which is not blank.
-func (o *office) newResults(n int) (room []sequencer.Result) {
-	if last := len(o.results) - 1; last >= 0 {
-		room, o.results = o.results[last], o.results[:last]
-	}
-	return slices.Grow(room[:0], n)[:n]
 }
 
 // release sends the results of the batches that have committed.
 func (o *office) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
-		answers := o.flying[0].answers
-		for i := range answers {
-			a := &answers[i]
-			o.RPC.NotifyWith(hasteOfAnswer(answers, i), a.to, rpc.Verdicts, &a.verdicts)
-			o.keepResults(a.verdicts.results)
-		}
+		o.answerer.answer(o.flying[0].answers)
 		o.flying = slices.Delete(o.flying, 0, 1)
-	}
-}
-
-// keepResults frees the memory of results that have been sent, for newResults.
-func (o *office) keepResults(results []sequencer.Result) {
-	const maxKept, maxKeptResults = 256, 1024
-	if len(o.results) < maxKept && cap(results) <= maxKeptResults {
-		o.results = append(o.results, results)
-	}
-}
-
-// hasteOfAnswer gives each node one write for a batch. Many are left to the links' goroutines, on other cores.
-func hasteOfAnswer(answers []answer, i int) transport.Haste {
-	switch {
-	case len(answers) > maxDirectAnswers:
-		return transport.Gathered
-	case slices.ContainsFunc(answers[i+1:], func(later answer) bool { return later.to == answers[i].to }):
-		return transport.Soon
-	default:
-		return transport.Now
 	}
 }

@@ -65,7 +65,7 @@ func (c *Config) setDefaults() {
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
-	const bytesPerWindowEntry = 2 * 40 // in two generations
+	const bytesPerWindowEntry = 2 * 64 // in two generations
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))
 }
 

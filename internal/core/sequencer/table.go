@@ -24,7 +24,7 @@ type table[N any] struct {
 const partBits = 6
 
 type part[N any] struct {
-	slots []slot[N] // at most three quarters are used
+	slots []slot[N] // at most half are used: most searches fail, and a fuller table makes those long
 	used  int
 }
 
@@ -78,7 +78,7 @@ func (t *table[N]) set(id readgate.ID, at readgate.Position) (s *slot[N], added 
 	if added = s.after == 0; added {
 		t.used++
 		p.used++
-		if 4*p.used > 3*len(p.slots) {
+		if 2*p.used > len(p.slots) {
 			t.grow(p)
 			_, s = t.find(id)
 		}
