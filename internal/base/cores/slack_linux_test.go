@@ -1,14 +1,26 @@
 package cores
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestEveryThreadHasSlack(t *testing.T) {
+// The test runs again in a process whose first argument is that of a node.
+func TestEveryThreadOfANodeHasSlack(t *testing.T) {
+	if !slices.Contains(os.Args, "node") {
+		if out, err := exec.CommandContext(t.Context(), os.Args[0], "node").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	LoosenTimers()
 	const threads = 16
 	var locked, done sync.WaitGroup
 	locked.Add(threads)
@@ -18,7 +30,7 @@ func TestEveryThreadHasSlack(t *testing.T) {
 			defer runtime.UnlockOSThread()
 			locked.Done()
 			locked.Wait()
-			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || ns != 250_000 {
+			if ns, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); err != nil || time.Duration(ns) != timerSlack {
 				t.Errorf("a thread has %d ns of slack: %v", ns, err)
 			}
 		})

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cores
+
+// LoosenTimers does nothing on this system.
+func LoosenTimers() {}
