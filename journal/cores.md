@@ -61,3 +61,44 @@ A heap that refills in under a second cannot be timed by samples 100 ms apart, a
 At three times the peak the scheduler was 4% of the CPU, so rounds were cheap, but a read waited two of them. The leader now leaves only the time that each node needs to gather 200 operations.
 With 16,250 agents at 3.25 times the peak, p99 went from 33 / 160 ms to 22 / 83, at 429 and 411 µs; at 2.5 times, from 18 / 51 to 16 / 38. Each is one run.
 In another run at 3.25 the node's own histogram had 99.3% of commits within 25 ms. The rest of that wait is the swarm's timetable, which at that load leaves 43 ms for eight reads in a row.
+
+## Each piece on and off
+
+These are closed-loop runs of about 10 s on a quiet machine (`bench/compare --quick --loads 2`, at a quarter to 0.3 of the scale). The variants of one table ran at once, each on cores of its own,
+and changed cores between rounds. So compare only within a table. The switches were in a scratch build, and were not committed. Cells are µs an accept.
+
+### Slack on timers, and cgo
+
+| build, on 5 cores | mean of eight rounds |
+|---|---|
+| with cgo, and 250 µs of slack | 1,116 |
+| with cgo, and Linux's own 50 µs | 1,175 |
+| without cgo, as released, which had no slack | 1,177 |
+
+So cgo neither costs nor saves Pebble anything that shows, and the whole difference was the slack. A build without cgo now sets it on all threads. Its nodes had about 120 MB more resident, since Pebble's memory is then in Go's heap.
+
+| slack, on 4 cores | three rounds | read p50, ms | with 10 agents: cores used | read p50, ms |
+|---|---|---|---|---|
+| 50 µs | | | 1.8, 1.8, 1.8 | 3.5, 2.5, 2.5 |
+| 250 µs | 1,088, 949, 906 | 17.7, 11.2, 10.8 | 1.5, 1.5, 1.4 | 3.5, 2.4, 2.5 |
+| 1 ms | 1,082, 842, 814 | 17.0, 11.0, 10.0 | 1.3, 1.2, 1.1 | 3.3, 2.4, 2.6 |
+| 3 ms | 1,001, 803, 799 | 17.7, 11.7, 10.2 | 1.0, 1.0, 1.0 | 4.1, 2.6, 2.6 |
+
+The monitor thread is under 3% of a profile, so we had guessed that little was left. Probably a profile does not see what a virtual machine pays to set a timer and to wake a core.
+In those runs the swarm had the same slack as the nodes, since it is the same program. Only nodes have it now.
+We chose 2 ms, because the monitor needs two wake-ups to take a core back from a slow sync. No run had a slow disk.
+
+### The governor
+
+| on 8 cores | three rounds | read p99, ms |
+|---|---|---|
+| **the governor** | 837, 955, 819 | 22.5, 19.6, 18.4 |
+| all cores, always | 954, 1,086, 886 | 15.1, 27.4, 12.9 |
+| the governor, with no more cores for a collection | 839, 891, 800 | 21.6, 26.9, 19.6 |
+
+It saves 11%, for about a millisecond on the median read. On 4 cores it saves 1%, and a fixed two cores for each node saved 3 to 11% more in the two quiet rounds, with a p99 of 50 ms against 32.
+In two rounds in which the machine's host was short of cores, the fixed two accepted 14 and 57% more. We did not follow that up.
+
+### Profile-guided optimisation, again
+
+With the one read path: 1,003, 856 and 828 µs, against 1,082, 842 and 814 without. It was not kept. The profile was of two followers, in a run that a deadlock cut short, so it was not the best one.
