@@ -51,6 +51,13 @@ If that is the asking session, after the commit's arrival, the replica walks bac
 My first version forgot the reads that rule 5 leaves behind. After two parallel edits of one shard, the first edit's read was stale and rejected the session's next commit.
 An accepted write now also replaces the session's earlier writes of that shard.
 
-## What is left
-A gateway that is cut off cannot take a barrier either, so its commit arrives when the network heals. The check that
-the client is still connected covers that case.
+## A barrier that comes late
+The independent check then found two stale accepts that my tests had not, both with the fetch on another node.
+
+- **A cut-off node**, 4 times of 4. Its barrier reached the leader only after the heal, so the commit "arrived" after the fetch. The first design had stated that as a limit.
+  A barrier that takes over 100 ms now stands only for the end of a span, which begins at the last position that the gateway knew. That is the view that pipelining needed already.
+- **No fault at all**, in 47 of 3,222 tries on quiet machines: the client had its `100 Continue`, and a fetch on another node overtook the barrier, which was waiting for the node's next tick.
+  The `100 Continue` now waits for the barrier.
+
+Using the span always would be exact, but an agent that reads on one node and at once uploads to another would often be rejected, since the second has not heard of the read yet.
+What remains is a fetch on another node that is sent within a tick or two of the upload's first byte. Its client cannot tell that from a slow network.

@@ -19,6 +19,11 @@ import (
 // new version of a stale read meanwhile, and the stale plan would pass. So whoever is about
 // to make a commit wait first asks the sequencer for a barrier, and that is its Arrival.
 //
+// A barrier says where the order stood when it reached the leader. If that took long, because
+// the node was cut off or there was no leader, the commit arrived at some unknown point between
+// the last position that its gateway knew and the barrier. Every read of that span then counts,
+// and only those from before it replace others or permit a write.
+//
 // The other half of the rule is the fetch's: see Gateway.Late.
 
 // An Arrival is where the order stood when a request began to arrive.
@@ -36,25 +41,47 @@ type barrier struct {
 	cancel context.CancelFunc
 	done   chan struct{} // closed once the fields below are final
 
-	at  readgate.Position
-	err error
+	// The request arrived between from and at. They are equal if the barrier came promptly.
+	from, at readgate.Position
+	err      error
+}
+
+// promptBarrier is how soon after an arrival a barrier must be back to stand for it exactly.
+const promptBarrier = 100 * time.Millisecond
+
+// A moment is a time, and the last position that the gateway knew by then.
+type moment struct {
+	time  time.Time
+	known readgate.Position
+}
+
+func (g *Gateway) now() moment { return moment{time.Now(), g.Directory.Stamp().Position} }
+
+// earliest returns the earliest position at which the order may have stood at the moment,
+// given a position at which it has stood since.
+func (m moment) earliest(since readgate.Position) readgate.Position {
+	if time.Since(m.time) <= promptBarrier {
+		return since
+	}
+	return min(m.known, since)
 }
 
 // Arrive notes that a request has begun to arrive. It does not wait. Close the result.
 func (g *Gateway) Arrive() *Arrival {
 	b := &barrier{g: g, done: make(chan struct{})}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
+	asked := g.now()
 	go func() {
 		defer close(b.done)
 		answer, err := g.Sequencer.Submit(b.ctx, &sequencer.Op{}, nil)
-		b.at, b.err = answer.Barrier, err
+		b.from, b.at, b.err = asked.earliest(answer.Barrier), answer.Barrier, err
 	}()
 	return &Arrival{barrier: b}
 }
 
-// arrivedAt returns an arrival whose position is known already.
-func (g *Gateway) arrivedAt(at readgate.Position) *Arrival {
-	b := &barrier{g: g, at: at, done: closed}
+// arrivedAt returns an arrival whose barrier has just come back.
+func (g *Gateway) arrivedAt(asked moment, at readgate.Position) *Arrival {
+	b := &barrier{g: g, from: asked.earliest(at), at: at, done: closed}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
 	return &Arrival{barrier: b}
 }
@@ -139,7 +166,7 @@ func (a *Arrival) Hold(name string) {
 		case <-b.ctx.Done():
 		case <-time.After(holdAfter):
 			if <-b.done; b.err == nil {
-				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.at) // without it the commit is refused
+				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.from, b.at) // without it the commit is refused
 			}
 		}
 	}(a.barrier)
@@ -173,14 +200,31 @@ func (c *commit) beforeAsking() {
 	}
 }
 
+// widenArrival is called when the commit's reads have been fixed at a position. It notes whether
+// the commit may have arrived earlier than that, and reports whether that is news.
+func (c *commit) widenArrival(at readgate.Position) bool {
+	if c.early {
+		return false
+	}
+	c.earliest = c.received.earliest(at)
+	if c.arrival.known() {
+		c.earliest = min(c.arrival.from, at)
+	}
+	c.early = c.earliest < at
+	return c.early
+}
+
 // viewRequest asks for the reads at the commit's arrival, as far as that is known.
 func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
-	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence}
-	if c.pipelined != nil {
-		request.Early, request.Earliest = true, c.pipelined.at
+	return replica.ViewRequest{
+		Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence, Early: c.early, Earliest: c.earliest,
 	}
-	return request
 }
 
 // arrived returns the earliest position at which the commit may have arrived.
-func (c *commit) arrived() readgate.Position { return c.pipelined.earliest(c.view.At) }
+func (c *commit) arrived() readgate.Position {
+	if c.early {
+		return min(c.earliest, c.view.At)
+	}
+	return c.view.At
+}

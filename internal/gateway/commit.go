@@ -86,8 +86,12 @@ type commit struct {
 	ticket       event.Ticket
 	asCall       event.Call
 	began        time.Duration
-	// arrival is set once the commit has had to wait, and pipelined if it was sent behind other requests.
-	arrival, pipelined *Arrival
+	received     moment
+	// arrival is set once the commit has had to wait. early is set if it may have
+	// arrived before its view's position: anywhere from earliest on.
+	arrival  *Arrival
+	early    bool
+	earliest readgate.Position
 
 	bill bill
 	// attempt is the one that has not been acted on yet, and err ends the commit.
@@ -122,12 +126,10 @@ type commit struct {
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	c := &commit{
 		Gateway: g, CommitRequest: request, reset: reset,
-		session: readgate.SessionID(request.Session), ticket: newTicket(), asCall: g.call(request.Call),
+		session: readgate.SessionID(request.Session), ticket: newTicket(), asCall: g.call(request.Call), received: g.now(),
 	}
 	//sim:plant arrival-at-last-byte skip
-	if request.Arrival != nil && request.Arrival.early {
-		c.pipelined = request.Arrival
-	} else {
+	if request.Arrival != nil && !request.Arrival.early {
 		c.arrival = request.Arrival
 	}
 	if request.ProxyKey != "" {
@@ -219,6 +221,9 @@ func (c *commit) begin(ctx context.Context) error {
 	if err := c.Arrival.Await(ctx); err != nil {
 		return err
 	}
+	if c.Arrival != nil && c.Arrival.early {
+		c.early, c.earliest = true, c.Arrival.from
+	}
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
 	}
@@ -234,6 +239,7 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		if answer.Status == sequencer.Behind {
 			_ = c.arrival.Await(ctx) // without it the answer's own barrier does
 			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
+			c.widenArrival(c.fence)
 		}
 	}
 	switch answer.Status {

@@ -43,7 +43,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 // seen describes the counted reads, so that the sequencer can reject the commit by itself.
 // It returns nil if a write since a read might not call for that.
 func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
-	if evidence.Checks == nil || evidence.ReadSet != nil || c.pipelined != nil || c.isObserved() {
+	if evidence.Checks == nil || evidence.ReadSet != nil || c.early || c.isObserved() {
 		return nil
 	}
 	seen := make([]sequencer.Seen, 0, len(c.subjects))

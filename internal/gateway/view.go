@@ -15,8 +15,12 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	if err := c.lookAtLatest(ctx, atLeast); err != nil {
 		return err
 	}
-	if at := c.arrival.earliest(c.view.At); at < c.view.At {
+	at := c.arrival.earliest(c.view.At)
+	overtaken := at < c.view.At
+	if overtaken {
 		c.fenced, c.fence = true, at
+	}
+	if c.widenArrival(at) || overtaken {
 		return c.look(ctx, c.view.KeyAt)
 	}
 	return nil
@@ -24,7 +28,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
 func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) error {
-	if c.pipelined == nil {
+	if !c.early {
 		c.view = c.views.View(c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon())
 	}
 	if c.view != nil {

@@ -245,3 +245,35 @@ func TestAppendSentAgainAfterA410AddsToWhatIsThere(t *testing.T) {
 			auditor get unread             => v1 old`)
 	})
 }
+
+// A node that is cut off learns where the order stood only once it is back.
+func TestCommitThatArrivesAtACutOffNodeIsNotSavedByALaterFetch(t *testing.T) {
+	for name, upload := range map[string]bool{"whole": false, "slow upload": true} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				leader, a, _ := s.roles()
+				s.Run(`owner put plan 1 => accepted v1
+					agent get plan   => v1 1
+					owner put plan 2 => accepted v2
+					agent put plan x => stale_read plan:v1>v2
+					sleep 300ms`)
+				s.Net.Pause(nodetest.Address(a))
+				first := "agent put plan old key=k"
+				if upload {
+					first = "agent arrive upload"
+				}
+				answer := s.begin(a, first)
+				s.Run("sleep 200ms")
+				s.on(leader, "agent get plan => v2 2")
+				s.Run("sleep 50ms")
+				s.Net.Resume(nodetest.Address(a))
+				if upload {
+					s.expect(answer, "")
+					answer = s.begin(a, "agent put plan old arrival=upload")
+				}
+				s.expect(answer, "stale_read plan:v1>v2")
+				s.Run("agent put plan new => accepted v3")
+			})
+		})
+	}
+}

@@ -44,6 +44,12 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, p
 	}
 	if x.awaitsContinue {
+		// A client that has been told to continue knows that its request has arrived.
+		x.arrive()
+		if err := x.caller.Arrival.Await(x.ctx); err != nil {
+			x.releaseBody()
+			return nil, api.ProblemOf(err)
+		}
 		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
 	var p *api.Problem
