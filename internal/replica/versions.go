@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -59,17 +60,42 @@ func (s *Store) serveVersions(ctx context.Context, q *versionsQuery) (*versions,
 
 func (s *Store) versionsHere(ctx context.Context, q *versionsQuery) versions {
 	s.applied.Await(ctx, uint64(q.atLeast), roundPatience/2)
-	answer := make(versions, len(q.shards))
+	// Each partition's shards are chained, last first, so that its lock is taken once.
+	m, answer := s.Directory.Map(), make(versions, len(q.shards))
+	var last [cluster.MaxPartitions]int32 // one past an index, like before
+	before := make([]int32, len(q.shards))
 	for i, shard := range q.shards {
-		answer[i] = Unknown
-		if r := s.local(shard, q.atLeast); r != nil && r.lock() == nil {
-			version := r.head(shard).version
-			if r.unlock() == nil {
-				answer[i] = version
-			}
+		partition := m.PartitionOf(shard)
+		answer[i], before[i], last[partition] = Unknown, last[partition], int32(i+1)
+	}
+	var indexes []int32
+	for partition, r := range s.live.Load() {
+		indexes = indexes[:0]
+		for i := last[partition]; i != 0; i = before[i-1] {
+			indexes = append(indexes, i-1)
+		}
+		if len(indexes) > 0 && r != nil && r.position() >= q.atLeast {
+			r.versions(q.shards, indexes, answer)
 		}
 	}
 	return answer
+}
+
+// versions sets answer[i] to the version of shards[i], for some indexes.
+func (r *replica) versions(shards []readgate.ID, indexes []int32, answer versions) {
+	err := r.with(func() {
+		for _, i := range indexes { // these loads wait for memory side by side, and the next find it at hand
+			answer[i] = readgate.Position(r.heads.home(shards[i]))
+		}
+		for _, i := range indexes {
+			answer[i] = r.head(shards[i]).version
+		}
+	})
+	if err != nil {
+		for _, i := range indexes {
+			answer[i] = Unknown
+		}
+	}
 }
 
 type versionsQuery struct {

@@ -14,7 +14,7 @@ import (
 // A Check for each would cost the leader a trip to memory for each. So the gateway first checks
 // them all against replicas, and the leader looks only at the few writes that it has ordered since.
 // The shards come as a Bloom filter, which is used as it lies in the message. It can send a
-// commit back needlessly, about once in 500,000 writes, but it never hides one.
+// commit back needlessly, about once in 150,000 writes, but it never hides one.
 type ReadSet struct {
 	Since readgate.Position
 	// The seed keeps a busy shard that matches by chance from matching again in the next attempt.
@@ -24,7 +24,7 @@ type ReadSet struct {
 
 const (
 	filterBytesPerShard = 4
-	filterProbes        = 10
+	filterProbes        = 8
 	// maxWritesToTest bounds the leader's work for one claim. An older claim is sent back.
 	maxWritesToTest = 1 << 15
 )

@@ -44,6 +44,8 @@ type record struct {
 	began  readgate.Position
 	// undo is set for a fetch that its client can cancel.
 	undo *undo
+	// id is the subject's, once a view of a large session has needed it. It is not stored.
+	id readgate.ID
 }
 
 // answered returns the position from which the read may replace others and let its session write.

@@ -26,13 +26,22 @@ type View struct {
 // Counted is a read that counts.
 type Counted struct {
 	readgate.Read
-	AsOf    readgate.Position // a position at which Version was current
-	Fetched bool              // it entitles the session to write the shard
+	AsOf readgate.Position // a position at which Version was current
 	// Ticket is set if no receipt has settled the read. Fetched then holds only if
 	// its gateway's ledger has the ticket.
-	Ticket event.Ticket
+	Ticket  event.Ticket
+	Fetched bool // it entitles the session to write the shard
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
+	id    readgate.ID // unless it is zero
+}
+
+// ID returns the subject's ID. A session with many reads remembers those, since each commit needs them all.
+func (c *Counted) ID() readgate.ID {
+	if c.id != (readgate.ID{}) {
+		return c.id
+	}
+	return c.Subject.ID()
 }
 
 // View returns the reads that counted at a position. It reports false if that
@@ -84,7 +93,14 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
-	return Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket, Crowd: r.crowd.size()}
+	if s.subjects > pageRecords {
+		if r.id == (readgate.ID{}) {
+			r.id = r.ID()
+		}
+		c.id = r.id
+	}
+	return c
 }
 
 // wouldReplace reports whether delivering records[i] would retire an older version.
