@@ -100,12 +100,7 @@ func (t *Table) Alone(session readgate.ID, receipt *event.Receipt, decided readg
 
 // withCopy calls f if a session has a copy that has come as far as a position.
 func (t *Table) withCopy(session readgate.ID, atLeast readgate.Position, f func(*sessionCopy)) {
-	t.mu.Lock()
-	c := t.young[session]
-	if c == nil {
-		c = t.old[session]
-	}
-	t.mu.Unlock()
+	c := t.find(session)
 	if c == nil {
 		return
 	}
@@ -117,6 +112,16 @@ func (t *Table) withCopy(session readgate.ID, atLeast readgate.Position, f func(
 	grown := c.growth()
 	c.mu.Unlock()
 	t.charge(grown)
+}
+
+// find returns a session's copy, or nil.
+func (t *Table) find(session readgate.ID) *sessionCopy {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c := t.young[session]; c != nil {
+		return c
+	}
+	return t.old[session]
 }
 
 // touch returns a session's copy, and whether that has only now joined the young.
@@ -162,6 +167,9 @@ func (t *Table) fetch() {
 	t.mu.Unlock()
 	t.replicas.Pasts(requests, func(i int, past *replica.Past) {
 		c := wanted[i]
+		if t.find(requests[i].Session) != c {
+			return // it has been dropped, and its past would only crowd out others
+		}
 		c.mu.Lock()
 		c.takePast(past)
 		grown := c.growth()
