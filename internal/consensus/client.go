@@ -35,7 +35,9 @@ const (
 	// minPause is the shortest pause that is worth a timer.
 	minPause = 200 * time.Microsecond
 	// batchesWait is how long the batches of one tick wait for one that has not come.
-	batchesWait = time.Millisecond
+	batchesWait = 3 * time.Millisecond
+	// tickSlack is about the longest that a tick lasts, however short it is meant to be.
+	tickSlack = 8 * time.Millisecond
 	// maxQueryPace bounds the part of a tick for which queries wait to share a packet.
 	maxQueryPace = 3 * time.Millisecond
 )
@@ -210,7 +212,8 @@ func (c *Client) schedule(urgent bool) (now bool) {
 	}
 	if len(c.queue) == 1 {
 		tick := time.Duration(c.tick.Load())
-		c.sendWithin(max(time.Until(c.lastSent.Add(tick)), time.Until(c.lastTick.Add(2*tick))))
+		nextTickBy := min(tickSlack+tick, 8*tick)
+		c.sendWithin(max(time.Until(c.lastSent.Add(tick)), time.Until(c.lastTick.Add(nextTickBy))))
 	}
 	return false
 }
@@ -349,6 +352,7 @@ func (c *Client) fill(s *submission, leader cluster.Leader, alive bool) bool {
 	c.lastSent, c.refusedTerm = time.Now(), 0
 	c.coming.Store(0)
 	s.stream, s.ops = stream{leader.Term, c.id, c.number}, ops
+	s.ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < tickSlack
 	c.sent = append(c.sent, sent{s.stream, c.lastSent, waiters, counts})
 	return true
 }

@@ -114,6 +114,8 @@ func (s *stream) Fields(c *wire.Codec) {
 type submission struct {
 	stream
 	ops []byte // encoded one after the other
+	// ticking is set if its node gathers requests by the tick, and so will soon send another.
+	ticking bool
 
 	// These are not sent.
 	from    string
@@ -123,6 +125,7 @@ type submission struct {
 func (s *submission) Fields(c *wire.Codec) {
 	s.stream.Fields(c)
 	c.Bytes(&s.ops)
+	c.Bool(&s.ticking)
 }
 
 // verdicts answers a submission, once the batch that it went into has committed.

@@ -20,8 +20,7 @@ const (
 	newsWait = 6 * time.Millisecond
 
 	maxBatchBytes = 1 << 20
-	// The leader has no timer of its own: gateways have waited already. What arrives
-	// while maxBatchesFlying are in Raft shares the next batch.
+	// What arrives while maxBatchesFlying are in Raft shares the next batch.
 	maxBatchesFlying = 2
 	maxWaitingBytes  = 64 << 20
 	// forgetClientAfter is far longer than a repeated submission can be on its way.
@@ -50,6 +49,8 @@ type office struct {
 	proposed     time.Time
 	busy         bool // see busyOps
 	pace         pace
+	gathering    gathering
+	gathered     *time.Timer // wakes the peer at its end
 }
 
 // admitted is a client's last submission.
@@ -75,6 +76,7 @@ func openOffice(m *member) *office {
 	return &office{
 		member: m, steward: newSteward(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
+		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
 
@@ -88,6 +90,7 @@ func (o *office) admit(s *submission) {
 	now := time.Now()
 	o.latest[s.client] = admitted{s.number, now}
 	o.pace.count(s.client, now)
+	o.gathering.add(s, now)
 	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
 }
 
@@ -98,10 +101,18 @@ func (o *office) propose() {
 	case len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return
-	case len(o.waiting) > 0, o.next != nil, since >= idleBatchEvery:
+	case o.next != nil, since >= idleBatchEvery:
+	case len(o.waiting) > 0:
+		left := o.gathering.left(time.Now())
+		if left > 0 && o.waitingBytes < maxBatchBytes {
+			o.gathered.Reset(left)
+			return
+		}
 	case !o.sequencer.HasNews(), since < newsWait:
 		return
 	}
+	o.gathered.Stop()
+	o.gathering.end()
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
 		Barrier:    o.applied.stamp.Position,
