@@ -7,19 +7,11 @@ import (
 
 // Pacing is how a listener's connections are polled together.
 type Pacing struct {
-	// Pause returns the time to leave between polls while there are events: the least
-	// if Listener.Served has been called since the last poll, and otherwise the most.
-	Pause func() (least, most time.Duration)
+	// Pause returns the time to leave between polls while there are events.
+	Pause func() time.Duration
 	// Ready is given the owners of connections that are no longer parked. It must
 	// neither block, nor use the connections itself, nor keep the slice.
 	Ready func(owners []any)
-}
-
-// A Listener is a paced listener.
-type Listener interface {
-	net.Listener
-	// Served says that the connections of the last poll have had their answers. Any goroutine may call it.
-	Served()
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.

@@ -51,9 +51,6 @@ type pacedListener struct {
 
 func (l *pacedListener) Addr() net.Addr { return l.addr }
 
-// Served implements Listener.
-func (l *pacedListener) Served() { l.poller.served() }
-
 func (l *pacedListener) Accept() (net.Conn, error) {
 	c := &pacedConn{local: l.addr}
 	accept := func(fd int) syscall.Errno { return l.accept(fd, c) }

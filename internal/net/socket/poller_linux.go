@@ -23,15 +23,10 @@ type poller struct {
 	// an epoll instance that can be armed for one event of the sockets. The alarm is
 	// no Go timer, since those run late while idle cores help the garbage collector.
 	gate, alarm *os.File
-	alarmConn   syscall.RawConn
 	Pacing
 
 	began  time.Time
 	polled atomic.Int64 // the start of the last finished poll, since began
-
-	timing sync.Mutex // guards these, and the setting of the alarm
-	// The next beat is due at one of two times since began, and earliest is 0 once it is that one.
-	earliest, due time.Duration
 
 	mu       sync.Mutex // held for a poll
 	events   [512]unix.EpollEvent
@@ -56,7 +51,6 @@ func newPoller(pacing Pacing) (*poller, error) {
 		p.close()
 		return nil, errors.Join(err, unix.Close(sockets))
 	}
-	p.alarmConn, _ = p.alarm.SyscallConn() // it fails only for a nil file
 	go p.run()
 	return p, nil
 }
@@ -68,6 +62,7 @@ func (p *poller) close() {
 func (p *poller) run() {
 	defer unix.Close(p.sockets)
 	// Each of these is called to start a wait, and again when that is over.
+	var pause time.Duration
 	waiting := false
 	armGate := func(fd uintptr) (done bool) {
 		wanted := uint32(unix.EPOLLONESHOT)
@@ -82,40 +77,18 @@ func (p *poller) run() {
 	}
 	setAlarm := func(fd uintptr) (done bool) {
 		if waiting = !waiting; waiting {
-			p.timing.Lock()
-			p.setAlarm(fd)
-			p.timing.Unlock()
+			_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}, nil)
 		}
 		return !waiting
 	}
 	gateConn, _ := p.gate.SyscallConn()
+	alarmConn, _ := p.alarm.SyscallConn()
 	for err := error(nil); err == nil; {
-		least, most := p.Pause()
-		p.timing.Lock()
-		now := time.Since(p.began)
-		p.earliest, p.due = now+least, now+most
-		p.timing.Unlock()
-		if p.beat(most > 0) {
-			err = p.alarmConn.Read(setAlarm)
+		if pause = p.Pause(); p.beat(pause > 0) {
+			err = alarmConn.Read(setAlarm)
 		} else {
 			err = gateConn.Read(armGate)
 		}
-	}
-}
-
-// setAlarm requires p.timing.
-func (p *poller) setAlarm(fd uintptr) {
-	left := max(1, p.due-time.Since(p.began)) // 0 would turn it off
-	_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil)
-}
-
-// served brings the next beat forward to the earliest time.
-func (p *poller) served() {
-	p.timing.Lock()
-	defer p.timing.Unlock()
-	if p.earliest != 0 && p.earliest < p.due {
-		p.earliest, p.due = 0, p.earliest
-		_ = p.alarmConn.Control(p.setAlarm) // if it is closed, there is no next beat
 	}
 }
 

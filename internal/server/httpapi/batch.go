@@ -35,7 +35,7 @@ type batch struct {
 type work struct {
 	round    gateway.Round
 	deadline context.Context // of the first request in the round
-	polled   bool            // the requests have waited for a tick, and the next one waits for them
+	polled   bool            // the requests have waited for the tick
 
 	ready     queue[*conn]     // a request has begun to arrive
 	begun     queue[*exchange] // it has an operation in the round
@@ -56,7 +56,6 @@ func (s *Server) serveReady(owners []any) {
 	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true
-		s.ticker.unanswered.Add(1)
 		for _, c := range chunk {
 			b.ready.push(c.(*conn))
 		}
@@ -86,7 +85,6 @@ func (b *batch) serve() {
 			x.transmit(x.head, x.content)
 			b.answered.push(x)
 		}
-		b.leaveTick()
 		// Settling may wait for a replica, and nothing may come between an announcement and its answer.
 		for x := range b.answered.drain() {
 			b.turnTo(x)
@@ -189,20 +187,12 @@ func (b *batch) turnTo(x *exchange) { x.batch = b }
 func (x *exchange) GoAlone() {
 	b := x.batch
 	if b.idle() {
-		b.leaveTick()
 		return
 	}
 	rest := b.server.batches.Get().(*batch)
 	rest.work, b.work = b.work, rest.work
+	b.polled = false
 	b.server.workers.run(rest)
-}
-
-// leaveTick lets the next tick begin without waiting for the batch.
-func (b *batch) leaveTick() {
-	if b.polled {
-		b.polled = false
-		b.server.ticker.answered()
-	}
 }
 
 func (w *work) idle() bool {

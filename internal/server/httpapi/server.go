@@ -152,7 +152,6 @@ func (s *Server) Serve(ln net.Listener) error {
 		return err
 	}
 	s.listeners = append(s.listeners, ln)
-	s.ticker.add(ln)
 	s.serving.Add(1)
 	defer s.serving.Done()
 	s.mu.Unlock()
@@ -177,6 +176,15 @@ func (s *Server) Serve(ln net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+}
+
+// pause returns how long requests may wait to be read together.
+func (s *Server) pause() time.Duration {
+	tick, changed := s.ticker.review(time.Now())
+	if changed {
+		s.ticker.tick = s.cfg.Gateway.SetTick(tick) // the leader may have asked for a longer one
+	}
+	return s.ticker.tick
 }
 
 func (s *Server) admit(c *conn) bool {

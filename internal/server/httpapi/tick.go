@@ -1,12 +1,9 @@
 package httpapi
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"readgate/internal/net/socket"
 )
 
 // A request waits for one timer, the tick, and only where it enters: in the kernel, until the
@@ -17,15 +14,9 @@ import (
 // So the tick is the longest that costs the average agent no more than tickShare of its time.
 // Agents that make 16 requests a second get maxTick. Agents that do nothing but wait for
 // answers get none, since waiting would gather no more of them.
-//
-// A tick also lasts until the last one's requests have been answered, up to longestTick. An agent
-// that reads one shard after another then catches every tick, where with a fixed one it would just
-// miss every second. Batches grow by themselves when the node is busy. And since all nodes get
-// their verdicts at once, they fall into step, and one round of Raft serves them all.
 const (
-	maxTick     = 3500 * time.Microsecond
-	longestTick = 6 * time.Millisecond
-	tickShare   = 0.12
+	maxTick   = 3500 * time.Microsecond
+	tickShare = 0.12
 	// A tick that is shorter, or gathers fewer requests, is not worth a timer.
 	minTick, minGathered = 200 * time.Microsecond, 3
 	// tickWindow spans an agent's cycle of reading and thinking.
@@ -36,32 +27,10 @@ const (
 type ticker struct {
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
-	unanswered      atomic.Int64  // batches
 
-	mu        sync.Mutex
-	listeners []socket.Listener // each has a poller of its own
-	began     time.Time
-	tick      time.Duration
-}
-
-func (t *ticker) add(ln net.Listener) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if paced, ok := ln.(socket.Listener); ok {
-		t.listeners = append(t.listeners, paced)
-	}
-}
-
-// answered notes that a batch has nothing left for the next tick to wait for.
-func (t *ticker) answered() {
-	if t.unanswered.Add(-1) > 0 {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, ln := range t.listeners {
-		ln.Served()
-	}
+	mu    sync.Mutex // each listener has a poller of its own, which reviews once for each poll
+	began time.Time
+	tick  time.Duration
 }
 
 // count notes a connection, which remembers the last window in which it had a request.
@@ -72,17 +41,17 @@ func (t *ticker) count(c *conn) {
 	}
 }
 
-// pause returns how long requests may wait to be read together.
-func (s *Server) pause() (least, most time.Duration) {
-	t := &s.ticker
+// review returns the tick, and whether it is new.
+func (t *ticker) review(now time.Time) (tick time.Duration, changed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if elapsed := time.Since(t.began); elapsed >= tickWindow {
-		t.window.Add(1)
-		wanted := tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed)
-		t.began, t.tick = time.Now(), s.cfg.Gateway.SetTick(wanted) // the leader may have asked for a longer one
+	elapsed := now.Sub(t.began)
+	if elapsed < tickWindow {
+		return t.tick, false
 	}
-	return t.tick, max(t.tick, longestTick)
+	t.window.Add(1)
+	t.began, t.tick = now, tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed)
+	return t.tick, true
 }
 
 func tickFor(requests, conns int64, elapsed time.Duration) time.Duration {
