@@ -55,7 +55,11 @@ An accepted write now also replaces the session's earlier writes of that shard.
 The independent check then found two stale accepts that my tests had not, both with the fetch on another node.
 
 - **A cut-off node**, 4 times of 4. Its barrier reached the leader only after the heal, so the commit "arrived" after the fetch. The first design had stated that as a limit.
-  A barrier that takes over 100 ms now stands only for the end of a span, which begins at the last position that the gateway knew. That is the view that pipelining needed already.
+  A barrier that takes over 100 ms now stands only for the end of a span, which begins at the last position that the gateway knew. 
+  My first fix judged the commit by every read of that span, as for pipelining. The simulation rejected that at once: a 409 then named reads that had stopped counting before the commit was sent.
+  So the commit gets 503 if its session's reads changed within the span, and is judged as usual if they did not.
+  That in turn refused an agent who read on one node and committed on another just as the leader was lost, and a fault test said so. The next leader now tells how long ago it got the last entry
+  of the old term, which puts all of those before the arrival.
 - **No fault at all**, in 47 of 3,222 tries on quiet machines: the client had its `100 Continue`, and a fetch on another node overtook the barrier, which was waiting for the node's next tick.
   The `100 Continue` now waits for the barrier.
 

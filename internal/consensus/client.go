@@ -55,15 +55,16 @@ type Answer struct {
 // It submits them again, to whoever leads, until it has their results.
 type Client struct {
 	*ledger
-	id      uint64
-	wake    chan struct{}
-	asked   atomic.Int64 // the least tick that the leader has asked for
-	waiters sync.Pool
-	horizon atomic.Uint64
-	tick    atomic.Int64 // see SetTick
-	coming  atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
-	stop    context.CancelFunc
-	stopped chan struct{}
+	id        uint64
+	wake      chan struct{}
+	asked     atomic.Int64 // the least tick that the leader has asked for
+	waiters   sync.Pool
+	horizon   atomic.Uint64
+	inherited atomic.Pointer[reached]
+	tick      atomic.Int64 // see SetTick
+	coming    atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
+	stop      context.CancelFunc
+	stopped   chan struct{}
 
 	watcher        Watcher
 	sessionHorizon atomic.Uint64
@@ -383,6 +384,7 @@ func (c *Client) onVerdicts(_ string, v *verdicts) {
 	c.asked.Store(int64(v.tick))
 	c.directory.Learn(v.stamp, nil)
 	c.horizon.Store(uint64(v.horizon))
+	c.noteInheritance(v.inherited)
 	c.sessionHorizon.Store(uint64(v.sessionHorizon))
 	c.mu.Lock()
 	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.stream == v.stream })

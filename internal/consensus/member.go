@@ -33,13 +33,14 @@ type member struct {
 	holdUntil time.Time // before which it does not
 	yielded   bool      // it has left this round of pre-votes to a rival
 	seated    time.Time
+	appended  time.Time // when a batch last reached its log, or it was seated
 	lastLed   time.Time // when it last heard from a leader
 }
 
 func newMember(p *Peer) (*member, error) {
 	m := &member{
 		Peer: p, seat: p.Log.Standing().Seat, storage: rationedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		seated: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
+		seated: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -195,6 +196,10 @@ func (m *member) handle(ready raft.Ready) error {
 // those that a majority has; but no vote or acknowledgement leaves, or counts
 // here, until they are durable.
 func (m *member) store(msg *pb.Message) error {
+	hasData := func(e *pb.Entry) bool { return len(e.GetData()) > 0 }
+	if slices.ContainsFunc(msg.GetEntries(), hasData) || !raft.IsEmptySnap(msg.GetSnapshot()) {
+		m.appended = time.Now()
+	}
 	var visible []*pb.Message
 	var promises []func()
 	for _, r := range msg.GetResponses() {

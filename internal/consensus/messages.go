@@ -131,11 +131,12 @@ func (s *submission) Fields(c *wire.Codec) {
 // verdicts answers a submission, once the batch that it went into has committed.
 type verdicts struct {
 	stream
-	tick    time.Duration // the least that the client should leave between submissions
-	stamp   cluster.Stamp
-	barrier readgate.Position
-	horizon readgate.Position
-	results []sequencer.Result
+	tick      time.Duration // the least that the client should leave between submissions
+	stamp     cluster.Stamp
+	barrier   readgate.Position
+	horizon   readgate.Position
+	inherited inheritance
+	results   []sequencer.Result
 
 	sessionHorizon readgate.Position
 	maxReads       int // of the batch's header
@@ -147,6 +148,7 @@ func (v *verdicts) Fields(c *wire.Codec) {
 	v.stamp.Fields(c)
 	wire.Int(c, &v.barrier)
 	wire.Int(c, &v.horizon)
+	v.inherited.Fields(c)
 	wire.Int(c, &v.sessionHorizon)
 	wire.Int(c, &v.maxReads)
 	wire.Slice(c, &v.results)

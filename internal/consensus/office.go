@@ -41,6 +41,7 @@ type office struct {
 	sequencer *sequencer.Sequencer
 	opened    time.Time
 	openedAt  time.Duration // in log time
+	inherited reached
 
 	latest       map[uint64]admitted // by client
 	waiting      []*submission
@@ -76,6 +77,7 @@ func openOffice(m *member) *office {
 	return &office{
 		member: m, steward: newSteward(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
+		inherited: reached{a.stamp.Position, m.appended},
 		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
@@ -168,7 +170,11 @@ func (o *office) order() (answers []answer) {
 func (o *office) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
-		o.answerer.answer(o.flying[0].answers)
+		answers, inherited := o.flying[0].answers, inheritance{o.inherited.position, time.Since(o.inherited.by)}
+		for i := range answers {
+			answers[i].verdicts.inherited = inherited
+		}
+		o.answerer.answer(answers)
 		o.flying = slices.Delete(o.flying, 0, 1)
 	}
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"readgate"
@@ -21,8 +23,8 @@ import (
 //
 // A barrier says where the order stood when it reached the leader. If that took long, because
 // the node was cut off or there was no leader, the commit arrived at some unknown point between
-// the last position that its gateway knew and the barrier. Every read of that span then counts,
-// and only those from before it replace others or permit a write.
+// the last position that its gateway knew and the barrier. It is then refused with 503, unless
+// its session's reads were the same all through that span.
 //
 // The other half of the rule is the fetch's: see Gateway.Late.
 
@@ -57,13 +59,13 @@ type moment struct {
 
 func (g *Gateway) now() moment { return moment{time.Now(), g.Directory.Stamp().Position} }
 
-// earliest returns the earliest position at which the order may have stood at the moment,
+// earliestAt returns the earliest position at which the order may have stood at a moment,
 // given a position at which it has stood since.
-func (m moment) earliest(since readgate.Position) readgate.Position {
+func (g *Gateway) earliestAt(m moment, since readgate.Position) readgate.Position {
 	if time.Since(m.time) <= promptBarrier {
 		return since
 	}
-	return min(m.known, since)
+	return min(max(m.known, g.Sequencer.ReachedBy(m.time)), since)
 }
 
 // Arrive notes that a request has begun to arrive. It does not wait. Close the result.
@@ -74,14 +76,14 @@ func (g *Gateway) Arrive() *Arrival {
 	go func() {
 		defer close(b.done)
 		answer, err := g.Sequencer.Submit(b.ctx, &sequencer.Op{}, nil)
-		b.from, b.at, b.err = asked.earliest(answer.Barrier), answer.Barrier, err
+		b.from, b.at, b.err = g.earliestAt(asked, answer.Barrier), answer.Barrier, err
 	}()
 	return &Arrival{barrier: b}
 }
 
 // arrivedAt returns an arrival whose barrier has just come back.
 func (g *Gateway) arrivedAt(asked moment, at readgate.Position) *Arrival {
-	b := &barrier{g: g, from: asked.earliest(at), at: at, done: closed}
+	b := &barrier{g: g, from: g.earliestAt(asked, at), at: at, done: closed}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
 	return &Arrival{barrier: b}
 }
@@ -166,7 +168,7 @@ func (a *Arrival) Hold(name string) {
 		case <-b.ctx.Done():
 		case <-time.After(holdAfter):
 			if <-b.done; b.err == nil {
-				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.from, b.at) // without it the commit is refused
+				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.at) // without it the commit is refused
 			}
 		}
 	}(a.barrier)
@@ -200,18 +202,45 @@ func (c *commit) beforeAsking() {
 	}
 }
 
-// widenArrival is called when the commit's reads have been fixed at a position. It notes whether
-// the commit may have arrived earlier than that, and reports whether that is news.
-func (c *commit) widenArrival(at readgate.Position) bool {
-	if c.early {
-		return false
-	}
-	c.earliest = c.received.earliest(at)
+// confirmArrival is called once the commit's reads have been fixed. It fails if the commit may
+// have arrived earlier than that, and would then have had other reads.
+func (c *commit) confirmArrival(ctx context.Context) error {
+	from := c.earliestAt(c.received, c.view.At)
 	if c.arrival.known() {
-		c.earliest = min(c.arrival.from, at)
+		from = c.arrival.from
 	}
-	c.early = c.earliest < at
-	return c.early
+	if from >= c.view.At || c.early || c.reset || c.Blind || c.hasOutcome() {
+		return nil
+	}
+	span, err := c.Partitions.View(ctx, replica.ViewRequest{
+		Session: c.session, AtLeast: c.view.KeyAt, Fenced: true, At: c.view.At, Early: true, Earliest: from,
+	})
+	if err != nil {
+		return err
+	}
+	if !maps.Equal(c.gist(span.Reads), c.gist(c.view.Reads)) {
+		//sim:probe arrival in doubt
+		return errUnavailable
+	}
+	return nil
+}
+
+// A gistOfReads is all that a verdict depends on of the reads of one subject.
+type gistOfReads struct {
+	oldest   readgate.Position
+	mayWrite bool // it is set only for the commit's targets
+}
+
+func (c *commit) gist(reads []session.Counted) map[readgate.Subject]gistOfReads {
+	targets := map[readgate.Subject]bool{}
+	for _, w := range c.Writes {
+		targets[readgate.Subject{Name: w.Shard}] = true
+	}
+	gist := map[readgate.Subject]gistOfReads{}
+	for _, r := range slices.Backward(reads) {
+		gist[r.Subject] = gistOfReads{r.Version, gist[r.Subject].mayWrite || r.Fetched && targets[r.Subject]}
+	}
+	return gist
 }
 
 // viewRequest asks for the reads at the commit's arrival, as far as that is known.

@@ -87,8 +87,8 @@ type commit struct {
 	asCall       event.Call
 	began        time.Duration
 	received     moment
-	// arrival is set once the commit has had to wait. early is set if it may have
-	// arrived before its view's position: anywhere from earliest on.
+	// arrival is set once the commit has had to wait. early is set if it was
+	// pipelined, and so may have arrived anywhere from earliest on.
 	arrival  *Arrival
 	early    bool
 	earliest readgate.Position
@@ -239,7 +239,10 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		if answer.Status == sequencer.Behind {
 			_ = c.arrival.Await(ctx) // without it the answer's own barrier does
 			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
-			c.widenArrival(c.fence)
+			if err := c.look(ctx, answer.Position); err != nil {
+				return err
+			}
+			return c.confirmArrival(ctx)
 		}
 	}
 	switch answer.Status {

@@ -68,10 +68,10 @@ func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.V
 	}}, nil)
 }
 
-// settledView returns a session's reads between two positions, with no doubt left about which
+// settledView returns a session's reads at a position, with no doubt left about which
 // of them let it write. It stays true however long it is kept.
-func (g *Gateway) settledView(ctx context.Context, id readgate.ID, from, at readgate.Position) (*session.View, error) {
-	request := replica.ViewRequest{Session: id, AtLeast: at, Fenced: true, At: at, Early: true, Earliest: from}
+func (g *Gateway) settledView(ctx context.Context, id readgate.ID, at readgate.Position) (*session.View, error) {
+	request := replica.ViewRequest{Session: id, AtLeast: at, Fenced: true, At: at}
 	for {
 		view, err := g.view(ctx, request, func() {})
 		if err != nil {

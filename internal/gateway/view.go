@@ -15,15 +15,13 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	if err := c.lookAtLatest(ctx, atLeast); err != nil {
 		return err
 	}
-	at := c.arrival.earliest(c.view.At)
-	overtaken := at < c.view.At
-	if overtaken {
+	if at := c.arrival.earliest(c.view.At); at < c.view.At {
 		c.fenced, c.fence = true, at
+		if err := c.look(ctx, c.view.KeyAt); err != nil {
+			return err
+		}
 	}
-	if c.widenArrival(at) || overtaken {
-		return c.look(ctx, c.view.KeyAt)
-	}
-	return nil
+	return c.confirmArrival(ctx)
 }
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.

@@ -271,7 +271,7 @@ func TestCommitThatArrivesAtACutOffNodeIsNotSavedByALaterFetch(t *testing.T) {
 					s.expect(answer, "")
 					answer = s.begin(a, "agent put plan old arrival=upload")
 				}
-				s.expect(answer, "stale_read plan:v1>v2")
+				s.expect(answer, "unavailable")
 				s.Run("agent put plan new => accepted v3")
 			})
 		})

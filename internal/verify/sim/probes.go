@@ -7,6 +7,7 @@ const reachedPrefix = "reached: "
 // Each has a marker in the product's source; see markers.go.
 var probes = []string{
 	"stale view refreshed",
+	"arrival in doubt",
 	"commit judged by a kept view",
 	"kept view missed an event",
 	"kept views evicted",
