@@ -34,11 +34,45 @@ What is left to gain on three nodes is fewer rounds, and not cheaper ones.
 Not built, since the profile showed each at under 1% of a node: sparing a node's messages to itself their encoding, and writing the log from
 one goroutine where two now hand each record on.
 
-QUIET
+On a quiet machine (12 server cores, `--loads 4 -- --scale 0.5`), `4aff025` took 828 to 904 µs an accept in three runs, with a median read of 8.2 to 9.6 ms.
+The new build took 790 to 844 µs and 6.7 to 7.0 ms, **but those three runs prove nothing**, since in each of them a gateway stopped answering.
+
+That was a deadlock in this change. The poller announced a tick's batches under its lock and took the client's, while a commit that was about to be sent held the client's and polled for a hang-up.
+It needs more than 64 requests in one poll, which neither the simulation nor the fault tests reach. `96ef93a` fixed it, with a test.
+
+## Batches in flight
+
+A quiet machine, `b82485e`, three nodes, `--loads 3 -- --scale 0.5`, one run of 6 s each and in this order. The slow disk is a sleep of 1.5 ms after each sync of the log.
+
+| in flight | quick disk: µs an accept | read p50 / p99 | slow disk: µs an accept | read p50 / p99 |
+|---|---|---|---|---|
+| 1 | 997 | 8.7 / 22.0 | 812 | 11.9 / 18.8 |
+| 2 | 955 | 7.7 / 21.2 | 834 | 12.2 / 18.4 |
+| 4 | 857 | 6.7 / 12.7 | 768 | 10.4 / 15.7 |
+
+The guess had been that fewer batches would save CPU. They did not: the gateways' ticks already bound the rounds, and a limit only makes a submission wait.
+But four took 560 messages of Raft, against a limit of 300, in a test whose messages take 1 ms and whose reads come without a tick.
+
+So a third design let the third and fourth batch follow only 1 ms after the one before. On the busy machine, in turn with two, its median read was 7.0 against 9.4 ms,
+and then 10.2 against 9.8, for 16% and 3% more socket writes. That settles nothing. **The number stays at two**, since packets are what separate machines run out of.
+Four is probably a millisecond better on one machine, and has not been tried on several.
 
 ## Ordering
 
-ORDERING
+`BenchmarkAttempts` has three members and 24 gateways in one process, with TLS and the logs on one disk. An attempt is 7.5 reads and a commit, on 2 million shards.
+The aim was 150,000 a second. **It was missed, by 10 to 25%.** The benchmark was written after decoding had left the ordering goroutine, so it has no figure from before that.
+
+| build | attempts/s on 16 cores of a busy machine | on 32 of a quiet one |
+|---|---|---|
+| `f65c2cb` | 107,000 | |
+| a session's five windows made one slot of 64 bytes (`f5969c9`) | 105,000 | 103,000 to 118,000 |
+| verdicts encoded beside the ordering goroutine, a batch copied once for a follower where it was three times, tables at most half full (`b82485e`) | 133,000 | 113,000 to 117,000 |
+| four batches in flight, which was not kept; the benchmark has a node's huge pages, and its commits no longer check the shards that were just read | 124,000 to 143,000 in three runs | |
+| that, and loading each search's second line and each event's body ahead; taken out | 124,000 and 126,000 | |
+
+The one slot gained nothing here, as 50,000 sessions fit in the processor's cache either way. It stays because it is one mechanism in place of five.
+The ordering goroutine is still the limit, and spends 85% of its time in the sequencer, mostly waiting for memory: for 15 lookups an attempt in the window of writes, and for operations that another core has decoded.
+Flat batches, checked and appended in place, would remove the second of those. They were not built. The benchmark's 11 allocations an attempt are over all 27 nodes.
 
 ## Elections under load
 

@@ -82,3 +82,38 @@ Three machines were too few for the agents, as the floor's waits show, so only t
 
 The build with the counters made 3.0 socket writes to other nodes for each attempt there. The packets are those of the network interface that the nodes use.
 A first try took them from TCP's count of segments, and got 125: this network is a tunnel over TCP, whose own small segments are in that count.
+
+## One message in a tick
+
+| change | commit |
+|---|---|
+| A frame can wait up to 2 or 10 ms on a busy connection for another's packet. Commit indexes, heartbeats and repeated ledgers do | `deb9e7f`, `4fe1c22` |
+| An end sends a beat only if it has received a frame and had nothing to send for half a second, and expects a byte only after it has sent a frame | `deb9e7f` |
+| A tick's batches share one submission, and other operations wait for the next tick's | `4fe1c22` |
+| The feed is pushed, for half a second at a time | `4fe1c22` |
+| With ten or more busy gateways the leader asks for 0.1 ms of tick for each, which holds it to 10,000 submissions a second | `4fe1c22` |
+| In a large cluster an announcement goes to a neighbour, and the leader's copy rides with the next submission | `f65c2cb` |
+
+Twelve nodes, with the command above, one run each. In both builds the members had no agents, and gateways kept their sessions' views.
+The changes were measured together; each has a row of its own, so the table still tells them apart.
+
+| socket writes an attempt | `4aff025` | `f65c2cb` |
+|---|---|---|
+| to the leader: `submission`, `ledger` | 0.85 | 0.37 |
+| to a neighbour: `witness` | | 0.55 |
+| `verdicts`, `raft` | 0.63 | 0.71 |
+| the feed | 0.61 | 0.31 |
+| `beat` | 0.11 | 0.01 |
+| `pulse`, `echo` | 0.10 | 0.09 |
+| misses and bodies | 1.37 | 1.40 |
+| **all** | 3.70 | 3.49 |
+| attempts/s; µs an accept | 6,633; 1,619 | 6,687; 1,647 |
+
+On three nodes, messages fell from 4.10 to 1.94 an attempt and writes from 2.19 to 1.45; see [leader.md](leader.md).
+
+- **Witnesses move packets and save none.** An announcement must leave before its answers, and the next submission is up to a tick away. A gateway announces once for its
+  verdicts and again as each fetch of content returns, so on 60 servers the leader would get two or three announcements for each submission. Holding answers for the next tick was not built: it would add a second wait to every read.
+- Heartbeats hardly fell, since two thirds go to followers, with which a gateway has no other traffic on that connection.
+- An idle connection is no longer watched. If its peer has gone, the first frame finds that out, by a reset or two seconds of silence. Failover does not rest on that: Raft and heartbeats keep their connections busy.
+- Nine gateways are asked for no longer tick, so that rule has only its unit test. It was not run on a large cluster here.
+- Not built: a feed that is pushed only when some request waits for it. It could save 0.3 writes an attempt here, and would add a round trip to a read of a shard that was just written.

@@ -23,6 +23,7 @@ A connection into a black hole takes small writes for minutes, and after the net
 timer that has been doubling. `TCP_USER_TIMEOUT` would fix that, but only on Linux, and a frozen process's kernel
 goes on acknowledging. So the receiver sends a byte twice a second and the sender gives up after two seconds without one.
 That also runs on `testing/synctest`'s clock over pipes, so the tests of reconnection are exact.
+Since `deb9e7f` beats are sent only in answer to frames, and a small frame is written by its sender; see [packets.md](packets.md) and [leader.md](leader.md).
 
 ## Refusing frames for a peer that is down
 While dials fail, `Send` refuses at once, so that a read turns to another replica. The catch is a refusal that outlives

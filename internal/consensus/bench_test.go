@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/base/memory"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -28,10 +29,11 @@ import (
 )
 
 // BenchmarkAttempts has three members order what 24 gateways submit, over TLS and with their logs
-// on disk. The gateways do nothing else. An attempt is 7.5 reads and a commit that rests on them.
+// on disk. The gateways do nothing else. An attempt is 7.5 reads and a commit that checks as many.
 // Give it some seconds: -benchtime 1500000x.
 func BenchmarkAttempts(b *testing.B) {
 	const members, gateways, submitters, attemptsPerBatch = 3, 24, 6, 8
+	memory.Enforce(8 << 30) // for the huge pages that a node has
 	clients := startNodes(b, members+gateways)[members:]
 	batches := make([][]*Ops, gateways*submitters)
 	for i := range batches {
@@ -79,6 +81,7 @@ func someAttempts(attempts int) *Ops {
 	someID := func(kind string, among int) readgate.ID {
 		return readgate.SessionID(fmt.Sprint(kind, rand.IntN(among)))
 	}
+	someShard := func() sequencer.Check { return sequencer.Check{Subject: someID("shard", 2_000_000), AsOf: current} }
 	ops, bodies := new(Ops), make([]byte, 380)
 	for i := range attempts {
 		session := someID("session", 50_000)
@@ -87,9 +90,9 @@ func someAttempts(attempts int) *Ops {
 			Session: sequencer.Check{Subject: session, AsOf: current}, Key: sequencer.Check{Subject: someID("key", 1<<30), AsOf: current},
 		}
 		for range 7 + i%2 {
-			check := sequencer.Check{Subject: someID("shard", 2_000_000), AsOf: current}
-			commit.Checks = append(commit.Checks, check)
-			ops.Add(&sequencer.Op{Read: &sequencer.Read{Check: check}, Events: []event.Event{{Kind: event.KindRead, Owner: session, Body: bodies[:32]}}})
+			// A real commit comes long after its reads, so it must not find their lookups in the processor's cache.
+			commit.Checks = append(commit.Checks, someShard())
+			ops.Add(&sequencer.Op{Read: &sequencer.Read{Check: someShard()}, Events: []event.Event{{Kind: event.KindRead, Owner: session, Body: bodies[:32]}}})
 		}
 		ops.Add(&sequencer.Op{Commit: commit, Events: []event.Event{
 			{Kind: event.KindRevision, Owner: commit.Checks[0].Subject, Body: bodies},
@@ -143,7 +146,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 	var peer *Peer
 	peer = NewPeer(Config{
 		Self: self, Log: log, Notebook: notebook, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
-		WindowSize: 3 << 20, LogBytes: 1 << 30,
+		WindowSize: 2 << 20, LogBytes: 1 << 30,
 		Holdings: func(r *cluster.Report) { // it claims to have saved everything, so that the log is cut
 			for p := range cluster.MaxPartitions {
 				r.Stored.Add(p)
