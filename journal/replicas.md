@@ -4,7 +4,7 @@
 In a profile of three nodes under the closed loop, replicas and Pebble took 16% of all CPU, not counting the reading and staging of blobs. Every read was decoded and
 applied on all three replicas, though in scope commit nearly all are retired within a second. Almost all of the time was spent waiting for memory: taking the
 replica's lock for one event cost 200 ns, and unlocking it another 140, since a locked instruction waits for the stores before it.
-The aim was 5%. **It was missed:** the result is 11%, and 15% with a name for each task.
+The aim was 5%. **It was missed:** the result is 11%, and 15 to 17% with a name for each task.
 
 A session with thousands of reads cost its whole read set for each new read (one sorted slice), each decision (a scan) and each checkpoint (one record), on all three replicas.
 
@@ -36,6 +36,9 @@ On three real nodes with 1,250 agents, one run each on the shared machine, this 
 
 The neighbours moved the µs of an accept by more than that, so these runs show nothing about it. In the last of them one node stopped answering its agents after 10 s, while its replicas went on.
 That fits the gateway's deadlock that `96ef93a` fixed, which that build lacked. No dump of its goroutines was taken.
+The same run at `51ae8ce` had no errors, and a share of 16.7%.
+
+With all three processes killed under that load and started again, accepts stopped for 1.7 s and were back at their rate in the third second. That is 50,000 shards, with the files still in the page cache.
 
 ## Choices
 
