@@ -1,0 +1,35 @@
+# The journal
+
+Each file is one design decision: the problem, the options with their figures, what failed, and why one was chosen.
+An entry describes the code as it was then, in the words and paths of that time. [The architecture](../docs/architecture.md) describes it as it is.
+Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](old-disks.md).
+
+| subject | entry | question |
+|---|---|---|
+| The order | [one-log](one-log.md), [read-logs](read-logs.md) | Why do read records go through the same Raft log as commits? |
+| | [validation](validation.md) | Who checks a commit? |
+| | [views](views.md) | How does a commit take one round, without asking a replica? |
+| | [leader](leader.md) | How little can the leader do? |
+| The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
+| | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |
+| | [pruning](pruning.md) | How is a session forgotten safely? |
+| | [shared-names](shared-names.md) | What can be done for agents that share a name? |
+| | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
+| Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
+| | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
+| | [admission](admission.md) | What does a busy node refuse? |
+| Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |
+| | [bodies](bodies.md) | Where does content live, and in what form? |
+| | [placement](placement.md) | Which nodes hold a partition? |
+| | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
+| Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
+| | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
+| | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
+| Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
+| | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
+| Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
+| | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
+| | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
+| Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
+| | [checker](checker.md) | How is a history checked without a search? |
+| | [simulation](simulation.md), [faults](faults.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
