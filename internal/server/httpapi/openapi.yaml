@@ -5,7 +5,8 @@ info:
   description: >-
     Shared documents, called shards, for agents. Readgate records every read of a session and rejects its
     commit if any of them has gone stale. Any path may be preceded by /s/{session}, /t/{token} or both.
-    The slashes of a shard's name may be sent as they are, or percent-encoded.
+    The slashes of a shard's name may be sent as they are, or percent-encoded. Where several errors apply, the first of
+    these wins: the key's outcome, 410, stale_read, unread_target, 412, edit_mismatch, not_your_turn.
 security: [{}, {bearer: []}, {basic: []}]
 paths:
   /v1/shards/{name}:
@@ -26,7 +27,7 @@ paths:
           content: &bytes
             "*/*": {}
         "304":
-          description: The shard has a version named in If-None-Match. This is a read too.
+          description: The shard has a version named in If-None-Match. This is a read too, but after a * it replaces none and permits no write.
           headers: *versioned
         "404": &absent
           description: The shard does not exist. This is a read too.
@@ -35,6 +36,7 @@ paths:
           content: &problem
             application/problem+json:
               schema: {$ref: "#/components/schemas/Problem"}
+        "407": &proxyRefusal {$ref: "#/components/responses/ProxyRefusal"}
         default: &refusal {$ref: "#/components/responses/Refusal"}
     head:
       operationId: glanceAtShard
@@ -42,12 +44,14 @@ paths:
       responses: *read
     put:
       operationId: writeShard
-      summary: Commit a shard's whole content.
-      parameters: &keyed [{$ref: "#/components/parameters/key"}]
+      summary: Commit a shard's whole content. A body that is not chunked needs a Content-Length, even of 0.
+      parameters: &keyed [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/proxyKey"}]
       requestBody: {content: *bytes}
       responses: &committed
         "200": {$ref: "#/components/responses/Accepted"}
+        "407": *proxyRefusal
         "409": {$ref: "#/components/responses/Rejected"}
+        "410": {$ref: "#/components/responses/Unprovable"}
         default: *refusal
     post:
       operationId: postShard
@@ -64,7 +68,10 @@ paths:
     post:
       operationId: commit
       summary: Commit several writes, all or none.
-      parameters: [{$ref: "#/components/parameters/session"}, {$ref: "#/components/parameters/key"}]
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/proxyKey"
       requestBody:
         required: true
         content:
@@ -92,6 +99,7 @@ paths:
             Diff-From: {schema: {$ref: "#/components/schemas/Position"}}
           content: *bytes
         "404": *absent
+        "407": *proxyRefusal
         default: *refusal
   /v1/shards:
     get:
@@ -114,6 +122,7 @@ paths:
                 properties:
                   shards: &names {type: array, items: {type: string}}
                   next: {type: string, nullable: true}
+        "407": *proxyRefusal
         default: *refusal
   /v1/session:
     parameters: [{$ref: "#/components/parameters/session"}]
@@ -123,7 +132,7 @@ paths:
       parameters:
         - name: wait
           in: query
-          description: Hold the answer until a read is stale, for at most this many seconds. With no value, for under 3.
+          description: Hold the answer until a read is stale, for at most this many seconds, up to 300. With no value, for under 3.
           allowEmptyValue: true
           schema: {type: string}
       responses:
@@ -167,6 +176,29 @@ paths:
                 required: [leader]
                 properties:
                   leader: {type: integer, description: The node that orders commits; -1 during an election.}
+                  node: {type: integer, description: The node that answers.}
+                  position: {$ref: "#/components/schemas/Position"}
+                  replicas: {type: integer}
+                  moving: {type: integer, description: How many partitions are being copied to another node.}
+                  settings: {type: object, description: "Those that decide verdicts, such as read-scope."}
+                  waiting:
+                    type: object
+                    description: Present while the node knows why there is no leader.
+                    properties:
+                      for: {type: array, nullable: true, items: {type: integer}, description: The members that it does not hear from.}
+                      reason: {type: string}
+                      command: {type: string, description: How an operator can vouch for its disk.}
+                  nodes:
+                    type: array
+                    nullable: true
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        url: {type: string}
+                        up: {type: boolean}
+                        sequencer: {type: boolean, description: It is a member of the sequencer.}
+                        partitions: {type: integer}
         default: *refusal
   /v1/cluster/nodes/{id}:
     delete:
@@ -261,6 +293,13 @@ components:
       in: header
       description: The same key with the same request gets the first outcome again. A revised commit needs a new key.
       schema: {type: string, minLength: 1}
+    proxyKey:
+      name: Proxy-Idempotency-Key
+      in: header
+      description: >-
+        For proxies, not agents. A new value for each request that the proxy receives, and the same one in each repeat of it.
+        All copies are then one commit, and none is marked as a replay. An Idempotency-Key comes first.
+      schema: {type: string}
   headers:
     Shard-Version:
       required: true
@@ -298,6 +337,14 @@ components:
       description: The commit is rejected as stale_read, unread_target or not_your_turn. Read again, then send a new one.
       headers:
         Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+      content: *problem
+    Unprovable:
+      description: The session's reads (session_pruned) or the key's outcome (key_expired) are not known in full. Nothing was applied. Stop, and start again with empty memory.
+      content: *problem
+    ProxyRefusal:
+      description: The request used the node as its HTTP proxy, and had no token. Give the session and the token in Proxy-Authorization, as Basic credentials.
+      headers:
+        Proxy-Authenticate: {required: true, schema: {type: string}}
       content: *problem
     Refusal:
       description: Nothing was applied, except perhaps after a 503. After 429 or 503, send the same request with the same key.
