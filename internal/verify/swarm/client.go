@@ -60,8 +60,9 @@ const (
 	maxBackoff  = 500 * time.Millisecond
 )
 
-// send tries r until it has a final answer or the agent's patience ends. After
-// a lost connection, a 429 or a 503, it sends the same request to the next node.
+// send tries r until it has a final answer or the agent's patience ends. After a lost
+// connection or a 503, it sends the same request to the next node. After a 429 it stays
+// with the node, as HTTP clients do, and so keeps its connection unless told to close it.
 func (c *client) send(r *request) {
 	if c.habits.RandomNode || c.nodes[c.home%len(c.nodes)].spared.Load() {
 		c.home = c.anyWilling()
@@ -75,7 +76,9 @@ func (c *client) send(r *request) {
 			time.Duration(r.op.EndNanos-began) >= c.habits.GiveUp || c.interrupted.Load() {
 			return
 		}
-		at++
+		if r.op.Status != http.StatusTooManyRequests {
+			at++
+		}
 		pause := min(time.Duration(tries)*backoffStep, maxBackoff)
 		if c.habits.ObeyRetryAfter {
 			pause = max(pause, c.retryAfter)
