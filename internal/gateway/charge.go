@@ -53,17 +53,23 @@ type bill struct {
 	resent bool
 }
 
+// WorkOf returns what a commit is charged for its writes.
+func WorkOf(writes []readgate.Write) int {
+	work := admission.CommitWork
+	for i := range writes {
+		w := &writes[i]
+		work += len(w.Content) + min(i, 1)*admission.EventWork
+		for _, e := range w.Edits {
+			work += len(e.Old) + len(e.New)
+		}
+	}
+	return work
+}
+
 // admit returns when the commit may begin.
 func (c *commit) admit(ctx context.Context) error {
 	b := &c.bill
-	b.pass, b.writes = admission.From(ctx), admission.CommitWork
-	for i := range c.Writes {
-		w := &c.Writes[i]
-		b.writes += len(w.Content) + min(i, 1)*admission.EventWork
-		for _, e := range w.Edits {
-			b.writes += len(e.Old) + len(e.New)
-		}
-	}
+	b.pass, b.writes = admission.From(ctx), WorkOf(c.Writes)
 	b.pass.Committing()
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
 )
 
@@ -22,7 +23,8 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 
 // awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
 func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
-	if !g.rules().NoTurns && !request.Glance {
+	if !g.rules().NoTurns && !request.Glance && g.Turns.MayHold(request.Shard) {
+		admission.From(ctx).Rest()
 		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
 	}
 }

@@ -282,7 +282,7 @@ func TestSessionPaysForTheLogWithTime(t *testing.T) {
 				t.Errorf("after %d bytes it waited %v and got %v", logged, got, err)
 			}
 		}
-		if got, err := wait("a", 8<<20, 8<<20); got != refusalDelay || !errors.Is(err, ErrOverloaded) {
+		if got, err := wait("a", 8<<20, 8<<20); got != RefusalDelay || !errors.Is(err, ErrOverloaded) {
 			t.Errorf("after parallel commits it waited %v and got %v", got, err)
 		}
 	})
@@ -321,5 +321,37 @@ func BenchmarkUsualRead(b *testing.B) {
 	c, p := New(Config{}), new(Pass)
 	for b.Loop() {
 		usualRead(c, p)
+	}
+}
+
+func TestCommitOfAnAttemptUnderWayPassesTheQueueOnce(t *testing.T) {
+	c := New(Config{Cores: 1})
+	queue := func(session string, commit bool) (asleep bool) {
+		p := new(Pass)
+		c.Enter(p, "", session)
+		if commit {
+			p.Committing()
+		}
+		asleep, err := p.Queue(t.Context(), maxLightWork, make(blocked))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return asleep
+	}
+	const fit = minLightWork / maxLightWork
+	names := (&model{Controller: c}).names(3 * fit)
+	for _, name := range names {
+		var p Pass
+		c.Enter(&p, "", name)
+		_ = p.Work(t.Context(), ReadWork, nil)
+		p.Leave()
+	}
+	for i, name := range names {
+		if asleep, want := queue(name, true), i >= overdraft*minLightWork/maxLightWork; asleep != want {
+			t.Fatalf("commit %d is asleep: %v", i, asleep)
+		}
+		if i == fit && (!queue(name, true) || !queue("stranger", true) || !queue(names[i+1], false)) {
+			t.Fatal("a second commit, one with no read, or a read passed the queue")
+		}
 	}
 }

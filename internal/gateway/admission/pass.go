@@ -20,6 +20,7 @@ type Pass struct {
 	hash       uint64 // of the session's name
 	commit     bool
 	waited     time.Duration
+	waiter     *waiter // while it is in a queue
 
 	present, buffers, work charge
 	cost                   int // of the work
@@ -100,16 +101,36 @@ func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	}
 	wait.Before(ctx)
 	pool := &p.controller.work[sizeOf(cost)]
-	c := pool.workOf(cost)
-	if p.lineKey().starting {
-		// A first read brings a commit in its wake. Charged for itself alone, it would be let in with
-		// thousands of others, whose commits would then have to wait while their reads went stale.
-		c = pool.workOf(cost + CommitWork)
-	}
+	c := p.queuedWork(cost)
 	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
 		return err
 	}
 	p.admitted(cost, c)
+	return nil
+}
+
+// queuedWork returns the charge for work that has to wait.
+func (p *Pass) queuedWork(cost int) charge {
+	pool := &p.controller.work[sizeOf(cost)]
+	if p.lineKey().starting {
+		// A first read brings a commit in its wake. Charged for itself alone, it would be let in with
+		// thousands of others, whose commits would then have to wait while their reads went stale.
+		cost += CommitWork
+	}
+	return pool.workOf(cost)
+}
+
+// refusable reports whether the request may be refused for the length of a queue. One that has
+// waited once was promised its turn, and its client has waited too long for a refusal.
+func (p *Pass) refusable() bool { return p.waited == 0 && p.controller.cfg.Serving() }
+
+// endWait notes that the request has left its queue, and returns an error if it was refused.
+func (p *Pass) endWait(w *waiter) error {
+	p.waiter = nil
+	p.waited += max(1, time.Since(w.joined))
+	if w.refused {
+		return ErrOverloaded
+	}
 	return nil
 }
 
@@ -161,8 +182,13 @@ func (p *Pass) attempt() (slot int, mark uint32) {
 }
 
 func (p *Pass) lineKey() lineKey {
+	return lineKey{holder: p.holder, starting: !p.commit && !p.underWay()}
+}
+
+// underWay reports whether the session has read on this node since its last commit.
+func (p *Pass) underWay() bool {
 	slot, mark := p.attempt()
-	return lineKey{holder: p.holder, starting: !p.commit && p.controller.attempts[slot].Load() != mark}
+	return p.controller.attempts[slot].Load() == mark
 }
 
 // Hold returns when the request may keep so many more bytes in memory, until Leave.
@@ -185,7 +211,7 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if p.commit {
 		wait += c.work[sizeOf(bytes)].expectedWait(p, int64(bytes))
 	}
-	if p.waited == 0 && wait > c.cfg.MaxWait && c.cfg.Serving() {
+	if wait > c.cfg.MaxWait && p.refusable() {
 		return c.refuse(ctx)
 	}
 	taken := c.buffers.chargeOf(int64(bytes))

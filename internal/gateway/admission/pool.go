@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	// refusalDelay holds back a refusal, so that a client which retries at once cannot
+	// RefusalDelay holds back a refusal, so that a client which retries at once cannot
 	// turn the node's cores to refusing it.
-	refusalDelay = 40 * time.Millisecond
+	RefusalDelay = 40 * time.Millisecond
 	// A request stops waiting when less than this share of MaxWait is left to do it in.
 	lastChanceShare = 3
 	// A burst is let into a queue before its speed is known. After reviewWaitAfter it is, and those
@@ -115,63 +116,76 @@ func (p *pool) take(ctx context.Context, pass *Pass, c charge, beforeWaiting fun
 
 // wait returns when a cost, which is already in the demand, fits under the session's limit or the node's.
 func (p *pool) wait(ctx context.Context, pass *Pass, cost int64, forSession bool, beforeWaiting func()) error {
-	cfg := &p.controller.cfg
-	// A request that has waited once was promised its turn, and its client has waited too long for a refusal.
-	refusable := pass.waited == 0 && cfg.Serving()
+	woken := make(blocked)
+	w, err := p.join(ctx, pass, cost, forSession, woken)
+	if w == nil {
+		return err
+	}
+	if beforeWaiting != nil {
+		beforeWaiting()
+	}
+	select {
+	case <-woken:
+	case <-ctx.Done():
+		p.review(w, time.Time{})
+	}
+	return pass.endWait(w)
+}
 
+// blocked is the Sleeper of a request that waits on a goroutine.
+type blocked chan struct{}
+
+func (blocked) BeforeSleep() {}
+func (b blocked) Wake()      { close(b) }
+
+// join puts a cost, which is already in the demand, in a queue. It returns a waiter only if
+// the cost was neither granted nor refused at once, and the sleeper will then be woken.
+func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool, s Sleeper) (*waiter, error) {
+	refusable := pass.refusable()
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	q, key := &p.node, pass.lineKey()
 	if forSession {
 		q, key = p.queueOf(pass.slot()), lineKey{}
 	}
-	if refusable && q.expectedWait(key, cost) > cfg.MaxWait || p.controller.crowded(q.waitersWith(key)) {
-		p.mu.Unlock()
-		return ErrOverloaded
+	if p.turnsAway(q, key, cost, refusable) {
+		return nil, ErrOverloaded
 	}
 	w := q.join(key, cost)
 	q.dispatch()
 	p.dispatchSession(pass.slot())
-	granted := w.granted()
-	p.mu.Unlock()
-	if granted {
-		return nil
+	if w.line == nil {
+		return nil, nil
 	}
-
-	if beforeWaiting != nil {
-		beforeWaiting()
-	}
-	defer func() { pass.waited += max(1, time.Since(w.joined)) }()
 	giveUp := w.joined.Add(time.Hour)
 	if deadline, ok := ctx.Deadline(); ok {
-		giveUp = deadline.Add(-cfg.MaxWait / lastChanceShare)
+		giveUp = deadline.Add(-p.controller.cfg.MaxWait / lastChanceShare)
 	}
-	review := time.NewTimer(min(reviewWaitAfter, time.Until(giveUp)))
-	defer review.Stop()
-	for {
-		select {
-		case <-w.ready:
-			return nil
-		case <-ctx.Done():
-			giveUp = time.Time{}
-		case <-review.C:
-			review.Reset(time.Until(giveUp))
-		}
-		if p.abandon(q, w, pass, giveUp) {
-			return ErrOverloaded
-		}
-	}
+	w.queue, w.slot, w.sleeper, pass.waiter = q, pass.slot(), s, w
+	w.timer = time.AfterFunc(min(reviewWaitAfter, time.Until(giveUp)), func() { p.review(w, giveUp) })
+	s.BeforeSleep()
+	return w, nil
 }
 
-// abandon takes a waiter out of its queue, unless it has had its turn or can expect it before a time.
-func (p *pool) abandon(q *queue, w *waiter, pass *Pass, by time.Time) bool {
+// turnsAway reports whether a queue would refuse a request that came now.
+func (p *pool) turnsAway(q *queue, key lineKey, cost int64, refusable bool) bool {
+	return refusable && q.expectedWait(key, cost) > p.controller.cfg.MaxWait || p.controller.crowded(q.waitersWith(key))
+}
+
+// review refuses a waiter, unless it has had its turn or can expect it before a time.
+func (p *pool) review(w *waiter, by time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if w.granted() || w.expectedWait() < time.Until(by) {
-		return false
+	switch left := time.Until(by); {
+	case w.line == nil:
+	case w.expectedWait() < left:
+		w.timer.Reset(left)
+	default:
+		w.queue.leave(w)
+		p.dispatchSession(w.slot)
+		w.refused = true
+		w.wake()
 	}
-	q.leave(w)
-	p.dispatchSession(pass.slot())
-	return true
 }
 
 func (p *pool) queueOf(slot int) *queue {
@@ -203,12 +217,18 @@ func (p *pool) shortage() (wanted, overdrawn bool) {
 
 // refuse returns the error for a request that will not get its turn.
 func (c *Controller) refuse(ctx context.Context) error {
+	err := c.refusal()
+	if errors.Is(err, ErrOverloaded) && ctx.Err() == nil {
+		wait.Before(ctx)
+		time.Sleep(RefusalDelay)
+	}
+	return err
+}
+
+// refusal is refuse without the delay.
+func (c *Controller) refusal() error {
 	if !c.cfg.Serving() {
 		return errNoLeader
-	}
-	if ctx.Err() == nil {
-		wait.Before(ctx)
-		time.Sleep(refusalDelay)
 	}
 	return ErrOverloaded
 }

@@ -60,13 +60,25 @@ type waiter struct {
 	cost   int64
 	after  int64 // fifo.joined, before it did
 	joined time.Time
-	ready  chan struct{} // closed when it is granted
-	line   *line         // nil once it has left
+	line   *line // nil once it has left
 	fifo   *fifo
 	place  *list.Element
+
+	// These are set only if it was not granted at once.
+	queue   *queue
+	slot    int // of its session
+	sleeper Sleeper
+	timer   *time.Timer // of its next review
+	refused bool
 }
 
-func (w *waiter) granted() bool { return w.line == nil }
+// wake tells a waiter that it has left its queue.
+func (w *waiter) wake() {
+	if w.sleeper != nil {
+		w.timer.Stop()
+		w.sleeper.Wake()
+	}
+}
 
 // expectedWait returns the least that it has yet to wait, or 0 if that is not known.
 func (w *waiter) expectedWait() time.Duration {
@@ -136,7 +148,7 @@ func (q *queue) join(key lineKey, cost int64) *waiter {
 		q.schedule(l, cost)
 		heap.Push(&q.due, l)
 	}
-	w := &waiter{cost: cost, joined: time.Now(), ready: make(chan struct{}), line: l, fifo: l.fifoFor(key)}
+	w := &waiter{cost: cost, joined: time.Now(), line: l, fifo: l.fifoFor(key)}
 	w.after = w.fifo.joined
 	w.fifo.joined += cost
 	w.place = w.fifo.waiters.PushBack(w)
@@ -190,7 +202,7 @@ func (q *queue) dispatch() {
 			q.schedule(l, l.next().cost)
 			heap.Fix(&q.due, l.index)
 		}
-		close(w.ready)
+		w.wake()
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // admit finds out who sent the request, and starts its pass.
 func (x *exchange) admit() *api.Problem {
 	if x.conn.surplus {
-		return overloaded()
+		return overloaded
 	}
 	if p := x.checkOrigin(); p != nil {
 		return p
@@ -22,7 +22,7 @@ func (x *exchange) admit() *api.Problem {
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
 	x.setDeadline(x.shared.Context)
 	if !entered {
-		return overloaded()
+		return overloaded
 	}
 	return nil
 }

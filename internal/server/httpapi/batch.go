@@ -38,6 +38,7 @@ type work struct {
 	polled   bool            // the requests have waited for the tick
 
 	ready     queue[*conn]     // a request has begun to arrive
+	returning queue[*exchange] // it has waited in a lobby
 	begun     queue[*exchange] // it has an operation in the round
 	cleared   queue[*exchange] // it is a commit that needs another round
 	continued queue[*exchange] // the same, handed over by an earlier batch
@@ -68,6 +69,9 @@ func (s *Server) serveReady(owners []any) {
 func (b *batch) serve() {
 	for c := range b.ready.drain() {
 		b.begin(c) // parse it, check its rights, and add its read or commit to the round
+	}
+	for x := range b.returning.drain() {
+		b.finish(x)
 	}
 	for x := range b.continued.drain() {
 		x.committing.Continue(&b.round)
@@ -115,7 +119,7 @@ func (b *batch) begin(c *conn) {
 	b.advance(x, p)
 }
 
-// finish takes a request on from the sequencer's answer.
+// finish takes a request on from the sequencer's answer, or from a lobby.
 func (b *batch) finish(x *exchange) {
 	if x.reading.Fetching() {
 		b.fetching.push(x)
@@ -144,11 +148,17 @@ func (b *batch) handOverCleared() {
 
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *exchange, p *api.Problem) {
+	if p == overloaded {
+		x.turnAway()
+		return
+	}
 	if p != nil {
 		x.refuse(p)
 	}
 	x.releaseParser()
 	switch {
+	case x.admitted != nil:
+		b.queueForWork(x)
 	case x.resume != nil:
 		if b.deadline == nil {
 			b.deadline = x.shared.Context
@@ -196,7 +206,7 @@ func (x *exchange) GoAlone() {
 }
 
 func (w *work) idle() bool {
-	return w.ready.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
+	return w.ready.empty() && w.returning.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
 		w.fetching.empty() && w.composed.empty() && w.announced.empty() && w.answered.empty()
 }
 

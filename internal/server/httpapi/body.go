@@ -40,6 +40,12 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	if length > limitBytes {
 		return nil, tooLarge(limitBytes)
 	}
+	if x.event.Kind == KindCommit {
+		x.pass.Committing()
+		if x.pass.Hopeless(admission.CommitWork + length) {
+			return nil, overloaded
+		}
+	}
 	if p := x.growBody(min(max(length, 1024), trustedBodyBytes), 0); p != nil {
 		return nil, p
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
 
@@ -57,12 +59,17 @@ func (x *exchange) commitMany() *api.Problem {
 }
 
 func (x *exchange) commit(writes []readgate.Write) *api.Problem {
-	key, p := x.idempotencyKey()
-	if p != nil {
+	var p *api.Problem
+	if x.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
-	x.mayBeRepeat = key == "" && x.proxyMayRepeat()
-	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, key, writes)
+	x.writes, x.mayBeRepeat = writes, x.key == "" && x.proxyMayRepeat()
+	x.pass.Committing()
+	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).beginCommit)
+}
+
+func (x *exchange) beginCommit() (p *api.Problem) {
+	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.key, x.writes)
 	if p == nil {
 		x.resume = (*exchange).answerCommit
 	}

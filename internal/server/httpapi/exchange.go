@@ -50,7 +50,13 @@ type exchange struct {
 	event  Event
 
 	// resume is the rest of a handler that has added an operation to the batch's round.
-	resume     handler
+	resume handler
+	// admitted is the rest of a handler that has to queue for work of a given cost: see inTurn.
+	admitted handler
+	cost     int
+
+	key        string // of a commit
+	writes     []readgate.Write
 	wanted     *readgate.Condition // of a read
 	reading    gateway.Reading
 	write      [1]readgate.Write

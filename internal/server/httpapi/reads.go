@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/delta"
 )
@@ -25,15 +26,19 @@ func (x *exchange) shardAfter(route string) (name string, p *api.Problem) {
 
 // read serves a GET or HEAD of a shard, up to the round that records it.
 func (x *exchange) read() *api.Problem {
-	shard, p := x.shardAfter(shardsPath)
-	if p != nil {
+	if _, p := x.shardAfter(shardsPath); p != nil {
 		return p
 	}
-	if p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, shard, x.isHead); p != nil {
-		return p
+	x.wanted = x.condition()
+	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
+}
+
+func (x *exchange) beginRead() *api.Problem {
+	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, x.event.Shard, x.isHead)
+	if p == nil {
+		x.resume = (*exchange).answerRead
 	}
-	x.wanted, x.resume = x.condition(), (*exchange).answerRead
-	return nil
+	return p
 }
 
 func (x *exchange) answerRead() *api.Problem {

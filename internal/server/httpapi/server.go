@@ -101,6 +101,8 @@ type Server struct {
 	admission *admission.Controller
 	batches   sync.Pool
 	workers   workers
+	woken     lobby
+	refused   lobby
 	ticker    ticker
 
 	draining atomic.Bool        // each answer ends its connection
@@ -134,6 +136,8 @@ func New(cfg Config) *Server {
 		conns:     make(map[*conn]struct{}),
 	}
 	s.batches.New = func() any { return &batch{server: s, parser: parser{in: bufio.NewReaderSize(nil, MaxHeaderBytes)}} }
+	s.woken = lobby{server: s, delay: gatherDelay, step: (*exchange).afterSleep}
+	s.refused = lobby{server: s, delay: admission.RefusalDelay, step: (*exchange).sendOverloaded}
 	s.streams, s.drain = context.WithCancel(context.Background())
 	s.mountAdmin()
 	return s
@@ -245,5 +249,3 @@ func (s *Server) closeIdle() {
 		c.closeIfIdle()
 	}
 }
-
-func overloaded() *api.Problem { return api.ProblemOf(admission.ErrOverloaded) }

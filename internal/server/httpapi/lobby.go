@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"readgate/internal/gateway/admission"
+	"readgate/internal/server/api"
+)
+
+// This file keeps a flood in batches. A read or commit that has to queue leaves its batch and
+// has no goroutine. When its turn comes it joins a new batch, with others whose turns came at
+// about the same time. Refusals, which are held back for a moment, are sent in batches too.
+
+const (
+	// gatherDelay is the longest that a request whose turn has come waits for others.
+	gatherDelay = time.Millisecond
+	// A round ends at the deadline of its first request, which must not be much earlier than the others'.
+	maxDeadlineSpread = 200 * time.Millisecond
+)
+
+// overloaded is the refusal of a request for which nothing has been done. A handler returns
+// this very value to have it held back without a goroutine.
+var (
+	overloaded     = api.ProblemOf(admission.ErrOverloaded)
+	overloadedJSON = func() []byte {
+		text, _ := json.Marshal(overloaded) // our own types always encode
+		return append(text, '\n')
+	}()
+)
+
+// inTurn goes on to the rest of a handler, which may not use the parser, once the node has room for its work.
+func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
+	if !x.pass.MustQueue(cost) {
+		return rest(x)
+	}
+	x.admitted, x.cost = rest, cost
+	return nil
+}
+
+// queueForWork sees to a request whose handler has stopped in inTurn.
+func (b *batch) queueForWork(x *exchange) {
+	asleep, err := x.pass.Queue(x.ctx, x.cost, x)
+	if !asleep {
+		b.advance(x, x.afterQueue(err))
+	}
+}
+
+// BeforeSleep implements admission.Sleeper. A commit's wait must not change the reads that it is judged by.
+func (x *exchange) BeforeSleep() {
+	if x.event.Kind == KindCommit && x.caller.Arrival == nil {
+		x.caller.Arrival = x.server.cfg.Gateway.Arrive()
+	}
+}
+
+// Wake implements admission.Sleeper.
+func (x *exchange) Wake() { x.server.woken.enter(x) }
+
+func (x *exchange) afterSleep() *api.Problem { return x.afterQueue(x.pass.Woken()) }
+
+func (x *exchange) afterQueue(err error) *api.Problem {
+	rest := x.admitted
+	x.admitted = nil
+	switch {
+	case err == nil:
+		return rest(x)
+	case errors.Is(err, admission.ErrOverloaded):
+		return overloaded
+	default:
+		return api.ProblemOf(err)
+	}
+}
+
+// turnAway gives back all that a refused request holds, and leaves its answer to a later batch.
+func (x *exchange) turnAway() {
+	if x.parser != nil && x.unread && x.skippable() { // or returnInput would copy the body
+		skipped, _ := x.in.Discard(min(x.in.Buffered(), x.length))
+		x.length -= skipped
+		x.unread = x.length > 0
+	}
+	x.releaseParser()
+	x.releaseBody()
+	x.dismiss()
+	x.server.refused.enter(x)
+}
+
+func (x *exchange) sendOverloaded() *api.Problem {
+	x.beginProblem(overloaded)
+	x.send(problemType, overloadedJSON)
+	return nil
+}
+
+// A lobby gathers requests that are in no batch. When the first has waited for its delay,
+// it starts batches in which they all take their next step.
+type lobby struct {
+	server *Server
+	delay  time.Duration
+	step   handler
+
+	mu      sync.Mutex
+	waiting []*exchange
+}
+
+// enter does not wait. The caller may not touch x again.
+func (l *lobby) enter(x *exchange) {
+	x.resume = l.step
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == 0 {
+		time.AfterFunc(l.delay, l.open)
+	}
+	l.waiting = append(l.waiting, x)
+}
+
+func (l *lobby) open() {
+	l.mu.Lock()
+	waiting := l.waiting
+	l.waiting = nil
+	l.mu.Unlock()
+	slices.SortFunc(waiting, func(x, y *exchange) int { return x.deadline().Compare(y.deadline()) })
+	for len(waiting) > 0 {
+		b := l.server.batches.Get().(*batch)
+		b.polled = true
+		latest := waiting[0].deadline().Add(maxDeadlineSpread)
+		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].deadline().Before(latest); n++ {
+			b.returning.push(waiting[0])
+			waiting = waiting[1:]
+		}
+		l.server.workers.run(b)
+	}
+}
+
+func (x *exchange) deadline() time.Time {
+	deadline, _ := x.shared.Deadline()
+	return deadline
+}

@@ -1,0 +1,131 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/server/httpapi"
+)
+
+// A fullNode is a server whose pool of usual work is taken by commits that wait for the stub.
+type fullNode struct {
+	*stub
+	dial             func(string) net.Conn
+	arrivals, shared atomic.Int64
+	last             atomic.Pointer[gateway.Round]
+	fillers          []net.Conn
+}
+
+const fillerBytes = 48 << 10
+
+func (n *fullNode) Arrive() *gateway.Arrival {
+	n.arrivals.Add(1)
+	return nil
+}
+
+func (n *fullNode) BeginCommit(ctx context.Context, round *gateway.Round, r gateway.CommitRequest) gateway.Committing {
+	_ = admission.From(ctx).Work(ctx, gateway.WorkOf(r.Writes), nil)
+	if n.last.Swap(round) == round {
+		n.shared.Add(1)
+	}
+	return gateway.Committing{}
+}
+
+func (n *fullNode) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
+	select {
+	case <-n.hold:
+	default:
+		wait.Before(ctx)
+		<-n.hold
+	}
+	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, nil
+}
+
+func fill(t *testing.T) *fullNode {
+	n := &fullNode{stub: newStub()}
+	n.hold = make(chan struct{})
+	n.dial = servePipes(t, httpapi.Config{Gateway: n, Admission: admission.Config{Cores: 1}})
+	for i := range 8 << 20 / (admission.CommitWork + fillerBytes) {
+		n.fillers = append(n.fillers, n.put(t, fmt.Sprint("filler", i), fillerBytes))
+	}
+	synctest.Wait()
+	return n
+}
+
+func (n *fullNode) put(t *testing.T, session string, bytes int) net.Conn {
+	return start(t, n.dial, putHead(session, bytes)+strings.Repeat("x", bytes))
+}
+
+func allOK(t *testing.T, conns []net.Conn) {
+	answers := make(chan answer)
+	for _, c := range conns {
+		go func() { answers <- answerOn(t, c) }()
+	}
+	for range conns {
+		(<-answers).ok()
+	}
+}
+
+func TestQueuedCommitsFixTheirArrivalAndHaveNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queued = 1000
+		n := fill(t)
+		n.arrivals.Store(0)
+		goroutines, conns := runtime.NumGoroutine(), n.fillers
+		for i := range queued {
+			conns = append(conns, n.dial(putHead(fmt.Sprint(i), 1)+"x"))
+			synctest.Wait()
+		}
+		if more := runtime.NumGoroutine() - goroutines; more > queued/2 {
+			t.Errorf("%d requests that wait have %d goroutines", queued, more)
+		}
+		equal(t, "arrivals", n.arrivals.Load(), queued)
+		n.shared.Store(0)
+		close(n.hold)
+		allOK(t, conns)
+		if n.shared.Load() == 0 {
+			t.Error("each went to the sequencer alone")
+		}
+	})
+}
+
+func TestRefusedRequestsKeepTheirConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := fill(t)
+		refusedAfter := func(c net.Conn) time.Duration {
+			began := time.Now()
+			a := answerOn(t, c)
+			if a.status != http.StatusTooManyRequests || a.problem.Code != readgate.Overloaded || a.closes || a.header.Get("Retry-After") != "1" {
+				t.Errorf("got %d %s with %v", a.status, a.body, a.header)
+			}
+			return time.Since(began)
+		}
+		first := n.put(t, "first", 100)
+		time.Sleep(2 * time.Second) // for which the queue does not move
+		conns := []net.Conn{first, n.put(t, "short", 100), n.put(t, "long", 30<<10), start(t, n.dial, head("GET /s/reader/v1/shards/a"))}
+		equal(t, "wait of a newcomer", refusedAfter(conns[1]), admission.RefusalDelay)
+		refusedAfter(conns[2])
+		refusedAfter(conns[3])
+		if waited := 2*time.Second + refusedAfter(first); waited > httpapi.DefaultTimeout {
+			t.Errorf("the request that queued was refused after %v", waited)
+		}
+		close(n.hold)
+		allOK(t, n.fillers)
+		for _, c := range conns {
+			fmt.Fprint(c, head("GET /s/reader/v1/shards/a"))
+			answerOn(t, c).ok()
+		}
+	})
+}
