@@ -45,6 +45,15 @@ func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readga
 	return g.bodies.version(ctx, shard, version, anySize)
 }
 
+// chargeForWhole charges for content that is wanted in one piece, in order to be encoded or compared.
+func chargeForWhole(ctx context.Context, doc *document) error {
+	const passesPerWrite = 2 // in cost, for each byte
+	if doc.small() {
+		return nil
+	}
+	return charge(ctx, doc.bytes()/passesPerWrite)
+}
+
 // A bill is the work of a commit, as far as that is known.
 type bill struct {
 	pass                          *admission.Pass
@@ -71,10 +80,13 @@ func (c *commit) admit(ctx context.Context) error {
 	b := &c.bill
 	b.pass, b.writes = admission.From(ctx), WorkOf(c.Writes)
 	b.pass.Committing()
+	if err := b.pass.Reserve(ctx, b.pass.Reads()*readBytes); err != nil {
+		return err
+	}
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
 		return err
 	}
-	return b.pass.Work(ctx, b.writes+b.pass.Reads()*admission.ItemWork, func() {
+	return b.pass.WorkWithReads(ctx, b.writes, func() {
 		c.beforeWaiting()
 		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival
 			c.arrival.Hold(c.CommitRequest.Session)

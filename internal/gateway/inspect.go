@@ -36,7 +36,7 @@ func (g *Gateway) stateOf(view *replica.View) SessionState {
 }
 
 func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica.View, error) {
-	if err := charge(ctx, inspectionWork+admission.From(ctx).Reads()*admission.ItemWork); err != nil {
+	if err := admission.From(ctx).WorkWithReads(ctx, inspectionWork, nil); err != nil {
 		return nil, err
 	}
 	at, err := g.barrier(ctx)

@@ -56,6 +56,10 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 	if err != nil {
 		return readgate.Document{}, Receipt{}, err
 	}
+	if err := chargeForWhole(ctx, r.doc); err != nil {
+		g.retract(r.Receipt, event.KindWithdrawn)
+		return readgate.Document{}, Receipt{}, err
+	}
 	doc.Content = g.bodies.whole(r.shard, r.doc).Content
 	return doc, r.Receipt, nil
 }

@@ -22,7 +22,8 @@
 //     continue an attempt go before those that start one, but do not starve them.
 //   - A request is refused for delay only when its queue has stood for a while, and at the
 //     speed that it moves would take longer than Config.MaxWait. A burst or a stall of the
-//     cluster, such as a failover, thus causes waits and no refusals.
+//     cluster, such as a failover, thus causes waits and no refusals. The exception is
+//     one session's burst of costly requests: see sessionTurn.
 //   - Waits cannot form a cycle. A request that waits holds no work, and one that holds
 //     buffers never waits for more.
 //
@@ -85,6 +86,10 @@ const (
 	// heavyWork is two of the largest shards. More would only queue at the disks, ahead of small commits.
 	heavyWork = 2 * readgate.MaxShardBytes
 
+	// A session's burst of such costly requests is not queued whole, or most would be refused
+	// only after a long wait. Its share is assumed to take sessionTurn, so 15 shares may queue.
+	sessionTurn = 100 * time.Millisecond
+
 	// sessionSlots is the number of accounts among which sessions are spread by a hash.
 	// Two that meet in one slot have one share between them, which is rare and costs only time.
 	sessionSlots = 1 << 14
@@ -139,6 +144,7 @@ func New(cfg Config) *Controller {
 	c.work[light].init(c, min(max(int64(cfg.Cores)*lightWorkPerCore, minLightWork), maxLightWorkInAll), 16)
 	c.work[medium].init(c, mediumWork, 4)
 	c.work[heavy].init(c, heavyWork, 2)
+	c.work[medium].sessionTurn, c.work[heavy].sessionTurn = sessionTurn, sessionTurn
 	return c
 }
 

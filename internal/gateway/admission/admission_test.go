@@ -355,3 +355,31 @@ func TestCommitOfAnAttemptUnderWayPassesTheQueueOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionsFloodOfCostlyRequestsIsRefusedAtOnce(t *testing.T) {
+	var seen tally
+	simulate(t, 3*time.Second, func(m *model) {
+		m.agents(1000, func(int) { m.request(&seen, "", "hog", 2<<20, false) })
+	}, func() {
+		if seen.served == 0 || seen.refused == 0 || seen.slowestRefusals > RefusalDelay {
+			t.Errorf("%+v", &seen)
+		}
+	})
+}
+
+func TestReservedMemoryIsChargedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(Config{})
+		bytes := int(c.present.share/2) - 2*requestBytes
+		var first, second, third Pass
+		for _, p := range []*Pass{&first, &second, &third} {
+			c.Enter(p, "", "a")
+			if err := p.Reserve(t.Context(), bytes); (err != nil) != (p == &third) {
+				t.Fatalf("Reserve: %v", err)
+			}
+		}
+		if err := errors.Join(first.Keep(bytes), second.Keep(bytes)); err != nil {
+			t.Error(err)
+		}
+	})
+}

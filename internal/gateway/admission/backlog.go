@@ -8,10 +8,13 @@ const (
 	minSample = 500 * time.Millisecond
 	// maxSample is the length at which a sample is halved, so that the speed is a recent one.
 	maxSample = 2 * time.Second
-	// maxGap is the most that one standstill adds to a sample. A longer one is a failover or
-	// a pause, which says nothing of how fast the queue will move afterwards.
+	// maxGap is the most that one standstill adds to a sample, besides the slowTime of a request. A longer
+	// one is a failover or a pause, which says nothing of how fast the queue will move afterwards.
 	maxGap = 100 * time.Millisecond
 )
+
+// slowTime returns how long work of a given cost takes on a busy node: 0.4 s for the largest shard.
+func slowTime(cost int64) time.Duration { return time.Duration(cost) * 100 * time.Nanosecond }
 
 // A backlog is the cost of some waiting requests, and how fast they have moved since there were none.
 type backlog struct {
@@ -29,7 +32,7 @@ func (b *backlog) add(cost int64, now time.Time) {
 }
 
 func (b *backlog) serve(cost int64, now time.Time) {
-	b.sample += min(now.Sub(b.moved), maxGap)
+	b.sample += min(now.Sub(b.moved), maxGap+slowTime(cost))
 	b.served += cost
 	b.moved = now
 	if b.sample > maxSample {
@@ -37,9 +40,11 @@ func (b *backlog) serve(cost int64, now time.Time) {
 	}
 }
 
+func (b *backlog) measured() bool { return b.sample >= minSample }
+
 // timeFor returns how long it will take to serve a cost, or 0 if that is not known.
 func (b *backlog) timeFor(cost int64) time.Duration {
-	if b.sample < minSample {
+	if !b.measured() {
 		return 0
 	}
 	return time.Duration(float64(b.sample) * float64(cost) / float64(b.served))

@@ -14,10 +14,16 @@ const (
 	freeLogBytes, logBytesPerSecond = 64 << 10, 256 << 10
 	// maxDebtPerCommit keeps a session that sends one commit at a time from ever being refused.
 	maxDebtPerCommit = time.Second
+	// maxDebtors is how many of a session's commits may wait for one debt. They all go on when it is
+	// paid, and more would then be refused by a queue, after a long wait.
+	maxDebtors = 16
 )
 
-// debts has, for each slot of sessions, the time at which its debt is paid, or nil.
-type debts [sessionSlots]atomic.Pointer[time.Time]
+// debts has an account for each slot of sessions.
+type debts [sessionSlots]struct {
+	paid    atomic.Pointer[time.Time] // when its debt is, or nil
+	waiting atomic.Int32
+}
 
 // Logged says that a commit has put so many bytes in the log besides those that its client sent,
 // as a rejection that names thousands of shards does. Its session's next commit waits for that.
@@ -26,7 +32,7 @@ func (p *Pass) Logged(bytes int) {
 		return
 	}
 	debt := min(maxDebtPerCommit, time.Duration(bytes-freeLogBytes)*time.Second/logBytesPerSecond)
-	for slot := &p.controller.debts[p.slot()]; ; {
+	for slot := &p.controller.debts[p.slot()].paid; ; {
 		paid, earlier := time.Now().Add(debt), slot.Load()
 		if earlier != nil && time.Until(*earlier) > 0 {
 			paid = earlier.Add(debt)
@@ -42,20 +48,23 @@ func (p *Pass) AwaitDebt(ctx context.Context, beforeWaiting func()) error {
 	if p.free() {
 		return nil
 	}
-	slot := &p.controller.debts[p.slot()]
-	paid := slot.Load()
+	account := &p.controller.debts[p.slot()]
+	paid := account.paid.Load()
 	if paid == nil {
 		return nil
 	}
 	left := time.Until(*paid)
-	switch {
-	case left <= 0:
-		slot.CompareAndSwap(paid, nil)
+	if left <= 0 {
+		account.paid.CompareAndSwap(paid, nil)
 		return nil
-	case left > max(p.controller.cfg.MaxWait, maxDebtPerCommit):
-		return p.controller.refuse(ctx)
 	}
 	p.Rest()
+	waiting := account.waiting.Add(1)
+	if waiting > maxDebtors || left > max(p.controller.cfg.MaxWait, maxDebtPerCommit) {
+		account.waiting.Add(-1)
+		return p.controller.refuse(ctx)
+	}
+	defer account.waiting.Add(-1)
 	beforeWaiting()
 	p.waited += left
 	if !wait.For(ctx, left) {

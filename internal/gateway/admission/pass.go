@@ -23,7 +23,8 @@ type Pass struct {
 	waiter     *waiter // while it is in a queue
 
 	present, buffers, work charge
-	cost                   int // of the work
+	cost                   int   // of the work
+	reserved               int64 // of present.session, and not yet kept
 }
 
 // Enter starts a request's pass, unless the node has no memory left for it or for its session.
@@ -112,17 +113,32 @@ func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 // queuedWork returns the charge for work that has to wait.
 func (p *Pass) queuedWork(cost int) charge {
 	pool := &p.controller.work[sizeOf(cost)]
-	if p.lineKey().starting {
-		// A first read brings a commit in its wake. Charged for itself alone, it would be let in with
+	if !p.commit {
+		// A read brings a commit in its wake. Charged for itself alone, it would be let in with
 		// thousands of others, whose commits would then have to wait while their reads went stale.
 		cost += CommitWork
 	}
 	return pool.workOf(cost)
 }
 
-// refusable reports whether the request may be refused for the length of a queue. One that has
-// waited once was promised its turn, and its client has waited too long for a refusal.
-func (p *Pass) refusable() bool { return p.waited == 0 && p.controller.cfg.Serving() }
+// patience returns when the request must stop waiting for a cost, so as to be done by its deadline,
+// and the longest expected wait for which it joins a queue.
+func (p *Pass) patience(ctx context.Context, cost int64) (giveUp time.Time, longest time.Duration) {
+	cfg := &p.controller.cfg
+	giveUp = time.Now().Add(time.Hour)
+	if deadline, ok := ctx.Deadline(); ok {
+		reserve := cfg.MaxWait / lastChanceShare
+		giveUp = deadline.Add(-reserve - min(slowTime(cost), reserve))
+	}
+	switch {
+	case !cfg.Serving():
+		return giveUp, time.Hour
+	case p.waited > RefusalDelay: // its client has waited too long for a refusal that can be avoided
+		return giveUp, max(0, time.Until(giveUp))
+	default:
+		return giveUp, cfg.MaxWait
+	}
+}
 
 // endWait notes that the request has left its queue, and returns an error if it was refused.
 func (p *Pass) endWait(w *waiter) error {
@@ -168,6 +184,21 @@ func (p *Pass) Reads() int {
 	return int(uint32(entry))
 }
 
+// WorkWithReads is Work for a cost and the session's Reads. If more of those have become known
+// while it waited, as in a burst of one session's first requests, it asks again.
+func (p *Pass) WorkWithReads(ctx context.Context, cost int, beforeWaiting func()) error {
+	for reads := p.Reads(); ; {
+		if err := p.Work(ctx, cost+reads*ItemWork, beforeWaiting); err != nil {
+			return err
+		}
+		known := p.Reads()
+		if known <= reads {
+			return nil
+		}
+		reads = known
+	}
+}
+
 // NoteReads remembers a number of reads that the request's session has.
 func (p *Pass) NoteReads(n int) {
 	if p.free() || n == p.Reads() {
@@ -204,14 +235,14 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	wait.Before(ctx)
 	p.Rest()
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
-		return p.tryMore(&c.buffers, &p.buffers, bytes)
+		return p.tryMore(&c.buffers, &p.buffers, charge{int64(bytes), int64(bytes)})
 	}
 	// The work comes next, and there is no point in waiting for the memory if the two waits are too long.
 	wait := c.buffers.expectedWait(p, int64(bytes))
 	if p.commit {
 		wait += c.work[sizeOf(bytes)].expectedWait(p, int64(bytes))
 	}
-	if wait > c.cfg.MaxWait && p.refusable() {
+	if _, longest := p.patience(ctx, int64(bytes)); wait > longest {
 		return c.refuse(ctx)
 	}
 	taken := c.buffers.chargeOf(int64(bytes))
@@ -228,11 +259,27 @@ func (p *Pass) Keep(bytes int) error {
 	if p.free() {
 		return nil
 	}
-	return p.tryMore(&p.controller.present, &p.present, bytes)
+	pool, reserved := &p.controller.present, min(p.reserved, int64(bytes))
+	p.reserved -= reserved
+	return p.tryMore(pool, &p.present, charge{int64(bytes) - reserved, int64(bytes)})
 }
 
-func (p *Pass) tryMore(pool *pool, held *charge, bytes int) error {
-	more := charge{min(int64(bytes), max(0, pool.share-held.session)), int64(bytes)}
+// Reserve takes from the session's share, but not yet from the node, memory that the request will
+// Keep after its turn. If the share is used up, the request is thus refused before it queues.
+func (p *Pass) Reserve(ctx context.Context, bytes int) error {
+	if p.free() || bytes == 0 {
+		return nil
+	}
+	if p.tryMore(&p.controller.present, &p.present, charge{session: int64(bytes)}) != nil {
+		p.Rest()
+		return p.controller.refuse(ctx)
+	}
+	p.reserved += int64(bytes)
+	return nil
+}
+
+func (p *Pass) tryMore(pool *pool, held *charge, more charge) error {
+	more.session = min(more.session, max(0, pool.share-held.session))
 	if !pool.try(p.slot(), more) {
 		return ErrOverloaded
 	}

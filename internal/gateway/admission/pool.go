@@ -30,8 +30,10 @@ const (
 type pool struct {
 	controller *Controller
 	share      int64
-	demand     atomic.Int64
-	bySession  [sessionSlots]atomic.Int64
+	// sessionTurn is the assumedTurn of sessions' queues.
+	sessionTurn time.Duration
+	demand      atomic.Int64
+	bySession   [sessionSlots]atomic.Int64
 
 	mu       sync.Mutex
 	node     queue
@@ -141,14 +143,14 @@ func (b blocked) Wake()      { close(b) }
 // join puts a cost, which is already in the demand, in a queue. It returns a waiter only if
 // the cost was neither granted nor refused at once, and the sleeper will then be woken.
 func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool, s Sleeper) (*waiter, error) {
-	refusable := pass.refusable()
+	giveUp, longest := pass.patience(ctx, cost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q, key := &p.node, pass.lineKey()
 	if forSession {
 		q, key = p.queueOf(pass.slot()), lineKey{}
 	}
-	if p.turnsAway(q, key, cost, refusable) {
+	if p.turnsAway(q, key, cost, longest) {
 		return nil, ErrOverloaded
 	}
 	w := q.join(key, cost)
@@ -157,19 +159,15 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	if w.line == nil {
 		return nil, nil
 	}
-	giveUp := w.joined.Add(time.Hour)
-	if deadline, ok := ctx.Deadline(); ok {
-		giveUp = deadline.Add(-p.controller.cfg.MaxWait / lastChanceShare)
-	}
 	w.queue, w.slot, w.sleeper, pass.waiter = q, pass.slot(), s, w
 	w.timer = time.AfterFunc(min(reviewWaitAfter, time.Until(giveUp)), func() { p.review(w, giveUp) })
 	s.BeforeSleep()
 	return w, nil
 }
 
-// turnsAway reports whether a queue would refuse a request that came now.
-func (p *pool) turnsAway(q *queue, key lineKey, cost int64, refusable bool) bool {
-	return refusable && q.expectedWait(key, cost) > p.controller.cfg.MaxWait || p.controller.crowded(q.waitersWith(key))
+// turnsAway reports whether a queue would refuse a request that came now, and would wait for so long at most.
+func (p *pool) turnsAway(q *queue, key lineKey, cost int64, longest time.Duration) bool {
+	return q.expectedWait(key, cost) > longest || p.controller.crowded(q.waitersWith(key))
 }
 
 // review refuses a waiter, unless it has had its turn or can expect it before a time.
@@ -178,8 +176,10 @@ func (p *pool) review(w *waiter, by time.Time) {
 	defer p.mu.Unlock()
 	switch left := time.Until(by); {
 	case w.line == nil:
-	case w.expectedWait() < left:
+	case w.expectedWait() < left && w.line.measured():
 		w.timer.Reset(left)
+	case w.expectedWait() < left:
+		w.timer.Reset(min(left, reviewWaitAfter/2))
 	default:
 		w.queue.leave(w)
 		p.dispatchSession(w.slot)
@@ -191,7 +191,7 @@ func (p *pool) review(w *waiter, by time.Time) {
 func (p *pool) queueOf(slot int) *queue {
 	q := p.sessions[slot]
 	if q == nil {
-		q = &queue{demand: &p.bySession[slot], limit: p.share}
+		q = &queue{demand: &p.bySession[slot], limit: p.share, assumedTurn: p.sessionTurn}
 		p.sessions[slot] = q
 	}
 	return q

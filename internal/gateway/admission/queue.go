@@ -10,6 +10,7 @@ import (
 // A holder's attempts under way go before its new ones, with two exceptions. New ones get a turn
 // after every maxPassedOver, or else agents that only ever read would keep out all newcomers. And
 // one that has waited for overdueAfter goes next: it came in a burst, and was promised its turn.
+// That must be rare, since too many attempts are then under way, and they conflict.
 const (
 	maxPassedOver = 16
 	overdueAfter  = 2 * time.Second
@@ -24,6 +25,9 @@ const (
 type queue struct {
 	demand *atomic.Int64
 	limit  int64
+	// assumedTurn is how long its whole limit is taken to be held for, until its speed
+	// is known. If that is zero, a burst of any size is queued.
+	assumedTurn time.Duration
 
 	backlog // the part of the demand that waits here
 	lines   map[string]*line
@@ -128,6 +132,8 @@ func (q *queue) expectedWait(key lineKey, cost int64) time.Duration {
 	switch {
 	case q.queued == 0:
 		return 0
+	case !q.measured() && q.assumedTurn > 0:
+		return time.Duration(q.queued) * q.assumedTurn / time.Duration(q.limit)
 	case l == nil: // it waits for one request of each other line, or for as much as its own costs
 		return q.timeFor(min(q.queued, cost*int64(len(q.lines))))
 	case key.starting:

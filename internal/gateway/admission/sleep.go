@@ -30,14 +30,15 @@ func (p *Pass) MustQueue(cost int) bool {
 }
 
 // Hopeless reports whether Queue would refuse the request now, so that its body need not be read.
-func (p *Pass) Hopeless(cost int) bool {
-	if !p.MustQueue(cost) || !p.refusable() || p.endsAttemptAtOnce(int64(cost)) {
+func (p *Pass) Hopeless(ctx context.Context, cost int) bool {
+	if !p.MustQueue(cost) || p.endsAttemptAtOnce(int64(cost)) {
 		return false
 	}
+	_, longest := p.patience(ctx, int64(cost))
 	pool := &p.controller.work[light]
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	return pool.turnsAway(&pool.node, p.lineKey(), int64(cost), true)
+	return pool.turnsAway(&pool.node, p.lineKey(), int64(cost), longest) && p.controller.cfg.Serving()
 }
 
 // Queue asks for the first work of a request that MustQueue. If it reports that the request

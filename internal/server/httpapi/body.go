@@ -42,7 +42,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	}
 	if x.event.Kind == KindCommit {
 		x.pass.Committing()
-		if x.pass.Hopeless(admission.CommitWork + length) {
+		if x.pass.Hopeless(x.ctx, admission.CommitWork+length) {
 			return nil, overloaded
 		}
 	}
