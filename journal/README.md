@@ -23,6 +23,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [placement](placement.md) | Which nodes hold a partition? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
+| | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
