@@ -17,8 +17,6 @@ const (
 	listingWork = 128 << 10
 	// An inspection of a session goes through its reads, whose number may not be known beforehand.
 	inspectionWork = 128 << 10
-	// freeReads is how many reads a commit's basic charge covers.
-	freeReads = admission.CommitWork / admission.ItemWork
 	// readBytes is the memory that a commit keeps for each of its session's reads.
 	readBytes = 128
 )
@@ -103,8 +101,8 @@ func (c *commit) pay(ctx context.Context) error {
 // payForReads charges for the reads in the commit's view, if there are more than before.
 func (c *commit) payForReads(ctx context.Context) error {
 	b := &c.bill
-	b.pass.NoteReads(max(0, len(c.view.Reads)-freeReads))
-	more := len(c.view.Reads) - freeReads - b.reads/admission.ItemWork
+	b.pass.NoteReads(max(0, len(c.view.Reads)-admission.FreeReads))
+	more := len(c.view.Reads) - admission.FreeReads - b.reads/admission.ItemWork
 	if more <= 0 || c.view.Outcome != nil {
 		return nil
 	}

@@ -45,7 +45,7 @@ func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica
 	}
 	view, err := g.view(ctx, replica.ViewRequest{Session: session, AtLeast: at}, func() {})
 	if err == nil {
-		admission.From(ctx).NoteReads(max(0, len(view.Reads)-freeReads))
+		admission.From(ctx).NoteReads(max(0, len(view.Reads)-admission.FreeReads))
 	}
 	return view, err
 }

@@ -49,6 +49,9 @@ const (
 	ItemWork = 128
 	// EventWork is for each event that a commit adds to the log, and so to every replica's index.
 	EventWork = 1 << 10
+
+	// FreeReads is how many reads a commit's basic charge covers.
+	FreeReads = CommitWork / ItemWork
 )
 
 // The sizes of request, as indexes of Controller.work.
@@ -94,6 +97,9 @@ const (
 	// Two that meet in one slot have one share between them, which is rare and costs only time.
 	sessionSlots = 1 << 14
 	attemptSlots = 1 << 18
+	// The low bits of an entry of Controller.attempts count reads.
+	recentReadBits = 14
+	maxRecentReads = 1<<recentReadBits - 1
 )
 
 // The defaults for a Config.
@@ -121,7 +127,8 @@ type Controller struct {
 	work             [sizes]pool
 
 	seed maphash.Seed
-	// attempts holds part of the hash of each session that has read, and has yet to commit.
+	// attempts holds part of the hash of each session that has read, and has yet to commit,
+	// and a count of its reads.
 	// A session whose entry another has overwritten only loses its place in a queue.
 	attempts [attemptSlots]atomic.Uint32
 	// reads holds the mark of each session that was last seen to have many reads, and their number.

@@ -383,3 +383,18 @@ func TestReservedMemoryIsChargedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstCommitIsChargedForTheReadsThatTheNodeServed(t *testing.T) {
+	c, p := New(Config{}), new(Pass)
+	for range 7000 {
+		usualRead(c, p)
+	}
+	c.Enter(p, "holder", "holder/agent-1234")
+	if p.Reads() != 7000-FreeReads {
+		t.Errorf("it expects %d reads", p.Reads())
+	}
+	p.NoteReads(0) // they were all of one shard
+	if p.Reads() != 0 || !p.underWay() {
+		t.Errorf("it expects %d reads, and the attempt is under way: %v", p.Reads(), p.underWay())
+	}
+}

@@ -163,20 +163,36 @@ func (p *Pass) Rest() {
 func (p *Pass) admitted(cost int, c charge) {
 	p.cost, p.work = cost, c
 	slot, mark := p.attempt()
-	switch entry := &p.controller.attempts[slot]; {
-	case p.commit:
-		entry.CompareAndSwap(mark, 0)
-	case entry.Load() != mark:
-		entry.Store(mark)
+	switch reads, underWay := p.recentReads(); {
+	case !p.commit:
+		p.controller.attempts[slot].Store(mark | min(reads+1, maxRecentReads))
+	case underWay:
+		p.controller.attempts[slot].Store(0)
 	}
 }
 
-// Reads returns what NoteReads was last told of the request's session, or 0. With it a request
+// recentReads returns about how many reads this node has served the session since it last knew
+// their number, and whether the session has read here since its last commit.
+func (p *Pass) recentReads() (reads uint32, underWay bool) {
+	slot, mark := p.attempt()
+	entry := p.controller.attempts[slot].Load()
+	if entry&^maxRecentReads != mark {
+		return 0, false
+	}
+	return entry & maxRecentReads, true
+}
+
+// Reads estimates how many reads the request's session has, beyond FreeReads. With it a request
 // can be charged before it copies thousands of reads, and not only once it has.
 func (p *Pass) Reads() int {
 	if p.free() {
 		return 0
 	}
+	recent, _ := p.recentReads()
+	return p.notedReads() + max(0, int(recent)-FreeReads)
+}
+
+func (p *Pass) notedReads() int {
 	entry := p.controller.reads[p.slot()].Load()
 	if _, mark := p.attempt(); uint32(entry>>32) != mark {
 		return 0
@@ -192,24 +208,29 @@ func (p *Pass) WorkWithReads(ctx context.Context, cost int, beforeWaiting func()
 			return err
 		}
 		known := p.Reads()
-		if known <= reads {
+		if known <= reads+FreeReads {
 			return nil
 		}
 		reads = known
 	}
 }
 
-// NoteReads remembers a number of reads that the request's session has.
+// NoteReads remembers how many reads the request's session has, beyond FreeReads.
 func (p *Pass) NoteReads(n int) {
-	if p.free() || n == p.Reads() {
+	if p.free() {
 		return
 	}
-	_, mark := p.attempt()
-	p.controller.reads[p.slot()].Store(uint64(mark)<<32 | uint64(n))
+	slot, mark := p.attempt()
+	if _, underWay := p.recentReads(); underWay {
+		p.controller.attempts[slot].Store(mark)
+	}
+	if n != p.notedReads() {
+		p.controller.reads[p.slot()].Store(uint64(mark)<<32 | uint64(n))
+	}
 }
 
 func (p *Pass) attempt() (slot int, mark uint32) {
-	return int(p.hash % attemptSlots), uint32(p.hash>>32) | 1
+	return int(p.hash % attemptSlots), (uint32(p.hash>>32) | 1) << recentReadBits
 }
 
 func (p *Pass) lineKey() lineKey {
@@ -218,8 +239,8 @@ func (p *Pass) lineKey() lineKey {
 
 // underWay reports whether the session has read on this node since its last commit.
 func (p *Pass) underWay() bool {
-	slot, mark := p.attempt()
-	return p.controller.attempts[slot].Load() == mark
+	_, underWay := p.recentReads()
+	return underWay
 }
 
 // Hold returns when the request may keep so many more bytes in memory, until Leave.
