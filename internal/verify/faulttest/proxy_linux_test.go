@@ -217,6 +217,8 @@ func TestProxysRepeatIsTheSameCommit(t *testing.T) {
 			c.t.Errorf("the log is %q", got)
 		}
 
+		// HAProxy answers for a lost node only on a client's new connection. A used one it closes.
+		p.client.CloseIdleConnections()
 		dying.Close()
 		if a := p.ask("PUT", "/s/a/v1/shards/log", ""); a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, `"unavailable"`) || a.header.Get("Retry-After") != "1" {
 			c.t.Errorf("with no node, got %d %s %v", a.status, a.body, a.header)
