@@ -85,3 +85,13 @@ With the old rule planted, seed 12 failed. With the bound's entry ignored, seed 
 A wrong word from an operator can still lose commits. A hash of the whole log would show any difference, but costs CPU for every byte. Messages carry instead the term and index of a committed entry, with a checksum
 of its first 32 bytes, which hold its log time in nanoseconds. Stopping every node that sees a difference was the other choice. But the operator has just chosen to go on without that node, and its return would then take the cluster down. So the side
 without a leader stops. A node that is no member and has restarted has no entry to name; its replicas check that the next batch continues from their position. If they are ahead of the whole log, that comes only once the log has caught up with them.
+
+## Two ways to wait for ever
+
+Ten thousand seeds at `2c874a8` gave no wrong answer, but four clusters never became ready. All had five replicas.
+
+- **A second loss during a swap** (seeds 3118 and 8031). One voter had been excused, a second was being swapped for its new ID, and a third lost its disk.
+  That one counted the forgetful *nodes*, found only itself, and waited for the others to elect. They could not, since two of the four outgoing *IDs* were lost.
+  It now counts IDs too, but resumes only if exactly half are lost. With more, a commit may be on no disk that is left, and waiting for an operator is right.
+- **A bound that nobody could reach** (1453 and 1619). One host was gone, and the operator vouched for three disks but not for an old fourth. That had the longest log,
+  which became the others' bound. We could have dropped the bound from every vouch, but it is what limits the harm of a wrong one. So only a second vouch drops it.

@@ -120,17 +120,39 @@ func (s *State) indispensable() bool {
 	half := func(members []cluster.Seat) bool {
 		return len(members) > 0 && 2*s.forgetfulAmong(members) >= len(members)
 	}
-	return half(s.voters.Members) || half(s.voters.Outgoing)
+	// During a swap, a node that is sound under its new ID has still lost its outgoing one.
+	// If more than half of those are lost, a commit may have been on no disk that is left.
+	outgoing := s.voters.Outgoing
+	return half(s.voters.Members) || half(outgoing) || len(outgoing) > 0 && 2*s.lostAmong(outgoing) == len(outgoing)
+}
+
+// lostAmong counts the member IDs whose promises their nodes say that they do not keep.
+func (s *State) lostAmong(members []cluster.Seat) (count int) {
+	for _, member := range members {
+		says := func(r Reply) bool { return r.From == member.Node() && !slices.Contains(r.Kept, member) }
+		if member.Node() == s.self && !slices.Contains(s.Kept(), member) || slices.ContainsFunc(s.replies, says) {
+			count++
+		}
+	}
+	return count
 }
 
 // Vouch takes an operator's word that the voters which the node hears from have, between
 // them, every commit. It reports false if the node is no voter, or needs no such word.
+//
+// The longest of their logs may be on a node that nobody can vouch for, and which is therefore
+// never elected. So a disk that is vouched for while it is behind its bound needs no bound:
+// the operator knows it to be sound. That does not hold for one that is known to have forgotten.
 func (s *State) Vouch() bool {
 	if !s.unsettled() {
 		return false
 	}
 	//sim:probe disk vouched for
-	s.adopt(s.boundOfReplies())
+	bound := s.boundOfReplies()
+	if s.Resumable() != 0 && !s.Forgetful() {
+		bound.Last = Entry{}
+	}
+	s.adopt(bound)
 	return true
 }
 

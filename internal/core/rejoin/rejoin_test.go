@@ -191,6 +191,20 @@ func TestScripts(t *testing.T) {
 			start 3 t2 2.5
 			hear 1 t2 2.7           => waits for [2]
 			vouch                   => may resume after t3, votes from 2.7`,
+		"a longer log that nobody vouches for does not hold up the sound disks": `
+			start 5 t2 2.5
+			hear 1 t2 2.5
+			hear 2 t2 2.5
+			hear 3 t2 2.7           => waits for [4]
+			vouch                   => may resume after t3, votes from 2.7
+			resume
+			vouch                   => may resume after t3`,
+		"but a disk that has forgotten keeps its bound": `
+			start 3 empty
+			hear 1 t2 2.7
+			vouch                   => may resume after t3, votes from 2.7, forgetful
+			resume
+			vouch                   => may resume after t3, votes from 2.7, forgetful`,
 		"a single node needs nobody, unless its note shows that it is old": `
 			start 1 t2 2.9          => may resume
 			start 1 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
@@ -207,6 +221,31 @@ func TestOnlyTheChangesThatCouldHideACommitAreJoint(t *testing.T) {
 	} {
 		if NeedsJoint(change[0], change[1]) != want {
 			t.Errorf("from %d voters to %d it should be %t", change[0], change[1], want)
+		}
+	}
+}
+
+// Node 1 has lost its disk, and is being swapped for its new ID when node 0 loses its own.
+func TestASecondLossDuringASwap(t *testing.T) {
+	for voters, want := range map[int]string{
+		4: "may resume after t3, votes from 2.9, forgetful", // every outgoing majority has a sound disk
+		3: "waits for [], forgetful",                        // the two lost disks were one
+	} {
+		var set VoterSet
+		for i := range voters {
+			set.Members, set.Outgoing = append(set.Members, member(i)), append(set.Outgoing, member(i))
+		}
+		set.At, set.Members[1] = Entry{2, 9}, cluster.NewSeat(1, 1<<20)
+
+		s := Start(0, Disk{}, nil, false)
+		s.Learn(set)
+		for range 2 {
+			for _, peer := range set.Members[1:] {
+				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.Seat{peer}})
+			}
+		}
+		if got := describe(s); got != want {
+			t.Errorf("with %d voters:\n got: %s\nwant: %s", voters, got, want)
 		}
 	}
 }
