@@ -34,3 +34,16 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
 | | [checker](checker.md) | How is a history checked without a search? |
 | | [simulation](simulation.md), [faults](faults.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
+
+## Words that have changed
+
+| in older entries | today | in older entries | today |
+|---|---|---|---|
+| life | incarnation | seat | member ID |
+| office | leader state | steward | membership controller |
+| pulse, echo | heartbeat, its reply | roll | voter set |
+| mark | disk generation | tally | the log's high-water mark |
+| ledger, notebook | sent set, its file | ticket | request ID |
+| ration | catch-up budget | patience | timeout |
+| fingerprint | tombstone | grudge | penalty |
+| keep, tidy, recall | checkpoint, collect, warm | glance | HEAD |

@@ -17,9 +17,9 @@ const (
 	minOfferedShare = 0.97
 	// maxGrowth is how much more the last third of a run may take than the middle one.
 	maxGrowth = 0.05
-	// maxFingerprintBytes is what the database may keep for good of one attempt:
-	// its key's fingerprint, and that of its session's name.
-	maxFingerprintBytes = 128
+	// maxTombstoneBytes is what the database may keep for good of one attempt:
+	// its key's tombstone, and that of its session's name.
+	maxTombstoneBytes = 128
 )
 
 // A measure is one figure of a node, in the unit that is shown.
@@ -118,9 +118,9 @@ func (s *soak) judgeSamples() {
 	s.findings.add(leaked <= earlier*maxGrowth, "files that no metric counts: %.0f MiB more in the last third, of %.0f", leaked, earlier*maxGrowth)
 	before, after := mean(middle, database), mean(last, database)
 	perAttempt := (after - before) * mib / (s.agents().Summary.AttemptsPerSecond * (last[0].at - middle[0].at).Seconds())
-	s.findings.add(perAttempt <= maxFingerprintBytes,
-		"the database: %.0f MiB in the middle third, %.0f in the last, or %.0f bytes an attempt, of %d for fingerprints",
-		before, after, perAttempt, maxFingerprintBytes)
+	s.findings.add(perAttempt <= maxTombstoneBytes,
+		"the database: %.0f MiB in the middle third, %.0f in the last, or %.0f bytes an attempt, of %d for tombstones",
+		before, after, perAttempt, maxTombstoneBytes)
 }
 
 func highest(samples []sample, m measure) (most float64) {

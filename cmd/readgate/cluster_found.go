@@ -57,7 +57,7 @@ func (f *founding) found(clusterID string, replicas int, nodes []cluster.Node, d
 		return err
 	}
 	for i := range nodes {
-		nodes[i].Seat = cluster.NewSeat(nodes[i].ID, rand.Uint64())
+		nodes[i].MemberID = cluster.NewMemberID(nodes[i].ID, rand.Uint64())
 	}
 	genesis := placement.Genesis(nodes, cluster.MaxPartitions, settings)
 	for i, n := range nodes {

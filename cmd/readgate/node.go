@@ -164,7 +164,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer network.Close()
 	nodeConfig := o.nodeConfig(network, logger)
-	if nodeConfig.Notebook, err = openNotebook(nodeConfig.Dir); err != nil {
+	if nodeConfig.SentFile, err = openSentFile(nodeConfig.Dir); err != nil {
 		return err
 	}
 	if nodeConfig.Note, err = o.openNote(); err != nil {

@@ -29,7 +29,7 @@ type applied struct {
 	confIndex   uint64 // from which conf is known to hold
 	cut         uint64
 
-	// writes has seen every committed write. It is nil while the office has it.
+	// writes has seen every committed write. It is nil while the leaderState has it.
 	writes     *sequencer.Window
 	windowSize int
 
@@ -82,12 +82,12 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 func (a *applied) observe(batch *event.Reader) error {
 	for batch.Next() {
 		switch e := &batch.Event; {
-		case e.Kind == event.KindLedger:
-			var l event.Ledger
+		case e.Kind == event.KindSentSet:
+			var l event.SentSet
 			if err := wire.Unmarshal(e.Body, &l); err != nil {
 				return err
 			}
-			a.ledgers.Add(l)
+			a.sentSets.Add(l)
 		case a.writes == nil:
 			return nil
 		default:

@@ -113,11 +113,11 @@ func startNodes(b *testing.B, count int) (clients []*Client) {
 			b.Fatal(err)
 		}
 		listeners = append(listeners, listener)
-		nodes = append(nodes, cluster.Node{ID: id, Address: listener.Addr().String(), Seat: cluster.NewSeat(id, 0)})
+		nodes = append(nodes, cluster.Node{ID: id, Address: listener.Addr().String(), MemberID: cluster.NewMemberID(id, 0)})
 	}
 	genesis := placement.Genesis(nodes, cluster.MaxPartitions, cluster.Settings{Replicas: 3})
 	for i, self := range nodes {
-		self.Seat, self.Life = 0, 1
+		self.MemberID, self.Incarnation = 0, 1
 		network := transport.NewTCP(listeners[i], transport.Config{ClusterID: "bench", Address: self.Address, TLS: security})
 		clients = append(clients, startNode(b, self, genesis, rpc.New(self.Address, network)))
 	}
@@ -142,10 +142,10 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 	log.Append(nil, nil, nil, func() { close(stored) })
 	<-stored
 
-	directory, notebook := cluster.NewDirectory(time.Now), OpenNotebook(nil)
+	directory, sentFile := cluster.NewDirectory(time.Now), OpenSentFile(nil)
 	var peer *Peer
 	peer = NewPeer(Config{
-		Self: self, Log: log, Notebook: notebook, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
+		Self: self, Log: log, SentFile: sentFile, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
 		WindowSize: 2 << 20, LogBytes: 1 << 30,
 		Holdings: func(r *cluster.Report) { // it claims to have saved everything, so that the log is cut
 			for p := range cluster.MaxPartitions {
@@ -154,7 +154,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 			r.Durable = peer.landmark().Index
 		},
 	})
-	client := NewClient(self.ID, endpoint, directory, notebook)
+	client := NewClient(self.ID, endpoint, directory, sentFile)
 	endpoint.Start()
 	peer.Start()
 	b.Cleanup(func() {

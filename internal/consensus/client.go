@@ -54,7 +54,7 @@ type Answer struct {
 // A Client submits one node's operations to the leader, in batches and in order.
 // It submits them again, to whoever leads, until it has their results.
 type Client struct {
-	*ledger
+	*sentSet
 	id        uint64
 	wake      chan struct{}
 	asked     atomic.Int64 // the least tick that the leader has asked for
@@ -94,10 +94,10 @@ type sent struct {
 }
 
 // NewClient registers the client's handlers and starts it.
-func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, notebook *Notebook) *Client {
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, sentFile *SentFile) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		ledger: newLedger(self, endpoint, directory, notebook), id: rand.Uint64(),
+		sentSet: newSentSet(self, endpoint, directory, sentFile), id: rand.Uint64(),
 		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
 	}
 	c.waiters.New = func() any { return new(Ops) }
@@ -154,7 +154,7 @@ func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op), false) }
 
 // Retract posts an operation which says that a fetch has failed, and accounts
 // for the fetch only when that is in the log.
-func (c *Client) Retract(op *sequencer.Op, fetch event.Ticket) {
+func (c *Client) Retract(op *sequencer.Op, fetch event.RequestID) {
 	c.enqueue((&Ops{failed: fetch}).Add(op), false)
 }
 

@@ -1,7 +1,7 @@
 // Package consensus runs the sequencer on Raft.
 //
 // Every node has a Peer, which reports to the members and learns from them who
-// leads and who holds what. A node that the map gives a seat is also a member:
+// leads and who holds what. A node that the map gives a member ID is also a member:
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. A Client submits operations to the leader, and a Feed follows what
 // has committed.
@@ -35,19 +35,19 @@ import (
 // once if its connections break.
 const (
 	tickEvery     = 10 * time.Millisecond
-	pulseTicks    = 10
-	silentAfter   = 5 * pulseTicks * tickEvery
+	reportTicks   = 10
+	silentAfter   = 5 * reportTicks * tickEvery
 	inboxMessages = 4096
 )
 
 // Config is what a Peer needs.
 type Config struct {
-	// Self is this node, without a seat.
+	// Self is this node, without a member ID.
 	Self cluster.Node
 	// Seeds are addresses at which to look for the cluster.
 	Seeds     []string
 	Log       *raftlog.Log
-	Notebook  *Notebook
+	SentFile  *SentFile
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Logger    *slog.Logger
@@ -86,7 +86,7 @@ type Peer struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	offer       cluster.Seat
+	offer       cluster.MemberID
 	rejoin      *rejoin.State
 	search      search
 	member      *member // set while it runs Raft
@@ -94,7 +94,7 @@ type Peer struct {
 	twins       rate.Sometimes   // for the log
 	followed    raftlog.Landmark // the latest that a leader has named
 	divergences rate.Sometimes   // for the log
-	heard       event.Ledgers    // since it last led
+	heard       event.SentSets   // since it last led
 	retiring    bool             // it is shutting down and will not stand for election
 	ticks       int
 }
@@ -104,13 +104,13 @@ func Found(log *raftlog.Log, self cluster.NodeID, genesis *cluster.Map) {
 	var contacts []string
 	conf := new(pb.ConfState)
 	for _, n := range genesis.Nodes {
-		if n.Seat != 0 {
-			conf.Voters, contacts = append(conf.Voters, uint64(n.Seat)), append(contacts, n.Address)
+		if n.MemberID != 0 {
+			conf.Voters, contacts = append(conf.Voters, uint64(n.MemberID)), append(contacts, n.Address)
 		}
 	}
 	log.SetContacts(contacts)
-	if seat := genesis.Node(self).Seat; seat != 0 {
-		log.TakeSeat(seat, genesis.Epoch, nil)
+	if memberID := genesis.Node(self).MemberID; memberID != 0 {
+		log.TakeMemberID(memberID, genesis.Epoch, nil)
 		snapshot := snapshotOf(GenesisIndex, 1, conf, state{stamp: cluster.Stamp{Position: genesis.Settings.Floor}, cluster: genesis})
 		log.Append(snapshot, nil, &pb.HardState{Term: new(uint64(1)), Commit: new(GenesisIndex)}, func() {})
 	}
@@ -138,10 +138,10 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		p.post(func() { p.onRaft(from, e) })
 	})
-	rpc.OnNotice(p.RPC, rpc.Pulse, func(_ string, m *pulse) { p.post(func() { p.onPulse(m) }) })
-	rpc.OnNotice(p.RPC, rpc.Echo, func(from string, m *echo) { p.post(func() { p.onEcho(from, m) }) })
+	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.post(func() { p.onHeartbeat(m) }) })
+	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.post(func() { p.onHeartbeatReply(from, m) }) })
 	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
-	rpc.OnNotice(p.RPC, rpc.Ledger, p.onLedgers)
+	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *nodeRequest, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
 	})
@@ -170,7 +170,7 @@ func NewPeer(cfg Config) *Peer {
 // Start runs the peer until Stop.
 func (p *Peer) Start() {
 	ctx, stop := context.WithCancel(context.Background())
-	p.stop, p.offer = stop, cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.stop, p.offer = stop, cluster.NewMemberID(p.Self.ID, rand.Uint64())
 	p.beginSearch()
 	p.answerer = &answerer{rpc: p.RPC, batches: make(chan []answer, maxBatchesUnanswered), stopped: ctx.Done()}
 	p.goroutines.Go(func() { p.answerer.run(ctx) })
@@ -218,7 +218,7 @@ func (p *Peer) run(ctx context.Context) {
 		if p.member != nil {
 			p.member.advance()
 		}
-		p.intake.setFull(p.office() != nil && len(p.office().flying) >= maxBatchesFlying)
+		p.intake.setFull(p.leaderState() != nil && len(p.leaderState().flying) >= maxBatchesFlying)
 	}
 }
 
@@ -229,24 +229,24 @@ func (p *Peer) takeInbox() {
 }
 
 func (p *Peer) tick() {
-	if p.ticks%pulseTicks == 0 {
-		p.sendPulses()
+	if p.ticks%reportTicks == 0 {
+		p.sendHeartbeats()
 		p.reviewWait()
 	}
 	p.ticks++
-	p.reviewSeat()
+	p.reviewMemberID()
 	p.counted.Store(p.countable())
 	if p.member != nil {
 		p.member.tick()
 	}
 }
 
-// office returns the leader's state if this node is ordering operations.
-func (p *Peer) office() *office {
+// leaderState returns the leader's state if this node is ordering operations.
+func (p *Peer) leaderState() *leaderState {
 	if p.member == nil {
 		return nil
 	}
-	return p.member.office
+	return p.member.leaderState
 }
 
 // Voting reports whether the node has a vote in the sequencer, and the

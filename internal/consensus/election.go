@@ -19,7 +19,7 @@ const (
 	leaseTicks = 28
 	// A follower stands after 300 ms of silence, counted here and not by Raft, whose
 	// range of one to two leases would make failover slow.
-	patienceTicks, patienceSpreadTicks = 30, 10
+	timeoutTicks, timeoutSpreadTicks = 30, 10
 	// staggerTicks lies between followers that stand. If they drew lots instead, one
 	// election in ten would split the vote.
 	staggerTicks = 3
@@ -34,12 +34,12 @@ func (m *member) tick() {
 	if m.raft.BasicStatus().RaftState == raft.StateLeader {
 		m.raft.Tick()
 		m.lastLed = time.Now()
-		if m.office != nil {
-			m.office.tick()
+		if m.leaderState != nil {
+			m.leaderState.tick()
 		}
 		return
 	}
-	if lead := cluster.Seat(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
+	if lead := cluster.MemberID(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
 		m.standIn += m.forget(lead)
 	}
 	m.standIn--
@@ -47,8 +47,8 @@ func (m *member) tick() {
 	if m.standIn <= 0 && !m.retiring && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
 		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
-			m.standIn += patienceTicks // votes wait for disks, which may be slow
-			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(patienceTicks)) * tickEvery)
+			m.standIn += timeoutTicks // votes wait for disks, which may be slow
+			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(timeoutTicks)) * tickEvery)
 		}
 		m.yielded = false
 		_ = m.raft.Campaign() // it cannot fail
@@ -57,30 +57,30 @@ func (m *member) tick() {
 
 // makeWay keeps this member from splitting the vote with one that is asking for
 // pre-votes, which would cost another timeout. If both have asked at once, the
-// longer log goes on, or else the higher seat.
+// longer log goes on, or else the higher member ID.
 func (m *member) makeWay(rival *pb.Message) {
 	own, theirs := m.Log.Standing(), raftlog.Standing{LastTerm: rival.GetLogTerm(), LastIndex: rival.GetIndex()}
 	if !theirs.Behind(own) {
 		m.standIn = max(m.standIn, rivalTicks)
-		m.yielded = m.yielded || own.Behind(theirs) || uint64(m.seat) < rival.GetFrom()
+		m.yielded = m.yielded || own.Behind(theirs) || uint64(m.memberID) < rival.GetFrom()
 	}
 }
 
 // onLost starts an election at once if the leader's process seems to be gone.
 // If it is not, the other members still hear it and refuse their pre-votes.
 func (m *member) onLost(peer string) {
-	lead := cluster.Seat(m.raft.BasicStatus().Lead)
-	if lead == 0 || lead == m.seat || m.address(lead.Node()) != peer {
+	lead := cluster.MemberID(m.raft.BasicStatus().Lead)
+	if lead == 0 || lead == m.memberID || m.address(lead.Node()) != peer {
 		return
 	}
 	m.standIn = 1 + m.forget(lead)
 }
 
 // forget gives up on the leader, and returns the ticks to leave to those who stand first.
-func (m *member) forget(lead cluster.Seat) int {
+func (m *member) forget(lead cluster.MemberID) int {
 	_ = m.raft.ForgetLeader() // it cannot fail
-	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.Seat) bool { return s == lead })
-	return staggerTicks * max(0, slices.Index(others, m.seat))
+	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.MemberID) bool { return s == lead })
+	return staggerTicks * max(0, slices.Index(others, m.memberID))
 }
 
 // handOver asks the voter that is furthest along to lead. It reports whether
@@ -93,7 +93,7 @@ func (m *member) handOver() bool {
 	var heir uint64
 	for id, p := range status.Progress {
 		// Nothing is ordered while a transfer is tried, so one to a dead voter must not be.
-		if seat := cluster.Seat(id); seat == m.seat || p.IsLearner || !m.applied.grants(seat) || !m.running(seat) {
+		if memberID := cluster.MemberID(id); memberID == m.memberID || p.IsLearner || !m.applied.grants(memberID) || !m.running(memberID) {
 			continue
 		}
 		if heir == raft.None || p.Match > status.Progress[heir].Match {

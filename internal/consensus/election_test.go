@@ -20,54 +20,54 @@ func must(t *testing.T, err error) {
 }
 
 // leaderOfThree returns node 0 as the leader of three voters. Node 1 is further
-// along than node 2. It has yet to open its office, or to hear from either.
+// along than node 2. It has yet to open its leader state, or to hear from either.
 func leaderOfThree(t *testing.T) *member {
 	t.Helper()
 	current := &cluster.Map{}
-	var seats []uint64
+	var memberIDs []uint64
 	for id := range cluster.NodeID(3) {
-		seat := cluster.NewSeat(id, 0)
-		current.Nodes, seats = append(current.Nodes, cluster.Node{ID: id, Seat: seat}), append(seats, uint64(seat))
+		memberID := cluster.NewMemberID(id, 0)
+		current.Nodes, memberIDs = append(current.Nodes, cluster.Node{ID: id, MemberID: memberID}), append(memberIDs, uint64(memberID))
 	}
 	const term, index uint64 = 1, 1
 	storage := raft.NewMemoryStorage()
-	must(t, storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: seats}}}))
+	must(t, storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: memberIDs}}}))
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: seats[0], Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+		ID: memberIDs[0], Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
 	})
 	must(t, err)
 	must(t, node.Campaign())
-	for _, from := range seats[1:] {
-		must(t, node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &seats[0], Term: new(term)}))
+	for _, from := range memberIDs[1:] {
+		must(t, node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &memberIDs[0], Term: new(term)}))
 	}
-	must(t, node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &seats[1], To: &seats[0], Term: new(term), Index: new(index + 1)}))
-	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[seats[1]].Match <= status.Progress[seats[2]].Match {
+	must(t, node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &memberIDs[1], To: &memberIDs[0], Term: new(term), Index: new(index + 1)}))
+	if status := node.Status(); status.RaftState != raft.StateLeader || status.Progress[memberIDs[1]].Match <= status.Progress[memberIDs[2]].Match {
 		t.Fatalf("node 0 should lead, with node 1 ahead of node 2: %v", status)
 	}
-	m := &member{Peer: &Peer{addresses: map[cluster.NodeID]sighting{}}, seat: cluster.Seat(seats[0]), raft: node, applied: &applied{}}
+	m := &member{Peer: &Peer{addresses: map[cluster.NodeID]sighting{}}, memberID: cluster.MemberID(memberIDs[0]), raft: node, applied: &applied{}}
 	m.applied.cluster = current
 	return m
 }
 
 // Raft drops proposals during a transfer, and one to a dead voter never completes.
 func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
-	one, two := cluster.NewSeat(1, 0), cluster.NewSeat(2, 0)
+	one, two := cluster.NewMemberID(1, 0), cluster.NewMemberID(2, 0)
 	for name, c := range map[string]struct {
-		running []cluster.Seat
-		heir    cluster.Seat
+		running []cluster.MemberID
+		heir    cluster.MemberID
 	}{
-		"both run":                   {[]cluster.Seat{one, two}, one},
-		"the furthest along is dead": {[]cluster.Seat{two}, two},
-		"it has restarted":           {[]cluster.Seat{cluster.NewSeat(1, 1<<20), two}, two},
+		"both run":                   {[]cluster.MemberID{one, two}, one},
+		"the furthest along is dead": {[]cluster.MemberID{two}, two},
+		"it has restarted":           {[]cluster.MemberID{cluster.NewMemberID(1, 1<<20), two}, two},
 		"both are dead":              {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := leaderOfThree(t)
-				hear := func(seats ...cluster.Seat) {
-					for _, seat := range seats {
-						m.sight(seat.Node(), "address", seat)
+				hear := func(memberIDs ...cluster.MemberID) {
+					for _, memberID := range memberIDs {
+						m.sight(memberID.Node(), "address", memberID)
 					}
 				}
 				hear(one, two)
@@ -75,7 +75,7 @@ func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
 				hear(c.running...)
 
 				asked := m.handOver()
-				if heir := cluster.Seat(m.raft.BasicStatus().LeadTransferee); heir != c.heir || asked != (c.heir != 0) {
+				if heir := cluster.MemberID(m.raft.BasicStatus().LeadTransferee); heir != c.heir || asked != (c.heir != 0) {
 					t.Errorf("handOver reports %t with heir %d, want heir %d", asked, heir, c.heir)
 				}
 				if err := m.raft.Propose(nil); c.heir == 0 && err != nil {

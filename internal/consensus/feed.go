@@ -25,13 +25,13 @@ const (
 )
 
 const (
-	// feedPatience is how long a source may have nothing new before another is
+	// feedTimeout is how long a source may have nothing new before another is
 	// tried. Even an idle leader commits a batch more often.
-	feedPatience = idleBatchEvery + 100*time.Millisecond
+	feedTimeout = idleBatchEvery + 100*time.Millisecond
 	// feedHedgeAfter is how long it may withhold what is known to have committed.
 	feedHedgeAfter = 25 * time.Millisecond
-	// feedGrudge is how long a source that has failed is passed over.
-	feedGrudge       = 2 * time.Second
+	// feedPenalty is how long a source that has failed is passed over.
+	feedPenalty      = 2 * time.Second
 	feedStretchBytes = 2 << 20
 	// sortedBatches is how many batches a member keeps sorted for its subscribers. It must cover
 	// several of their ticks, or each would have every batch sorted again for itself.
@@ -114,8 +114,8 @@ func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error)
 				return stretch, err
 			}
 		case <-review.C:
-			overdue := owed || time.Since(asked) > feedPatience+feedHedgeAfter
-			if time.Since(asked) > feedPatience+feedHedgeAfter && len(calls) == len(sources) {
+			overdue := owed || time.Since(asked) > feedTimeout+feedHedgeAfter
+			if time.Since(asked) > feedTimeout+feedHedgeAfter && len(calls) == len(sources) {
 				return nil, cmp.Or[error](err, rpc.ErrUnreachable)
 			}
 			if owed = f.owed(); !overdue {
@@ -141,8 +141,8 @@ func (f *Feed) sources() []string {
 	var followers, last []string
 	for _, n := range p.Directory.Map().AllNodes() {
 		switch {
-		case n.Seat == 0 || n.ID == p.Self.ID || slices.Contains(p.Silent(), n.ID):
-		case n.Address == f.failed && time.Since(f.failedAt) < feedGrudge:
+		case n.MemberID == 0 || n.ID == p.Self.ID || slices.Contains(p.Silent(), n.ID):
+		case n.Address == f.failed && time.Since(f.failedAt) < feedPenalty:
 			last = append(last, n.Address)
 		case n.ID == leader.Node:
 			last = slices.Insert(last, 0, n.Address)
@@ -173,7 +173,7 @@ func (p *Peer) serveFeed(ctx context.Context, r *feedRequest) (*Stretch, error) 
 
 // read returns committed entries from this node's log, filtered unless keep is nil.
 func (p *Peer) read(ctx context.Context, after uint64, keep *cluster.PartitionSet) (*Stretch, error) {
-	committed := p.committed.Await(ctx, after+1, feedPatience)
+	committed := p.committed.Await(ctx, after+1, feedTimeout)
 	if committed <= after {
 		return nil, errNothingNew
 	}

@@ -8,7 +8,7 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(envelope), new(pulse), new(echo), new(stream), new(submission), new(verdicts),
+		new(envelope), new(heartbeat), new(heartbeatReply), new(stream), new(submission), new(verdicts),
 		new(feedRequest), new(subscription), new(push), new(Entry), new(Stretch), new(nodeRequest), new(state), new(RestoreStep),
 	)
 }

@@ -16,7 +16,7 @@ type intake struct {
 	mu          sync.Mutex
 	submissions []*submission
 	bytes       int
-	ledgers     event.Ledgers
+	sentSets    event.SentSets
 	// full is set while the leader could not order more, and so need not be woken.
 	full bool
 
@@ -47,13 +47,13 @@ func (in *intake) addSubmission(from string, s *submission) {
 	}
 }
 
-// addLedgers wakes nobody. A ledger matters only to a commit, which is ordered after the intake
+// addSentSets wakes nobody. A sent set matters only to a commit, which is ordered after the intake
 // has been taken, and it reaches the log by the peer's next tick.
-func (in *intake) addLedgers(ledgers []event.Ledger) {
+func (in *intake) addSentSets(sentSets []event.SentSet) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, l := range ledgers {
-		in.ledgers.Add(l)
+	for _, l := range sentSets {
+		in.sentSets.Add(l)
 	}
 }
 
@@ -65,23 +65,23 @@ func (in *intake) setFull(full bool) {
 	}
 }
 
-// takeIn gives the intake to the sequencer. A node that does not lead keeps the ledgers for when it does.
+// takeIn gives the intake to the sequencer. A node that does not lead keeps the sent sets for when it does.
 func (p *Peer) takeIn() {
 	in := &p.intake
 	in.mu.Lock()
-	ledgers := in.ledgers
-	in.taken, in.submissions, in.bytes, in.ledgers = in.submissions, in.taken[:0], 0, nil
+	sentSets := in.sentSets
+	in.taken, in.submissions, in.bytes, in.sentSets = in.submissions, in.taken[:0], 0, nil
 	in.mu.Unlock()
 	defer clear(in.taken)
 
-	o := p.office()
+	o := p.leaderState()
 	if o == nil {
-		for _, l := range ledgers {
+		for _, l := range sentSets {
 			p.heard.Add(l)
 		}
 		return
 	}
-	for _, l := range ledgers {
+	for _, l := range sentSets {
 		o.sequencer.Hear(l)
 	}
 	for _, s := range in.taken {

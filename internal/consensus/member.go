@@ -15,14 +15,14 @@ import (
 	"readgate/internal/net/transport"
 )
 
-// A member runs Raft in one seat. The peer's goroutine owns it.
+// A member runs Raft under one member ID. The peer's goroutine owns it.
 type member struct {
 	*Peer
-	seat    cluster.Seat
-	raft    *raft.RawNode
-	storage rationedLog
-	applied *applied
-	office  *office // set while it leads and has applied all earlier terms
+	memberID    cluster.MemberID
+	raft        *raft.RawNode
+	storage     budgetedLog
+	applied     *applied
+	leaderState *leaderState // set while it leads and has applied all earlier terms
 
 	// relieved is set once it has been a voter with none to spare.
 	relieved bool
@@ -32,15 +32,15 @@ type member struct {
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
 	yielded   bool      // it has left this round of pre-votes to a rival
-	seated    time.Time
+	chosen    time.Time
 	appended  time.Time // when a batch last reached its log, or it was seated
 	lastLed   time.Time // when it last heard from a leader
 }
 
 func newMember(p *Peer) (*member, error) {
 	m := &member{
-		Peer: p, seat: p.Log.Standing().Seat, storage: rationedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		seated: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
+		Peer: p, memberID: p.Log.Standing().MemberID, storage: budgetedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
+		chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -48,7 +48,7 @@ func newMember(p *Peer) (*member, error) {
 		return nil, err
 	}
 	m.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(m.seat), Storage: &m.storage, Logger: raftLogger{p.Logger},
+		ID: uint64(m.memberID), Storage: &m.storage, Logger: raftLogger{p.Logger},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 8 << 20,
 		MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
@@ -58,36 +58,36 @@ func newMember(p *Peer) (*member, error) {
 	return m, err
 }
 
-// leader returns the seat that this member follows, or 0.
-func (m *member) leader() cluster.Seat {
+// leader returns the member ID that this member follows, or 0.
+func (m *member) leader() cluster.MemberID {
 	status := m.raft.BasicStatus()
 	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > leaseTicks*tickEvery {
 		return 0
 	}
-	return cluster.Seat(status.Lead)
+	return cluster.MemberID(status.Lead)
 }
 
-// retired reports whether Raft can do without this seat, which a map no longer grants.
-func (m *member) retired(known *cluster.Map, granted cluster.Seat) bool {
-	if known == nil || known.Epoch < m.Log.Standing().Mark.Epoch || granted == m.seat {
+// retired reports whether Raft can do without this member ID, which a map no longer grants.
+func (m *member) retired(known *cluster.Map, granted cluster.MemberID) bool {
+	if known == nil || known.Epoch < m.Log.Standing().Generation.Epoch || granted == m.memberID {
 		return false
 	}
 	// A removed member may never be sent its own removal. A leader that the
 	// directory hears from, and Raft does not, has gone on without it.
 	_, alive := m.Directory.Leader()
-	return alive && min(time.Since(m.lastLed), time.Since(m.seated)) > 2*time.Second
+	return alive && min(time.Since(m.lastLed), time.Since(m.chosen)) > 2*time.Second
 }
 
 // onRaft hands a message to Raft, unless this member has a reason to ignore it.
 func (p *Peer) onRaft(from string, e *envelope) {
 	msg := e.message
-	sender := cluster.Seat(msg.GetFrom()).Node()
-	if p.Log.Contradicts(e.committed) || !p.sight(sender, from, cluster.Seat(msg.GetFrom())) {
+	sender := cluster.MemberID(msg.GetFrom()).Node()
+	if p.Log.Contradicts(e.committed) || !p.sight(sender, from, cluster.MemberID(msg.GetFrom())) {
 		return
 	}
-	p.Log.Remember(sender, e.mark)
+	p.Log.Remember(sender, e.generation)
 	m := p.member
-	if m == nil || cluster.Seat(msg.GetTo()) != m.seat {
+	if m == nil || cluster.MemberID(msg.GetTo()) != m.memberID {
 		return
 	}
 	if !p.keepsPromises(msg) {
@@ -128,9 +128,9 @@ func (p *Peer) onRaft(from string, e *envelope) {
 	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
 	switch status := m.raft.BasicStatus(); {
 	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
-		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, patienceTicks
+		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timeoutTicks
 	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
-		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
+		m.standIn = timeoutTicks + rand.IntN(timeoutSpreadTicks)
 	}
 }
 
@@ -151,7 +151,7 @@ func (p *Peer) keepsPromises(msg *pb.Message) bool {
 func (m *member) advance() {
 	for {
 		for _, msg := range m.durable.drain() {
-			if cluster.Seat(msg.GetTo()) == m.seat {
+			if cluster.MemberID(msg.GetTo()) == m.memberID {
 				_ = m.raft.Step(msg) // see onRaft
 			}
 		}
@@ -162,9 +162,9 @@ func (m *member) advance() {
 				return
 			}
 		}
-		m.reviewOffice()
-		if m.office != nil {
-			m.office.propose()
+		m.reviewLeaderState()
+		if m.leaderState != nil {
+			m.leaderState.propose()
 		}
 		if !m.raft.HasReady() {
 			m.storage.renew(m.applied.index)
@@ -206,10 +206,10 @@ func (m *member) store(msg *pb.Message) error {
 		switch {
 		case r.GetType() == pb.MsgStorageAppendResp:
 			visible = append(visible, r)
-		case cluster.Seat(r.GetTo()) == m.seat:
+		case cluster.MemberID(r.GetTo()) == m.memberID:
 			promises = append(promises, func() { m.durable.push(r) })
 		default:
-			address := m.address(cluster.Seat(r.GetTo()).Node())
+			address := m.address(cluster.MemberID(r.GetTo()).Node())
 			haste := transport.Now
 			if r.GetType() == pb.MsgAppResp && !r.GetReject() && len(msg.GetEntries()) == 0 && raft.IsEmptySnap(msg.GetSnapshot()) {
 				haste = transport.Whenever // it acknowledges nothing new
@@ -233,7 +233,7 @@ func (m *member) store(msg *pb.Message) error {
 }
 
 func (m *member) apply(msg *pb.Message) error {
-	m.reviewOffice()
+	m.reviewLeaderState()
 	for _, e := range msg.GetEntries() {
 		if err := m.applied.apply(e, m.raft); err != nil {
 			return fmt.Errorf("apply log entry %d: %w", e.GetIndex(), err)
@@ -241,13 +241,13 @@ func (m *member) apply(msg *pb.Message) error {
 	}
 	m.Directory.Learn(m.applied.stamp, m.applied.cluster)
 	m.committed.Raise(m.applied.index)
-	if m.office != nil {
-		m.office.release()
+	if m.leaderState != nil {
+		m.leaderState.release()
 	}
 	if snapshot := m.applied.cutPoint(); snapshot != nil {
 		m.Log.Compact(snapshot)
 	}
-	m.voting.Store(m.applied.votes(m.seat))
+	m.voting.Store(m.applied.votes(m.memberID))
 	if m.applied.confIndex > m.rejoin.Voters().At.Index {
 		if voters := m.applied.voters(); !slices.Equal(voters, m.rejoin.Voters().Members) {
 			m.Logger.Info("the sequencer's voters have changed", "voters", voters)
@@ -278,7 +278,7 @@ func (m *member) send(msg *pb.Message) {
 		}
 		defer m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it is lost, Raft probes and sends another
 	}
-	if !m.transmit(m.hasteOf(msg), m.address(cluster.Seat(to).Node()), msg) {
+	if !m.transmit(m.hasteOf(msg), m.address(cluster.MemberID(to).Node()), msg) {
 		m.raft.ReportUnreachable(to)
 	}
 }
@@ -289,7 +289,7 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 	switch kind := msg.GetType(); {
 	case kind == pb.MsgHeartbeat, kind == pb.MsgHeartbeatResp:
 		return transport.Soon
-	case kind == pb.MsgApp && len(msg.GetEntries()) == 0 && m.office != nil && m.office.busy:
+	case kind == pb.MsgApp && len(msg.GetEntries()) == 0 && m.leaderState != nil && m.leaderState.busy:
 		return transport.Soon
 	default:
 		return transport.Now
@@ -299,30 +299,30 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 // transmit may be called from any goroutine.
 func (p *Peer) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
 	own := p.Log.Standing()
-	return address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Mark, own.Committed, msg})
+	return address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Generation, own.Committed, msg})
 }
 
-// reviewOffice opens the office once a new leader has applied an entry of its
+// reviewLeaderState opens the leader state once a new leader has applied an entry of its
 // own term, and with it every earlier one; and closes it when the term is over.
-func (m *member) reviewOffice() {
+func (m *member) reviewLeaderState() {
 	status := m.raft.BasicStatus()
 	leads := status.RaftState == raft.StateLeader
-	if m.office != nil && (!leads || status.GetTerm() != m.office.term) {
-		m.Logger.Info("no longer leading", "term", m.office.term)
+	if m.leaderState != nil && (!leads || status.GetTerm() != m.leaderState.term) {
+		m.Logger.Info("no longer leading", "term", m.leaderState.term)
 		m.applied.reclaimWindow()
-		m.standIn = patienceTicks + rand.IntN(patienceSpreadTicks)
-		if status.GetTerm() == m.office.term {
+		m.standIn = timeoutTicks + rand.IntN(timeoutSpreadTicks)
+		if status.GetTerm() == m.leaderState.term {
 			// It has lost its majority. Followers that still hear it would wait out
-			// their patience too; its standing for election tells them not to.
+			// their timeout too; its standing for election tells them not to.
 			m.standIn = 1
 		}
-		m.office = nil
+		m.leaderState = nil
 	}
-	if m.office == nil && leads && m.applied.term == status.GetTerm() {
+	if m.leaderState == nil && leads && m.applied.term == status.GetTerm() {
 		m.Logger.Info("leading", "term", status.GetTerm())
-		m.office = openOffice(m)
+		m.leaderState = openLeaderState(m)
 		for _, n := range m.applied.cluster.Nodes {
-			m.sendEcho(&n, m.applied.cluster.Epoch-1, 0)
+			m.sendHeartbeatReply(&n, m.applied.cluster.Epoch-1, 0)
 		}
 	}
 }

@@ -18,13 +18,13 @@ import (
 
 // An envelope carries a Raft message, and the sender's mark for the receiver to remember.
 type envelope struct {
-	mark      raftlog.Mark
-	committed raftlog.Landmark
-	message   *pb.Message
+	generation raftlog.Generation
+	committed  raftlog.Landmark
+	message    *pb.Message
 }
 
 func (e *envelope) Fields(c *wire.Codec) {
-	e.mark.Fields(c)
+	e.generation.Fields(c)
 	e.committed.Fields(c)
 	var encoded []byte
 	if c.Reading() {
@@ -45,29 +45,29 @@ func (e *envelope) Fields(c *wire.Codec) {
 // BulkBytes implements rpc.Sized.
 func (e *envelope) BulkBytes() int { return proto.Size(e.message) }
 
-// A pulse is a node's regular word to the members.
-type pulse struct {
-	report    cluster.Report
-	mark      raftlog.Mark
-	committed raftlog.Landmark
-	round     uint64 // for the reply to repeat
+// A heartbeat is a node's regular word to the members.
+type heartbeat struct {
+	report     cluster.Report
+	generation raftlog.Generation
+	committed  raftlog.Landmark
+	round      uint64 // for the reply to repeat
 }
 
-func (p *pulse) Fields(c *wire.Codec) {
+func (p *heartbeat) Fields(c *wire.Codec) {
 	p.report.Fields(c)
-	p.mark.Fields(c)
+	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.round)
 }
 
-// An echo answers a pulse.
-type echo struct {
+// A heartbeatReply answers a heartbeat.
+type heartbeatReply struct {
 	rejoin.Reply
-	life    uint64       // of the asker
-	member  cluster.Seat // under which it is running Raft, or 0
-	leads   uint64       // the term in which it is ordering operations, or 0
-	follows bool         // it has lately heard from a leader other than the asker
-	yours   raftlog.Mark // the furthest it has known the asker's disk
+	asker   uint64             // the asker's incarnation
+	member  cluster.MemberID   // under which it is running Raft, or 0
+	leads   uint64             // the term in which it is ordering operations, or 0
+	follows bool               // it has lately heard from a leader other than the asker
+	yours   raftlog.Generation // the furthest it has known the asker's disk
 	stamp   cluster.Stamp
 	cluster *cluster.Map     // if the asker's is older
 	silent  []cluster.NodeID // from a leader: nodes that have stopped reporting
@@ -77,14 +77,14 @@ type echo struct {
 	serving   bool // it has a leader, and the cluster has formed
 }
 
-func (e *echo) Fields(c *wire.Codec) {
+func (e *heartbeatReply) Fields(c *wire.Codec) {
 	wire.Int(c, &e.From)
 	wire.Int(c, &e.Incarnation)
 	wire.Int(c, &e.Round)
 	e.Progress.Fields(c)
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)
-	wire.Int(c, &e.life)
+	wire.Int(c, &e.asker)
 	wire.Int(c, &e.member)
 	wire.Int(c, &e.leads)
 	c.Bool(&e.follows)
@@ -223,18 +223,18 @@ func (r *nodeRequest) Fields(c *wire.Codec) { wire.Int(c, &r.node) }
 
 // state is all that members replicate besides the events: Raft's snapshot.
 type state struct {
-	stamp   cluster.Stamp
-	cluster *cluster.Map
-	ledgers event.Ledgers
+	stamp    cluster.Stamp
+	cluster  *cluster.Map
+	sentSets event.SentSets
 }
 
 func (s *state) Fields(c *wire.Codec) {
 	s.stamp.Fields(c)
 	wire.Optional(c, &s.cluster)
-	wire.Slice(c, (*[]event.Ledger)(&s.ledgers))
+	wire.Slice(c, (*[]event.SentSet)(&s.sentSets))
 }
 
-// decode also takes a snapshot that ends before the count of ledgers. Format 1 wrote those,
+// decode also takes a snapshot that ends before the count of sent sets. Format 1 wrote those,
 // and a directory that was migrated to format 4 keeps its last one until the log is next cut.
 func (s *state) decode(data []byte) error {
 	if wire.Unmarshal(data, s) == nil {

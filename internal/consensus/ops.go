@@ -21,7 +21,7 @@ type Ops struct {
 	unwanted func() bool
 	done     chan struct{}
 	// failed, unless it is 0, is a fetch to account for once the operation is placed.
-	failed event.Ticket
+	failed event.RequestID
 
 	results []sequencer.Result
 	barrier readgate.Position

@@ -82,7 +82,7 @@ func (f *Feed) awaitPush(ctx context.Context) *Stretch {
 			}
 			return nil
 		case <-review.C:
-			if owed || time.Since(began) > feedPatience+feedHedgeAfter {
+			if owed || time.Since(began) > feedTimeout+feedHedgeAfter {
 				f.failed, f.failedAt = s.source, time.Now()
 				return nil
 			}

@@ -44,7 +44,7 @@ type search struct {
 }
 
 type heard struct {
-	*echo
+	*heartbeatReply
 	address string
 	at      time.Time
 }
@@ -54,7 +54,7 @@ func (p *Peer) beginSearch() {
 	if err != nil {
 		p.Fatal(err)
 	}
-	disk := rejoin.Disk{Members: p.Log.Seats(), Progress: p.Log.Durable(), Voters: voters}
+	disk := rejoin.Disk{Members: p.Log.MemberIDs(), Progress: p.Log.Durable(), Voters: voters}
 	if successors := p.Log.Successors(); successors.At.Index > voters.At.Index {
 		disk.Voters = successors
 	}
@@ -68,7 +68,7 @@ func (p *Peer) beginSearch() {
 }
 
 // hear takes in a peer's answer to this incarnation of the node.
-func (p *Peer) hear(from string, e *echo) {
+func (p *Peer) hear(from string, e *heartbeatReply) {
 	p.search.replies[e.From] = heard{e, from, time.Now()}
 	if e.follows {
 		p.search.leaderless = time.Now()
@@ -122,7 +122,7 @@ func (p *Peer) mayHaveMoved() bool {
 
 // needed reports whether the cluster can get a leader with one of this node's member IDs,
 // and cannot without it.
-func (p *Peer) needed(voter cluster.Seat) bool {
+func (p *Peer) needed(voter cluster.MemberID) bool {
 	voters, present, running := p.rejoin.Voters().Members, 0, 0
 	for _, member := range voters {
 		e, ok := p.search.replies[member.Node()]
@@ -159,8 +159,8 @@ func (p *Peer) seedsAnswered() bool {
 	return !slices.ContainsFunc(p.Seeds, func(seed string) bool { return !answered[seed] })
 }
 
-// reviewSeat starts or stops Raft on this node, as the map and the peers require.
-func (p *Peer) reviewSeat() {
+// reviewMemberID starts or stops Raft on this node, as the map and the peers require.
+func (p *Peer) reviewMemberID() {
 	for id, e := range p.search.replies {
 		if time.Since(e.at) > silentAfter {
 			delete(p.search.replies, id)
@@ -173,7 +173,7 @@ func (p *Peer) reviewSeat() {
 	known, granted := p.Directory.Map(), p.granted()
 	switch voter := p.idleVoter(); {
 	case p.member == nil && granted == p.offer:
-		p.takeSeat(granted, known.Epoch)
+		p.takeMemberID(granted, known.Epoch)
 	case p.member != nil && p.member.retired(known, granted):
 		p.vacate("the seat has gone to another")
 	case p.member != nil && p.member.missesVoters() && p.Log.Commit(p.rejoin.Voters().At.Index, p.rejoin.Voters().At.Term):
@@ -181,25 +181,25 @@ func (p *Peer) reviewSeat() {
 		p.sit()
 	case voter != 0 && p.needed(voter):
 		p.resume(voter)
-	case p.member == nil && granted == 0 && known != nil && known.Epoch >= p.Log.Standing().Mark.Epoch && p.forgotten():
+	case p.member == nil && granted == 0 && known != nil && known.Epoch >= p.Log.Standing().Generation.Epoch && p.forgotten():
 		p.discardLog()
 	}
 }
 
 // granted returns the member ID that the map gives this node, or 0.
-func (p *Peer) granted() cluster.Seat {
+func (p *Peer) granted() cluster.MemberID {
 	known := p.Directory.Map()
 	if known == nil || known.Node(p.Self.ID) == nil {
 		return 0
 	}
-	return known.Node(p.Self.ID).Seat
+	return known.Node(p.Self.ID).MemberID
 }
 
 // forgotten reports whether every voter has lately said that this node is not one of
 // them. Until then one might have to ask for its vote, or to learn from its log.
 func (p *Peer) forgotten() bool {
 	set := p.rejoin.Voters()
-	return len(set.Members) > 0 && set.Of(p.Self.ID) == 0 && !slices.ContainsFunc(set.Members, func(voter cluster.Seat) bool {
+	return len(set.Members) > 0 && set.Of(p.Self.ID) == 0 && !slices.ContainsFunc(set.Members, func(voter cluster.MemberID) bool {
 		e, ok := p.search.replies[voter.Node()]
 		return !ok || !e.follows || !slices.Equal(e.Voters.Members, set.Members)
 	})
@@ -224,7 +224,7 @@ func (p *Peer) countable() bool {
 	if voter == 0 {
 		return m == nil || m.relieved && p.granted() == 0
 	}
-	if m == nil || m.seat != voter || known == nil || p.rejoin.Behind() {
+	if m == nil || m.memberID != voter || known == nil || p.rejoin.Behind() {
 		return false
 	}
 	m.relieved = m.relieved || len(set.Members) <= known.Settings.Replicas
@@ -240,35 +240,35 @@ func (m *member) missesVoters() bool {
 }
 
 // idleVoter returns the voter that the node may resume, if it has no leader, or 0.
-func (p *Peer) idleVoter() cluster.Seat {
+func (p *Peer) idleVoter() cluster.MemberID {
 	voter := p.rejoin.Resumable()
-	if p.member != nil && (p.member.seat == voter || p.member.leader() != 0) {
+	if p.member != nil && (p.member.memberID == voter || p.member.leader() != 0) {
 		return 0
 	}
 	return voter
 }
 
-func (p *Peer) takeSeat(seat cluster.Seat, epoch uint64) {
+func (p *Peer) takeMemberID(memberID cluster.MemberID, epoch uint64) {
 	//sim:probe new seat taken
-	p.Logger.Info("taking a new seat in the sequencer", "seat", seat)
-	p.Log.TakeSeat(seat, epoch, p.rejoin.Admit(seat))
+	p.Logger.Info("taking a new seat in the sequencer", "seat", memberID)
+	p.Log.TakeMemberID(memberID, epoch, p.rejoin.Admit(memberID))
 	p.sit()
 }
 
-func (p *Peer) resume(seat cluster.Seat) {
+func (p *Peer) resume(memberID cluster.MemberID) {
 	//sim:probe old seat resumed
-	p.Logger.Info("resuming a seat, as the sequencer has no majority without it", "seat", seat, "behind", p.rejoin.Behind())
+	p.Logger.Info("resuming a seat, as the sequencer has no majority without it", "seat", memberID, "behind", p.rejoin.Behind())
 	if known := p.Directory.Map(); known != nil && p.rejoin.Forgetful() {
-		p.Log.Overtake(raftlog.Mark{Epoch: known.Epoch}) // an empty disk has no generation
+		p.Log.Overtake(raftlog.Generation{Epoch: known.Epoch}) // an empty disk has no generation
 	}
-	p.Log.Resume(seat, p.rejoin.Resume())
+	p.Log.Resume(memberID, p.rejoin.Resume())
 	p.sit()
 }
 
 // sit starts Raft under the log's member ID.
 func (p *Peer) sit() {
 	p.Log.Claim(p.rejoin.Claim())
-	p.offer = cluster.NewSeat(p.Self.ID, rand.Uint64())
+	p.offer = cluster.NewMemberID(p.Self.ID, rand.Uint64())
 	p.voting.Store(false)
 	var err error
 	if p.member, err = newMember(p); err != nil {
@@ -278,7 +278,7 @@ func (p *Peer) sit() {
 
 // vacate stops Raft.
 func (p *Peer) vacate(reason string) {
-	p.Logger.Info("leaving the sequencer", "seat", p.member.seat, "reason", reason)
+	p.Logger.Info("leaving the sequencer", "seat", p.member.memberID, "reason", reason)
 	p.member = nil
 	p.voting.Store(false)
 }

@@ -20,7 +20,7 @@ const (
 )
 
 func (p *Peer) onRemoval(r *nodeRequest) error {
-	o := p.office()
+	o := p.leaderState()
 	if o == nil {
 		return errNotLeader
 	}
@@ -55,6 +55,6 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
 			return err
 		}
-		time.Sleep(pulseTicks * tickEvery)
+		time.Sleep(reportTicks * tickEvery)
 	}
 }

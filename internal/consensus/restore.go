@@ -33,7 +33,7 @@ func (s RestoreStep) applyTo(settings cluster.Settings) cluster.Settings {
 }
 
 func (p *Peer) onRestoreStep(step RestoreStep) error {
-	o := p.office()
+	o := p.leaderState()
 	if o == nil {
 		return errNotLeader
 	}
@@ -51,7 +51,7 @@ func (p *Peer) Advance(ctx context.Context, step RestoreStep) error {
 		}
 		leader, _ := p.Directory.Leader()
 		_ = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Advance, &step, &rpc.None{}) // the map will tell
-		time.Sleep(pulseTicks * tickEvery)
+		time.Sleep(reportTicks * tickEvery)
 	}
 	return ctx.Err()
 }

@@ -22,7 +22,7 @@ func (r *ruleChange) Fields(c *wire.Codec) {
 }
 
 func (p *Peer) onRuleChange(r *ruleChange) error {
-	o := p.office()
+	o := p.leaderState()
 	if o == nil {
 		return errNotLeader
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // reconfigure applies an entry that changes the members. A ConfChangeV2 goes into
-// a joint configuration or out of it. A ConfChange that promotes a seat also
+// a joint configuration or out of it. A ConfChange that promotes a member ID also
 // removes any other voter of its node: that is the swap in one entry; see rejoin.go.
 func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 	var change interface {
@@ -30,7 +30,7 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 	before := a.voters()
 	a.conf, a.confIndex = node.ApplyConfChange(change), e.GetIndex()
 	if single, ok := change.AsV1(); ok && single.GetType() == pb.ConfChangeAddNode {
-		promoted := cluster.Seat(single.GetNodeId())
+		promoted := cluster.MemberID(single.GetNodeId())
 		if old := rejoin.MemberOf(promoted.Node(), before); old != 0 && old != promoted {
 			a.conf = node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))})
 		}
@@ -39,15 +39,15 @@ func (a *applied) reconfigure(e *pb.Entry, node *raft.RawNode) error {
 }
 
 // voters returns the voters as they will be once any joint swap is over.
-func (a *applied) voters() []cluster.Seat { return sortedMembers(a.conf.GetVoters()) }
+func (a *applied) voters() []cluster.MemberID { return sortedMembers(a.conf.GetVoters()) }
 
 func (a *applied) voterSet() rejoin.VoterSet {
 	return rejoin.VoterSet{At: rejoin.Entry{Term: a.term, Index: a.index}, Members: a.voters(), Outgoing: sortedMembers(a.conf.GetVotersOutgoing())}
 }
 
-func sortedMembers(ids []uint64) (members []cluster.Seat) {
+func sortedMembers(ids []uint64) (members []cluster.MemberID) {
 	for _, id := range ids {
-		members = append(members, cluster.Seat(id))
+		members = append(members, cluster.MemberID(id))
 	}
 	slices.Sort(members)
 	return members
@@ -56,15 +56,15 @@ func sortedMembers(ids []uint64) (members []cluster.Seat) {
 // joint reports whether the voters from before a swap still need a majority too.
 func (a *applied) joint() bool { return len(a.conf.GetVotersOutgoing()) > 0 }
 
-// votes reports whether the map grants seat, and it counts in every majority.
-func (a *applied) votes(seat cluster.Seat) bool {
-	return a.grants(seat) && slices.Contains(a.conf.GetVoters(), uint64(seat)) &&
-		(!a.joint() || slices.Contains(a.conf.GetVotersOutgoing(), uint64(seat)))
+// votes reports whether the map grants a member ID, and it counts in every majority.
+func (a *applied) votes(memberID cluster.MemberID) bool {
+	return a.grants(memberID) && slices.Contains(a.conf.GetVoters(), uint64(memberID)) &&
+		(!a.joint() || slices.Contains(a.conf.GetVotersOutgoing(), uint64(memberID)))
 }
 
-func (a *applied) grants(seat cluster.Seat) bool {
-	n := a.cluster.Node(seat.Node())
-	return n != nil && n.Seat == seat
+func (a *applied) grants(memberID cluster.MemberID) bool {
+	n := a.cluster.Node(memberID.Node())
+	return n != nil && n.MemberID == memberID
 }
 
 // committedVoters returns the voters as of a log's commit index. It puts the changes

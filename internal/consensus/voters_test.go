@@ -16,21 +16,21 @@ import (
 	"readgate/internal/storage/raftlog"
 )
 
-// Three founders' seats, and the one that node 2 takes when it restarts.
-var seat0, seat1, oldSeat, newSeat = cluster.NewSeat(0, 0), cluster.NewSeat(1, 0), cluster.NewSeat(2, 0), cluster.NewSeat(2, 1<<20)
+// Three founders' member IDs, and the one that node 2 takes when it restarts.
+var memberID0, memberID1, oldMemberID, newMemberID = cluster.NewMemberID(0, 0), cluster.NewMemberID(1, 0), cluster.NewMemberID(2, 0), cluster.NewMemberID(2, 1<<20)
 
-func TestOnlyADiskThatKeepsTheOldSeatSwapsInOneEntry(t *testing.T) {
-	voters := []cluster.Seat{seat0, seat1, oldSeat}
+func TestOnlyADiskThatKeepsTheOldMemberIDSwapsInOneEntry(t *testing.T) {
+	voters := []cluster.MemberID{memberID0, memberID1, oldMemberID}
 	for name, c := range map[string]struct {
-		voters, kept []cluster.Seat
+		voters, kept []cluster.MemberID
 		joint        bool
 	}{
-		"its own disk":   {voters, []cluster.Seat{oldSeat, newSeat}, false},
-		"another disk":   {voters, []cluster.Seat{newSeat}, true},
-		"a second voter": {voters[:1], []cluster.Seat{newSeat}, false},
-		"a third voter":  {voters[:2], []cluster.Seat{newSeat}, true},
+		"its own disk":   {voters, []cluster.MemberID{oldMemberID, newMemberID}, false},
+		"another disk":   {voters, []cluster.MemberID{newMemberID}, true},
+		"a second voter": {voters[:1], []cluster.MemberID{newMemberID}, false},
+		"a third voter":  {voters[:2], []cluster.MemberID{newMemberID}, true},
 	} {
-		change := promotion(&cluster.Report{Node: cluster.Node{ID: 2, Seat: newSeat}, Kept: c.kept}, c.voters)
+		change := promotion(&cluster.Report{Node: cluster.Node{ID: 2, MemberID: newMemberID}, Kept: c.kept}, c.voters)
 		if _, joint := change.AsV2().EnterJoint(); joint != c.joint {
 			t.Errorf("%s: got %v", name, change)
 		}
@@ -39,17 +39,17 @@ func TestOnlyADiskThatKeepsTheOldSeatSwapsInOneEntry(t *testing.T) {
 
 // swapLog returns node 0's log with node 2's swap in it, and the last entries not
 // known to have committed.
-func swapLog(t *testing.T, kept []cluster.Seat, uncommitted uint64) *raftlog.Log {
+func swapLog(t *testing.T, kept []cluster.MemberID, uncommitted uint64) *raftlog.Log {
 	t.Helper()
 	log, err := raftlog.Open(pebbledb.Env{FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}, 64<<10)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { log.Close() })
-	Found(log, 0, &cluster.Map{Epoch: 1, Nodes: []cluster.Node{{ID: 0, Seat: seat0}, {ID: 1, Seat: seat1}, {ID: 2, Seat: oldSeat}}})
+	Found(log, 0, &cluster.Map{Epoch: 1, Nodes: []cluster.Node{{ID: 0, MemberID: memberID0}, {ID: 1, MemberID: memberID1}, {ID: 2, MemberID: oldMemberID}}})
 	changes := []pb.ConfChangeI{
-		&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(newSeat))},
-		promotion(&cluster.Report{Node: cluster.Node{ID: 2, Seat: newSeat}, Kept: kept}, []cluster.Seat{seat0, seat1, oldSeat}),
+		&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(newMemberID))},
+		promotion(&cluster.Report{Node: cluster.Node{ID: 2, MemberID: newMemberID}, Kept: kept}, []cluster.MemberID{memberID0, memberID1, oldMemberID}),
 	}
 	if kept == nil {
 		changes = append(changes, &pb.ConfChangeV2{}) // out of the joint configuration
@@ -68,31 +68,31 @@ func swapLog(t *testing.T, kept []cluster.Seat, uncommitted uint64) *raftlog.Log
 	return log
 }
 
-func TestTheRollFollowsEitherSwap(t *testing.T) {
+func TestTheVoterSetFollowsEitherSwap(t *testing.T) {
 	for name, c := range map[string]struct {
-		kept        []cluster.Seat
+		kept        []cluster.MemberID
 		uncommitted uint64
-		want        cluster.Seat
+		want        cluster.MemberID
 	}{
-		"before one entry": {[]cluster.Seat{oldSeat}, 1, oldSeat},
-		"after it":         {[]cluster.Seat{oldSeat}, 0, newSeat},
-		"before a joint":   {nil, 2, oldSeat},
-		"during it":        {nil, 1, newSeat},
-		"after a joint":    {nil, 0, newSeat},
+		"before one entry": {[]cluster.MemberID{oldMemberID}, 1, oldMemberID},
+		"after it":         {[]cluster.MemberID{oldMemberID}, 0, newMemberID},
+		"before a joint":   {nil, 2, oldMemberID},
+		"during it":        {nil, 1, newMemberID},
+		"after a joint":    {nil, 0, newMemberID},
 	} {
 		got, err := committedVoters(swapLog(t, c.kept, c.uncommitted))
-		if err != nil || !slices.Equal(got.Members, []cluster.Seat{seat0, seat1, c.want}) {
+		if err != nil || !slices.Equal(got.Members, []cluster.MemberID{memberID0, memberID1, c.want}) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
 	}
 }
 
-func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.Seat) *echo {
-	return &echo{follows: follows, Reply: rejoin.Reply{From: from, Voters: rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: index}, Members: voters}}}
+func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.MemberID) *heartbeatReply {
+	return &heartbeatReply{follows: follows, Reply: rejoin.Reply{From: from, Voters: rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: index}, Members: voters}}}
 }
 
-// The new seat is ready once it knows that the swap is over, and the leader may then
-// be lost. A member that does not know would ask for the old seat's vote for ever.
+// The new member ID is ready once it knows that the swap is over, and the leader may then
+// be lost. A member that does not know would ask for the old member ID's vote for ever.
 func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
 	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
@@ -103,8 +103,8 @@ func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 		t.Fatalf("it should vote, in a joint configuration: %v", p.member.applied.conf)
 	}
 
-	p.hear("peer", reply(2, false, log.Standing().LastIndex, []cluster.Seat{seat0, seat1, newSeat}))
-	p.reviewSeat()
+	p.hear("peer", reply(2, false, log.Standing().LastIndex, []cluster.MemberID{memberID0, memberID1, newMemberID}))
+	p.reviewMemberID()
 	if p.member.advance(); p.member.applied.joint() {
 		t.Errorf("it still needs the old seat: %v", p.member.applied.conf)
 	}
@@ -113,9 +113,9 @@ func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 func TestALogIsKeptUntilEveryVoterDoesWithoutIt(t *testing.T) { synctest.Test(t, testForgotten) }
 
 func testForgotten(t *testing.T) {
-	voters, earlier := []cluster.Seat{seat0, seat1}, []cluster.Seat{seat0, seat1, oldSeat}
+	voters, earlier := []cluster.MemberID{memberID0, memberID1}, []cluster.MemberID{memberID0, memberID1, oldMemberID}
 	for name, c := range map[string]struct {
-		second *echo
+		second *heartbeatReply
 		want   bool
 	}{
 		"both know":         {reply(1, true, 9, voters), true},

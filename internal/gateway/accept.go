@@ -51,14 +51,14 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		if t.revision == nil {
 			t.revision = c.revise(t, room)
 		}
-		if room -= len(t.revision.Data); t.revision.Form == event.Staged && t.lives == nil {
+		if room -= len(t.revision.Data); t.revision.Form == event.Staged && t.incarnations == nil {
 			unstaged = append(unstaged, t)
 		}
 	}
 	if unstaged != nil {
 		c.beforeWaiting()
 		err := forEach(ctx, unstaged, func(t *target) (err error) {
-			t.lives, err = c.Partitions.Stage(ctx, t.revision.Blob, t.content)
+			t.incarnations, err = c.Partitions.Stage(ctx, t.revision.Blob, t.content)
 			return err
 		})
 		if err != nil {
@@ -70,7 +70,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	for _, t := range c.targets {
 		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
 		if t.revision.Form == event.Staged {
-			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Lives: t.lives})
+			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Incarnations: t.incarnations})
 		}
 	}
 	for prefix := range folders {

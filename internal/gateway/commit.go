@@ -83,7 +83,7 @@ type commit struct {
 	reset        bool
 	session, key readgate.ID
 	digest       [16]byte
-	ticket       event.Ticket
+	requestID    event.RequestID
 	asCall       event.Call
 	began        time.Duration
 	received     moment
@@ -116,17 +116,17 @@ type commit struct {
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()
 
-	// fetches are the claims on ledgers that the last judgement makes, and unheard
-	// the tickets that have been given up on.
-	fetches    []sequencer.Fetch
-	unheard    []event.Ticket
-	forLedgers patience
+	// fetches are the claims on sent sets that the last judgement makes, and unheard
+	// the request IDs that have been given up on.
+	fetches     []sequencer.Fetch
+	unheard     []event.RequestID
+	forSentSets timeout
 }
 
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	c := &commit{
 		Gateway: g, CommitRequest: request, reset: reset,
-		session: readgate.SessionID(request.Session), ticket: newTicket(), asCall: g.call(request.Call), received: g.now(),
+		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call), received: g.now(),
 	}
 	//sim:plant arrival-at-last-byte skip
 	if request.Arrival != nil && !request.Arrival.early {
@@ -135,7 +135,7 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	if request.ProxyKey != "" {
 		// The copies are one request, so the client, who sent it once, is told of no replay.
 		id := readgate.KeyID(c.session, request.ProxyKey)
-		c.ticket = event.Ticket(binary.LittleEndian.Uint64(id[:]) | 1)
+		c.requestID = event.RequestID(binary.LittleEndian.Uint64(id[:]) | 1)
 	}
 	if c.givenKey() == "" {
 		// A key of its own lets the gateway send it again after a failover.
@@ -264,13 +264,13 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		return c.refresh(ctx, moved, answer.Position)
 	case sequencer.Unheard:
 		//sim:probe fetch not yet in a ledger
-		return c.awaitLedgers(ctx, answer.Moved)
+		return c.awaitSentSets(ctx, answer.Moved)
 	case sequencer.Outdated:
 		return c.awaitRules(ctx)
 	case sequencer.Restage:
 		//sim:probe blob staged again
 		for _, t := range c.targets {
-			t.lives = nil
+			t.incarnations = nil
 		}
 		return pause(ctx)
 	default:

@@ -21,10 +21,10 @@ type target struct {
 	subject *subject
 	base    *document // the version that it follows
 
-	content  []byte // the shard's content after it
-	failure  error  // in place of content
-	revision *event.Revision
-	lives    []uint64 // of the nodes that have its blob
+	content      []byte // the shard's content after it
+	failure      error  // in place of content
+	revision     *event.Revision
+	incarnations []uint64 // of the nodes that have its blob
 }
 
 // compose works out each shard's new content, or why there is none.

@@ -104,7 +104,7 @@ func refusal(err error) error {
 	return errUnavailable
 }
 
-func newTicket() event.Ticket { return event.Ticket(rand.Uint64() | 1) }
+func newRequestID() event.RequestID { return event.RequestID(rand.Uint64() | 1) }
 
 // pause leaves a moment before asking again.
 func pause(ctx context.Context) error {

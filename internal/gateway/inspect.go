@@ -53,7 +53,7 @@ func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica
 // Holds reports whether a session is known to have been sent a version of a shard,
 // by a read that still counts. Like a commit, it waits a little for word of a recent fetch.
 func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
-	for p := g.newPatience(); ; {
+	for p := g.newTimeout(); ; {
 		held, doubtful, err := g.holds(ctx, readgate.SessionID(name), shard, version)
 		if err != nil || !doubtful || !g.lasts(p) {
 			return held, refusal(err)
@@ -73,11 +73,11 @@ func (g *Gateway) holds(ctx context.Context, id readgate.ID, shard string, versi
 	other := func(r session.Counted) bool {
 		return r.Subject != readgate.Subject{Name: shard} || r.Version != version
 	}
-	settled, tickets := fetchesAmong(slices.DeleteFunc(view.Reads, other), nil)
-	if settled || tickets == nil {
+	settled, requestIDs := fetchesAmong(slices.DeleteFunc(view.Reads, other), nil)
+	if settled || requestIDs == nil {
 		return settled, false, nil
 	}
-	answer, err := g.announced(ctx, id, view, []sequencer.Fetch{{Tickets: tickets}})
+	answer, err := g.announced(ctx, id, view, []sequencer.Fetch{{RequestIDs: requestIDs}})
 	held = err == nil && answer.Status == sequencer.Placed
 	return held, !held, err
 }

@@ -113,8 +113,8 @@ func (c *commit) withoutCarriedReads() (stale []readgate.Stale, unread []string)
 		}
 	}
 	for _, t := range c.targets {
-		settled, tickets := fetchesAmong(uncarried(t.subject.reads), c.unheard)
-		if t.base.Exists && !settled && tickets == nil && !t.subject.createdInParallel() {
+		settled, requestIDs := fetchesAmong(uncarried(t.subject.reads), c.unheard)
+		if t.base.Exists && !settled && requestIDs == nil && !t.subject.createdInParallel() {
 			unread = append(unread, t.Shard)
 		}
 	}

@@ -57,7 +57,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 
 // decision marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decision(j *judgement) event.Decision {
-	j.outcome.Internal, j.outcome.Digest, j.outcome.Ticket = c.givenKey() == "", c.digest, c.ticket
+	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Strong = true
 	decision := event.Decision{View: c.arrived(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {

@@ -83,7 +83,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if g.Partitions.Remote(r.shard) {
 		r.beginRemote(ctx, round, &guess, ok)
 	}
-	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Glance)
+	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Head)
 	round.add(g, r, round.scratch.of(r, &guess))
 	return nil
 }
@@ -104,14 +104,14 @@ func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fe
 	r.g, r.session, r.read.Subject = g, readgate.SessionID(session), subject
 	//sim:plant glance-permits insert fetch = fetch || !subject.Listing
 	r.replaces, r.fetch = fetch, fetch && !subject.Listing
-	r.takeTicket()
+	r.takeRequestID()
 }
 
-func (r *Reading) takeTicket() {
+func (r *Reading) takeRequestID() {
 	if r.fetch {
-		r.read.Ticket = r.g.Sequencer.NewFetch()
+		r.read.RequestID = r.g.Sequencer.NewFetch()
 	} else {
-		r.read.Ticket = newTicket()
+		r.read.RequestID = newRequestID()
 	}
 }
 
@@ -173,7 +173,7 @@ func (r *Reading) resolveDoubt(ctx context.Context) {
 		return
 	}
 	for _, first := range view.Reads {
-		if first.Ticket == r.read.Ticket {
+		if first.RequestID == r.read.RequestID {
 			r.result.Version, r.result.Position = first.Version, first.AsOf
 		}
 	}
@@ -181,10 +181,10 @@ func (r *Reading) resolveDoubt(ctx context.Context) {
 
 // startAgain takes back the read's record, so that it can have another.
 func (r *Reading) startAgain() {
-	if r.read.Ticket != 0 {
+	if r.read.RequestID != 0 {
 		r.g.retract(r.Receipt, event.KindWithdrawn)
 		r.recorded = false
-		r.takeTicket()
+		r.takeRequestID()
 	}
 }
 
@@ -211,7 +211,7 @@ func (r *Reading) hear(answer consensus.Answer, err error, now time.Time) {
 	}
 	// A version that stood before the read began, and still does, is that of any record in between.
 	unchanged := answer.Status == sequencer.Placed && answer.Version == r.guess && !r.read.Subject.Listing
-	r.doubtful = r.doubtful || answer.Resent && !unchanged && r.read.Ticket != 0
+	r.doubtful = r.doubtful || answer.Resent && !unchanged && r.read.RequestID != 0
 }
 
 // A readOp is room to make a read's operation in.
@@ -223,13 +223,13 @@ type readOp struct {
 }
 
 // of returns the operation, which is good until the next call. A listing has no
-// guess, and an operator's read, with no ticket, leaves no record.
+// guess, and an operator's read, with no request ID, leaves no record.
 func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	if o.op = (sequencer.Op{}); guess != nil {
 		o.check = sequencer.Read{Check: sequencer.Check{Subject: r.shard, AsOf: guess.AsOf}, Version: guess.Version}
 		o.op.Read, r.guess = &o.check, guess.Version
 	}
-	if r.read.Ticket != 0 {
+	if r.read.RequestID != 0 {
 		o.body = wire.Writer(o.body.Buffer()[:0])
 		(&event.Read{Receipt: r.read, Fetch: r.replaces, Call: r.call}).Fields(&o.body)
 		o.events[0] = event.Event{Kind: event.KindRead, Owner: r.session, Body: o.body.Buffer()}

@@ -50,7 +50,7 @@ func (g *Gateway) Announce(receipts ...Receipt) {
 	fetched := false
 	for i := range receipts {
 		if r := &receipts[i]; r.fetch {
-			g.Sequencer.Account(r.read.Ticket)
+			g.Sequencer.Account(r.read.RequestID)
 			fetched = true
 		}
 	}
@@ -80,11 +80,11 @@ func (g *Gateway) alone(r *Receipt) bool {
 func (g *Gateway) retract(receipt Receipt, kind event.Kind) {
 	switch {
 	case receipt.recorded && receipt.fetch:
-		g.Sequencer.Retract(receipt.op(kind), receipt.read.Ticket)
+		g.Sequencer.Retract(receipt.op(kind), receipt.read.RequestID)
 	case receipt.recorded:
 		g.Sequencer.Post(receipt.op(kind))
 	case receipt.fetch:
-		g.Sequencer.Account(receipt.read.Ticket) // which leaves no gap in the ledger
+		g.Sequencer.Account(receipt.read.RequestID) // which leaves no gap in the sent set
 	}
 }
 

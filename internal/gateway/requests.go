@@ -10,9 +10,9 @@ import (
 type ReadRequest struct {
 	Session string
 	Shard   string
-	// Glance marks a HEAD. It counts as a read, but replaces none and does not
+	// Head marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
-	Glance bool
+	Head bool
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 }

@@ -12,9 +12,9 @@ import (
 	"readgate/internal/replica"
 )
 
-// snapshotPatience is how long one step of a snapshot may take, so that it rides
+// snapshotTimeout is how long one step of a snapshot may take, so that it rides
 // out a failover but not the loss of the cluster.
-const snapshotPatience = time.Minute
+const snapshotTimeout = time.Minute
 
 // A Snapshot is the cluster as it stood at one position. Commits go on while it
 // is read. It gives exactly that state or fails.
@@ -125,7 +125,7 @@ var errSnapshotGone = &readgate.Refusal{
 // that another, slow to answer just then, still has; so it asks a few times.
 func patiently[T any](ctx context.Context, step func(context.Context) (T, error)) (T, error) {
 	const attempts = 5
-	ctx, cancel := context.WithTimeout(ctx, snapshotPatience)
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	for attempt := 1; ; attempt++ {
 		value, err := step(ctx)

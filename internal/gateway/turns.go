@@ -23,7 +23,7 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 
 // awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
 func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
-	if !g.rules().NoTurns && !request.Glance && g.Turns.MayHold(request.Shard) {
+	if !g.rules().NoTurns && !request.Head && g.Turns.MayHold(request.Shard) {
 		admission.From(ctx).Rest()
 		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
 	}

@@ -13,16 +13,16 @@ import (
 )
 
 // unread returns the shards that exist, and that the session would write unseen.
-// Where only a gateway's ledger can tell, it notes the claim for the sequencer to check.
+// Where only a gateway's sent set can tell, it notes the claim for the sequencer to check.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
 		if !t.base.Exists || c.Blind || t.subject.createdInParallel() {
 			continue
 		}
-		switch settled, tickets := fetchesAmong(t.subject.reads, c.unheard); {
+		switch settled, requestIDs := fetchesAmong(t.subject.reads, c.unheard); {
 		case settled:
-		case tickets != nil:
-			c.fetches = append(c.fetches, sequencer.Fetch{Tickets: tickets})
+		case requestIDs != nil:
+			c.fetches = append(c.fetches, sequencer.Fetch{RequestIDs: requestIDs})
 		default:
 			shards = append(shards, t.Shard)
 		}
@@ -32,34 +32,34 @@ func (c *commit) unread() (shards []string) {
 
 // fetchesAmong reports whether any of some reads is known to have sent its content,
 // and if not, returns the fetches that may have.
-func fetchesAmong(reads []session.Counted, except []event.Ticket) (settled bool, tickets []event.Ticket) {
+func fetchesAmong(reads []session.Counted, except []event.RequestID) (settled bool, requestIDs []event.RequestID) {
 	for _, r := range reads {
 		switch {
-		case r.Fetched && r.Ticket == 0:
+		case r.Fetched && r.RequestID == 0:
 			return true, nil
-		case r.Fetched && !slices.Contains(except, r.Ticket):
-			tickets = append(tickets, r.Ticket)
+		case r.Fetched && !slices.Contains(except, r.RequestID):
+			requestIDs = append(requestIDs, r.RequestID)
 		}
 	}
-	return false, tickets
+	return false, requestIDs
 }
 
-// awaitLedgers gives some fetches' gateways a little longer to account for them,
+// awaitSentSets gives some fetches' gateways a little longer to account for them,
 // and then counts them as failed.
-func (c *commit) awaitLedgers(ctx context.Context, fetches []int) error {
-	if c.forLedgers == (patience{}) {
-		c.forLedgers = c.newPatience()
+func (c *commit) awaitSentSets(ctx context.Context, fetches []int) error {
+	if c.forSentSets == (timeout{}) {
+		c.forSentSets = c.newTimeout()
 	}
-	if c.lasts(c.forLedgers) {
+	if c.lasts(c.forSentSets) {
 		return pause(ctx)
 	}
 	for _, i := range fetches {
-		c.unheard = append(c.unheard, c.fetches[i].Tickets...)
+		c.unheard = append(c.unheard, c.fetches[i].RequestIDs...)
 	}
 	return nil
 }
 
-// announced asks the sequencer whether each of some fetches is in a ledger. It returns the
+// announced asks the sequencer whether each of some fetches is in a sent set. It returns the
 // sequencer's answer, whose Moved lists those that are not.
 func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.View, fetches []sequencer.Fetch) (consensus.Answer, error) {
 	return g.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{
@@ -80,9 +80,9 @@ func (g *Gateway) settledView(ctx context.Context, id readgate.ID, at readgate.P
 		var doubtful []*session.Counted
 		var fetches []sequencer.Fetch
 		for i := range view.Reads {
-			if r := &view.Reads[i]; r.Fetched && r.Ticket != 0 && !r.Listing {
-				doubtful, fetches = append(doubtful, r), append(fetches, sequencer.Fetch{Tickets: []event.Ticket{r.Ticket}})
-				r.Ticket = 0
+			if r := &view.Reads[i]; r.Fetched && r.RequestID != 0 && !r.Listing {
+				doubtful, fetches = append(doubtful, r), append(fetches, sequencer.Fetch{RequestIDs: []event.RequestID{r.RequestID}})
+				r.RequestID = 0
 			}
 		}
 		answer, err := g.announced(ctx, id, view, fetches)

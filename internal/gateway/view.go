@@ -81,23 +81,23 @@ func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position)
 // runs out only if that fetch's gateway has died or its client is very slow.
 const settleWait = 250 * time.Millisecond
 
-// A patience lasts until settleWait has passed on this node's clock, and in log time too.
+// A timeout lasts until settleWait has passed on this node's clock, and in log time too.
 // That stands still while there is no leader to bring the word.
-type patience struct {
+type timeout struct {
 	began   time.Time
 	logTime time.Duration
 }
 
-func (g *Gateway) newPatience() patience { return patience{time.Now(), g.Directory.Stamp().Time} }
+func (g *Gateway) newTimeout() timeout { return timeout{time.Now(), g.Directory.Stamp().Time} }
 
-func (g *Gateway) lasts(p patience) bool {
+func (g *Gateway) lasts(p timeout) bool {
 	return time.Since(p.began) < settleWait || g.Directory.Stamp().Time-p.logTime < settleWait
 }
 
 // view returns a session's reads, once it is known which of them were replaced.
 func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeWaiting func()) (*replica.View, error) {
 	view, err := g.Partitions.View(ctx, request)
-	for p := g.newPatience(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
+	for p := g.newTimeout(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
 		beforeWaiting()
 		if err = pause(ctx); err == nil {
 			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt

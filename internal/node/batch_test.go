@@ -30,7 +30,7 @@ func readAll(t *testing.T, n *node.Node, edition int) {
 	var round gateway.Round
 	g, readings := n.Gateway(), make([]gateway.Reading, batchShards)
 	for i := range readings {
-		if err := g.BeginRead(t.Context(), &round, &readings[i], gateway.ReadRequest{Session: "reader", Shard: fmt.Sprint("doc", i), Glance: true}); err != nil {
+		if err := g.BeginRead(t.Context(), &round, &readings[i], gateway.ReadRequest{Session: "reader", Shard: fmt.Sprint("doc", i), Head: true}); err != nil {
 			t.Fatalf("doc%d: %v", i, err)
 		}
 	}

@@ -33,7 +33,7 @@ type Config struct {
 
 	FS       vfs.FS
 	Dir      string
-	Notebook []byte // memory for a consensus.Notebook, or nil
+	SentFile []byte // memory for a consensus.SentFile, or nil
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note    []byte
 	Network transport.Network

@@ -50,7 +50,7 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 		s.restart(leader)
 
 		leader, gateway, other = s.roles()
-		mend := s.lose(rpc.Ledger, gateway, leader)
+		mend := s.lose(rpc.SentSet, gateway, leader)
 		s.on(gateway, "eve get list answer=lost => v1 1")
 		s.Crash(leader)
 		s.on(other, "eve put list 2 => accepted v4")
@@ -58,18 +58,18 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 	})
 }
 
-// notebooks outlive the crashes of three nodes.
-type notebooks [3][consensus.NotebookBytes]byte
+// sentFiles outlive the crashes of three nodes.
+type sentFiles [3][consensus.SentFileBytes]byte
 
-func (n *notebooks) keep(cfg *node.Config) { cfg.Notebook = n[cfg.ID][:] }
+func (n *sentFiles) keep(cfg *node.Config) { cfg.SentFile = n[cfg.ID][:] }
 
 func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAndItsGatewayStaysAway(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: new(notebooks).keep}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3, Configure: new(sentFiles).keep}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
 		gateway, a, b := s.roles()
 		s.on(gateway, "agent get plan answer=lost => v1 1")
 		mend := s.lose(rpc.Raft, anyNode, anyNode)
-		time.Sleep(2 * hop) // the ledger arrives, and cannot be logged
+		time.Sleep(2 * hop) // the sent set arrives, and cannot be logged
 		s.Kill(s.all()...)
 		mend()
 		s.Restart(a)
@@ -80,10 +80,10 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAndItsGatewayStaysAway
 }
 
 func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledUntold(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: new(notebooks).keep}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3, Configure: new(sentFiles).keep}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
 		_, gateway, _ := s.roles()
-		mend := s.lose(rpc.Ledger, gateway, anyNode)
+		mend := s.lose(rpc.SentSet, gateway, anyNode)
 		s.on(gateway, "agent get plan answer=lost => v1 1")
 		for range 2 {
 			s.Crash(s.all()...)
@@ -99,7 +99,7 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterItsGatewayAndTheLeaderOfFiveAreLos
 	play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
 		leader, gateway, other := s.roles()
-		s.lose(rpc.Ledger, gateway, leader)
+		s.lose(rpc.SentSet, gateway, leader)
 		s.on(gateway, "agent get plan answer=lost => v1 1")
 		time.Sleep(2 * hop)
 		s.Crash(leader, gateway)
@@ -107,7 +107,7 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterItsGatewayAndTheLeaderOfFiveAreLos
 	})
 }
 
-func TestLedgersOutliveTheLogAndEveryProcess(t *testing.T) {
+func TestSentSetsOutliveTheLogAndEveryProcess(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
 		s.Run("agent get plan answer=lost => v1 1")

@@ -50,12 +50,12 @@ func (t tap) Send(to string, lane transport.Lane, frame []byte) bool {
 	return t.Network.Send(to, lane, frame)
 }
 
-func TestALateReportDoesNotBringAnEarlierLifeBack(t *testing.T) {
+func TestALateReportDoesNotBringAnEarlierIncarnationBack(t *testing.T) {
 	var (
-		mu      sync.Mutex
-		network transport.Network // node 3's
-		pulse   []byte            // its last
-		lane    transport.Lane
+		mu        sync.Mutex
+		network   transport.Network // node 3's
+		heartbeat []byte            // its last
+		lane      transport.Lane
 	)
 	configure := func(cfg *node.Config) {
 		if cfg.ID != 3 {
@@ -65,14 +65,14 @@ func TestALateReportDoesNotBringAnEarlierLifeBack(t *testing.T) {
 		cfg.Network = tap{network, func(on transport.Lane, frame []byte) {
 			mu.Lock()
 			defer mu.Unlock()
-			if rpc.Kind(frame[0]) == rpc.Pulse {
-				lane, pulse = on, slices.Clone(frame)
+			if rpc.Kind(frame[0]) == rpc.Heartbeat {
+				lane, heartbeat = on, slices.Clone(frame)
 			}
 		}}
 	}
 	play(t, nodetest.Options{Nodes: 4, Configure: configure}, func(s *stage) {
 		s.Crash(3)
-		late, lane := pulse, lane
+		late, lane := heartbeat, lane
 		s.restart(3)
 		leader := s.Leader()
 		epoch := s.Nodes[leader].Status().Epoch

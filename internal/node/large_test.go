@@ -28,7 +28,7 @@ func TestOnlyTheMembersOfALargeClusterAreSparedAndTheyStillServe(t *testing.T) {
 func TestAWitnessSpeaksForAGatewayThatIsLostBeforeTheLeaderHearsIt(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 12}, func(s *stage) {
 		s.Run("owner put plan 1 + put notes 1 => accepted v1")
-		s.lose(rpc.Ledger, 11, anyNode)
+		s.lose(rpc.SentSet, 11, anyNode)
 		s.on(11, "ann get plan answer=lost => v1 1")
 		time.Sleep(hop)
 		s.Crash(11)
@@ -36,7 +36,7 @@ func TestAWitnessSpeaksForAGatewayThatIsLostBeforeTheLeaderHearsIt(t *testing.T)
 
 		// Node 10's witness is the one that has just been lost.
 		time.Sleep(time.Second)
-		s.lose(rpc.Ledger, 10, anyNode)
+		s.lose(rpc.SentSet, 10, anyNode)
 		s.on(10, "bob get notes answer=lost => v1 1")
 		time.Sleep(hop)
 		s.Crash(10, s.Leader())

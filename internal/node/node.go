@@ -95,7 +95,7 @@ func open(cfg Config) (*Node, error) {
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n = &Node{
 		cfg:       cfg,
-		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Life: rand.Uint64() | 1},
+		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Incarnation: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(time.Now), endpoint: rpc.New(cfg.Address, cfg.Network),
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -109,13 +109,13 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
-	notebook := consensus.OpenNotebook(cfg.Notebook)
+	sentFile := consensus.OpenSentFile(cfg.SentFile)
 	n.peer = consensus.NewPeer(consensus.Config{
-		Self: n.self, Seeds: cfg.Seeds, Log: n.log, Notebook: notebook, RPC: n.endpoint, Directory: n.directory,
+		Self: n.self, Seeds: cfg.Seeds, Log: n.log, SentFile: sentFile, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
 		Note: cfg.Note, TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
-	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, notebook)
+	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
 	n.store, err = replica.Open(replica.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: replica.Budgets{
@@ -183,7 +183,7 @@ func (n *Node) Spared() bool {
 	return m != nil && m.Spares(n.self.ID, n.peer.Silent())
 }
 
-// inPlace reports whether the map knows this life of the node, and the node has
+// inPlace reports whether the map knows this incarnation of the node, and the node has
 // any vote that the map gives it.
 func (n *Node) inPlace() bool {
 	m := n.directory.Map()
@@ -191,7 +191,7 @@ func (n *Node) inPlace() bool {
 		return false
 	}
 	known := m.Node(n.self.ID)
-	return known != nil && known.Life == n.self.Life && (known.Seat == 0 || n.peer.Voting()) && n.peer.Counted()
+	return known != nil && known.Incarnation == n.self.Incarnation && (known.MemberID == 0 || n.peer.Voting()) && n.peer.Counted()
 }
 
 // Remove asks the cluster to move everything off a node and forget it.

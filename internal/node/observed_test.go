@@ -83,7 +83,7 @@ func TestNoCommitIsObservedOnceEnforcementHasBegun(t *testing.T) {
 		leader, a, _ := s.roles()
 		s.Run("owner put budget 900 => accepted v1 \n agent get budget => v1 900 \n owner put budget 300 => accepted v2")
 		s.choose(a, cluster.Observe, "true")
-		mendLog, mendEchoes := s.lose(rpc.Raft, leader, a), s.lose(rpc.Echo, anyNode, a)
+		mendLog, mendEchoes := s.lose(rpc.Raft, leader, a), s.lose(rpc.HeartbeatReply, anyNode, a)
 		s.choose(leader, cluster.Observe, "false")
 		commit := s.begin(a, "agent put plan x")
 		time.Sleep(200 * time.Millisecond)

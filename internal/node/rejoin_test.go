@@ -358,7 +358,7 @@ func TestACopyFromWhenTheFounderWasAloneLeadsNobody(t *testing.T) {
 				s.restart(0)       // under a new ID, so no Raft message is for the copy
 				s.Run("sleep 30s") // the log is cut, so nobody can compare its start
 				s.Crash(0)
-				founder := []cluster.Node{{Address: nodetest.Address(0), Seat: cluster.NewSeat(0, 0)}}
+				founder := []cluster.Node{{Address: nodetest.Address(0), MemberID: cluster.NewMemberID(0, 0)}}
 				s.Disks[0] = vfs.NewCrashableMem()
 				if err := node.Format(s.Disks[0], "/data", "test", 0, placement.Genesis(founder, 16, cluster.Settings{Replicas: 3, MaxReads: 10})); err != nil {
 					s.t.Fatal(err)

@@ -43,7 +43,7 @@ func TestBatchRecordedTwiceAnswersItsFirstRecords(t *testing.T) {
 		put(s.t, s.Nodes[leader], "owner", "plan", text(1), readgate.Accepted)
 		read(s.t, s.Nodes[a], "another", "plan") // so that the batch has a guess
 		g, round, reading := s.Nodes[a].Gateway(), new(gateway.Round), new(gateway.Reading)
-		if err := g.BeginRead(s.t.Context(), round, reading, gateway.ReadRequest{Session: "agent", Shard: "plan", Glance: true}); err != nil {
+		if err := g.BeginRead(s.t.Context(), round, reading, gateway.ReadRequest{Session: "agent", Shard: "plan", Head: true}); err != nil {
 			s.t.Fatal(err)
 		}
 		mend, recorded := s.lose(rpc.Verdicts, leader, a), make(chan struct{})

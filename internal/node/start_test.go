@@ -24,7 +24,7 @@ func TestCloseGivesUpOnAFullDisk(t *testing.T) {
 		}
 		return nil
 	}))
-	founder := cluster.Node{Address: "n0", Seat: cluster.NewSeat(0, 0)}
+	founder := cluster.Node{Address: "n0", MemberID: cluster.NewMemberID(0, 0)}
 	genesis := placement.Genesis([]cluster.Node{founder}, 1, cluster.Settings{Replicas: 1})
 	if err := node.Format(files, "/data", "test", 0, genesis); err != nil {
 		t.Fatal(err)

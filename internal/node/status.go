@@ -87,7 +87,7 @@ func (n *Node) Status() Status {
 	for _, peer := range m.Nodes {
 		s.Nodes = append(s.Nodes, Member{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
-			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.Seat != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
+			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
 		})
 	}
 	return s

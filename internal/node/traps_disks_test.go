@@ -135,7 +135,7 @@ func TestTwoClustersNeverMerge(t *testing.T) {
 	})
 }
 
-func TestAcknowledgementFromAnEarlierLifeCompletesNoMajority(t *testing.T) {
+func TestAcknowledgementFromAnEarlierIncarnationCompletesNoMajority(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		leader, gateway, forgetful := s.roles()
 		s.lose(rpc.Stage, gateway, leader)

@@ -17,7 +17,7 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// swapCut lets the swap of seats reach one peer, and loses all that follows it.
+// swapCut lets the swap of member IDs reach one peer, and loses all that follows it.
 type swapCut struct {
 	transport.Network
 	peer *atomic.Pointer[string]

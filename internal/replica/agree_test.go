@@ -15,7 +15,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// Two replicas save, tidy and restart at different times. Each must answer as a model that keeps every state whole.
+// Two replicas save, collect and restart at different times. Each must answer as a model that keeps every state whole.
 func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		stores := []*loneStore{newLoneStore(t), newLoneStore(t)}
@@ -116,7 +116,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 				if !s.replica().untidy.Load() {
 					s.checkpoint(s.replica())
 				}
-				s.tidy(s.replica())
+				s.collect(s.replica())
 				s.replica().untidy.Store(false)
 			},
 			"restart": func(t *rapid.T) { s := one(t); s.must(s.Close()); s.open() },

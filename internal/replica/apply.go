@@ -92,7 +92,7 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 	for batch.Next() {
 		e := &batch.Event
 		r := at.replicas[uint(e.Partition)%cluster.MaxPartitions]
-		if r == nil || e.Kind == event.KindLedger || !allNeedIt && r.progress.Load().index >= index {
+		if r == nil || e.Kind == event.KindSentSet || !allNeedIt && r.progress.Load().index >= index {
 			continue
 		}
 		bytes += len(e.Body)

@@ -20,9 +20,9 @@ const (
 )
 
 const (
-	// roundPatience is how long all replicas have before they are asked afresh.
-	roundPatience = 500 * time.Millisecond
-	retryAfter    = 5 * time.Millisecond
+	// roundTimeout is how long all replicas have before they are asked afresh.
+	roundTimeout = 500 * time.Millisecond
+	retryAfter   = 5 * time.Millisecond
 )
 
 // replica returns the live replica of a partition, once it has applied a position.
@@ -142,7 +142,7 @@ func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, par
 				failure = err
 			}
 		case <-timer.C:
-			if len(unasked) == 0 && (time.Since(asked) >= roundPatience || len(s.sources(partition, true)) != len(sources)) {
+			if len(unasked) == 0 && (time.Since(asked) >= roundTimeout || len(s.sources(partition, true)) != len(sources)) {
 				return failure // a call may have been lost, or a peer has fallen silent or come back
 			}
 			for ; len(again) > 0; again = again[1:] {

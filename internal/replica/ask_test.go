@@ -21,13 +21,13 @@ const recovery = 100 * time.Millisecond
 
 // amongReplicas returns a store that has no replica. Of the partition's, the first is silent.
 // The others answer a kind of call: the second with failure until it has recovered.
-func amongReplicas[M any, P message[M]](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, failure error, answer func(life uint64) wire.Message) *Store {
+func amongReplicas[M any, P message[M]](t *testing.T, replicas cluster.NodeID, kind rpc.Kind, failure error, answer func(incarnation uint64) wire.Message) *Store {
 	net, began := memnet.New(1), time.Now()
 	t.Cleanup(net.Close)
 	m := &cluster.Map{Epoch: 1, Partitions: []cluster.Partition{{Incoming: cluster.NoNode}}}
 	s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now)}}
 	for id := range replicas + 1 {
-		node := cluster.Node{ID: id, Address: fmt.Sprint(id), Life: uint64(id)}
+		node := cluster.Node{ID: id, Address: fmt.Sprint(id), Incarnation: uint64(id)}
 		m.Nodes = append(m.Nodes, node)
 		endpoint := rpc.New(node.Address, net.Attach(node.Address))
 		if id == 0 {
@@ -39,7 +39,7 @@ func amongReplicas[M any, P message[M]](t *testing.T, replicas cluster.NodeID, k
 			if id == 2 && time.Since(began) < recovery {
 				reply(nil, failure)
 			} else if id > 1 {
-				reply(answer(node.Life), nil)
+				reply(answer(node.Incarnation), nil)
 			}
 		})
 		endpoint.Start()
@@ -64,14 +64,14 @@ func TestReplicaThatFailedIsAskedAgainWhileAnotherIsSilent(t *testing.T) {
 }
 
 func TestOnlyAHolderThatWasOutOfReachIsSoonSentABlobAgain(t *testing.T) {
-	for failure, want := range map[error]time.Duration{rpc.ErrUnreachable: recovery, errLowDisk: stagePatience} {
+	for failure, want := range map[error]time.Duration{rpc.ErrUnreachable: recovery, errLowDisk: stageTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			s := amongReplicas[staging](t, 3, rpc.Stage, failure, func(life uint64) wire.Message { return &ack{life} })
-			lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan"))
-			slices.Sort(lives)
-			if took := time.Since(began); err != nil || !slices.Equal(lives, []uint64{2, 3}) || took < want || took > want+minHedge {
-				t.Errorf("%v: %v, %v, after %v", failure, lives, err, took)
+			s := amongReplicas[staging](t, 3, rpc.Stage, failure, func(incarnation uint64) wire.Message { return &ack{incarnation} })
+			incarnations, err := s.Stage(t.Context(), blob.ID{}, []byte("plan"))
+			slices.Sort(incarnations)
+			if took := time.Since(began); err != nil || !slices.Equal(incarnations, []uint64{2, 3}) || took < want || took > want+minHedge {
+				t.Errorf("%v: %v, %v, after %v", failure, incarnations, err, took)
 			}
 		})
 	}

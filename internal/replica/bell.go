@@ -37,7 +37,7 @@ func (b bell) awaitOr(ctx context.Context, timeout <-chan time.Time) bool {
 }
 
 // bells has one for each worker.
-type bells struct{ follow, keep, tidy, recall, place, repair, sweep bell }
+type bells struct{ follow, keep, collect, warm, place, repair, sweep bell }
 
 func newBells() bells {
 	return bells{newBell(), newBell(), newBell(), newBell(), newBell(), newBell(), newBell()}

@@ -131,7 +131,7 @@ func (t *traffic) next() (_ *consensus.Stretch, committing []readgate.ID, accept
 
 func (t *traffic) commit(a *benchAgent) (accepts int) {
 	at := t.sequencer.Position()
-	d := event.Decision{View: at, Key: readgate.KeyID(a.session, fmt.Sprint(at)), Outcome: wire.Marshal(&event.Outcome{Ticket: 1 << 60})}
+	d := event.Decision{View: at, Key: readgate.KeyID(a.session, fmt.Sprint(at)), Outcome: wire.Marshal(&event.Outcome{RequestID: 1 << 60})}
 	if a.retry = t.random.IntN(6) == 0; a.retry {
 		t.order(event.New(event.KindDecision, a.session, &d))
 		return 0
@@ -207,7 +207,7 @@ func (t *traffic) round(spent map[string]time.Duration) (accepts int) {
 		if every := batchesPerRound / cluster.MaxPartitions; i%every == 0 {
 			r := t.live.Load()[i/every]
 			timed("checkpoint", func() { t.checkpoint(r) })
-			t.must(t.tidyFilters(r))
+			t.must(t.collectFilters(r))
 		}
 	}
 	timed("flush", func() { t.flush() })

@@ -17,8 +17,8 @@ const (
 	errNotStaged rpc.Error = "the blob has not come"
 )
 
-// stagePatience is how long the holders have before they are asked whether a blob has reached them.
-const stagePatience = 8 * minHedge
+// stageTimeout is how long the holders have before they are asked whether a blob has reached them.
+const stageTimeout = 8 * minHedge
 
 type staging struct {
 	id   blob.ID
@@ -30,17 +30,17 @@ func (s *staging) Fields(c *wire.Codec) {
 	c.Bytes(&s.data)
 }
 
-// An ack acknowledges a blob, in one life of a node.
-type ack struct{ life uint64 }
+// An ack acknowledges a blob, in one incarnation of a node.
+type ack struct{ incarnation uint64 }
 
-func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.life) }
+func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.incarnation) }
 
 func (s *Store) serveBlobs() {
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *staging, answer func(wire.Message, error)) {
-		s.put(b, func(err error) { answer(&ack{s.Self.Life}, err) })
+		s.put(b, func(err error) { answer(&ack{s.Self.Incarnation}, err) })
 	})
 	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {
-		if !s.blobs.Await(*id, func(err error) { answer(&ack{s.Self.Life}, err) }) {
+		if !s.blobs.Await(*id, func(err error) { answer(&ack{s.Self.Incarnation}, err) }) {
 			answer(nil, errNotStaged)
 		}
 	})
@@ -66,7 +66,7 @@ func (s *Store) put(b *staging, done func(error)) {
 }
 
 // Stage puts a blob on the disks of a majority of its shard's replicas, and
-// returns the lives in which they acknowledged it. The rest get it too, unless
+// returns the incarnations in which they acknowledged it. The rest get it too, unless
 // they are down; they fetch it when they find it missing.
 //
 // A holder that is slow to answer is most likely busy, and sending it the blob again would
@@ -90,8 +90,8 @@ func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, e
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if lives := st.lives(); s.Directory.Map().Quorum(st.partition, lives) {
-			return lives, nil
+		if incarnations := st.incarnations(); s.Directory.Map().Quorum(st.partition, incarnations) {
+			return incarnations, nil
 		}
 	}
 }
@@ -111,10 +111,10 @@ type stager struct {
 
 // stagedAt is how far one holder has come.
 type stagedAt struct {
-	address string
-	sent    bool      // the blob may be on its way there, or there
-	due     time.Time // for the next call
-	life    uint64    // in which the holder acknowledged it, or 0
+	address     string
+	sent        bool      // the blob may be on its way there, or there
+	due         time.Time // for the next call
+	incarnation uint64    // in which the holder acknowledged it, or 0
 }
 
 func (st *stager) holder(address string) *stagedAt {
@@ -131,7 +131,7 @@ func (st *stager) askHolders() {
 	for _, id := range m.Partitions[st.partition].Holders() {
 		node := m.Node(id)
 		switch h := st.holder(node.Address); {
-		case h.life != 0 && h.life == node.Life, time.Now().Before(h.due):
+		case h.incarnation != 0 && h.incarnation == node.Incarnation, time.Now().Before(h.due):
 		case h.sent:
 			st.call(h, rpc.Staged, &st.blob.id)
 		default:
@@ -146,7 +146,7 @@ func (st *stager) call(h *stagedAt, kind rpc.Kind, request wire.Message) {
 		st.RPC.Forget(st.calls...)
 		st.calls, st.replies = nil, make(chan rpc.Reply, maxStageCalls)
 	}
-	h.sent, h.due = true, time.Now().Add(stagePatience)
+	h.sent, h.due = true, time.Now().Add(stageTimeout)
 	st.calls = append(st.calls, st.RPC.Go(h.address, kind, request, st.replies))
 }
 
@@ -154,7 +154,7 @@ func (st *stager) hear(reply rpc.Reply) {
 	var a ack
 	switch h, err := st.holder(reply.From), reply.Into(&a); {
 	case err == nil:
-		h.life = a.life
+		h.incarnation = a.incarnation
 	case errors.Is(err, rpc.ErrUnreachable), errors.Is(err, errNotStaged):
 		h.sent, h.due = false, time.Time{}
 	default: // it has refused the blob, and is left in peace for a while
@@ -162,11 +162,11 @@ func (st *stager) hear(reply rpc.Reply) {
 	}
 }
 
-func (st *stager) lives() (lives []uint64) {
+func (st *stager) incarnations() (incarnations []uint64) {
 	for _, h := range st.holders {
-		if h.life != 0 {
-			lives = append(lives, h.life)
+		if h.incarnation != 0 {
+			incarnations = append(incarnations, h.incarnation)
 		}
 	}
-	return lives
+	return incarnations
 }

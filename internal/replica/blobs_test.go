@@ -48,11 +48,11 @@ func TestBlobIsSentAgainOnlyIfItWasLost(t *testing.T) {
 			}
 			s := &Store{Config: Config{Directory: cluster.NewDirectory(time.Now), RPC: gateway}}
 			s.Directory.Learn(cluster.Stamp{}, &cluster.Map{
-				Epoch: 1, Nodes: []cluster.Node{{Address: "holder", Life: 1}},
+				Epoch: 1, Nodes: []cluster.Node{{Address: "holder", Incarnation: 1}},
 				Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0}, Incoming: cluster.NoNode}},
 			})
-			if lives, err := s.Stage(t.Context(), blob.ID{}, []byte("plan")); err != nil || len(lives) != 1 || sent.Load() != test.wantSent {
-				t.Errorf("%s: got %v, %v, having sent it %d times", name, lives, err, sent.Load())
+			if incarnations, err := s.Stage(t.Context(), blob.ID{}, []byte("plan")); err != nil || len(incarnations) != 1 || sent.Load() != test.wantSent {
+				t.Errorf("%s: got %v, %v, having sent it %d times", name, incarnations, err, sent.Load())
 			}
 		})
 	}

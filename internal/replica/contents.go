@@ -31,8 +31,8 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 // and its result is nil for each request that the node could not answer at once.
 func (s *Store) Contents(ctx context.Context, source string, requests []ContentRequest) []*Content {
 	var answer contents
-	patience := 2 * s.peers.hedgeAfter() // for which a stalled node can hold up the reads
-	if s.RPC.Call(ctx, patience, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
+	timeout := 2 * s.peers.hedgeAfter() // for which a stalled node can hold up the reads
+	if s.RPC.Call(ctx, timeout, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
 		s.peers.failed(source)
 		return make([]*Content, len(requests))
 	}

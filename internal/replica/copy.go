@@ -40,7 +40,7 @@ func (s *Store) confirmedMap() *cluster.Map {
 	if m == nil {
 		return nil
 	}
-	if n := m.Node(s.Self.ID); n != nil && n.Life == s.Self.Life || slices.Contains(m.Removed, s.Self.ID) {
+	if n := m.Node(s.Self.ID); n != nil && n.Incarnation == s.Self.Incarnation || slices.Contains(m.Removed, s.Self.ID) {
 		return m
 	}
 	return nil

@@ -70,11 +70,11 @@ const (
 	uselessPerWord = 32
 )
 
-// tidyFilters fills a replica's filters, or starts afresh one that is worn with IDs that may have gone.
+// collectFilters fills a replica's filters, or starts afresh one that is worn with IDs that may have gone.
 // A checkpoint comes between that and the filling, so the database then has all that the former had.
-func (s *Store) tidyFilters(r *replica) error {
+func (s *Store) collectFilters(r *replica) error {
 	if !r.stored.complete { // only this goroutine sets it
-		return errors.Join(s.fill(r, &r.stored, sessions, outcomes), s.fill(r, &r.fingerprints, prunedNames, expiredKeys, usedKeys))
+		return errors.Join(s.fill(r, &r.stored, sessions, outcomes), s.fill(r, &r.tombstones, prunedNames, expiredKeys, usedKeys))
 	}
 	_ = r.with(func() { // if it has gone, nothing asks
 		// Partitions wear at different times, so that the work is spread out.

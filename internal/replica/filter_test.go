@@ -54,7 +54,7 @@ func TestFilterWithTooManyIDsToLoadDeniesNone(t *testing.T) {
 	s.open()
 	s.save()
 	for _, key := range spent.Keys {
-		if !s.replica().hasFingerprint(expiredKeys, key) {
+		if !s.replica().hasTombstone(expiredKeys, key) {
 			t.Fatalf("key %x would run again", key)
 		}
 	}

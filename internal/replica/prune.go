@@ -16,14 +16,14 @@ import (
 // that have been idle since a position are. So replicas agree on which, and applying
 // it reads none of them. A session learns of it when it is next loaded or saved.
 //
-// Each replica then shrinks those sessions' records to fingerprints, at its own pace.
+// Each replica then shrinks those sessions' records to tombstones, at its own pace.
 
 const (
 	// A cutoff leaves this much of the budget in use. Each costs a pass over the sessions.
 	prunedToPercent = 80
 	// sampleSessions is how many a cutoff is chosen from.
 	sampleSessions = 1024
-	// maxShrunk bounds the records that one tidying shrinks.
+	// maxShrunk bounds the records that one collection shrinks.
 	maxShrunk = 4096
 )
 
@@ -52,8 +52,8 @@ type shrinking struct {
 	PageEnd
 }
 
-// tidySessions goes on shrinking what has been pruned. If that is done and not enough, it has more pruned.
-func (s *Store) tidySessions(r *replica) error {
+// collectSessions goes on shrinking what has been pruned. If that is done and not enough, it has more pruned.
+func (s *Store) collectSessions(r *replica) error {
 	var cutoff cluster.Stamp
 	var used int64
 	var checkpointed int

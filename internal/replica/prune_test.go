@@ -74,11 +74,11 @@ func (s *loneStore) happen(h *event.Header, e event.Event) {
 	r.progress.Load().reach(h.Stamp)
 }
 
-// save takes a checkpoint, and then tidies.
+// save takes a checkpoint, and then collects.
 func (s *loneStore) save() {
 	s.checkpoint(s.replica())
-	s.must(s.tidyFilters(s.replica()))
-	s.must(s.tidySessions(s.replica()))
+	s.must(s.collectFilters(s.replica()))
+	s.must(s.collectSessions(s.replica()))
 }
 
 func (s *loneStore) view(id readgate.ID, restored bool) session.View {
@@ -115,7 +115,7 @@ func (s *loneStore) audit() {
 }
 
 func readOf(shard string, at readgate.Position) *event.Read {
-	return &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, Ticket: event.Ticket(at)}}
+	return &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, RequestID: event.RequestID(at)}}
 }
 
 // Whenever a replica is asked, saves, shrinks or restarts, it shows what pruning every session at once would.
@@ -171,7 +171,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 				id, state := draw(t)
 				got := s.view(id, h.Restored)
 				want, _ := state.View(h.Position)
-				if got.Progress == 0 && want.Progress <= cutoff { // a fingerprint does not keep this hint
+				if got.Progress == 0 && want.Progress <= cutoff { // a tombstone does not keep this hint
 					want.Progress = 0
 				}
 				if !reflect.DeepEqual(got, want) {
@@ -182,7 +182,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 	})
 }
 
-func TestAFingerprintOutlastsNewReadsUntilAReset(t *testing.T) {
+func TestATombstoneOutlastsNewReadsUntilAReset(t *testing.T) {
 	s := newLoneStore(t)
 	defer func() { s.must(s.Close()) }()
 	id, h := readgate.SessionID("agent"), event.Header{MaxReads: 100}

@@ -20,8 +20,8 @@ const (
 	// repairBytes bounds the blobs on their way here, but for a single larger one.
 	// Commits' blobs, and the acknowledgements of them, wait behind those.
 	repairBytes = 1 << 20
-	// A source has repairPatience to answer, and a link of 8 Mbit/s the time for its bytes.
-	repairPatience, repairPatiencePerByte = time.Second, time.Microsecond
+	// A source has repairTimeout to answer, and a link of 8 Mbit/s the time for its bytes.
+	repairTimeout, repairTimeoutPerByte = time.Second, time.Microsecond
 )
 
 // A missingBlob starts a shard's current chain, and is not on this node yet.
@@ -107,10 +107,10 @@ func (s *Store) repairBlob(ctx context.Context, partition int, b missingBlob, ro
 }
 
 func (s *Store) fetch(ctx context.Context, partition int, b missingBlob) (*staging, error) {
-	patience, err := repairPatience+repairPatiencePerByte*time.Duration(b.bytes), error(ErrNotHere)
+	timeout, err := repairTimeout+repairTimeoutPerByte*time.Duration(b.bytes), error(ErrNotHere)
 	for _, address := range s.sources(partition, false) {
 		fetched := new(staging)
-		if err = s.RPC.Call(ctx, patience, address, rpc.Blob, &b.id, fetched); err == nil {
+		if err = s.RPC.Call(ctx, timeout, address, rpc.Blob, &b.id, fetched); err == nil {
 			return fetched, nil
 		}
 	}

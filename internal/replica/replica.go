@@ -37,10 +37,10 @@ type replica struct {
 	fresh        writes // those after the batch's
 	sessions     index[*cachedSession]
 	stored       filter        // of the sessions and outcomes that it has, and of sessions' decisions since
-	fingerprints filter        // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
+	tombstones   filter        // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
 	cutoff       cluster.Stamp // see prune.go
 	at           checkpoint    // its index and stamp are those of the last one
-	checkpointed int           // times, in this life
+	checkpointed int           // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
 	missing      map[readgate.ID]missingBlob // by shard
@@ -55,19 +55,19 @@ type replica struct {
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
 	// heldSince is one past a position at which the map gave it to this node, in
-	// this life. It is 0 until the node has seen such a map.
+	// this incarnation. It is 0 until the node has seen such a map.
 	heldSince atomic.Uint64
 	// earliestMissing is no later than any version in missing, or 0 if that is empty.
 	earliestMissing atomic.Uint64
 
-	// untidy is set by a checkpoint, which has all that the last tidying changed.
+	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool
-	// Store.tidyAll owns these. keySearch numbers the last search for old outcomes.
+	// Store.collectAll owns these. keySearch numbers the last search for old outcomes.
 	keySearch int64
 	shrinking shrinking
 
-	// recalled is set once its revisions have been read into memory. Store.recallAll owns it.
-	recalled bool
+	// warmed is set once its revisions have been read into memory. Store.warmAll owns it.
+	warmed bool
 	// readers counts those that are using the database without mu.
 	readers sync.WaitGroup
 }
@@ -85,7 +85,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.loadAllKeysListed()
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
-	r.stored, r.fingerprints = newFilter(filterBytes), newFilter(filterBytes)
+	r.stored, r.tombstones = newFilter(filterBytes), newFilter(filterBytes)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.MemoryBytes / headShare / cluster.MaxPartitions / 2)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
@@ -231,7 +231,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.checkpointed++
 			r.evict()
 			r.untidy.Store(true)
-			r.store.bells.tidy.ring()
+			r.store.bells.collect.ring()
 			r.nameLog.trim(r.at.stamp.Time)
 		}
 	})

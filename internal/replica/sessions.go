@@ -6,17 +6,17 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A session is pruned if its state says so, or if its name has a fingerprint.
+// A session is pruned if its state says so, or if its name has a tombstone.
 //
-// A fingerprint is all that is left of a pruned session a while later. There is no bound on
+// A tombstone is all that is left of a pruned session a while later. There is no bound on
 // their number, so only a view or a reset looks for one. Other events are applied to a new
-// state without looking, and that state does not count until a reset removes the fingerprint.
+// state without looking, and that state does not count until a reset removes the tombstone.
 
 // A cachedSession is a session's state in memory.
 type cachedSession struct {
 	session.State
 	dirty bool
-	// unmarked is set once its name is known to have no fingerprint.
+	// unmarked is set once its name is known to have no tombstone.
 	unmarked bool
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
@@ -113,7 +113,7 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 		r.deleteParts(id, s)
 		if r.delete(r.idKey(sessions, id)); s.Pruned() {
 			//sim:probe fingerprint of a session made
-			r.setFingerprint(prunedNames, id)
+			r.setTombstone(prunedNames, id)
 		}
 		if cached := r.sessions.get(id); cached != nil {
 			*cached = nil // the next checkpoint drops the item
@@ -129,13 +129,13 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 	r.at.sessionBytes += s.storedBytes
 }
 
-// marked reports whether a session's name has a fingerprint.
+// marked reports whether a session's name has a tombstone.
 func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
-	s.unmarked = s.unmarked || !r.hasFingerprint(prunedNames, id)
+	s.unmarked = s.unmarked || !r.hasTombstone(prunedNames, id)
 	return !s.unmarked
 }
 
-// unmark readies a session for a reset, by moving any fingerprint into its state.
+// unmark readies a session for a reset, by moving any tombstone into its state.
 func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	if r.marked(id, s) {
 		//sim:probe fingerprint reset
@@ -149,13 +149,13 @@ func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	}
 }
 
-func (r *replica) setFingerprint(t table, id readgate.ID) {
-	r.fingerprints.add(id)
+func (r *replica) setTombstone(t table, id readgate.ID) {
+	r.tombstones.add(id)
 	r.set(r.key(t, id[:]...), nil)
 }
 
-func (r *replica) hasFingerprint(t table, id readgate.ID) bool {
-	if !r.fingerprints.mayHave(id) {
+func (r *replica) hasTombstone(t table, id readgate.ID) bool {
+	if !r.tombstones.mayHave(id) {
 		return false
 	}
 	_, found := r.lookUp(r.key(t, id[:]...))

@@ -10,17 +10,17 @@ import (
 const (
 	// minHedge and maxHedge bound how long one replica has before the next is asked too.
 	minHedge, maxHedge = 30 * time.Millisecond, 120 * time.Millisecond
-	// grudgeFor is how long a peer is asked last after it has been slow or behind.
-	grudgeFor = time.Second
+	// penaltyFor is how long a peer is asked last after it has been slow or behind.
+	penaltyFor = time.Second
 )
 
 // peers is what a node has lately seen of the others' answers.
 type peers struct {
 	callNanos atomic.Int64 // a moving average
-	grudge    atomic.Pointer[grudge]
+	penalty   atomic.Pointer[penalty]
 }
 
-type grudge struct {
+type penalty struct {
 	address string
 	since   time.Time
 }
@@ -34,7 +34,7 @@ func (p *peers) answered(first, from string, took time.Duration) {
 	p.callNanos.Add((int64(min(took, maxHedge)) - p.callNanos.Load()) / 64)
 }
 
-func (p *peers) failed(address string) { p.grudge.Store(&grudge{address, time.Now()}) }
+func (p *peers) failed(address string) { p.penalty.Store(&penalty{address, time.Now()}) }
 
 // hedgeAfter grows when all peers are slow, because of this node or the network.
 // Asking twice would then only add to the load.
@@ -64,7 +64,7 @@ func (s *Store) sources(partition int, steady bool) []string {
 			addresses = append(addresses, m.Node(id).Address)
 		}
 	}
-	if g := s.peers.grudge.Load(); g != nil && time.Since(g.since) < grudgeFor {
+	if g := s.peers.penalty.Load(); g != nil && time.Since(g.since) < penaltyFor {
 		if i := slices.Index(addresses, g.address); i >= 0 {
 			addresses = append(slices.Delete(addresses, i, i+1), g.address)
 		}

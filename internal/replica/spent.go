@@ -12,7 +12,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A key is spent once it has had an outcome. A backup takes the fingerprints of
+// A key is spent once it has had an outcome. A backup takes the tombstones of
 // spent keys, so that the restored cluster refuses to run them again.
 
 // spentPageKeys bounds what a page reads of each table, under the replica's lock.
@@ -88,7 +88,7 @@ func (r *replica) spend(e *event.Event) {
 	var spent event.Spent
 	if r.decode(e.Body, &spent) {
 		for _, key := range spent.Keys {
-			r.setFingerprint(expiredKeys, key)
+			r.setTombstone(expiredKeys, key)
 		}
 	}
 }

@@ -167,7 +167,7 @@ func Open(cfg Config) (*Store, error) {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.tidyAll, s.recallAll, s.place, s.repair, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.place, s.repair, s.sweep} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }
@@ -214,7 +214,7 @@ func (s *Store) publish(r *replica) {
 	s.live.Store(&next)
 	s.held.Add(1)
 	s.bells.follow.ring()
-	s.bells.recall.ring()
+	s.bells.warm.ring()
 	s.bells.repair.ring()
 }
 

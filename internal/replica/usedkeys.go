@@ -13,7 +13,7 @@ import (
 // An outcome is stored under its key's ID, so the outcomes cannot tell which keys a session has
 // used. A gateway that keeps a session's view must know that, to prove that a key is new. So each
 // checkpoint also stores, for each session, the hashes of the keys that it has used since the last.
-// Like fingerprints they are never dropped, since keys outlive a reset and a session's record.
+// Like tombstones they are never dropped, since keys outlive a reset and a session's record.
 //
 // The list is complete only in a partition that has had it from its founding, and has not been
 // given the keys of a backup. Such a partition has a record in the table allKeysListed.
@@ -50,7 +50,7 @@ func (r *replica) saveUsedKeys() {
 	for i, k := range r.usedKeys {
 		hashes, last = binary.LittleEndian.AppendUint32(hashes, uint32(k.hash)), max(last, k.at)
 		if i+1 == len(r.usedKeys) || r.usedKeys[i+1].session != k.session {
-			r.fingerprints.add(decisionOf(k.session))
+			r.tombstones.add(decisionOf(k.session))
 			//sim:plant forgotten-keys skip
 			r.set(r.usedKeysKey(k.session, last), hashes)
 			hashes, last = hashes[:0], 0
@@ -65,7 +65,7 @@ func (r *replica) keysSince(session readgate.ID, after readgate.Position) (hashe
 	if !r.allKeysListed {
 		return nil, false
 	}
-	if r.fingerprints.mayHave(decisionOf(session)) {
+	if r.tombstones.mayHave(decisionOf(session)) {
 		// Only a checkpoint writes this table, so the batch has none of it.
 		r.scan(r.store.db, r.usedKeysKey(session, after+1), r.usedKeysKey(session, 1<<63), func(_, value []byte) bool {
 			for hash := range slices.Chunk(value, keyHashBytes) {

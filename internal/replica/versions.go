@@ -39,7 +39,7 @@ func (s *Store) versionsFrom(ctx context.Context, source string, q *versionsQuer
 	if source == s.Self.Address {
 		return s.versionsHere(ctx, q)
 	}
-	if s.RPC.Call(ctx, roundPatience, source, rpc.Versions, q, &answer) == nil && len(answer) == len(q.shards) {
+	if s.RPC.Call(ctx, roundTimeout, source, rpc.Versions, q, &answer) == nil && len(answer) == len(q.shards) {
 		return answer
 	}
 	s.peers.failed(source)
@@ -59,7 +59,7 @@ func (s *Store) serveVersions(ctx context.Context, q *versionsQuery) (*versions,
 }
 
 func (s *Store) versionsHere(ctx context.Context, q *versionsQuery) versions {
-	s.applied.Await(ctx, uint64(q.atLeast), roundPatience/2)
+	s.applied.Await(ctx, uint64(q.atLeast), roundTimeout/2)
 	// Each partition's shards are chained, last first, so that its lock is taken once.
 	m, answer := s.Directory.Map(), make(versions, len(q.shards))
 	var last [cluster.MaxPartitions]int32 // one past an index, like before

@@ -78,7 +78,7 @@ func (s *Store) Alone(session readgate.ID, decided readgate.Position) bool {
 
 // expectView loads at once what a view would otherwise wait for piece by piece.
 func (r *replica) expectView(session, key readgate.ID) byte {
-	return byte(r.stored.word(session) + r.stored.word(key) + r.fingerprints.word(key) + r.sessions.home(session))
+	return byte(r.stored.word(session) + r.stored.word(key) + r.tombstones.word(key) + r.sessions.home(session))
 }
 
 type viewQuery struct {
@@ -118,7 +118,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
 		} else {
-			v.Expired = r.hasFingerprint(expiredKeys, q.Key)
+			v.Expired = r.hasTombstone(expiredKeys, q.Key)
 		}
 	})
 	switch {

@@ -35,14 +35,14 @@ func (m *Mark) Raise(v uint64) {
 	}
 }
 
-// Await waits until the mark is v or higher, patience runs out or ctx ends, and
+// Await waits until the mark is v or higher, the timeout runs out or ctx ends, and
 // returns the mark.
-func (m *Mark) Await(ctx context.Context, v uint64, patience time.Duration) uint64 {
+func (m *Mark) Await(ctx context.Context, v uint64, timeout time.Duration) uint64 {
 	if now := m.Get(); now >= v {
 		return now
 	}
 	wait.Before(ctx)
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {
 		m.mu.Lock()

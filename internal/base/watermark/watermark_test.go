@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestMarkOnlyRises(t *testing.T) {
+func TestGenerationOnlyRises(t *testing.T) {
 	var m Mark
 	m.Raise(5)
 	if m.Raise(3); m.Get() != 5 {
@@ -18,10 +18,10 @@ func TestMarkOnlyRises(t *testing.T) {
 func TestAwaitEndsAtTheFirstOfItsThreeCauses(t *testing.T) {
 	// The mark rises by one each second, from 0 at half a second.
 	for name, c := range map[string]struct {
-		awaited            uint64
-		patience, deadline time.Duration
-		want               uint64
-		after              time.Duration
+		awaited           uint64
+		timeout, deadline time.Duration
+		want              uint64
+		after             time.Duration
 	}{
 		"already there": {0, time.Hour, time.Hour, 0, 0},
 		"risen":         {3, time.Hour, time.Hour, 3, 3500 * time.Millisecond},
@@ -36,7 +36,7 @@ func TestAwaitEndsAtTheFirstOfItsThreeCauses(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), c.deadline)
 			defer cancel()
 			began := time.Now()
-			if got := m.Await(ctx, c.awaited, c.patience); got != c.want || time.Since(began) != c.after {
+			if got := m.Await(ctx, c.awaited, c.timeout); got != c.want || time.Since(began) != c.after {
 				t.Errorf("%s: got %d after %v", name, got, time.Since(began))
 			}
 		})

@@ -32,11 +32,11 @@ func must[T any](value T, err error) T {
 }
 
 // selfSigned returns a certificate, and the PEM of it and of its key.
-func selfSigned(name string, life time.Duration) (pair tls.Certificate, certificate, key []byte) {
+func selfSigned(name string, incarnation time.Duration) (pair tls.Certificate, certificate, key []byte) {
 	private := ed25519.NewKeyFromSeed([]byte(rand.Text() + rand.Text())[:ed25519.SeedSize])
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
-		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(life),
+		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(incarnation),
 	}
 	certificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))})
 	key = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))})

@@ -33,7 +33,7 @@ func (v *venue) open(ctx context.Context) error {
 	var seeds []string
 	for id := range cluster.NodeID(nodeCount) {
 		seeds = append(seeds, fmt.Sprint("node", id))
-		founders = append(founders, cluster.Node{ID: id, Address: seeds[id], Seat: cluster.NewSeat(id, 0)})
+		founders = append(founders, cluster.Node{ID: id, Address: seeds[id], MemberID: cluster.NewMemberID(id, 0)})
 	}
 	genesis := placement.Genesis(founders, 8, cluster.Settings{Replicas: nodeCount, MaxReads: 100})
 	for _, f := range founders {

@@ -11,19 +11,19 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// moving returns a map whose one partition is moving from node 0 to node 3. Node n is in life 10+n.
+// moving returns a map whose one partition is moving from node 0 to node 3. Node n is in incarnation 10+n.
 func moving() *Map {
 	return &Map{
 		Epoch: 2, Formed: true, Removed: []NodeID{7},
-		Nodes:      []Node{{ID: 0, Life: 10}, {ID: 1, Life: 11}, {ID: 2, Life: 12}, {ID: 3, Life: 13}},
+		Nodes:      []Node{{ID: 0, Incarnation: 10}, {ID: 1, Incarnation: 11}, {ID: 2, Incarnation: 12}, {ID: 3, Incarnation: 13}},
 		Partitions: []Partition{{Replicas: []NodeID{0, 1, 2}, Incoming: 3, Outgoing: 0}},
 	}
 }
 
 func TestQuorumIsAMajorityBeforeAndAfterAMove(t *testing.T) {
 	for name, c := range map[string]struct {
-		lives []uint64
-		want  bool
+		incarnations []uint64
+		want         bool
 	}{
 		"the two that stay":      {[]uint64{11, 12}, true},
 		"one of each":            {[]uint64{10, 11, 13}, true},
@@ -32,7 +32,7 @@ func TestQuorumIsAMajorityBeforeAndAfterAMove(t *testing.T) {
 		"one node twice":         {[]uint64{11, 11}, false},
 		"an earlier life":        {[]uint64{11, 2}, false},
 	} {
-		if got := moving().Quorum(0, c.lives); got != c.want {
+		if got := moving().Quorum(0, c.incarnations); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -41,18 +41,18 @@ func TestQuorumIsAMajorityBeforeAndAfterAMove(t *testing.T) {
 func TestPublishedMapIsNeverChanged(t *testing.T) {
 	m := moving()
 	clone := m.Clone()
-	clone.Nodes[0].Life, clone.Partitions[0].Replicas[0], clone.Removed[0] = 99, 9, 9
+	clone.Nodes[0].Incarnation, clone.Partitions[0].Replicas[0], clone.Removed[0] = 99, 9, 9
 	m.Partitions[0].Next()[0], m.Partitions[0].Holders()[0] = 9, 9
 	if !bytes.Equal(wire.Marshal(m), wire.Marshal(moving())) {
 		t.Fatalf("%+v", m)
 	}
 }
 
-func TestSeatNamesItsNodeAndIsNeverZero(t *testing.T) {
+func TestMemberIDNamesItsNodeAndIsNeverZero(t *testing.T) {
 	for _, node := range []NodeID{0, 1, MaxNodeID} {
 		for _, random := range []uint64{0, math.MaxUint64} {
-			if seat := NewSeat(node, random); seat == 0 || seat.Node() != node {
-				t.Errorf("node %d got seat %x", node, seat)
+			if memberID := NewMemberID(node, random); memberID == 0 || memberID.Node() != node {
+				t.Errorf("node %d got seat %x", node, memberID)
 			}
 		}
 	}

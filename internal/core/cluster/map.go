@@ -18,17 +18,19 @@ type NodeID int32
 // NoNode stands where there is no node.
 const NoNode NodeID = -1
 
-// A Seat is a Raft member's ID. A node that may have forgotten what it promised
-// in one seat takes a new one, so a node has many over its life. 0 is no seat.
-type Seat uint64
+// A MemberID is a Raft member's ID. A node that may have forgotten what it promised
+// under one member ID takes a new one, so a node has many over its life. 0 is no member ID.
+type MemberID uint64
 
-// NewSeat makes a seat for a node from a random number.
-func NewSeat(node NodeID, random uint64) Seat { return Seat(uint64(node)<<48 | random>>16 | 1) }
+// NewMemberID makes a member ID for a node from a random number.
+func NewMemberID(node NodeID, random uint64) MemberID {
+	return MemberID(uint64(node)<<48 | random>>16 | 1)
+}
 
-// Node returns the node that a seat belongs to.
-func (s Seat) Node() NodeID { return NodeID(s >> 48) }
+// Node returns the node that a member ID belongs to.
+func (s MemberID) Node() NodeID { return NodeID(s >> 48) }
 
-// MaxNodeID is the largest ID that fits in a Seat.
+// MaxNodeID is the largest ID that fits in a MemberID.
 const MaxNodeID = 1<<16 - 1
 
 // A Node is one member of the cluster.
@@ -37,11 +39,11 @@ type Node struct {
 	Address string // where its peers reach it
 	URL     string // where agents reach it
 	Zone    string
-	// Life is drawn anew at each start, since any start may be from an older
-	// disk. What a node acknowledged in one life counts for nothing in the next.
-	Life uint64
-	// Seat is set if the node is to be a member of the sequencer.
-	Seat Seat
+	// Incarnation is drawn anew at each start, since any start may be from an older
+	// disk. What a node acknowledged in one incarnation counts for nothing in the next.
+	Incarnation uint64
+	// MemberID is set if the node is to be a member of the sequencer.
+	MemberID MemberID
 	// Leaving is set once an operator has asked for the node's removal.
 	Leaving bool
 	// PreferMember is set on a machine that an operator wants as a member. Fields leaves
@@ -157,12 +159,12 @@ func (m *Map) Large() bool {
 // Spares reports whether agents should be kept off a node, given the nodes that are silent.
 // That holds for the members of a large cluster, while most of the other nodes are up.
 func (m *Map) Spares(id NodeID, silent []NodeID) bool {
-	if n := m.Node(id); n == nil || n.Seat == 0 || !m.Large() {
+	if n := m.Node(id); n == nil || n.MemberID == 0 || !m.Large() {
 		return false
 	}
 	others, up := 0, 0
 	for _, n := range m.Nodes {
-		if n.Seat != 0 {
+		if n.MemberID != 0 {
 			continue
 		}
 		others++
@@ -230,8 +232,8 @@ func (n *Node) Fields(c *wire.Codec) {
 	c.String(&n.Address)
 	c.String(&n.URL)
 	c.String(&n.Zone)
-	wire.Int(c, &n.Life)
-	wire.Int(c, &n.Seat)
+	wire.Int(c, &n.Incarnation)
+	wire.Int(c, &n.MemberID)
 	c.Bool(&n.Leaving)
 }
 

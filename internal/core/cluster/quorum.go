@@ -2,14 +2,14 @@ package cluster
 
 import "slices"
 
-// Quorum reports whether acknowledgements given in these lives make a majority
+// Quorum reports whether acknowledgements given in these incarnations make a majority
 // of a partition's replicas, both before and after any move in progress. One
 // from a node that has since restarted does not count: its disk may be gone.
-func (m *Map) Quorum(partition int, lives []uint64) bool {
+func (m *Map) Quorum(partition int, incarnations []uint64) bool {
 	majority := func(replicas []NodeID) bool {
 		acks := 0
 		for _, id := range replicas {
-			if slices.Contains(lives, m.Node(id).Life) {
+			if slices.Contains(incarnations, m.Node(id).Incarnation) {
 				acks++
 			}
 		}

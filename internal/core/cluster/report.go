@@ -17,13 +17,13 @@ func (s *PartitionSet) Has(p int) bool { return uint(p) < MaxPartitions && s[p/8
 
 // A Report is what a node tells the leader about itself, several times a second.
 type Report struct {
-	// Node gives its ID, addresses, zone and life, and the seat that it is
+	// Node gives its ID, addresses, zone and incarnation, and the member ID that it is
 	// running in, if any.
 	Node Node
-	// Offer is a seat that it has never used, for the leader to grant.
-	Offer Seat
-	// Kept lists the seats that have run on its disk, and so run nowhere else.
-	Kept []Seat
+	// Offer is a member ID that it has never used, for the leader to grant.
+	Offer MemberID
+	// Kept lists the member IDs that have run on its disk, and so run nowhere else.
+	Kept []MemberID
 	// Epoch is that of the map which Whole answers to.
 	Epoch uint64
 	// Stored holds the partitions that it has on disk, up to the log index

@@ -63,7 +63,7 @@ const (
 	KindRevision                  // a Revision, of a shard
 	KindTouch                     // a Touch, of a folder
 	KindSpent                     // a Spent, of a partition
-	KindLedger                    // a Ledger, of no partition; these come first in a batch
+	KindSentSet                   // a SentSet, of no partition; these come first in a batch
 	KindLate                      // a Receipt, of a session: the answer is completed only after this position
 	KindCancel                    // a CallID, of a session: its client will ignore the answer
 )

@@ -5,23 +5,23 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A Ticket tells one request from every other. It is never 0. Those of fetches
-// are numbered, for a Ledger, and the rest are random.
-type Ticket uint64
+// A RequestID tells one request from every other. It is never 0. Those of fetches
+// are numbered, for a SentSet, and the rest are random.
+type RequestID uint64
 
 // Fields implements wire.Message.
-func (t *Ticket) Fields(c *wire.Codec) { wire.Int(c, t) }
+func (t *RequestID) Fields(c *wire.Codec) { wire.Int(c, t) }
 
 // A Receipt names a read.
 type Receipt struct {
-	Subject readgate.Subject
-	Ticket  Ticket
+	Subject   readgate.Subject
+	RequestID RequestID
 }
 
 // Fields implements wire.Message.
 func (r *Receipt) Fields(c *wire.Codec) {
 	Subject(c, &r.Subject)
-	r.Ticket.Fields(c)
+	r.RequestID.Fields(c)
 }
 
 // A Read says that a session is about to be shown a subject. A gateway that
@@ -85,13 +85,13 @@ func (d *Decision) Fields(c *wire.Codec) {
 // An Outcome is what a key is remembered by.
 type Outcome struct {
 	// Internal marks a key that the gateway made up for a request without one.
-	// No client can send it again, so it leaves no fingerprint.
-	Internal bool
-	Digest   [16]byte // of the request
-	Ticket   Ticket   // of the request that ran, which is not told that it is a replay
-	Verdict  readgate.Verdict
-	Stale    []readgate.Stale
-	Shards   []string
+	// No client can send it again, so it leaves no tombstone.
+	Internal  bool
+	Digest    [16]byte  // of the request
+	RequestID RequestID // of the request that ran, which is not told that it is a replay
+	Verdict   readgate.Verdict
+	Stale     []readgate.Stale
+	Shards    []string
 	// Strong is set if Digest is SHA-256. In format 4 it was XXH3.
 	Strong bool
 	// Observed is as in readgate.Outcome.
@@ -102,7 +102,7 @@ type Outcome struct {
 func (o *Outcome) Fields(c *wire.Codec) {
 	c.Bool(&o.Internal)
 	c.Array(o.Digest[:])
-	o.Ticket.Fields(c)
+	o.RequestID.Fields(c)
 	wire.Int(c, &o.Verdict)
 	plain, packed := &o.Stale, !c.Reading() && len(o.Stale) > maxPlainStale
 	if packed {

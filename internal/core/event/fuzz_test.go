@@ -8,7 +8,7 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(Header), new(Event), new(Ticket), new(Receipt), new(Read), new(Decision), new(Outcome), new(Prune),
-		new(Revision), new(Touch), new(Spent), new(Ledger),
+		new(Header), new(Event), new(RequestID), new(Receipt), new(Read), new(Decision), new(Outcome), new(Prune),
+		new(Revision), new(Touch), new(Spent), new(SentSet),
 	)
 }

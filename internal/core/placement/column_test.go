@@ -9,12 +9,12 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// asking returns the mean number of nodes that a node without a seat turns to first for the
+// asking returns the mean number of nodes that a node without a member ID turns to first for the
 // partitions that it lacks, and how much more than the mean the busiest of them is asked.
 func (w *world) asking() (sources, skew float64) {
 	askers, questions, asked := 0.0, 0.0, map[cluster.NodeID]float64{}
 	for _, n := range w.m.Nodes {
-		if n.Seat != 0 {
+		if n.MemberID != 0 {
 			continue
 		}
 		own := map[cluster.NodeID]bool{}

@@ -65,7 +65,7 @@ func (p *plan) endMoves() {
 		case !to.staying():
 			*part, p.changed = settled(part.Replicas), true
 		case to.reborn:
-			part.Since = p.Epoch // It must vouch for its copy in this life.
+			part.Since = p.Epoch // It must vouch for its copy in this incarnation.
 		case to.live && to.epoch >= part.Since && to.whole.Has(i):
 			*part, p.changed = settled(part.Next()), true
 		}
@@ -78,9 +78,9 @@ func (p *plan) weigh() {
 	for _, m := range p.members {
 		m.weight, m.partners = 1, map[*member]int{}
 		switch {
-		case !m.staying(), m.seated() && large:
+		case !m.staying(), m.chosen() && large:
 			m.weight = noWeight
-		case m.seated() && staying >= lightenAtNodes:
+		case m.chosen() && staying >= lightenAtNodes:
 			m.weight = lightWeight
 		}
 		total += m.weight

@@ -39,7 +39,7 @@ type Policy struct {
 	MovesPerNode int
 }
 
-// Genesis returns the first map of a cluster. Every node comes with a seat, and
+// Genesis returns the first map of a cluster. Every node comes with a member ID, and
 // those that are to be sequencer members keep it.
 func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *cluster.Map {
 	m := &cluster.Map{Epoch: 1, Settings: settings, Formed: len(nodes) >= settings.Replicas, Nodes: slices.Clone(nodes)}
@@ -47,13 +47,13 @@ func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *c
 	p := &plan{Map: m, founding: true}
 	for i := range m.Nodes {
 		n := &m.Nodes[i]
-		p.members = append(p.members, &member{Node: n, live: true, offer: n.Seat})
-		n.Seat = 0
+		p.members = append(p.members, &member{Node: n, live: true, offer: n.MemberID})
+		n.MemberID = 0
 	}
 	copies := min(settings.Replicas, len(nodes))
 	for range copies {
-		if best := p.bestForSeat(); best != nil {
-			best.Seat = best.offer
+		if best := p.bestForMember(); best != nil {
+			best.MemberID = best.offer
 		}
 	}
 	m.Partitions = slices.Repeat([]cluster.Partition{settled(nil)}, partitions)
@@ -72,13 +72,13 @@ func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *c
 
 // Next returns the map that should follow m, or nil if m should stay. health has
 // every node in m and any others that report, and voters are Raft's present ones.
-func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []cluster.Seat, policy Policy) *cluster.Map {
+func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []cluster.MemberID, policy Policy) *cluster.Map {
 	p := &plan{Map: m.Clone(), voters: voters, movesPerNode: cmp.Or(policy.MovesPerNode, DefaultMovesPerNode)}
 	p.Epoch++
 	p.join(health)
 	p.observe(health, cmp.Or(policy.GoneAfter, DefaultGoneAfter))
-	p.renewSeats()
-	p.moveSeat()
+	p.renewMemberIDs()
+	p.moveMember()
 	p.endMoves()
 	p.weigh()
 	for i := range p.Partitions {
@@ -113,7 +113,7 @@ type plan struct {
 	// founding is set for the first map. There is no data yet, so moves take no time.
 	founding     bool
 	movesPerNode int
-	voters       []cluster.Seat
+	voters       []cluster.MemberID
 	members      []*member // one for each of Nodes
 	// holders lists each partition's replicas as they will be after its move.
 	holders [][]*member
@@ -124,10 +124,10 @@ type member struct {
 	*cluster.Node
 	// A node is live, or gone, or in doubt, and then is given no work and loses none.
 	live, gone bool
-	// reborn is set if this plan is the first to know the node's life.
+	// reborn is set if this plan is the first to know the node's incarnation.
 	reborn bool
 	// These come from a live node's report.
-	running, offer cluster.Seat
+	running, offer cluster.MemberID
 	epoch          uint64
 	whole          cluster.PartitionSet
 
@@ -157,7 +157,7 @@ func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 		if slices.Contains(p.Removed, id) || slices.ContainsFunc(p.Nodes, func(o cluster.Node) bool { return o.Address == n.Address }) {
 			continue
 		}
-		n.ID, n.Seat, n.Leaving = id, 0, false
+		n.ID, n.MemberID, n.Leaving = id, 0, false
 		p.Nodes, p.changed = append(p.Nodes, n), true
 		slices.SortFunc(p.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	}
@@ -173,9 +173,9 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 			continue
 		}
 		r := h.Report
-		m.reborn, m.running, m.offer, m.epoch, m.whole = r.Node.Life != n.Life, r.Node.Seat, r.Offer, r.Epoch, r.Whole
+		m.reborn, m.running, m.offer, m.epoch, m.whole = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch, r.Whole
 		now := r.Node
-		now.ID, now.Seat, now.Leaving = n.ID, n.Seat, n.Leaving
+		now.ID, now.MemberID, now.Leaving = n.ID, n.MemberID, n.Leaving
 		if now != *n {
 			*n, p.changed = now, true
 		}
@@ -198,8 +198,8 @@ func (p *plan) remove() {
 		return
 	}
 	for i, n := range p.Nodes {
-		if n.Leaving && n.Seat == 0 &&
-			!slices.ContainsFunc(p.voters, func(s cluster.Seat) bool { return s.Node() == n.ID }) &&
+		if n.Leaving && n.MemberID == 0 &&
+			!slices.ContainsFunc(p.voters, func(s cluster.MemberID) bool { return s.Node() == n.ID }) &&
 			!slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return part.Holds(n.ID) }) {
 			p.Nodes, p.Removed, p.changed = slices.Delete(p.Nodes, i, i+1), append(p.Removed, n.ID), true
 			return

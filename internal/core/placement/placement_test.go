@@ -17,8 +17,8 @@ func TestGenesisIsBalancedAndStays(t *testing.T) {
 	for _, replicas := range []int{1, 3, 5} {
 		for nodes := 1; nodes <= 64; nodes++ {
 			w := newWorld(t, nodes, replicas, cluster.MaxPartitions)
-			if w.m.Formed != (nodes >= replicas) || len(w.seats()) != min(nodes, replicas) || w.spread() > 1 {
-				t.Errorf("%d nodes, %d replicas: formed %v, seats %x, loads %v", nodes, replicas, w.m.Formed, w.seats(), w.loads())
+			if w.m.Formed != (nodes >= replicas) || len(w.memberIDs()) != min(nodes, replicas) || w.spread() > 1 {
+				t.Errorf("%d nodes, %d replicas: formed %v, seats %x, loads %v", nodes, replicas, w.m.Formed, w.memberIDs(), w.loads())
 			}
 			if w.tick() {
 				t.Errorf("%d nodes, %d replicas: the first map was changed", nodes, replicas)
@@ -133,21 +133,21 @@ func TestAClusterOfOneFormsWhenEnoughHaveJoined(t *testing.T) {
 	}
 }
 
-func TestARestartedMemberGetsOneNewSeat(t *testing.T) {
+func TestARestartedMemberGetsOneNewMemberID(t *testing.T) {
 	w := newWorld(t, 3, 3, 4)
 	w.settle()
 	w.restart(1)
 	h := w.hosts[1]
 	next := placement.Next(w.m, w.health(), w.voters, placement.Policy{})
-	if n := next.Node(1); n.Seat != h.report.Offer || n.Life != h.report.Node.Life {
+	if n := next.Node(1); n.MemberID != h.report.Offer || n.Incarnation != h.report.Node.Incarnation {
 		t.Fatalf("the map has %+v after the report %+v", n, h.report)
 	}
 	if placement.Next(next, w.health(), w.voters, placement.Policy{}) != nil {
 		t.Error("the same report changed the map twice")
 	}
-	h.report.Node.Seat = w.m.Node(1).Seat
-	if n := placement.Next(w.m, w.health(), w.voters, placement.Policy{}).Node(1); n.Seat != h.report.Node.Seat {
-		t.Errorf("a node that resumed its seat was given %x", n.Seat)
+	h.report.Node.MemberID = w.m.Node(1).MemberID
+	if n := placement.Next(w.m, w.health(), w.voters, placement.Policy{}).Node(1); n.MemberID != h.report.Node.MemberID {
+		t.Errorf("a node that resumed its seat was given %x", n.MemberID)
 	}
 }
 
@@ -155,7 +155,7 @@ func TestOnlyAFreshReportCompletesAMove(t *testing.T) {
 	for name, spoil := range map[string]func(*cluster.Report){
 		"":               func(*cluster.Report) {},
 		"an older epoch": func(r *cluster.Report) { r.Epoch-- },
-		"another life":   func(r *cluster.Report) { r.Node.Life++ },
+		"another life":   func(r *cluster.Report) { r.Node.Incarnation++ },
 		"a partial copy": func(r *cluster.Report) { r.Whole = cluster.PartitionSet{} },
 	} {
 		w := newWorld(t, 3, 3, 4)

@@ -25,7 +25,7 @@ type world struct {
 	t      failer
 	m      *cluster.Map
 	hosts  map[cluster.NodeID]*host
-	voters []cluster.Seat
+	voters []cluster.MemberID
 	random uint64
 	moves  int // completed
 }
@@ -48,11 +48,11 @@ func newWorld(t failer, nodes, replicas, partitions int, zones ...string) *world
 		}
 		h := w.add(zone)
 		n := h.report.Node
-		n.Seat = h.report.Offer
+		n.MemberID = h.report.Offer
 		all = append(all, n)
 	}
 	w.m = placement.Genesis(all, partitions, cluster.Settings{Replicas: replicas})
-	w.voters = w.seats()
+	w.voters = w.memberIDs()
 	return w
 }
 
@@ -66,27 +66,27 @@ func (w *world) add(zone string) *host {
 func (w *world) restart(id cluster.NodeID) {
 	h := w.hosts[id]
 	h.down, h.silent = false, 0
-	h.report.Node.Life++
-	h.report.Node.Seat, h.report.Offer, h.report.Whole = 0, w.newSeat(id), cluster.PartitionSet{}
+	h.report.Node.Incarnation++
+	h.report.Node.MemberID, h.report.Offer, h.report.Whole = 0, w.newMemberID(id), cluster.PartitionSet{}
 }
 
-func (w *world) newSeat(id cluster.NodeID) cluster.Seat {
+func (w *world) newMemberID(id cluster.NodeID) cluster.MemberID {
 	w.random += 1 << 20
-	return cluster.NewSeat(id, w.random)
+	return cluster.NewMemberID(id, w.random)
 }
 
-func (w *world) seats() (seats []cluster.Seat) {
+func (w *world) memberIDs() (memberIDs []cluster.MemberID) {
 	for _, n := range w.m.Nodes {
-		if n.Seat != 0 {
-			seats = append(seats, n.Seat)
+		if n.MemberID != 0 {
+			memberIDs = append(memberIDs, n.MemberID)
 		}
 	}
-	return seats
+	return memberIDs
 }
 
-func (w *world) running(seat cluster.Seat) bool {
-	h := w.hosts[seat.Node()]
-	return !h.down && h.report.Node.Seat == seat
+func (w *world) running(memberID cluster.MemberID) bool {
+	h := w.hosts[memberID.Node()]
+	return !h.down && h.report.Node.MemberID == memberID
 }
 
 func (w *world) health() map[cluster.NodeID]cluster.Health {
@@ -115,8 +115,8 @@ func (w *world) tick() (changed bool) {
 		w.checkStep(next)
 		w.m = next
 	}
-	voters := slices.DeleteFunc(w.seats(), func(s cluster.Seat) bool { return !w.running(s) && !slices.Contains(w.voters, s) })
-	changed = next != nil || len(voters) < len(w.seats()) || !slices.Equal(voters, w.voters)
+	voters := slices.DeleteFunc(w.memberIDs(), func(s cluster.MemberID) bool { return !w.running(s) && !slices.Contains(w.voters, s) })
+	changed = next != nil || len(voters) < len(w.memberIDs()) || !slices.Equal(voters, w.voters)
 	w.voters = voters
 	return changed
 }
@@ -128,8 +128,8 @@ func (w *world) follow(h *host) {
 	}
 	r := &h.report
 	h.silent, r.Epoch = 0, w.m.Epoch
-	if n := w.m.Node(r.Node.ID); n != nil && n.Seat == r.Offer {
-		r.Node.Seat, r.Offer = r.Offer, w.newSeat(n.ID)
+	if n := w.m.Node(r.Node.ID); n != nil && n.MemberID == r.Offer {
+		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
 	r.Whole = cluster.PartitionSet{}
 	for i, p := range w.m.Partitions {
@@ -158,15 +158,15 @@ func (w *world) checkStep(next *cluster.Map) {
 	if len(next.Nodes) < min(len(w.m.Nodes), next.Settings.Replicas) {
 		w.t.Fatalf("only %d nodes are left", len(next.Nodes))
 	}
-	var granted, taken []cluster.Seat
+	var granted, taken []cluster.MemberID
 	for _, n := range next.Nodes {
 		switch old := w.m.Node(n.ID); {
 		case slices.Contains(next.Removed, n.ID):
 			w.t.Fatalf("node %d came back after its removal", n.ID)
-		case n.Seat != 0 && (old == nil || old.Seat == 0):
-			granted = append(granted, n.Seat)
-		case n.Seat == 0 && old != nil && old.Seat != 0:
-			taken = append(taken, old.Seat)
+		case n.MemberID != 0 && (old == nil || old.MemberID == 0):
+			granted = append(granted, n.MemberID)
+		case n.MemberID == 0 && old != nil && old.MemberID != 0:
+			taken = append(taken, old.MemberID)
 		}
 	}
 	if len(granted) > 1 || len(taken) > 1 {
@@ -177,7 +177,7 @@ func (w *world) checkStep(next *cluster.Map) {
 		for _, s := range w.voters {
 			if s != taken[0] {
 				left++
-				if h := w.hosts[s.Node()]; h.silent <= tickInterval && h.report.Node.Seat == s {
+				if h := w.hosts[s.Node()]; h.silent <= tickInterval && h.report.Node.MemberID == s {
 					live++
 				}
 			}
@@ -203,7 +203,7 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 	old, p := w.m.Partitions[i], next.Partitions[i]
 	if !slices.Equal(p.Replicas, old.Replicas) {
 		h := w.hosts[old.Incoming]
-		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) || h.report.Node.Life != w.m.Node(old.Incoming).Life {
+		if h == nil || !slices.Equal(p.Replicas, old.Next()) || !h.report.Whole.Has(i) || h.report.Node.Incarnation != w.m.Node(old.Incoming).Incarnation {
 			w.t.Fatalf("partition %d went from %+v to %+v without a whole copy", i, old, p)
 		}
 		w.moves++
@@ -252,12 +252,12 @@ func (w *world) meanPartners() float64 {
 }
 
 // spread is the difference between the fullest and the emptiest node that is up,
-// among those with a seat or among those without, whichever is larger.
+// among those with a member ID or among those without, whichever is larger.
 func (w *world) spread() (spread int) {
 	loads, kinds := w.loads(), map[bool][]int{}
 	for _, n := range w.m.Nodes {
 		if !w.hosts[n.ID].down && !n.Leaving {
-			kinds[n.Seat != 0] = append(kinds[n.Seat != 0], loads[n.ID])
+			kinds[n.MemberID != 0] = append(kinds[n.MemberID != 0], loads[n.ID])
 		}
 	}
 	for _, kind := range kinds {
@@ -277,7 +277,7 @@ func (w *world) crowding(ids []cluster.NodeID) (most int) {
 }
 
 func (w *world) members() (ids []cluster.NodeID) {
-	for _, s := range w.seats() {
+	for _, s := range w.memberIDs() {
 		ids = append(ids, s.Node())
 	}
 	return ids

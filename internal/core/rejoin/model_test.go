@@ -101,9 +101,9 @@ type world struct {
 	violation string
 }
 
-func member(node int) cluster.Seat { return cluster.NewSeat(cluster.NodeID(node), 0) }
+func member(node int) cluster.MemberID { return cluster.NewMemberID(cluster.NodeID(node), 0) }
 
-var members = []cluster.Seat{member(0), member(1), member(2)}
+var members = []cluster.MemberID{member(0), member(1), member(2)}
 
 // newWorld returns a cluster in which one node leads and all agree.
 func newWorld(s scope, leader int) world {
@@ -149,7 +149,7 @@ func (w *world) votersOf(i int) VoterSet {
 }
 
 func isQuorum(set VoterSet, agrees func(node int) bool) bool {
-	majority := func(of []cluster.Seat) bool {
+	majority := func(of []cluster.MemberID) bool {
 		count := 0
 		for _, m := range of {
 			if agrees(int(m.Node())) {

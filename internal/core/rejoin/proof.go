@@ -14,7 +14,7 @@ type Reply struct {
 	Round       uint64 // that the heartbeat named
 	// Progress includes what the peer has in memory only.
 	Progress
-	Kept   []cluster.Seat
+	Kept   []cluster.MemberID
 	Voters VoterSet
 }
 
@@ -96,7 +96,7 @@ func (s *State) unheard(round uint64) []cluster.NodeID {
 }
 
 // forgetfulAmong counts the members whose nodes are known to have forgotten.
-func (s *State) forgetfulAmong(members []cluster.Seat) (count int) {
+func (s *State) forgetfulAmong(members []cluster.MemberID) (count int) {
 	for _, member := range members {
 		says := func(r Reply) bool { return r.From == member.Node() && s.lacksPromises(r.From, r.Kept) }
 		if member.Node() == s.self && s.Forgetful() || slices.ContainsFunc(s.replies, says) {
@@ -117,7 +117,7 @@ func (s *State) soundEnough() bool {
 // Only then does a disk that has forgotten use its old ID on the word of its peers. Otherwise
 // it waits for a new one, since the old may be alive on a host that was given up for dead.
 func (s *State) indispensable() bool {
-	half := func(members []cluster.Seat) bool {
+	half := func(members []cluster.MemberID) bool {
 		return len(members) > 0 && 2*s.forgetfulAmong(members) >= len(members)
 	}
 	// During a swap, a node that is sound under its new ID has still lost its outgoing one.
@@ -127,7 +127,7 @@ func (s *State) indispensable() bool {
 }
 
 // lostAmong counts the member IDs whose promises their nodes say that they do not keep.
-func (s *State) lostAmong(members []cluster.Seat) (count int) {
+func (s *State) lostAmong(members []cluster.MemberID) (count int) {
 	for _, member := range members {
 		says := func(r Reply) bool { return r.From == member.Node() && !slices.Contains(r.Kept, member) }
 		if member.Node() == s.self && !slices.Contains(s.Kept(), member) || slices.ContainsFunc(s.replies, says) {

@@ -52,7 +52,7 @@ import (
 // A Disk is what a node found in its directory at its start.
 type Disk struct {
 	// Members lists the member IDs that have run on it.
-	Members []cluster.Seat
+	Members []cluster.MemberID
 	Progress
 	Voters VoterSet
 }
@@ -63,7 +63,7 @@ type State struct {
 	voters VoterSet
 
 	// onDisk lists the member IDs that have run on the disk.
-	onDisk []cluster.Seat
+	onDisk []cluster.MemberID
 	// forgot is set while the disk is known to lack some of their promises.
 	forgot bool
 	// outdated is set once a peer has said so, which also shows that any note was out of date.
@@ -75,7 +75,7 @@ type State struct {
 
 	// covered lists the IDs that the node may run under. All that they promised is
 	// either on the disk or within bound.
-	covered []cluster.Seat
+	covered []cluster.MemberID
 	bound   Bound
 
 	round   uint64
@@ -117,7 +117,7 @@ func (s *State) Learn(voters VoterSet) {
 }
 
 // Kept returns the member IDs whose promises the disk keeps, as far as anyone knows.
-func (s *State) Kept() []cluster.Seat {
+func (s *State) Kept() []cluster.MemberID {
 	if s.forgot {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (s *State) Kept() []cluster.Seat {
 // Forgetful reports whether the node is a voter whose disk is known to lack promises.
 func (s *State) Forgetful() bool { return s.lacksPromises(s.self, s.Kept()) }
 
-func (s *State) lacksPromises(node cluster.NodeID, kept []cluster.Seat) bool {
+func (s *State) lacksPromises(node cluster.NodeID, kept []cluster.MemberID) bool {
 	voter := s.voters.Of(node)
 	return voter != 0 && !slices.Contains(kept, voter)
 }
@@ -147,7 +147,7 @@ func (s *State) SetMoved(moved bool) { s.moved = moved }
 
 // Admit starts the node under a new member ID, which has promised nothing. It returns the
 // earlier IDs that the disk should go on listing, in case the node has to go back to one.
-func (s *State) Admit(member cluster.Seat) (former []cluster.Seat) {
+func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
 	// Besides the voter, one of the last two may be about to be promoted.
 	const recent = 2
 	kept := s.Kept()
@@ -156,7 +156,7 @@ func (s *State) Admit(member cluster.Seat) (former []cluster.Seat) {
 			former = append(former, id)
 		}
 	}
-	s.covered = slices.DeleteFunc(slices.Clone(s.covered), func(id cluster.Seat) bool {
+	s.covered = slices.DeleteFunc(slices.Clone(s.covered), func(id cluster.MemberID) bool {
 		return !slices.Contains(former, id) && !s.voters.has(id)
 	})
 	s.onDisk, s.forgot, s.outdated, s.resumed = append(slices.Clone(former), member), false, false, false
@@ -165,7 +165,7 @@ func (s *State) Admit(member cluster.Seat) (former []cluster.Seat) {
 }
 
 // Resumable returns the node's voter if the node may run under that ID, and otherwise 0.
-func (s *State) Resumable() cluster.Seat {
+func (s *State) Resumable() cluster.MemberID {
 	if voter := s.voters.Of(s.self); slices.Contains(s.covered, voter) {
 		return voter
 	}
@@ -206,10 +206,10 @@ func (s *State) Discard() { s.onDisk, s.covered, s.bound.Last = nil, nil, Entry{
 // Claim returns what the note must say from now on.
 func (s *State) Claim() Claim { return Claim{s.covered, s.bound, s.forgot} }
 
-func (s *State) cover(members []cluster.Seat) { s.covered = union(s.covered, members...) }
+func (s *State) cover(members []cluster.MemberID) { s.covered = union(s.covered, members...) }
 
 // union never changes its arguments, so the state's slices can be shared.
-func union(set []cluster.Seat, more ...cluster.Seat) []cluster.Seat {
+func union(set []cluster.MemberID, more ...cluster.MemberID) []cluster.MemberID {
 	for _, id := range more {
 		if id != 0 && !slices.Contains(set, id) {
 			set = append(slices.Clip(set), id)

@@ -57,7 +57,7 @@ func play(t *testing.T, script string) {
 			if has("restarted") {
 				incarnations[node]++
 			}
-			r := Reply{From: node, Incarnation: 1 + incarnations[node], Round: s.Round(), Progress: p, Kept: []cluster.Seat{member(number)}}
+			r := Reply{From: node, Incarnation: 1 + incarnations[node], Round: s.Round(), Progress: p, Kept: []cluster.MemberID{member(number)}}
 			if has("forgetful") {
 				r.Kept = nil
 			}
@@ -79,7 +79,7 @@ func play(t *testing.T, script string) {
 		case "resume":
 			written.Term = max(written.Term, s.Resume())
 		case "admit":
-			s.Admit(cluster.NewSeat(0, 1<<20))
+			s.Admit(cluster.NewMemberID(0, 1<<20))
 		case "store":
 			written = p
 			s.Stored(p.Last)
@@ -235,13 +235,13 @@ func TestASecondLossDuringASwap(t *testing.T) {
 		for i := range voters {
 			set.Members, set.Outgoing = append(set.Members, member(i)), append(set.Outgoing, member(i))
 		}
-		set.At, set.Members[1] = Entry{2, 9}, cluster.NewSeat(1, 1<<20)
+		set.At, set.Members[1] = Entry{2, 9}, cluster.NewMemberID(1, 1<<20)
 
 		s := Start(0, Disk{}, nil, false)
 		s.Learn(set)
 		for range 2 {
 			for _, peer := range set.Members[1:] {
-				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.Seat{peer}})
+				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.MemberID{peer}})
 			}
 		}
 		if got := describe(s); got != want {

@@ -55,7 +55,7 @@ func (b Bound) raisedTo(other Bound) Bound {
 
 // A Claim is the part of a State that the node's next process can use.
 type Claim struct {
-	Covered []cluster.Seat
+	Covered []cluster.MemberID
 	Bound   Bound
 	Forgot  bool
 }
@@ -80,18 +80,18 @@ func (n *Note) Fields(c *wire.Codec) {
 // A VoterSet lists the voters as of a committed entry.
 type VoterSet struct {
 	At      Entry
-	Members []cluster.Seat
+	Members []cluster.MemberID
 	// Outgoing is set during joint consensus, when a majority of these is needed too.
-	Outgoing []cluster.Seat
+	Outgoing []cluster.MemberID
 }
 
 // Of returns a node's voter, the incoming one if it has two, or 0.
-func (v VoterSet) Of(node cluster.NodeID) cluster.Seat {
+func (v VoterSet) Of(node cluster.NodeID) cluster.MemberID {
 	return cmp.Or(MemberOf(node, v.Members), MemberOf(node, v.Outgoing))
 }
 
 // MemberOf returns the first of some member IDs that is a node's, or 0.
-func MemberOf(node cluster.NodeID, members []cluster.Seat) cluster.Seat {
+func MemberOf(node cluster.NodeID, members []cluster.MemberID) cluster.MemberID {
 	for _, member := range members {
 		if member.Node() == node {
 			return member
@@ -100,7 +100,7 @@ func MemberOf(node cluster.NodeID, members []cluster.Seat) cluster.Seat {
 	return 0
 }
 
-func (v VoterSet) has(member cluster.Seat) bool {
+func (v VoterSet) has(member cluster.MemberID) bool {
 	return slices.Contains(v.Members, member) || slices.Contains(v.Outgoing, member)
 }
 

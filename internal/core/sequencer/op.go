@@ -65,12 +65,12 @@ func Under(rules *cluster.Rules) uint64 { return rules.Version + 1 }
 
 // A Fetch claims that a gateway has accounted for at least one of a session's
 // fetches of a shard, none of which had failed as of Commit.Key.AsOf.
-type Fetch struct{ Tickets []event.Ticket }
+type Fetch struct{ RequestIDs []event.RequestID }
 
 // Staged says which nodes have acknowledged one blob.
 type Staged struct {
-	Shard readgate.ID
-	Lives []uint64 // of the nodes that have it on disk
+	Shard        readgate.ID
+	Incarnations []uint64 // of the nodes that have it on disk
 }
 
 // A Status says whether an Op was placed, and if not, what to refresh.
@@ -84,7 +84,7 @@ const (
 	Restage         // a blob is not on a majority of today's replicas
 	Expired         // the commit is older than event.Lifetime
 	Shed            // the log is at its budget
-	Unheard         // no ledger bears out some fetches
+	Unheard         // no sent set bears out some fetches
 	Outdated        // the cluster has other rules
 )
 
@@ -142,12 +142,12 @@ func (m *Commit) Fields(c *wire.Codec) {
 }
 
 // Fields implements wire.Message.
-func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.Tickets) }
+func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.RequestIDs) }
 
 // Fields implements wire.Message.
 func (s *Staged) Fields(c *wire.Codec) {
 	c.Array(s.Shard[:])
-	wire.Ints(c, &s.Lives)
+	wire.Ints(c, &s.Incarnations)
 }
 
 // Fields implements wire.Message.

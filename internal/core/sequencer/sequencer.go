@@ -31,8 +31,8 @@ type Sequencer struct {
 	// pruned has each partition's last prune in this term.
 	pruned   [cluster.MaxPartitions]readgate.Position
 	position readgate.Position
-	// news is what ledgers has that the log does not.
-	ledgers, news event.Ledgers
+	// news is what sentSets has that the log does not.
+	sentSets, news event.SentSets
 
 	// The open batch.
 	header  event.Header
@@ -46,16 +46,16 @@ type Sequencer struct {
 
 // New returns a sequencer that goes on from a position. It takes over writes,
 // which must have seen every write up to there; see Observe.
-func New(position readgate.Position, writes *Window, ledgers event.Ledgers, activitySize int) *Sequencer {
+func New(position readgate.Position, writes *Window, sentSets event.SentSets, activitySize int) *Sequencer {
 	return &Sequencer{
 		writes: writes, keys: NewWindow(activitySize, position), sessions: newWindow[past](activitySize, position),
-		recent: newRecentWrites(activitySize/2, position), position: position, ledgers: slices.Clone(ledgers),
+		recent: newRecentWrites(activitySize/2, position), position: position, sentSets: slices.Clone(sentSets),
 	}
 }
 
-// Hear takes over a gateway's ledger. Anything new in it opens the next batch.
-func (s *Sequencer) Hear(l event.Ledger) {
-	if s.ledgers.Add(l) {
+// Hear takes over a gateway's sent set. Anything new in it opens the next batch.
+func (s *Sequencer) Hear(l event.SentSet) {
+	if s.sentSets.Add(l) {
 		s.news.Add(l)
 	}
 }
@@ -82,7 +82,7 @@ func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
 	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
 	for i := range s.news {
-		e := event.New(event.KindLedger, readgate.ID{}, &s.news[i])
+		e := event.New(event.KindSentSet, readgate.ID{}, &s.news[i])
 		e.Fields(&s.events)
 	}
 	s.news = s.news[:0]
@@ -134,7 +134,7 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.
-	// It must also show every failed fetch, since ledgers account for those too.
+	// It must also show every failed fetch, since sent sets account for those too.
 	//sim:plant unchecked-view true
 	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
 	//sim:plant unchecked-key false 3
@@ -156,8 +156,8 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Moved, Moved: moved, ReadSetMoved: readSetMoved}
 	}
 	for i, fetch := range c.Fetches {
-		//sim:plant unannounced-fetch skip if len(fetch.Tickets) > 0
-		if !slices.ContainsFunc(fetch.Tickets, s.ledgers.Has) {
+		//sim:plant unannounced-fetch skip if len(fetch.RequestIDs) > 0
+		if !slices.ContainsFunc(fetch.RequestIDs, s.sentSets.Has) {
 			moved = append(moved, i)
 		}
 	}
@@ -165,7 +165,7 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Unheard, Moved: moved}
 	}
 	for _, staged := range c.Staged {
-		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Lives) {
+		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Incarnations) {
 			return Result{Status: Restage}
 		}
 	}

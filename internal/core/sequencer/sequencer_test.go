@@ -18,7 +18,7 @@ func id(n int) readgate.ID { return readgate.ShardID(fmt.Sprint(n)) }
 
 func threeNodes() *cluster.Map {
 	return &cluster.Map{
-		Nodes:      []cluster.Node{{ID: 0, Life: 10}, {ID: 1, Life: 11}, {ID: 2, Life: 12}},
+		Nodes:      []cluster.Node{{ID: 0, Incarnation: 10}, {ID: 1, Incarnation: 11}, {ID: 2, Incarnation: 12}},
 		Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0, 1, 2}, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}},
 	}
 }
@@ -106,16 +106,16 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		return []*Op{{Events: []event.Event{{Kind: kind, Owner: owner}}}}
 	}
 	used := []*Op{{Commit: &Commit{Fenced: true, Key: Check{key, 100}}, Events: []event.Event{{Kind: event.KindDecision}}}}
-	staged := func(lives ...uint64) func(*Commit) {
-		return func(c *Commit) { c.Staged = []Staged{{Lives: lives}} }
+	staged := func(incarnations ...uint64) func(*Commit) {
+		return func(c *Commit) { c.Staged = []Staged{{Incarnations: incarnations}} }
 	}
-	ledger := func(ticket event.Ticket) event.Ledger {
-		l := event.Ledger{First: ticket}
-		l.Add(ticket)
+	sentSet := func(requestID event.RequestID) event.SentSet {
+		l := event.SentSet{First: requestID}
+		l.Add(requestID)
 		return l
 	}
-	fetched := func(tickets ...event.Ticket) func(*Commit) {
-		return func(c *Commit) { c.Fetches = []Fetch{{tickets}} }
+	fetched := func(requestIDs ...event.RequestID) func(*Commit) {
+		return func(c *Commit) { c.Fetches = []Fetch{{requestIDs}} }
 	}
 	for name, c := range map[string]struct {
 		earlier []*Op // from position 101
@@ -144,8 +144,8 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		"or on one node, twice":             {nil, 100, staged(10, 10), Restage},
 		"or in an earlier life of one":      {nil, 100, staged(10, 2), Restage},
 	} {
-		s := New(100, NewWindow(8, 100), event.Ledgers{ledger(10)}, 8)
-		s.Hear(ledger(20))
+		s := New(100, NewWindow(8, 100), event.SentSets{sentSet(10)}, 8)
+		s.Hear(sentSet(20))
 		s.Open(event.Header{Barrier: c.barrier}, threeNodes())
 		for _, op := range c.earlier {
 			s.Order(op)

@@ -178,7 +178,7 @@ func summary(replaced []record) []record {
 // rests on the later delivered fetch alone, as if the earlier had been cancelled.
 func mergeUndos(a, b *record) *undo {
 	switch {
-	case b.undo == nil || b.ticket != 0:
+	case b.undo == nil || b.requestID != 0:
 		return a.undo
 	case a.undo == nil:
 		return b.undo

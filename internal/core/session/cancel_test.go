@@ -16,7 +16,7 @@ func (a *agent) call(id event.CallID, version readgate.Position) *event.Receipt 
 	a.header.Barrier = a.now
 	a.now++
 	read := &event.Read{
-		Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, Ticket: event.Ticket(a.now)},
+		Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, RequestID: event.RequestID(a.now)},
 		Fetch:   true, Call: event.Call{ID: id, After: a.header.Barrier},
 	}
 	a.Read(&a.header, a.now, version, read)

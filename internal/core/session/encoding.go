@@ -51,7 +51,7 @@ func (r *record) Fields(c *wire.Codec) {
 	wire.Int(c, &r.last)
 	wire.Int(c, &r.decided)
 	c.Bool(&r.fetched)
-	r.ticket.Fields(c)
+	r.requestID.Fields(c)
 	wire.Int(c, &r.began)
 }
 

@@ -8,11 +8,11 @@ import (
 	"readgate/internal/core/event"
 )
 
-// glance records a HEAD that has yet to be settled.
-func (a *agent) glance(shard string, version readgate.Position) {
+// head records a HEAD that has yet to be settled.
+func (a *agent) head(shard string, version readgate.Position) {
 	a.header.Barrier = a.now
 	a.now++
-	a.Read(&a.header, a.now, version, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, Ticket: event.Ticket(a.now)}})
+	a.Read(&a.header, a.now, version, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, RequestID: event.RequestID(a.now)}})
 }
 
 // Merged with a later read, a fetch would not belong to the commit that was
@@ -39,7 +39,7 @@ func TestMergingKeepsAFetchApartFromHeadsThatCrossedItsCommit(t *testing.T) {
 			a.deliver(a.read("plan", c.fetched))
 			arrived := a.now
 			for _, version := range c.heads {
-				a.glance("plan", version)
+				a.head("plan", version)
 			}
 			a.decide(event.Rejected, arrived)
 			a.deliver(a.read("plan", latest))

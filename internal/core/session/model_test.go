@@ -107,7 +107,7 @@ func (m *machine) recent(t *rapid.T) readgate.Position {
 }
 
 func receiptOf(r *modelRead) event.Receipt {
-	return event.Receipt{Subject: r.subject, Ticket: event.Ticket(r.at)}
+	return event.Receipt{Subject: r.subject, RequestID: event.RequestID(r.at)}
 }
 
 func (m *machine) read(t *rapid.T, subject readgate.Subject) {

@@ -11,7 +11,7 @@ import (
 func TestAReadRecordedTwiceCountsOnlyAsFirstRecorded(t *testing.T) {
 	var s session.State
 	header := &event.Header{MaxReads: 10}
-	read := &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, Ticket: 1}, Fetch: true}
+	read := &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: "plan"}, RequestID: 1}, Fetch: true}
 	s.Read(header, 2, 1, read)
 	s.Read(header, 4, 3, read)
 	if view, _ := s.View(4); len(view.Reads) != 1 || view.Reads[0].Version != 1 {

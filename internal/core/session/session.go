@@ -39,9 +39,9 @@ type record struct {
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before its last event.
 	late readgate.Position
-	// ticket is set until the read is settled, and began is then its barrier.
-	ticket event.Ticket
-	began  readgate.Position
+	// requestID is set until the read is settled, and began is then its barrier.
+	requestID event.RequestID
+	began     readgate.Position
 	// undo is set for a fetch that its client can cancel.
 	undo *undo
 	// id is the subject's, once a view of a large session has needed it. It is not stored.
@@ -120,7 +120,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	}
 	s.insert(s.cancellable(record{
 		Subject: read.Subject, version: version, first: at, last: at,
-		fetched: read.Fetch, ticket: read.Ticket, began: h.Barrier,
+		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier,
 	}, read.Call))
 	if s.subjects > h.MaxReads {
 		s.prune()
@@ -133,7 +133,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 	//sim:plant ignored-withdrawal insert if kind == event.KindWithdrawn { return }
 	if kind != event.KindDelivered {
 		for i := range s.ended { // a commit in flight may still be judged by it
-			if r := &s.ended[i]; r.ticket == receipt.Ticket {
+			if r := &s.ended[i]; r.requestID == receipt.RequestID {
 				r.fetched = false
 			}
 		}
@@ -141,12 +141,12 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 	s.edit(receipt.Subject, func(records []record) []record {
 		var read record
 		records = slices.DeleteFunc(records, func(r record) bool {
-			if r.ticket == receipt.Ticket {
+			if r.requestID == receipt.RequestID {
 				read = r
 			}
-			return r.ticket == receipt.Ticket
+			return r.requestID == receipt.RequestID
 		})
-		if read.ticket == 0 || kind == event.KindWithdrawn {
+		if read.requestID == 0 || kind == event.KindWithdrawn {
 			return records
 		}
 		//sim:plant broken-fetch-replaces skip
@@ -158,7 +158,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 				old.until = read.answered()
 			}
 		}
-		read.ticket, read.began = 0, 0
+		read.requestID, read.began = 0, 0
 		return absorb(records, read)
 	})
 }
@@ -170,12 +170,12 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	//sim:plant late-fetch-permits insert return
 	records := s.pages.of(receipt.Subject)
 	for i := range records {
-		if r := &records[i]; r.ticket == receipt.Ticket {
+		if r := &records[i]; r.requestID == receipt.RequestID {
 			r.late = at
 		}
 	}
 	for i := range s.ended {
-		if r := &s.ended[i]; r.ticket == receipt.Ticket {
+		if r := &s.ended[i]; r.requestID == receipt.RequestID {
 			r.late = at
 		}
 	}
@@ -186,7 +186,7 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 // delivery replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
 	records := s.pages.of(receipt.Subject)
-	if len(records) != 1 || records[0].ticket != receipt.Ticket {
+	if len(records) != 1 || records[0].requestID != receipt.RequestID {
 		return len(records) == 0
 	}
 	read := &records[0]
@@ -250,7 +250,7 @@ func (s *State) Expect() (loaded byte) {
 	records := s.pages.first.records
 	for i := range records {
 		if r := &records[i]; r.Name != "" {
-			loaded += r.Name[0] + byte(r.ticket)
+			loaded += r.Name[0] + byte(r.requestID)
 		}
 	}
 	for i := range s.ended {
@@ -355,7 +355,7 @@ func (s *State) insert(r record) {
 		s.subjects++
 	}
 	// A read is submitted again if its result is lost, and then answered from its first record.
-	if r.ticket != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.ticket == r.ticket }) {
+	if r.requestID != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.requestID == r.requestID }) {
 		return
 	}
 	if p.records == nil {
@@ -388,7 +388,7 @@ func absorb(records []record, read record) []record {
 	if i > 0 && read.undo == nil && records[i-1].undo == nil {
 		before := &records[i-1]
 		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
-		if alike && before.ticket == 0 && before.answered() <= read.answered() {
+		if alike && before.requestID == 0 && before.answered() <= read.answered() {
 			before.merge(&read)
 			before.last = max(before.last, read.last)
 			return records
@@ -415,10 +415,10 @@ func mergeOldest(records []record) []record {
 		a.decided = max(a.decided, b.decided)
 	}
 	a.undo = mergeUndos(a, b)
-	if !a.fetched || a.ticket != 0 {
-		a.fetched, a.late = b.fetched && b.ticket == 0, b.answered()
+	if !a.fetched || a.requestID != 0 {
+		a.fetched, a.late = b.fetched && b.requestID == 0, b.answered()
 	}
-	a.last, a.ticket, a.began = max(a.last, b.last), 0, 0
+	a.last, a.requestID, a.began = max(a.last, b.last), 0, 0
 	return slices.Delete(records, i+1, i+2)
 }
 
@@ -431,7 +431,7 @@ func mergeLoss(a, b *record) (loss int) {
 	if a.version != b.version { // the older would outlive a commit that came between them
 		loss += 2
 	}
-	if a.fetched && a.ticket != 0 || b.fetched && b.ticket != 0 {
+	if a.fetched && a.requestID != 0 || b.fetched && b.requestID != 0 {
 		loss++
 	}
 	return loss

@@ -21,7 +21,7 @@ func newAgent() *agent { return &agent{header: event.Header{MaxReads: 10_000}} }
 func (a *agent) read(shard string, version readgate.Position) *event.Receipt {
 	a.header.Barrier = a.now
 	a.now++
-	read := &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, Ticket: event.Ticket(a.now)}, Fetch: true}
+	read := &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: shard}, RequestID: event.RequestID(a.now)}, Fetch: true}
 	a.Read(&a.header, a.now, version, read)
 	return &read.Receipt
 }

@@ -27,10 +27,10 @@ type View struct {
 type Counted struct {
 	readgate.Read
 	AsOf readgate.Position // a position at which Version was current
-	// Ticket is set if no receipt has settled the read. Fetched then holds only if
-	// its gateway's ledger has the ticket.
-	Ticket  event.Ticket
-	Fetched bool // it entitles the session to write the shard
+	// RequestID is set if no receipt has settled the read. Fetched then holds only if
+	// its gateway's sent set has the request ID.
+	RequestID event.RequestID
+	Fetched   bool // it entitles the session to write the shard
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
 	id    readgate.ID // unless it is zero
@@ -70,7 +70,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
 				v.Reads = append(v.Reads, s.counted(r, from))
-				v.Unsettled = v.Unsettled || r.ticket != 0 && r.answered() <= from && p.wouldReplace(i)
+				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && p.wouldReplace(i)
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Ticket: r.ticket, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, RequestID: r.requestID, Crowd: r.crowd.size()}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {
 			r.id = r.ID()
@@ -118,7 +118,7 @@ func (p *page) wouldReplace(i int) bool {
 // been delivered, had replaced an ended record by a position.
 func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
 	return slices.ContainsFunc(s.pages.of(old.Subject), func(r record) bool {
-		return r.ticket != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
+		return r.requestID != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
 	})
 }
 
@@ -136,6 +136,6 @@ func (v *View) Fields(c *wire.Codec) {
 		wire.Int(c, &r.AsOf)
 		c.Bool(&r.Fetched)
 		wire.Int(c, &r.Crowd)
-		r.Ticket.Fields(c)
+		r.RequestID.Fields(c)
 	}
 }

@@ -121,9 +121,9 @@ func (p *Pass) queuedWork(cost int) charge {
 	return pool.workOf(cost)
 }
 
-// patience returns when the request must stop waiting for a cost, so as to be done by its deadline,
+// timeout returns when the request must stop waiting for a cost, so as to be done by its deadline,
 // and the longest expected wait for which it joins a queue.
-func (p *Pass) patience(ctx context.Context, cost int64) (giveUp time.Time, longest time.Duration) {
+func (p *Pass) timeout(ctx context.Context, cost int64) (giveUp time.Time, longest time.Duration) {
 	cfg := &p.controller.cfg
 	giveUp = time.Now().Add(time.Hour)
 	if deadline, ok := ctx.Deadline(); ok {
@@ -263,7 +263,7 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if p.commit {
 		wait += c.work[sizeOf(bytes)].expectedWait(p, int64(bytes))
 	}
-	if _, longest := p.patience(ctx, int64(bytes)); wait > longest {
+	if _, longest := p.timeout(ctx, int64(bytes)); wait > longest {
 		return c.refuse(ctx)
 	}
 	taken := c.buffers.chargeOf(int64(bytes))

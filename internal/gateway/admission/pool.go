@@ -143,7 +143,7 @@ func (b blocked) Wake()      { close(b) }
 // join puts a cost, which is already in the demand, in a queue. It returns a waiter only if
 // the cost was neither granted nor refused at once, and the sleeper will then be woken.
 func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool, s Sleeper) (*waiter, error) {
-	giveUp, longest := pass.patience(ctx, cost)
+	giveUp, longest := pass.timeout(ctx, cost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q, key := &p.node, pass.lineKey()

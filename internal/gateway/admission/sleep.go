@@ -34,7 +34,7 @@ func (p *Pass) Hopeless(ctx context.Context, cost int) bool {
 	if !p.MustQueue(cost) || p.endsAttemptAtOnce(int64(cost)) {
 		return false
 	}
-	_, longest := p.patience(ctx, int64(cost))
+	_, longest := p.timeout(ctx, int64(cost))
 	pool := &p.controller.work[light]
 	pool.mu.Lock()
 	defer pool.mu.Unlock()

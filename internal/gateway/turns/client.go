@@ -18,7 +18,7 @@ const (
 	// is enough to ride out a failover. A rejection has only to be written.
 	workMargin   = time.Second
 	answerMargin = 50 * time.Millisecond
-	// overdue is how long after its patience a request waits for the keeper.
+	// overdue is how long after its timeout a request waits for the keeper.
 	overdue = 2 * reviewEvery
 	// defaultWait stands in for a missing deadline.
 	defaultWait = 4 * time.Second
@@ -86,7 +86,7 @@ func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
 // AwaitRead returns when a session should read a shard.
 func (c *Client) AwaitRead(ctx context.Context, session, shard string) {
 	if c.isHot(shard) {
-		c.ask(ctx, Request{Step: Reading, Session: session, Reads: []string{shard}, Patience: patience(ctx, workMargin)})
+		c.ask(ctx, Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, workMargin)})
 	}
 }
 
@@ -97,7 +97,7 @@ func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readg
 	if hot == nil {
 		return Answer{}
 	}
-	return c.ask(ctx, Request{Step: Committing, Session: session, Writes: hot, Patience: min(limit, patience(ctx, workMargin))})
+	return c.ask(ctx, Request{Step: Committing, Session: session, Writes: hot, Timeout: min(limit, timeout(ctx, workMargin))})
 }
 
 // Decided takes note of a commit's outcome, and returns when its session should
@@ -115,14 +115,14 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 	streak := c.streaks.extend(id, outcome, contested || hot != nil)
 	if streak.repeats > 0 || outcome.Verdict == readgate.UnreadTarget {
 		c.Failed(session, writes)
-		c.sleep(ctx, min(streak.backoff(), patience(ctx, answerMargin)))
+		c.sleep(ctx, min(streak.backoff(), timeout(ctx, answerMargin)))
 		return
 	}
 	r.Writes = r.Writes[:min(len(r.Writes), maxClaims)]
 	r.Reads = staleInputs(outcome.Stale, r.Writes)
 	switch {
 	case hot != nil:
-		r.Patience = patience(ctx, answerMargin)
+		r.Timeout = timeout(ctx, answerMargin)
 		c.ask(ctx, r)
 	case contested || r.Reads != nil && streak.losses >= readerStreak:
 		c.tell(r)
@@ -163,7 +163,7 @@ func (c *Client) ask(ctx context.Context, r Request) (answer Answer) {
 	}
 	replies := make(chan rpc.Reply, 1)
 	defer c.rpc.Forget(c.rpc.Go(leader.Address, rpc.Turn, &r, replies))
-	timer := time.NewTimer(r.Patience + overdue)
+	timer := time.NewTimer(r.Timeout + overdue)
 	defer timer.Stop()
 	for {
 		select {
@@ -193,8 +193,8 @@ func (c *Client) sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// patience is how long a request can be held and still have margin left.
-func patience(ctx context.Context, margin time.Duration) time.Duration {
+// timeout is how long a request can be held and still have margin left.
+func timeout(ctx context.Context, margin time.Duration) time.Duration {
 	left := defaultWait
 	if deadline, ok := ctx.Deadline(); ok {
 		left = time.Until(deadline)

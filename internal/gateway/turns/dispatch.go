@@ -35,7 +35,7 @@ func (q *Queues) dispatch(now time.Time) {
 			// A turn is given to a read. So the rejection goes out once the read that
 			// follows it can be held for the rest of the wait. That may be much longer
 			// than expected, as the oldest do not win every heat.
-			free = late || w.expectedWait() < h.Patience/4
+			free = late || w.expectedWait() < h.Timeout/4
 		}
 		for _, s := range w.writes {
 			s.ahead++
@@ -77,7 +77,7 @@ func (q *Queues) obstacles(writes []string) (a Answer) {
 // deserves one.
 func (h *hold) admit(now time.Time) bool {
 	w := h.waiter
-	races := w.races(h.Patience)
+	races := w.races(h.Timeout)
 	if races && w.writes[0].joins(h.deadline.Sub(now)) {
 		w.writes[0].lanes--
 		w.begin(now, nil, true)
@@ -93,7 +93,7 @@ func (h *hold) admit(now time.Time) bool {
 		if w.deserves(now) {
 			if w.begin(now, guards, races); races {
 				s := w.writes[0]
-				s.filling, s.lanes = true, s.width(h.Patience)-1
+				s.filling, s.lanes = true, s.width(h.Timeout)-1
 			}
 		}
 		return true

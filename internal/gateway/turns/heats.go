@@ -17,8 +17,8 @@ const (
 )
 
 // races reports whether the waiter's turn is a heat, given how long reads can be held.
-func (w *waiter) races(patience time.Duration) bool {
-	return len(w.writes) == 1 && !w.outpaced() && patience <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
+func (w *waiter) races(timeout time.Duration) bool {
+	return len(w.writes) == 1 && !w.outpaced() && timeout <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
 }
 
 // slow reports whether the writer of one shard takes too long ever to win a heat.
@@ -33,8 +33,8 @@ func (w *waiter) overdue() bool {
 
 // width returns the number of lanes. The longer a round takes, the more attempts
 // come from holds that run out, and the fewer can be spared.
-func (s *shard) width(patience time.Duration) int {
-	holds := int(time.Duration(s.queue) * s.pace() / max(patience, reviewEvery))
+func (s *shard) width(timeout time.Duration) int {
+	holds := int(time.Duration(s.queue) * s.pace() / max(timeout, reviewEvery))
 	return max(1, maxLanes-max(0, holds-freeHolds))
 }
 

@@ -54,9 +54,9 @@ func NewQueues() *Queues {
 }
 
 // Handle takes one step of a session. It calls answer once, when the session may
-// go on: now, or at the latest in the first Review after its patience has run out.
+// go on: now, or at the latest in the first Review after its timeout has run out.
 func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
-	h := &hold{Request: r, waiter: q.waiters[r.Session], deadline: now.Add(r.Patience), answer: answer}
+	h := &hold{Request: r, waiter: q.waiters[r.Session], deadline: now.Add(r.Timeout), answer: answer}
 	var waits bool
 	switch r.Step {
 	case Reading:

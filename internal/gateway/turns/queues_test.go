@@ -10,18 +10,18 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A script drives queues by hand. Its patience is that of a patient cluster, in
+// A script drives queues by hand. Its timeout is that of a patient cluster, in
 // which no turn is shared.
 type script struct {
 	*testing.T
 	*Queues
-	now      time.Time
-	patience time.Duration
-	hot      []string
+	now     time.Time
+	timeout time.Duration
+	hot     []string
 }
 
 func newScript(t *testing.T) *script {
-	return &script{T: t, Queues: NewQueues(), now: time.Unix(1e9, 0), patience: time.Minute}
+	return &script{T: t, Queues: NewQueues(), now: time.Unix(1e9, 0), timeout: time.Minute}
 }
 
 // A reply is what has become of one request.
@@ -32,7 +32,7 @@ type reply struct {
 
 func (s *script) send(step Step, session string, writes, reads []string) *reply {
 	r := new(reply)
-	s.Handle(s.now, Request{step, session, writes, reads, s.patience}, func(a Answer) { r.Answer, r.times = a, r.times+1 })
+	s.Handle(s.now, Request{step, session, writes, reads, s.timeout}, func(a Answer) { r.Answer, r.times = a, r.times+1 })
 	return r
 }
 
@@ -134,9 +134,9 @@ func TestAStarvingWriterGetsATurnAmongFew(t *testing.T) {
 		s.lose("slow", "plan")
 	}
 	s.read("slow", "plan")
-	s.patience = 3 * time.Second
+	s.timeout = 3 * time.Second
 	quick := s.commit("quick", "plan")
-	s.pass(s.patience)
+	s.pass(s.timeout)
 	if !slices.Equal(quick.Reserved, []string{"plan"}) {
 		t.Errorf("got %+v, want the shard reserved", quick)
 	}
@@ -174,13 +174,13 @@ func TestAWriterWhoOverranKeepsItsPlaceAndGetsLonger(t *testing.T) {
 func TestOnlyASecondLongAttemptEarnsALongTurn(t *testing.T) {
 	for attempts, want := range map[int]string{1: "+", 2: "-"} {
 		s := newScript(t)
-		s.patience = 0 // so that its rejections are not held
+		s.timeout = 0 // so that its rejections are not held
 		s.lose("stuck", "plan", "quiet shard")
 		for range attempts {
 			s.pass(8 * time.Second)
 			s.lose("stuck", "plan", "quiet shard")
 		}
-		s.patience = time.Minute
+		s.timeout = time.Minute
 		s.crowd("w", crowdOn, "plan")
 		s.want("+", s.read("stuck", "plan"))
 		next := s.read("w0", "plan")
@@ -240,7 +240,7 @@ func (s *script) readAll(first, end int) (reads []*reply) {
 
 func TestAHeatReservesNothingAndEndsWithItsFirstAccept(t *testing.T) {
 	s := newScript(t)
-	s.patience = 3 * time.Second
+	s.timeout = 3 * time.Second
 	s.crowd("w", 20, "plan")
 	reads := s.readAll(0, 2+maxLanes)
 	s.want("+--------", reads...)
@@ -253,11 +253,11 @@ func TestAHeatReservesNothingAndEndsWithItsFirstAccept(t *testing.T) {
 
 func TestALongQueuesHeatTakesTheOldestAndThoseWhoCannotWait(t *testing.T) {
 	s := newScript(t)
-	s.patience = 3 * time.Second
+	s.timeout = 3 * time.Second
 	s.crowd("w", 300, "plan")
 	s.read("w0", "plan")
 	oldest, young := s.readAll(1, 3), s.readAll(100, 102)
-	s.patience = think / 2
+	s.timeout = think / 2
 	due := s.readAll(200, 202)
 	s.want("------", slices.Concat(oldest, young, due)...)
 	s.win("w0", "plan")
@@ -266,7 +266,7 @@ func TestALongQueuesHeatTakesTheOldestAndThoseWhoCannotWait(t *testing.T) {
 
 func TestAnOverdueWriterIsAwaitedAndGoesAlone(t *testing.T) {
 	s := newScript(t)
-	s.patience = 3 * time.Second
+	s.timeout = 3 * time.Second
 	s.crowd("w", crowdOn, "plan")
 	for range 2 * crowdOn {
 		s.win("outsider", "plan")
@@ -292,7 +292,7 @@ func TestAGuardDelaysWritersBrieflyAndSeldom(t *testing.T) {
 	s.want("++", s.read("reader", "news"), s.commit("writer", "news")) // the shard rests
 	s.starve("reader", 3*time.Second/2)
 	s.read("reader", "news")
-	s.patience = think
+	s.timeout = think
 	writer = s.commit("writer", "news")
 	s.pass(think)
 	if !writer.Guarded || writer.Reserved != nil {
@@ -324,7 +324,7 @@ func FuzzQueues(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, steps []byte) {
 		s := newScript(t)
-		s.patience = time.Second
+		s.timeout = time.Second
 		shards := func(bits byte) (names []string) {
 			for i, name := range []string{"a", "b", "c"} {
 				if bits>>i&1 != 0 {
@@ -345,7 +345,7 @@ func FuzzQueues(f *testing.F) {
 				}
 			}
 		}
-		s.pass(s.patience)
+		s.pass(s.timeout)
 		s.want(strings.Repeat("+", len(replies)), replies...)
 		for range 3 {
 			s.now = s.now.Add(time.Hour)

@@ -39,8 +39,8 @@ type Request struct {
 	Step          Step
 	Session       string
 	Writes, Reads []string
-	// Patience is the longest that the answer may take.
-	Patience time.Duration
+	// Timeout is the longest that the answer may take.
+	Timeout time.Duration
 }
 
 // Fields implements wire.Message.
@@ -49,10 +49,10 @@ func (r *Request) Fields(c *wire.Codec) {
 	c.String(&r.Session)
 	c.Strings(&r.Writes)
 	c.Strings(&r.Reads)
-	wire.Int(c, &r.Patience)
+	wire.Int(c, &r.Timeout)
 }
 
-// An Answer lets a session go on. For a commit whose patience ran out, it says what
+// An Answer lets a session go on. For a commit whose timeout ran out, it says what
 // was still in the way.
 type Answer struct {
 	// Reserved lists the shards on which another writer has its turn.

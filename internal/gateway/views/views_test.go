@@ -34,7 +34,7 @@ func emptyAt(at readgate.Position) *replicas {
 }
 
 func placeRead(t *Table, id readgate.ID, at, previous readgate.Position) {
-	e := event.New(event.KindRead, id, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: fmt.Sprint(at)}, Ticket: event.Ticket(at)}})
+	e := event.New(event.KindRead, id, &event.Read{Receipt: event.Receipt{Subject: readgate.Subject{Name: fmt.Sprint(at)}, RequestID: event.RequestID(at)}})
 	e.Position = at
 	t.Placed(&event.Header{MaxReads: 10_000}, &e, sequencer.Link{Previous: previous})
 }

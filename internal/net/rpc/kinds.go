@@ -11,16 +11,16 @@ const (
 	beat    Kind = iota // left to the transport, which counts its own frames under it
 	failure             // the error of a call
 
-	Raft       // between members of the sequencer
-	Pulse      // a node's report to the members
-	Echo       // the answer to a pulse, and a new leader's announcement
-	Submission // a gateway's operations, to the leader
-	Verdicts   // the results of a submission
-	Feed       // committed events, for a node that is no member
-	Subscribe  // the same, to be pushed as they commit
-	Push       // some of those
-	Remove     // an operator's request to take a node out
-	Vouch      // an operator's word for a node's disk
+	Raft           // between members of the sequencer
+	Heartbeat      // a node's report to the members
+	HeartbeatReply // the answer to a heartbeat, and a new leader's announcement
+	Submission     // a gateway's operations, to the leader
+	Verdicts       // the results of a submission
+	Feed           // committed events, for a node that is no member
+	Subscribe      // the same, to be pushed as they commit
+	Push           // some of those
+	Remove         // an operator's request to take a node out
+	Vouch          // an operator's word for a node's disk
 
 	View      // a session's reads and a key's outcome
 	Heads     // current versions
@@ -44,7 +44,7 @@ const (
 
 	Survey // what a node has seen, for the dashboard
 
-	Ledger  // the fetches that a gateway has accounted for, to the members
+	SentSet // the fetches that a gateway has accounted for, to the members
 	Witness // the same, to another gateway
 
 	Contents // what makes up several shards' current versions
@@ -70,7 +70,7 @@ func (k Kind) IsReply() bool { return k&reply != 0 }
 
 func (k Kind) lane() transport.Lane {
 	switch k {
-	case Raft, Pulse, Echo, Submission, Verdicts:
+	case Raft, Heartbeat, HeartbeatReply, Submission, Verdicts:
 		return transport.Control
 	case Stage, Staged, Blob, Copy:
 		return transport.Bulk

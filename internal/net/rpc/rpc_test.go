@@ -116,18 +116,18 @@ func TestCallsBeyondTheBoundAreRefused(t *testing.T) {
 
 // FuzzReceive checks that a frame reaches a handler only if it is a whole notice of its kind.
 func FuzzReceive(f *testing.F) {
-	for _, frame := range [][]byte{encode(Pulse, 0, &number{5}), encode(reply, 1, &None{}), encode(kinds, 0, &None{}), {byte(Pulse)}, nil} {
+	for _, frame := range [][]byte{encode(Heartbeat, 0, &number{5}), encode(reply, 1, &None{}), encode(kinds, 0, &None{}), {byte(Heartbeat)}, nil} {
 		f.Add(frame)
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		e, handled := New("a", nil), false
-		OnNotice(e, Pulse, func(string, *number) { handled = true })
+		OnNotice(e, Heartbeat, func(string, *number) { handled = true })
 		e.Receive("b", frame)
 		var h header
 		c := wire.Reader(frame)
 		h.Fields(&c)
 		new(number).Fields(&c)
-		if want := c.Finish() == nil && h.kind == Pulse; handled != want {
+		if want := c.Finish() == nil && h.kind == Heartbeat; handled != want {
 			t.Fatalf("%x: handled is %v", frame, handled)
 		}
 	})

@@ -30,8 +30,8 @@ func (l *link) knock(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errNoAnswer)
 	defer cancel()
 	ended := make(chan attempt)
-	for patience := dialTimeout; ; patience = knockInterval {
-		l.net.running.Go(func() { l.try(ctx, patience, ended) })
+	for timeout := dialTimeout; ; timeout = knockInterval {
+		l.net.running.Go(func() { l.try(ctx, timeout, ended) })
 		select {
 		case a := <-ended:
 			return a.raw, a.err
@@ -43,10 +43,10 @@ func (l *link) knock(ctx context.Context) (net.Conn, error) {
 }
 
 // try makes one attempt to connect, and reports it unless that has taken too long.
-func (l *link) try(ctx context.Context, patience time.Duration, ended chan<- attempt) {
+func (l *link) try(ctx context.Context, timeout time.Duration, ended chan<- attempt) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(patience, cancel).Stop() // a deadline could fail the dial before it ends ctx
+	defer time.AfterFunc(timeout, cancel).Stop() // a deadline could fail the dial before it ends ctx
 	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
 	if err != nil && ctx.Err() != nil {
 		return

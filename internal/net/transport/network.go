@@ -12,9 +12,9 @@ import "time"
 type Lane uint8
 
 const (
-	// Control carries Raft, submissions, verdicts and pulses.
+	// Control carries Raft, submissions, verdicts and heartbeats.
 	Control Lane = iota
-	// Query carries lookups, ledgers and the feed.
+	// Query carries lookups, sent sets and the feed.
 	Query
 	// Bulk carries bodies and copies of partitions.
 	Bulk

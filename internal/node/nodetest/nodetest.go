@@ -63,7 +63,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	var founders []cluster.Node
 	for i := range options.Nodes {
 		id := cluster.NodeID(i)
-		founders = append(founders, cluster.Node{ID: id, Address: Address(i), Seat: cluster.NewSeat(id, 0)})
+		founders = append(founders, cluster.Node{ID: id, Address: Address(i), MemberID: cluster.NewMemberID(id, 0)})
 	}
 	settings, err := cluster.Settings{Replicas: options.Replicas}.With(cluster.Defaults())
 	if err != nil {

@@ -155,8 +155,8 @@ type request struct {
 var longText = strings.Repeat("some words and more\n", 300)
 
 func (r *request) read(ctx context.Context) ([]string, error) {
-	glance := r.words[0] == "head"
-	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{Session: r.session, Shard: r.words[1], Glance: glance})
+	head := r.words[0] == "head"
+	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{Session: r.session, Shard: r.words[1], Head: head})
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	switch version := r.label(doc.Version); {
 	case !doc.Exists:
 		return []string{version, "absent"}, nil
-	case glance:
+	case head:
 		return []string{version}, nil
 	default:
 		return []string{version, strings.ReplaceAll(string(doc.Content), longText, "LONG")}, nil

@@ -17,20 +17,20 @@ const (
 )
 
 // Read returns the current version of a shard, which may not exist, and
-// records it for the session. A glance is a HEAD.
-func (c *Caller) Read(ctx context.Context, shard string, glance bool) (readgate.Document, *Problem) {
+// records it for the session. With head set it is a HEAD.
+func (c *Caller) Read(ctx context.Context, shard string, head bool) (readgate.Document, *Problem) {
 	if p := c.mayRead(shard); p != nil {
 		return readgate.Document{}, p
 	}
-	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance, Call: c.Call}))
+	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Head: head, Call: c.Call}))
 }
 
 // BeginRead adds a read to a round. Unless it fails, call FinishRead once that has been submitted.
-func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway.Reading, shard string, glance bool) *Problem {
+func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway.Reading, shard string, head bool) *Problem {
 	if p := c.mayRead(shard); p != nil {
 		return p
 	}
-	if err := c.Gateway.BeginRead(ctx, round, r, gateway.ReadRequest{Session: c.Session, Shard: shard, Glance: glance, Call: c.Call}); err != nil {
+	if err := c.Gateway.BeginRead(ctx, round, r, gateway.ReadRequest{Session: c.Session, Shard: shard, Head: head, Call: c.Call}); err != nil {
 		return ProblemOf(err)
 	}
 	return nil

@@ -210,11 +210,11 @@ func TestConditionalReads(t *testing.T) {
 	}
 }
 
-func TestHeadIsAGlance(t *testing.T) {
+func TestHeadIsPassedOnAsSuch(t *testing.T) {
 	g := newStub()
 	s := serve(t, httpapi.Config{Gateway: g})
 	equal(t, "Content-Length", s.do("HEAD", "/s/a/v1/shards/a", "").ok().header.Get("Content-Length"), "5")
-	equal(t, "glance", (<-g.reads).Glance, true)
+	equal(t, "glance", (<-g.reads).Head, true)
 	equal(t, "the next answer", s.do("GET", "/s/a/v1/shards/a", "").ok().body, "hello")
 }
 

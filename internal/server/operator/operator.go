@@ -37,9 +37,9 @@ const (
 	ObservedPath   = "/v1/admin/observed"   // GET
 )
 
-// patience is the deadline of a request that streams nothing. People can wait
+// timeout is the deadline of a request that streams nothing. People can wait
 // longer than agents, and a batch is far larger than a commit.
-const patience = 25 * time.Second
+const timeout = 25 * time.Second
 
 type routes struct {
 	*gateway.Gateway
@@ -66,7 +66,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"GET " + ObservedPath:      o.observed,
 	} {
 		server.MountJSON(pattern, func(r *http.Request) (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
 			defer cancel()
 			return serve(r.WithContext(ctx))
 		})

@@ -34,7 +34,7 @@ func Await(settings *cluster.Settings, backup archive.Header, now time.Time) {
 
 // settings returns the cluster's, or those of a moment ago.
 func (o *routes) settings(ctx context.Context) (cluster.Settings, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	m, err := o.Directory.Serving(ctx)
 	if err != nil {

@@ -49,7 +49,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
 	defer cancel()
 	standing, err := o.Standing(ctx, name)
 	if err != nil {

@@ -94,7 +94,7 @@ func (s *Shard) Fields(c *wire.Codec) {
 	c.Bytes(&s.Content)
 }
 
-// Keys are the fingerprints of some idempotency keys that have been used.
+// Keys are the tombstones of some idempotency keys that have been used.
 type Keys struct {
 	Partition int
 	event.Spent

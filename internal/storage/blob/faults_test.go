@@ -83,8 +83,8 @@ func TestPowerLossBeforeEveryDiskOperation(t *testing.T) {
 			rng := rand.New(rand.NewPCG(1, 1))
 			l := &ledger{owed: map[ID]bool{}}
 			fs := vfs.NewCrashableMem()
-			// Each life starts on the disk that a crash in the one before left.
-			for life := range 3 {
+			// Each incarnation starts on the disk that a crash in the one before left.
+			for incarnation := range 3 {
 				var crashes []crash
 				s := open(t, watch(fs, func(errorfs.Op) error {
 					l.mu.Lock()
@@ -99,7 +99,7 @@ func TestPowerLossBeforeEveryDiskOperation(t *testing.T) {
 						s.Delete(id)
 					}
 				}
-				check(t, l.churn(s, life*1000, life*1000+int(min(240, 24*segmentBytes))))
+				check(t, l.churn(s, incarnation*1000, incarnation*1000+int(min(240, 24*segmentBytes))))
 				check(t, s.Close())
 
 				next := crashes[len(crashes)*3/4]

@@ -9,7 +9,7 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(Mark), new(Landmark), new(loadedMeta), new(note),
+		new(Generation), new(Landmark), new(loadedMeta), new(note),
 	)
 }
 

@@ -43,7 +43,7 @@ type Log struct {
 	snapshot *pb.Snapshot // of the state just before slots[0]
 	slots    []slot
 	meta     meta
-	synced   Mark            // as far as the disk is known to be
+	synced   Generation      // as far as the disk is known to be
 	durable  rejoin.Progress // likewise
 	note     note
 	written  uint64 // entries up to here are on disk
@@ -69,7 +69,7 @@ func Open(env pebbledb.Env, cacheBytes int) (l *Log, err error) {
 	for _, s := range l.slots {
 		l.bytes += int64(s.bytes)
 	}
-	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.mark, l.last(), l.last()
+	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.generation, l.last(), l.last()
 	l.durable, l.note.record = l.progress(), l.records.last
 	go l.writeLoop()
 	return l, nil
@@ -145,7 +145,7 @@ func (l *Log) Compact(snapshot *pb.Snapshot) {
 	l.enqueue(write{snapshot: snapshot})
 }
 
-// Discard empties the log and gives up its seats, whose promises it no longer keeps.
+// Discard empties the log and gives up its member IDs, whose promises it no longer keeps.
 // It stores the voter set that does without the node, so that a restart does not forget it.
 // It reports false if the log is empty already, or is still being written.
 func (l *Log) Discard(voters rejoin.VoterSet) bool {
@@ -156,7 +156,7 @@ func (l *Log) Discard(voters rejoin.VoterSet) bool {
 	}
 	l.drop(0, len(l.slots))
 	l.snapshot, l.written, l.evicted = pb.EnsureSnapshot(nil), 0, 0
-	l.meta.seat, l.meta.former, l.meta.commit, l.meta.successors = 0, nil, 0, voters
+	l.meta.memberID, l.meta.former, l.meta.commit, l.meta.successors = 0, nil, 0, voters
 	l.enqueue(write{})
 	return true
 }

@@ -222,27 +222,27 @@ func TestLogAgreesWithMemoryStorageThroughCrashes(t *testing.T) {
 	})
 }
 
-func TestSeatMarksAndContactsSurviveACrash(t *testing.T) {
+func TestMemberIDGenerationsAndContactsSurviveACrash(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, disk)
 	defer l.Close()
-	l.TakeSeat(8, 3, []cluster.Seat{7})
+	l.TakeMemberID(8, 3, []cluster.MemberID{7})
 	l.SetContacts([]string{"a", "b"})
-	l.Remember(1, Mark{Epoch: 2, Syncs: 5})
-	l.Remember(1, Mark{Epoch: 1, Syncs: 99}) // old news
+	l.Remember(1, Generation{Epoch: 2, Syncs: 5})
+	l.Remember(1, Generation{Epoch: 1, Syncs: 99}) // old news
 	l.Resume(7, 4)
 	appendDurably(l, []*pb.Entry{entry(1, 4, 0)}, nil)
 	told := l.Standing()
 
 	after := mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	defer after.Close()
-	if got := after.Standing(); got != told || !slices.Equal(after.Seats(), []cluster.Seat{8, 7}) || !(Mark{Epoch: 3}).Before(got.Mark) {
+	if got := after.Standing(); got != told || !slices.Equal(after.MemberIDs(), []cluster.MemberID{8, 7}) || !(Generation{Epoch: 3}).Before(got.Generation) {
 		t.Errorf("peers were told %+v, and the disk has %+v", told, got)
 	}
 	if hard, _, _ := after.InitialState(); hard.GetTerm() != 4 || hard.GetVote() != 7 {
 		t.Errorf("it could vote again in term 4: %v", hard)
 	}
-	if got := after.Remembered()[cluster.NodeID(1)]; got != (Mark{Epoch: 2, Syncs: 5}) || !slices.Equal(after.Contacts(), []string{"a", "b"}) {
+	if got := after.Remembered()[cluster.NodeID(1)]; got != (Generation{Epoch: 2, Syncs: 5}) || !slices.Equal(after.Contacts(), []string{"a", "b"}) {
 		t.Errorf("it remembers %+v and %v", got, after.Contacts())
 	}
 }
@@ -268,19 +268,19 @@ func TestLogWithAHoleIsDamaged(t *testing.T) {
 	}
 }
 
-func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
+func TestDiscardFreesTheDiskAndGivesUpTheMemberIDs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		l := mustOpen(t, disk)
 		defer l.Close()
-		l.TakeSeat(8, 3, []cluster.Seat{7})
+		l.TakeMemberID(8, 3, []cluster.MemberID{7})
 		for i := range uint64(300) {
 			appendDurably(l, []*pb.Entry{entry(i+1, 1, 9000)}, &pb.HardState{Term: new(uint64(1)), Commit: &i})
 		}
 		l.Compact(snapshotAt(5, 1))
 		synctest.Wait()
-		successors := rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: 400}, Members: []cluster.Seat{9}}
-		before, mark := l.records.blobs.DiskBytes(), l.Standing().Mark
+		successors := rejoin.VoterSet{At: rejoin.Entry{Term: 1, Index: 400}, Members: []cluster.MemberID{9}}
+		before, generation := l.records.blobs.DiskBytes(), l.Standing().Generation
 		if !l.Discard(successors) || l.Discard(successors) {
 			t.Error("it should discard once")
 		}
@@ -292,8 +292,8 @@ func TestDiscardFreesTheDiskAndGivesUpTheSeats(t *testing.T) {
 		after := mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		defer after.Close()
 		hard, _, _ := after.InitialState()
-		if s := after.Standing(); s.LastIndex != 0 || hard.GetCommit() != 0 || s.Mark.Before(mark) || !slices.Equal(after.Seats(), []cluster.Seat{0}) {
-			t.Errorf("after a crash it has %+v, %v and the seats %v", s, hard, after.Seats())
+		if s := after.Standing(); s.LastIndex != 0 || hard.GetCommit() != 0 || s.Generation.Before(generation) || !slices.Equal(after.MemberIDs(), []cluster.MemberID{0}) {
+			t.Errorf("after a crash it has %+v, %v and the seats %v", s, hard, after.MemberIDs())
 		}
 		if got := after.Successors(); got.At != successors.At || !slices.Equal(got.Members, successors.Members) {
 			t.Errorf("it has forgotten who does without it: %+v", got)

@@ -9,28 +9,28 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A Mark says how far a node's disk has come. It only grows, so a node whose
+// A Generation says how far a node's disk has come. It only grows, so a node whose
 // peers remember a later mark than its disk has knows that the disk is old.
-type Mark struct {
-	Epoch uint64 // of the map that granted the node's seat
-	Syncs uint64 // in that seat
+type Generation struct {
+	Epoch uint64 // of the map that granted the node's member ID
+	Syncs uint64 // under that member ID
 }
 
 // Before reports whether m is earlier than other.
-func (m Mark) Before(other Mark) bool {
+func (m Generation) Before(other Generation) bool {
 	return m.Epoch < other.Epoch || m.Epoch == other.Epoch && m.Syncs < other.Syncs
 }
 
 // Fields implements wire.Message.
-func (m *Mark) Fields(c *wire.Codec) {
+func (m *Generation) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Epoch)
 	wire.Int(c, &m.Syncs)
 }
 
 // Standing is how far a log has come.
 type Standing struct {
-	Seat                      cluster.Seat
-	Mark                      Mark
+	MemberID                  cluster.MemberID
+	Generation                Generation
 	Term, LastTerm, LastIndex uint64
 	Committed                 Landmark
 }
@@ -43,22 +43,22 @@ func (s Standing) Behind(other Standing) bool { return s.Last().Before(other.Las
 
 // meta is rewritten with every record, so it always agrees with the entries.
 type meta struct {
-	seat               cluster.Seat
-	former             []cluster.Seat // whose promises the disk also keeps
-	mark               Mark
+	memberID           cluster.MemberID
+	former             []cluster.MemberID // whose promises the disk also keeps
+	generation         Generation
 	term, vote, commit uint64
 	last               uint64 // entries beyond it are leftovers
-	peers              map[cluster.NodeID]Mark
+	peers              map[cluster.NodeID]Generation
 	contacts           []string
 	successors         rejoin.VoterSet // the voters when the log was last discarded
 }
 
-func newMeta() meta { return meta{peers: map[cluster.NodeID]Mark{}} }
+func newMeta() meta { return meta{peers: map[cluster.NodeID]Generation{}} }
 
 func (m *meta) Fields(c *wire.Codec) {
-	wire.Int(c, &m.seat)
+	wire.Int(c, &m.memberID)
 	wire.Ints(c, &m.former)
-	m.mark.Fields(c)
+	m.generation.Fields(c)
 	wire.Int(c, &m.term)
 	wire.Int(c, &m.vote)
 	wire.Int(c, &m.commit)
@@ -67,9 +67,9 @@ func (m *meta) Fields(c *wire.Codec) {
 	ids := slices.Sorted(maps.Keys(m.peers))
 	wire.Ints(c, &ids)
 	for _, id := range ids {
-		mark := m.peers[id]
-		mark.Fields(c)
-		m.peers[id] = mark
+		generation := m.peers[id]
+		generation.Fields(c)
+		m.peers[id] = generation
 	}
 	if c.Added(1, m.successors.At.Index != 0) {
 		m.successors.Fields(c)

@@ -23,9 +23,9 @@ const (
 // of one, the other is still true: nothing that rests on the newer one has been sent.
 type note struct {
 	rejoin.Note
-	serial uint64 // of this write
-	record uint64 // the number of the log's last record
-	mark   Mark   // the furthest that the disk has been
+	serial     uint64     // of this write
+	record     uint64     // the number of the log's last record
+	generation Generation // the furthest that the disk has been
 
 	memory []byte
 }
@@ -38,7 +38,7 @@ func (n *note) Fields(c *wire.Codec) {
 	}
 	wire.Int(c, &n.serial)
 	wire.Int(c, &n.record)
-	n.mark.Fields(c)
+	n.generation.Fields(c)
 	n.Note.Fields(c)
 }
 
@@ -79,13 +79,13 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	defer l.mu.Unlock()
 	found := readNote(memory)
 	record := l.note.record
-	l.note = note{serial: found.serial, record: record, mark: l.synced, memory: memory}
+	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory}
 	// A kill can leave the log one record ahead. If it is further, it has run without this note.
 	if found.serial == 0 || record > found.record+1 {
 		return nil
 	}
-	if l.note.mark.Before(found.mark) {
-		l.note.mark = found.mark
+	if l.note.generation.Before(found.generation) {
+		l.note.generation = found.generation
 	}
 	return &found.Note
 }
@@ -99,17 +99,17 @@ func (l *Log) Claim(claim rejoin.Claim) {
 }
 
 // Noted returns the furthest that the disk has been, by its own word or the note's.
-func (l *Log) Noted() Mark {
+func (l *Log) Noted() Generation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.note.mark
+	return l.note.generation
 }
 
 // writeNote requires l.mu.
 func (l *Log) writeNote() {
 	l.note.Written = l.durable
-	if l.note.mark.Before(l.synced) {
-		l.note.mark = l.synced
+	if l.note.generation.Before(l.synced) {
+		l.note.generation = l.synced
 	}
 	l.note.write()
 }

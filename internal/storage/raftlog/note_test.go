@@ -26,11 +26,11 @@ func TestTheNoteIsWrittenBeforeAnAppendIsAcknowledged(t *testing.T) {
 	if note := l.KeepNote(memory); note != nil {
 		t.Fatalf("blank memory says %+v", note)
 	}
-	l.Claim(rejoin.Claim{Covered: []cluster.Seat{7}})
+	l.Claim(rejoin.Claim{Covered: []cluster.MemberID{7}})
 	acknowledged := make(chan []byte)
 	l.Append(nil, []*pb.Entry{entry(1, 2, 0)}, &pb.HardState{Term: new(uint64(3))}, func() { acknowledged <- slices.Clone(memory) })
 	note := noteOn(t, vfs.NewCrashableMem(), <-acknowledged)
-	if want := (rejoin.Progress{Term: 3, Last: rejoin.Entry{Term: 2, Index: 1}}); note == nil || note.Written != want || !slices.Equal(note.Covered, []cluster.Seat{7}) {
+	if want := (rejoin.Progress{Term: 3, Last: rejoin.Entry{Term: 2, Index: 1}}); note == nil || note.Written != want || !slices.Equal(note.Covered, []cluster.MemberID{7}) {
 		t.Errorf("it says %+v", note)
 	}
 }

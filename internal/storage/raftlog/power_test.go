@@ -140,7 +140,7 @@ func TestLogOutlivesAStopBeforeEachDiskOperation(t *testing.T) {
 }
 
 func TestALogThatIsCutStaysInTheSameFewFiles(t *testing.T) {
-	const lives = 5 // which fill some seventy segments
+	const incarnations = 5 // which fill some seventy segments
 	synctest.Test(t, func(t *testing.T) {
 		var removed atomic.Int64
 		disk := vfs.NewMem()
@@ -150,9 +150,9 @@ func TestALogThatIsCutStaysInTheSameFewFiles(t *testing.T) {
 			}
 			return nil
 		}))
-		for life := range uint64(lives) {
+		for incarnation := range uint64(incarnations) {
 			l := mustOpen(t, watched)
-			for index := 200*life + 1; index <= 200*(life+1); index++ {
+			for index := 200*incarnation + 1; index <= 200*(incarnation+1); index++ {
 				appendDurably(l, []*pb.Entry{entry(index, 1, 3000)}, &pb.HardState{Term: new(uint64(1)), Commit: &index})
 				if index%10 == 0 {
 					l.Compact(snapshotAt(index-5, 1))
@@ -166,7 +166,7 @@ func TestALogThatIsCutStaysInTheSameFewFiles(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if names, _ := disk.List("/log"); len(names) > 13 || removed.Load() > lives { // a start may find one spare too many
+		if names, _ := disk.List("/log"); len(names) > 13 || removed.Load() > incarnations { // a start may find one spare too many
 			t.Errorf("it removed %d segments, and has %v", removed.Load(), names)
 		}
 	})
@@ -205,7 +205,7 @@ func TestDamageBeforeTheLastRecordIsNoticedAfterACrash(t *testing.T) {
 	l := mustOpen(t, disk)
 	defer l.Close()
 	for index := uint64(1); index <= records; index++ {
-		l.Remember(1, Mark{Syncs: index})
+		l.Remember(1, Generation{Syncs: index})
 		appendDurably(l, []*pb.Entry{entry(index, 777, 9000)}, nil)
 	}
 	for index := 1; index < records; index++ {

@@ -26,11 +26,11 @@ type records struct {
 	lock  io.Closer
 
 	// Whoever appends owns these.
-	kept     []kept // oldest first
-	last     uint64
-	snapshot uint64 // the record that has it
-	tally    tally
-	buf      []byte
+	kept      []kept // oldest first
+	last      uint64
+	snapshot  uint64 // the record that has it
+	highWater highWater
+	buf       []byte
 }
 
 // kept is a record, and the highest index of an entry in it.
@@ -38,10 +38,10 @@ type kept struct{ number, reaches uint64 }
 
 func recordID(number uint64) blob.ID { return blob.ID{Nonce: number} }
 
-// A record says whether the tally had been synced before it, and so cannot be blank. It
+// A record says whether the high-water mark had been synced before it, and so cannot be blank. It
 // borrows a field that records had no use for, and those from before format 4 say no.
-func tallyWasSynced(record *pb.Message) bool { return record.GetReject() }
-func noteTallySynced(record *pb.Message)     { record.Reject = new(true) }
+func highWaterWasSynced(record *pb.Message) bool { return record.GetReject() }
+func noteHighWaterSynced(record *pb.Message)     { record.Reject = new(true) }
 
 // lockDir makes the log's directory if need be, and keeps other processes out of it.
 func lockDir(env pebbledb.Env) (io.Closer, error) {
@@ -72,7 +72,7 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	}
 	newest, err := readRecord(r.blobs, r.last)
 	if err == nil || errors.Is(err, pebbledb.ErrDamaged) { // which load reports, if there should be one
-		r.tally, err = openTally(env, r.last, tallyWasSynced(newest))
+		r.highWater, err = openHighWater(env, r.last, highWaterWasSynced(newest))
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.blobs.Close(), r.lock.Close())
@@ -81,7 +81,7 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 }
 
 func (r *records) close() error {
-	return errors.Join(r.blobs.Close(), r.tally.file.Close(), r.lock.Close())
+	return errors.Join(r.blobs.Close(), r.highWater.file.Close(), r.lock.Close())
 }
 
 func readRecord(blobs *blob.Store, number uint64) (*pb.Message, error) {
@@ -156,7 +156,7 @@ const deletesPerAppend = 1024
 // append makes a record durable, and deletes some that have no use: all of them
 // if no entry is left, since no append may follow. The log then ends at lastIndex.
 func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
-	noteTallySynced(record)
+	noteHighWaterSynced(record)
 	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
 		return 0, err
 	}
@@ -166,7 +166,7 @@ func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, e
 		return 0, err
 	}
 	r.last++
-	if err := r.tally.set(r.last); err != nil {
+	if err := r.highWater.set(r.last); err != nil {
 		return 0, err
 	}
 	r.kept = append(r.kept, kept{r.last, reach(record)})

@@ -21,7 +21,7 @@ type write struct {
 
 	// These are as they stand after it.
 	meta               []byte
-	mark               Mark
+	generation         Generation
 	progress           rejoin.Progress
 	base, last, commit uint64
 }
@@ -29,9 +29,9 @@ type write struct {
 // enqueue requires l.mu.
 func (l *Log) enqueue(w write) {
 	if !w.lazy {
-		l.meta.mark.Syncs++
+		l.meta.generation.Syncs++
 		l.meta.last = l.last()
-		w.meta, w.mark, w.progress = wire.Marshal(&l.meta), l.meta.mark, l.progress()
+		w.meta, w.generation, w.progress = wire.Marshal(&l.meta), l.meta.generation, l.progress()
 	}
 	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
 	l.queue = append(l.queue, w)
@@ -96,7 +96,7 @@ func (l *Log) store(writes []write) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if last != nil {
-		l.synced, l.durable, l.note.record = last.mark, last.progress, number
+		l.synced, l.durable, l.note.record = last.generation, last.progress, number
 		l.writeNote()
 	}
 	for _, e := range record.Entries {

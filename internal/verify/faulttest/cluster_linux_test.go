@@ -19,8 +19,8 @@ import (
 	"time"
 )
 
-// patience ends a test that would never end. It is no claim about speed.
-const patience = 2 * time.Minute
+// timeout ends a test that would never end. It is no claim about speed.
+const timeout = 2 * time.Minute
 
 type shape struct{ size, replicas int }
 
@@ -150,7 +150,7 @@ func (c *cluster) end() {
 
 func (c *cluster) await(what string, holds func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		for i, n := range c.nodes {
 			if n.process != nil && !n.alive() {
 				if !c.supervised {

@@ -241,7 +241,7 @@ func TestACorruptedFile(t *testing.T) {
 				for _, damage := range []func([]byte) []byte{garble, halve} {
 					c.await("there is such a file", func() bool {
 						paths, _ := filepath.Glob(filepath.Join(c.nodes[victim].Dir, pattern))
-						if len(paths) == 0 { // a start makes tables and indexes of what the last life left
+						if len(paths) == 0 { // a start makes tables and indexes of what the last incarnation left
 							c.kill(victim)
 							c.start(victim)
 							c.awaitReady()
@@ -263,7 +263,7 @@ func TestAMissingFileOfTheLog(t *testing.T) {
 	onEach(t, []shape{{3, 3}}, rough, func(c *trial) {
 		victim := c.victims(true)[0]
 		for _, fromEnd := range []int{1, 2} {
-			for range 2 { // each life begins a segment
+			for range 2 { // each incarnation begins a segment
 				c.kill(victim)
 				c.start(victim)
 				c.recovers()

@@ -60,7 +60,7 @@ const (
 	maxBackoff  = 500 * time.Millisecond
 )
 
-// send tries r until it has a final answer or the agent's patience ends. After a lost
+// send tries r until it has a final answer or the agent's timeout ends. After a lost
 // connection or a 503, it sends the same request to the next node. After a 429 it stays
 // with the node, as HTTP clients do, and so keeps its connection unless told to close it.
 func (c *client) send(r *request) {

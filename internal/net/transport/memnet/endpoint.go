@@ -16,7 +16,7 @@ const (
 	defaultStraggle = 10 * time.Millisecond
 )
 
-// An Endpoint is one life of one node on a Net. It implements transport.Network.
+// An Endpoint is one incarnation of one node on a Net. It implements transport.Network.
 type Endpoint struct {
 	net     *Net
 	address string

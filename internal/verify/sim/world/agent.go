@@ -55,7 +55,7 @@ func (a *agent) task() {
 	}
 	var reads sync.WaitGroup
 	for range 1 + rand.IntN(3) {
-		if reads.Go(a.glanceOrFetch); chance(0.6) {
+		if reads.Go(a.headOrFetch); chance(0.6) {
 			reads.Wait()
 		}
 	}
@@ -63,7 +63,7 @@ func (a *agent) task() {
 	if chance(0.05) { // a node that keeps a copy of the session does not see this read
 		home := a.via
 		a.via = nil
-		a.glanceOrFetch()
+		a.headOrFetch()
 		a.via = home
 	}
 	a.think()
@@ -99,7 +99,7 @@ func (a *agent) interfere(p plan) {
 	time.Sleep(spread(10*time.Microsecond, max(20*time.Millisecond, p.upload)))
 	target := pick(p.writes...).Shard
 	pick(
-		a.glanceOrFetch,
+		a.headOrFetch,
 		func() { a.fetch(target) },
 		func() { a.commit(a.plan()) },
 		func() { a.commit(a.planFor(target)) },
@@ -119,7 +119,7 @@ func (a *agent) think() {
 	time.Sleep(d)
 }
 
-func (a *agent) glanceOrFetch() {
+func (a *agent) headOrFetch() {
 	switch shard := a.shard(); {
 	case chance(0.05):
 		a.list(pick(prefixes...), pick(1, 3, 100))

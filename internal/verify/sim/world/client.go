@@ -15,7 +15,7 @@ import (
 
 const (
 	serverDeadline = 4 * time.Second
-	clientPatience = 5 * time.Second
+	clientTimeout  = 5 * time.Second
 )
 
 // A client stands for HTTP: it carries requests to gateways and records them.
@@ -40,12 +40,12 @@ type exchange struct {
 
 // send runs a handler on a node. It returns the op as the client saw it, and any content.
 func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gateway, *exchange) (*gateway.Receipt, error)) (history.Op, []byte) {
-	h, patience := c.via, clientPatience
+	h, timeout := c.via, clientTimeout
 	if h == nil {
 		h = pick(c.hosts...)
 	}
 	if chance(c.flakiness) {
-		patience = spread(100*time.Microsecond, time.Second)
+		timeout = spread(100*time.Microsecond, time.Second)
 	}
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
 	x := &exchange{Op: op, answered: make(chan struct{})}
@@ -76,7 +76,7 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		time.Sleep(time.Millisecond)
 		return op, nil // the connection was refused, so there is nothing to record
 	}
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-x.answered:
@@ -121,7 +121,7 @@ func (c *client) askIfExists(shard string) {
 
 func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte) {
 	return c.send(op, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Glance: x.Kind == history.Head || x.Unseen, Call: call})
+		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Head: x.Kind == history.Head || x.Unseen, Call: call})
 		x.Version, x.Status = doc.Version, http.StatusOK
 		switch {
 		case !doc.Exists:

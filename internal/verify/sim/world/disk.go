@@ -33,8 +33,8 @@ func (d *disk) losePower() {
 // image returns a copy of all that is synced.
 func (d *disk) image() *vfs.MemFS { return d.files.CrashClone(vfs.CrashCloneCfg{}) }
 
-// mount returns the files as one life sees them.
-func (d *disk) mount(l *life) vfs.FS {
+// mount returns the files as one incarnation sees them.
+func (d *disk) mount(l *incarnation) vfs.FS {
 	return mount{errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		err := d.perform(op.Kind)
 		l.excused = l.excused || err != nil

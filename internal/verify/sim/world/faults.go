@@ -70,7 +70,7 @@ func (w *world) torment() {
 }
 
 // bide waits for the next fault's moment. That may be just after a node has logged
-// something, as it does at each election and change of seat.
+// something, as it does at each election and change of member ID.
 func (w *world) bide() {
 	var logged chan struct{}
 	if chance(w.pounceChance) {
@@ -154,7 +154,7 @@ func (w *world) pause() {
 	if chance(0.02) {
 		d = 35 * time.Second // longer than a commit may live
 	}
-	if l := h.life; l != nil {
+	if l := h.incarnation; l != nil {
 		w.logf("%v pauses for %v", h, d)
 		l.HeldUntilNanos = max(l.HeldUntilNanos, time.Now().Add(d).UnixNano())
 		time.Sleep(d)
@@ -162,7 +162,7 @@ func (w *world) pause() {
 }
 
 func (w *world) jumpClock() {
-	if l := w.victim().life; l != nil {
+	if l := w.victim().incarnation; l != nil {
 		l.WallOffsetNanos = int64(pick[time.Duration](-1, 1) * spread(time.Second, 10_000*time.Hour))
 	}
 }

@@ -22,8 +22,8 @@ type host struct {
 	name   string
 	disk   disk
 	// note is memory that outlives a process, and not a loss of power.
-	note [raftlog.NoteBytes]byte
-	life *life // nil while no process runs
+	note        [raftlog.NoteBytes]byte
+	incarnation *incarnation // nil while no process runs
 	// holds counts the faults that are keeping the node down.
 	holds int
 	// lost is set from when its data is lost until it is ready again.
@@ -34,8 +34,8 @@ type host struct {
 	images []*vfs.MemFS
 }
 
-// A life is one run of a node's process.
-type life struct {
+// An incarnation is one run of a node's process.
+type incarnation struct {
 	process
 	node     *node.Node // nil until it has started, and once it is shutting down
 	requests int
@@ -47,16 +47,16 @@ func (h *host) String() string { return h.name }
 
 // start starts the node, unless it is running or is held down.
 func (h *host) start() {
-	if h.life != nil || h.holds > 0 {
+	if h.incarnation != nil || h.holds > 0 {
 		return
 	}
-	l := &life{ended: make(chan struct{})}
+	l := &incarnation{ended: make(chan struct{})}
 	l.OnPanic = func() {
 		if l.excused {
 			h.exit(l, "a panic")
 		}
 	}
-	h.life = l
+	h.incarnation = l
 	h.logf("%v starts", h)
 	cfg := h.config
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
@@ -80,12 +80,12 @@ func (h *host) start() {
 }
 
 // exit ends a process that has given up, and starts another. It does not return.
-func (h *host) exit(l *life, reason string) {
+func (h *host) exit(l *incarnation, reason string) {
 	enter(nil)
 	if !l.excused && !h.tainted {
 		h.failf("%v stopped, on a sound disk: %s", h, reason)
 	}
-	if h.life == l {
+	if h.incarnation == l {
 		h.logf("%v stops: %s", h, reason)
 		h.reach("node stopped itself")
 		h.kill()
@@ -101,10 +101,10 @@ func (h *host) exit(l *life, reason string) {
 // kill ends the process where it stands, if there is one. Its connections close.
 func (h *host) kill() {
 	h.net.Crash(h.name)
-	if h.life != nil {
-		h.life.HeldUntilNanos = time.Now().Add(forever).UnixNano()
-		close(h.life.ended)
-		h.life = nil
+	if h.incarnation != nil {
+		h.incarnation.HeldUntilNanos = time.Now().Add(forever).UnixNano()
+		close(h.incarnation.ended)
+		h.incarnation = nil
 	}
 }
 
@@ -118,9 +118,9 @@ func (h *host) powerOff() {
 
 // shutDown ends the process as a signal to it would.
 func (h *host) shutDown() {
-	l := h.life
+	l := h.incarnation
 	h.call(time.Second, func(ctx context.Context, n *node.Node) { _ = n.HandOver(ctx) }) // it stops either way
-	if l == nil || l.node == nil || h.life != l {
+	if l == nil || l.node == nil || h.incarnation != l {
 		h.kill()
 		return
 	}
@@ -164,7 +164,7 @@ func (h *host) release() {
 // serve runs f in the node's process, with a deadline. done closes when f has
 // returned, and ended when the process has; both are nil if the node is down.
 func (h *host) serve(deadline time.Duration, f func(context.Context, *node.Node)) (done, ended <-chan struct{}) {
-	l := h.life
+	l := h.incarnation
 	if l == nil || l.node == nil {
 		return nil, nil
 	}
@@ -198,8 +198,8 @@ func (h *host) call(deadline time.Duration, f func(context.Context, *node.Node))
 
 // ready asks the node whether it is. If so, it has made up for any data that it lost.
 func (h *host) ready() bool {
-	l, ready := h.life, false
-	ready = h.call(2*time.Second, func(_ context.Context, n *node.Node) { ready = n.Ready() }) && ready && h.life == l
+	l, ready := h.incarnation, false
+	ready = h.call(2*time.Second, func(_ context.Context, n *node.Node) { ready = n.Ready() }) && ready && h.incarnation == l
 	h.joined = h.joined || ready
 	if ready && h.lost {
 		h.logf("%v has recovered", h)

@@ -8,7 +8,7 @@ import (
 	"readgate/internal/net/transport"
 )
 
-// A process is what the goroutines of one life of a node share. The runtime reads it.
+// A process is what the goroutines of one incarnation of a node share. The runtime reads it.
 type process = struct {
 	// HeldUntilNanos is a Unix time before which none of them wakes.
 	HeldUntilNanos int64

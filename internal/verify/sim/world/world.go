@@ -104,7 +104,7 @@ func (w *world) found() {
 	var founders []cluster.Node
 	for range w.nodes {
 		h := w.addHost()
-		founders = append(founders, cluster.Node{ID: h.id, Address: h.name, Seat: cluster.NewSeat(h.id, 0)})
+		founders = append(founders, cluster.Node{ID: h.id, Address: h.name, MemberID: cluster.NewMemberID(h.id, 0)})
 	}
 	genesis := placement.Genesis(founders, w.partitions, w.settings)
 	for _, h := range w.hosts {

@@ -8,21 +8,21 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// recallAll puts the current revisions of each new replica with their heads, until ctx ends.
+// warmAll puts the current revisions of each new replica with their heads, until ctx ends.
 // One pass through the database is far cheaper than a lookup for each delta of each cold read.
-func (s *Store) recallAll(ctx context.Context) {
-	for s.bells.recall.await(ctx) {
+func (s *Store) warmAll(ctx context.Context) {
+	for s.bells.warm.await(ctx) {
 		for _, r := range s.live.Load() {
-			if r != nil && !r.recalled && ctx.Err() == nil {
-				r.recalled = true
-				s.recall(r)
+			if r != nil && !r.warmed && ctx.Err() == nil {
+				r.warmed = true
+				s.warm(r)
 			}
 		}
 	}
 }
 
-// recall reads without the replica's lock, and stops at half of its memory for heads.
-func (s *Store) recall(r *replica) {
+// warm reads without the replica's lock, and stops at half of its memory for heads.
+func (s *Store) warm(r *replica) {
 	var shard readgate.ID
 	var stored chain // all of the shard's revisions, those of its history too
 	room := int(s.share(s.MemoryBytes / headShare / 2))

@@ -11,15 +11,15 @@ import (
 	"readgate/internal/net/transport"
 )
 
-// sendPulses reports to the members. A node that has no leader also tries every
+// sendHeartbeats reports to the members. A node that has no leader also tries every
 // other address that it knows.
-func (p *Peer) sendPulses() {
-	m := &pulse{
-		report: cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()},
-		mark:   p.Log.Standing().Mark, committed: p.landmark(), round: p.rejoin.Round(),
+func (p *Peer) sendHeartbeats() {
+	m := &heartbeat{
+		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()},
+		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
 	}
 	if p.member != nil {
-		m.report.Node.Seat = p.member.seat
+		m.report.Node.MemberID = p.member.memberID
 	}
 	known := p.Directory.Map()
 	if known != nil {
@@ -31,7 +31,7 @@ func (p *Peer) sendPulses() {
 	if known != nil {
 		members = nil
 		for _, n := range known.Nodes {
-			if n.Seat != 0 {
+			if n.MemberID != 0 {
 				members = append(members, n.Address)
 			}
 		}
@@ -51,36 +51,36 @@ func (p *Peer) sendPulses() {
 	}
 	slices.Sort(targets)
 	for _, address := range slices.Compact(targets) {
-		p.RPC.NotifyWith(transport.Whenever, address, rpc.Pulse, m)
+		p.RPC.NotifyWith(transport.Whenever, address, rpc.Heartbeat, m)
 	}
 }
 
-func (p *Peer) onPulse(m *pulse) {
+func (p *Peer) onHeartbeat(m *heartbeat) {
 	from := m.report.Node
 	if p.Log.Contradicts(m.committed) {
 		p.diverged(from.ID, false) // the reply to this node's own heartbeat says whether that side serves
-		p.RPC.Notify(from.Address, rpc.Echo, &echo{Reply: rejoin.Reply{From: p.Self.ID}, life: from.Life, differs: true, serving: p.serving()})
+		p.RPC.Notify(from.Address, rpc.HeartbeatReply, &heartbeatReply{Reply: rejoin.Reply{From: p.Self.ID}, asker: from.Incarnation, differs: true, serving: p.serving()})
 		return
 	}
 	p.checkSoleVoter(m.committed)
-	if !p.sight(from.ID, from.Address, from.Seat) {
+	if !p.sight(from.ID, from.Address, from.MemberID) {
 		return
 	}
-	if m.mark.Epoch != 0 {
-		p.Log.Remember(from.ID, m.mark)
+	if m.generation.Epoch != 0 {
+		p.Log.Remember(from.ID, m.generation)
 	}
-	if o := p.office(); o != nil {
+	if o := p.leaderState(); o != nil {
 		o.hear(&m.report)
 	}
-	p.sendEcho(&from, m.report.Epoch, m.round)
+	p.sendHeartbeatReply(&from, m.report.Epoch, m.round)
 }
 
-// sendEcho tells a node, whose map is of the given epoch, what this one knows.
+// sendHeartbeatReply tells a node, whose map is of the given epoch, what this one knows.
 // The round is that of the heartbeat which it answers, or 0.
-func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
+func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch, round uint64) {
 	own := p.Log.Standing()
-	e := &echo{life: to.Life, yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
-		From: p.Self.ID, Incarnation: p.Self.Life, Round: round,
+	e := &heartbeatReply{asker: to.Incarnation, yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
 	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
@@ -89,20 +89,20 @@ func (p *Peer) sendEcho(to *cluster.Node, epoch, round uint64) {
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
-		e.member, e.follows = p.member.seat, lead != 0 && lead.Node() != to.ID
+		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID
 	}
-	if o := p.office(); o != nil {
+	if o := p.leaderState(); o != nil {
 		e.leads, e.silent = o.term, o.silent()
 	}
 	haste := transport.Whenever
 	if round == 0 || e.cluster != nil {
 		haste = transport.Gathered // it has news of a leader or a map
 	}
-	p.RPC.NotifyWith(haste, to.Address, rpc.Echo, e)
+	p.RPC.NotifyWith(haste, to.Address, rpc.HeartbeatReply, e)
 }
 
-func (p *Peer) onEcho(from string, e *echo) {
-	if e.differs && e.life != p.Self.Life {
+func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
+	if e.differs && e.asker != p.Self.Incarnation {
 		return // it is about the directory of an earlier incarnation
 	}
 	if e.differs || p.Log.Contradicts(e.committed) {
@@ -124,35 +124,35 @@ func (p *Peer) onEcho(from string, e *echo) {
 			p.silent.Store(&e.silent)
 		}
 	}
-	if e.life == p.Self.Life && e.From != p.Self.ID {
+	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {
 		p.hear(from, e)
 	}
 }
 
-// A sighting is where, when and in which seat a node was last heard from.
+// A sighting is where, when and under which member ID a node was last heard from.
 type sighting struct {
-	address string
-	seat    cluster.Seat // 0 if it was not running Raft
-	at      time.Time
+	address  string
+	memberID cluster.MemberID // 0 if it was not running Raft
+	at       time.Time
 }
 
 // sight notes a node's address, unless the node is alive at another. A second host
 // that was given its ID would otherwise draw off the messages meant for it.
-func (p *Peer) sight(id cluster.NodeID, address string, seat cluster.Seat) bool {
+func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberID) bool {
 	if last := p.addresses[id]; last.address != address && time.Since(last.at) < placement.LiveWithin {
 		p.twins.Do(func() {
 			p.Logger.Warn("ignoring a second host with a live node's number", "node", id, "at", address, "live", last.address)
 		})
 		return false
 	}
-	p.addresses[id] = sighting{address, seat, time.Now()}
+	p.addresses[id] = sighting{address, memberID, time.Now()}
 	return true
 }
 
-// running reports whether a seat has been heard from lately.
-func (p *Peer) running(seat cluster.Seat) bool {
-	last := p.addresses[seat.Node()]
-	return last.seat == seat && time.Since(last.at) < silentAfter
+// running reports whether a member ID has been heard from lately.
+func (p *Peer) running(memberID cluster.MemberID) bool {
+	last := p.addresses[memberID.Node()]
+	return last.memberID == memberID && time.Since(last.at) < silentAfter
 }
 
 // address returns where a node was last heard from, or else where the map puts it.

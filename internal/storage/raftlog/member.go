@@ -17,7 +17,7 @@ func (l *Log) Standing() Standing {
 	defer l.mu.Unlock()
 	lastTerm, _ := l.term(l.last()) // the last index always has one
 	return Standing{
-		Seat: l.meta.seat, Mark: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last(),
+		MemberID: l.meta.memberID, Generation: l.synced, Term: l.meta.term, LastTerm: lastTerm, LastIndex: l.last(),
 		Committed: l.landmark(l.meta.commit),
 	}
 }
@@ -36,32 +36,32 @@ func (l *Log) Successors() rejoin.VoterSet {
 	return l.meta.successors
 }
 
-// TakeSeat makes this the log of a new seat, which the map of an epoch granted.
+// TakeMemberID makes this the log of a new member ID, which the map of an epoch granted.
 // The entries, term and vote stay: a member that has promised nothing may hold
-// any. So the log also goes on keeping the promises of former seats.
-func (l *Log) TakeSeat(seat cluster.Seat, epoch uint64, former []cluster.Seat) {
+// any. So the log also goes on keeping the promises of former member IDs.
+func (l *Log) TakeMemberID(memberID cluster.MemberID, epoch uint64, former []cluster.MemberID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.meta.seat, l.meta.former, l.meta.mark = seat, former, Mark{Epoch: epoch}
+	l.meta.memberID, l.meta.former, l.meta.generation = memberID, former, Generation{Epoch: epoch}
 	l.enqueue(write{})
 }
 
-// Seats returns the seats whose promises the log keeps, the present one last.
-func (l *Log) Seats() []cluster.Seat {
+// MemberIDs returns the member IDs whose promises the log keeps, the present one last.
+func (l *Log) MemberIDs() []cluster.MemberID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return append(slices.Clone(l.meta.former), l.meta.seat)
+	return append(slices.Clone(l.meta.former), l.meta.memberID)
 }
 
 // Resume goes back to an earlier member ID. It gives up the right to vote in any term up
 // to the one given, since a disk may have lost the record of such a vote.
-func (l *Log) Resume(seat cluster.Seat, term uint64) {
+func (l *Log) Resume(memberID cluster.MemberID, term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	others := slices.DeleteFunc(append(slices.Clone(l.meta.former), l.meta.seat), func(s cluster.Seat) bool { return s == seat || s == 0 })
-	l.meta.seat, l.meta.former = seat, others
+	others := slices.DeleteFunc(append(slices.Clone(l.meta.former), l.meta.memberID), func(s cluster.MemberID) bool { return s == memberID || s == 0 })
+	l.meta.memberID, l.meta.former = memberID, others
 	if term > l.meta.term || l.meta.vote == raft.None {
-		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(seat)
+		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(memberID)
 	}
 }
 
@@ -78,21 +78,21 @@ func (l *Log) Commit(index, term uint64) bool {
 }
 
 // Overtake moves the log's mark beyond another, unless it is there.
-func (l *Log) Overtake(mark Mark) {
+func (l *Log) Overtake(generation Generation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.meta.mark.Before(mark) {
-		l.meta.mark = mark
+	if l.meta.generation.Before(generation) {
+		l.meta.generation = generation
 		l.enqueue(write{})
 	}
 }
 
 // Remember notes how far a peer's disk has come. It is stored with the next write.
-func (l *Log) Remember(peer cluster.NodeID, mark Mark) {
+func (l *Log) Remember(peer cluster.NodeID, generation Generation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.meta.peers[peer].Before(mark) {
-		l.meta.peers[peer] = mark
+	if l.meta.peers[peer].Before(generation) {
+		l.meta.peers[peer] = generation
 	}
 }
 
@@ -103,14 +103,14 @@ func (l *Log) Salvage(damaged pebbledb.Env) error {
 	if err != nil {
 		return err
 	}
-	for peer, mark := range lastMeta(blobs).peers {
-		l.Remember(peer, mark)
+	for peer, generation := range lastMeta(blobs).peers {
+		l.Remember(peer, generation)
 	}
 	return blobs.Close()
 }
 
 // Remembered returns the furthest that each peer's disk has been.
-func (l *Log) Remembered() map[cluster.NodeID]Mark {
+func (l *Log) Remembered() map[cluster.NodeID]Generation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return maps.Clone(l.meta.peers)

@@ -12,22 +12,22 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// A tally is a file with the number of the last record, and that number's complement.
+// A highWater is a file with the number of the last record, and that number's complement.
 // Without it a log whose end has been cut off would pass for one whose last write was torn.
 //
 // It is written once the record is durable, and synced only when the log opens. So a loss
 // of power may leave it behind, but never ahead. Nor can that remove it, since it is made
 // before the first record; or garble it, since it lies within one sector.
-type tally struct {
+type highWater struct {
 	file vfs.File
-	buf  [tallyBytes]byte
+	buf  [highWaterBytes]byte
 }
 
-const tallyBytes = 16
+const highWaterBytes = 16
 
-// openTally checks a log whose last record has the given number, and then durably notes
+// openHighWater checks a log whose last record has the given number, and then durably notes
 // that number. If the log fails the check nothing changes, so it will fail again.
-func openTally(env pebbledb.Env, last uint64, wasSynced bool) (t tally, err error) {
+func openHighWater(env pebbledb.Env, last uint64, wasSynced bool) (t highWater, err error) {
 	path := env.FS.PathJoin(env.Dir, "tally")
 	if _, err := env.FS.Stat(path); errors.Is(err, fs.ErrNotExist) && last > 0 {
 		return t, pebbledb.Damaged(err)
@@ -44,7 +44,7 @@ func openTally(env pebbledb.Env, last uint64, wasSynced bool) (t tally, err erro
 	return t, nil
 }
 
-func (t *tally) set(number uint64) error {
+func (t *highWater) set(number uint64) error {
 	binary.BigEndian.PutUint64(t.buf[:], number)
 	binary.BigEndian.PutUint64(t.buf[8:], ^number)
 	_, err := t.file.WriteAt(t.buf[:], 0)
@@ -52,13 +52,13 @@ func (t *tally) set(number uint64) error {
 }
 
 // check fails if the log has gone beyond its last record, or may have.
-func (t *tally) check(last uint64, wasSynced bool) error {
-	var found [tallyBytes]byte
+func (t *highWater) check(last uint64, wasSynced bool) error {
+	var found [highWaterBytes]byte
 	if _, err := t.file.ReadAt(found[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	switch number := binary.BigEndian.Uint64(found[:]); {
-	case found == [tallyBytes]byte{} && !wasSynced:
+	case found == [highWaterBytes]byte{} && !wasSynced:
 		return nil
 	case number != ^binary.BigEndian.Uint64(found[8:]):
 		return pebbledb.Damaged(errors.New("it is blank or garbled"))

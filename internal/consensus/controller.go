@@ -13,14 +13,14 @@ import (
 	"readgate/internal/core/rejoin"
 )
 
-// A steward is the part of the leader's office that looks after the cluster: it
+// A controller is the part of the leader's state that looks after the cluster: it
 // keeps the map true to the nodes, Raft true to the map, and the log short.
-type steward struct {
+type controller struct {
 	current *cluster.Map // in force at the end of the proposed log
 	next    *cluster.Map // to go out with the next batch
 	cut     uint64
 	reports map[cluster.NodeID]received
-	// born holds, for each node, an epoch by which the map had its present life.
+	// born holds, for each node, an epoch by which the map had its present incarnation.
 	born map[cluster.NodeID]uint64
 }
 
@@ -29,36 +29,36 @@ type received struct {
 	at time.Time
 }
 
-func newSteward(current *cluster.Map) steward {
-	s := steward{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}}
+func newController(current *cluster.Map) controller {
+	s := controller{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}}
 	for _, n := range current.Nodes {
 		s.born[n.ID] = current.Epoch
 	}
 	return s
 }
 
-func (o *office) hear(r *cluster.Report) {
+func (o *leaderState) hear(r *cluster.Report) {
 	if !o.posthumous(r) && placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
 }
 
-// posthumous reports whether r may be a delayed report of an earlier life, whose
-// acknowledgements must not come to count again. Lives are not ordered, but only
+// posthumous reports whether r may be a delayed report of an earlier incarnation, whose
+// acknowledgements must not come to count again. Incarnations are not ordered, but only
 // a later one can have seen the map that has the present one.
-func (s *steward) posthumous(r *cluster.Report) bool {
+func (s *controller) posthumous(r *cluster.Report) bool {
 	n := cmp.Or(s.next, s.current).Node(r.Node.ID)
-	return n != nil && n.Life != 0 && n.Life != r.Node.Life && r.Epoch < s.born[n.ID]
+	return n != nil && n.Incarnation != 0 && n.Incarnation != r.Node.Incarnation && r.Epoch < s.born[n.ID]
 }
 
-func (o *office) healthOf(id cluster.NodeID) cluster.Health {
+func (o *leaderState) healthOf(id cluster.NodeID) cluster.Health {
 	if r, ok := o.reports[id]; ok {
 		return cluster.Health{Report: r.Report, Silent: time.Since(r.at)}
 	}
 	return cluster.Health{Silent: time.Since(o.opened)}
 }
 
-func (o *office) health() map[cluster.NodeID]cluster.Health {
+func (o *leaderState) health() map[cluster.NodeID]cluster.Health {
 	health := make(map[cluster.NodeID]cluster.Health, len(o.current.Nodes))
 	for _, n := range o.current.Nodes {
 		health[n.ID] = o.healthOf(n.ID)
@@ -71,7 +71,7 @@ func (o *office) health() map[cluster.NodeID]cluster.Health {
 
 // silent returns the nodes that others should not wait for. A new leader knows some
 // from when it followed, and above all the leader whose silence got it elected.
-func (o *office) silent() (nodes []cluster.NodeID) {
+func (o *leaderState) silent() (nodes []cluster.NodeID) {
 	for _, n := range o.current.Nodes {
 		health, last := o.healthOf(n.ID), o.addresses[n.ID].at
 		if health.Silent > silentAfter || health.Report == nil && !last.IsZero() && time.Since(last) > leaseTicks*tickEvery {
@@ -81,8 +81,8 @@ func (o *office) silent() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-func (o *office) tick() {
-	if o.ticks%(pulseTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
+func (o *leaderState) tick() {
+	if o.ticks%(reportTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
@@ -91,7 +91,7 @@ func (o *office) tick() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
 	}
 	for _, n := range o.next.AllNodes() {
-		if was := o.current.Node(n.ID); was == nil || was.Life != n.Life {
+		if was := o.current.Node(n.ID); was == nil || was.Incarnation != n.Incarnation {
 			o.born[n.ID] = o.next.Epoch
 		}
 	}
@@ -99,45 +99,45 @@ func (o *office) tick() {
 
 // reconfigure takes one step to make Raft's members those of the map. It reports
 // whether the map should wait for that step.
-func (o *office) reconfigure() bool {
+func (o *leaderState) reconfigure() bool {
 	status := o.raft.Status()
 	propose := func(change pb.ConfChangeI) bool {
 		// Raft turns it into an empty entry if another is pending, and it is tried again.
 		_ = o.raft.ProposeConfChange(change)
 		return true
 	}
-	change := func(kind pb.ConfChangeType, seat uint64) bool {
-		return propose(&pb.ConfChange{Type: &kind, NodeId: &seat})
+	change := func(kind pb.ConfChangeType, memberID uint64) bool {
+		return propose(&pb.ConfChange{Type: &kind, NodeId: &memberID})
 	}
-	if !o.applied.grants(o.seat) && o.handOver() {
+	if !o.applied.grants(o.memberID) && o.handOver() {
 		return true
 	}
 	for _, id := range o.applied.conf.GetLearners() {
-		if !o.applied.grants(cluster.Seat(id)) {
+		if !o.applied.grants(cluster.MemberID(id)) {
 			return change(pb.ConfChangeRemoveNode, id)
 		}
 	}
-	for _, seat := range o.applied.voters() {
-		if seat == o.seat {
+	for _, memberID := range o.applied.voters() {
+		if memberID == o.memberID {
 			continue
 		}
-		excused := o.shouldExcuse(seat)
+		excused := o.shouldExcuse(memberID)
 		if excused {
 			//sim:probe absent voter excused
-			o.Logger.Warn("going on without a voter that has long been silent; it cannot stand in for another until it has caught up", "peer", seat.Node())
+			o.Logger.Warn("going on without a voter that has long been silent; it cannot stand in for another until it has caught up", "peer", memberID.Node())
 		}
-		if excused || o.canSpare(seat) {
-			return propose(resize(pb.ConfChangeRemoveNode, seat, len(o.applied.voters())))
+		if excused || o.canSpare(memberID) {
+			return propose(resize(pb.ConfChangeRemoveNode, memberID, len(o.applied.voters())))
 		}
 	}
 	for _, n := range o.current.Nodes {
-		progress, known := status.Progress[uint64(n.Seat)]
+		progress, known := status.Progress[uint64(n.MemberID)]
 		switch {
-		case n.Seat == 0, !placement.Live(o.healthOf(n.ID)):
+		case n.MemberID == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
-			return change(pb.ConfChangeAddLearnerNode, uint64(n.Seat))
-		case progress.IsLearner && progress.Match > 0 && progress.Match+4*maxBatchesFlying >= status.GetCommit() && o.running(n.Seat):
-			if r, ok := o.reports[n.ID]; ok && r.Node.Seat == n.Seat {
+			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
+		case progress.IsLearner && progress.Match > 0 && progress.Match+4*maxBatchesFlying >= status.GetCommit() && o.running(n.MemberID):
+			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}
 		}
@@ -145,26 +145,26 @@ func (o *office) reconfigure() bool {
 	return false
 }
 
-// promotion returns the change that makes a voter of the seat that r reports, in
+// promotion returns the change that makes a voter of the member ID that r reports, in
 // place of any other of its node; see rejoin.go.
-func promotion(r *cluster.Report, voters []cluster.Seat) pb.ConfChangeI {
-	seat, old := uint64(r.Node.Seat), rejoin.MemberOf(r.Node.ID, voters)
+func promotion(r *cluster.Report, voters []cluster.MemberID) pb.ConfChangeI {
+	memberID, old := uint64(r.Node.MemberID), rejoin.MemberOf(r.Node.ID, voters)
 	if old == 0 {
-		return resize(pb.ConfChangeAddNode, r.Node.Seat, len(voters))
+		return resize(pb.ConfChangeAddNode, r.Node.MemberID, len(voters))
 	}
 	//sim:plant swap-beside-a-twin true
 	if slices.Contains(r.Kept, old) {
-		return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat}
+		return &pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &memberID}
 	}
 	//sim:probe joint swap proposed
 	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{
-		{Type: pb.ConfChangeAddNode.Enum(), NodeId: &seat},
+		{Type: pb.ConfChangeAddNode.Enum(), NodeId: &memberID},
 		{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(old))},
 	}}
 }
 
 // resize returns the change that adds one voter to some number of them, or removes one.
-func resize(kind pb.ConfChangeType, member cluster.Seat, voters int) pb.ConfChangeI {
+func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.ConfChangeI {
 	after := voters + 1
 	if kind == pb.ConfChangeRemoveNode {
 		after = voters - 1
@@ -184,7 +184,7 @@ func resize(kind pb.ConfChangeType, member cluster.Seat, voters int) pb.ConfChan
 // Only an odd number of voters shrinks, so a commit is on as many disks as before: two of three
 // become two of two. The price is that the absent node, once back, cannot stand in for one of
 // the rest until they have made it a voter again. Trusted disks need no proof, and so do not pay it.
-func (o *office) shouldExcuse(voter cluster.Seat) bool {
+func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
 	voters := o.applied.voters()
 	if o.TrustDisk || len(voters) != o.current.Settings.Replicas || len(voters)%2 == 0 {
 		return false
@@ -195,21 +195,21 @@ func (o *office) shouldExcuse(voter cluster.Seat) bool {
 	return o.majorityRunsWithout(voter)
 }
 
-// canSpare reports whether a voter's node is to have no seat, and the others would
+// canSpare reports whether a voter's node is to have no member ID, and the others would
 // be enough, with a majority running. With fewer, the loss of one disk could leave
 // them without a majority for good.
-func (o *office) canSpare(seat cluster.Seat) bool {
-	if n := o.current.Node(seat.Node()); n != nil && n.Seat != 0 || len(o.applied.voters()) <= o.current.Settings.Replicas {
+func (o *leaderState) canSpare(memberID cluster.MemberID) bool {
+	if n := o.current.Node(memberID.Node()); n != nil && n.MemberID != 0 || len(o.applied.voters()) <= o.current.Settings.Replicas {
 		return false
 	}
-	return o.majorityRunsWithout(seat)
+	return o.majorityRunsWithout(memberID)
 }
 
-func (o *office) majorityRunsWithout(seat cluster.Seat) bool {
-	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.Seat) bool { return s == seat })
+func (o *leaderState) majorityRunsWithout(memberID cluster.MemberID) bool {
+	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.MemberID) bool { return s == memberID })
 	running := 0
 	for _, s := range left {
-		if s == o.seat || o.running(s) {
+		if s == o.memberID || o.running(s) {
 			running++
 		}
 	}
@@ -220,9 +220,9 @@ func (o *office) majorityRunsWithout(seat cluster.Seat) bool {
 // only durable copy of an event until a majority of its partition has saved it.
 // Within its budget it is also kept for the other holders, which would otherwise
 // have to copy the partition whole.
-func (o *office) cutIndex() uint64 {
+func (o *leaderState) cutIndex() uint64 {
 	saved := func(id cluster.NodeID, partition int) uint64 {
-		if r, ok := o.reports[id]; ok && r.Node.Life == o.current.Node(id).Life && r.Stored.Has(partition) {
+		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {
 			return r.Durable
 		}
 		return 0
@@ -251,7 +251,7 @@ func (o *office) cutIndex() uint64 {
 }
 
 // amend returns the map that goes out with the next batch, for an operator's change.
-func (o *office) amend() *cluster.Map {
+func (o *leaderState) amend() *cluster.Map {
 	if o.next == nil {
 		o.next = o.current.Clone()
 		o.next.Epoch++

@@ -12,9 +12,9 @@ import (
 	"readgate/internal/node"
 )
 
-// openNotebook maps a file in a node's directory, so that a note costs no system call.
+// openSentFile maps a file in a node's directory, so that a note costs no system call.
 // It stays mapped until the process ends.
-func openNotebook(dir string) ([]byte, error) {
+func openSentFile(dir string) ([]byte, error) {
 	if err := node.CheckFormat(vfs.Default, dir); err != nil {
 		return nil, err
 	}
@@ -28,11 +28,11 @@ func openNotebook(dir string) ([]byte, error) {
 	defer f.Close()
 	// A hole would need room on the disk at the first note, when there may be none.
 	size, err := f.Seek(0, io.SeekEnd)
-	if err == nil && size < consensus.NotebookBytes {
-		_, err = f.Write(make([]byte, consensus.NotebookBytes-size))
+	if err == nil && size < consensus.SentFileBytes {
+		_, err = f.Write(make([]byte, consensus.SentFileBytes-size))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(f.Fd()), 0, consensus.NotebookBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return unix.Mmap(int(f.Fd()), 0, consensus.SentFileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

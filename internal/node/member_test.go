@@ -12,7 +12,7 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// A restarted node changes seats in several steps. If it has its note, then at none of them
+// A restarted node changes member IDs in several steps. If it has its note, then at none of them
 // may the cluster depend on both other nodes. If it lost power, it may have to wait for the
 // node that is lost, but not for that node's disk.
 func TestANodeMayBeLostAtAnyStepOfAnothersRestart(t *testing.T) {
@@ -49,7 +49,7 @@ func TestAFormerMemberDropsItsLogAndCanSitAgain(t *testing.T) {
 		leader, former, other := s.roles()
 		s.on(leader, "agent put plan one => accepted v1")
 		s.Crash(former)
-		time.Sleep(30 * time.Second) // its seat goes to the fourth node
+		time.Sleep(30 * time.Second) // its member ID goes to the fourth node
 		s.Restart(former)
 		s.AwaitReady()
 		time.Sleep(time.Second)

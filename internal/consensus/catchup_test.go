@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-func TestAFollowerThatIsFarBehindGetsEveryEntryARationAtATime(t *testing.T) {
+func TestAFollowerThatIsFarBehindGetsEveryEntryACatchUpBudgetAtATime(t *testing.T) {
 	const leader, follower, term, last uint64 = 1, 2, 1, 10_000
 	memory := raft.NewMemoryStorage()
 	must(t, memory.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{
@@ -18,7 +18,7 @@ func TestAFollowerThatIsFarBehindGetsEveryEntryARationAtATime(t *testing.T) {
 		must(t, memory.Append([]*pb.Entry{{Index: &index, Term: new(term), Data: []byte("small")}}))
 	}
 	must(t, memory.SetHardState(&pb.HardState{Term: new(term), Commit: new(last)}))
-	storage := &rationedLog{Storage: memory}
+	storage := &budgetedLog{Storage: memory}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: leader, Storage: storage, Applied: last, Logger: raftLogger{slog.New(slog.DiscardHandler)},
 		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512,
@@ -47,7 +47,7 @@ func TestAFollowerThatIsFarBehindGetsEveryEntryARationAtATime(t *testing.T) {
 	answer := &pb.Message{Type: new(pb.MsgAppResp), Index: new(last), Reject: new(true), RejectHint: new(GenesisIndex), LogTerm: new(term)}
 	for has := GenesisIndex; has <= last; {
 		sent := turn(answer)
-		if len(sent) == 0 || len(sent) > int(ration/costPerEntry)+entriesPerRead || sent[0].GetIndex() != has+1 {
+		if len(sent) == 0 || len(sent) > int(catchUpBudget/costPerEntry)+entriesPerRead || sent[0].GetIndex() != has+1 {
 			t.Fatalf("a follower with %d entries was sent %d more", has, len(sent))
 		}
 		has += uint64(len(sent))

@@ -16,7 +16,7 @@ import (
 const (
 	// idleBatchEvery keeps log time moving when there is nothing to order.
 	idleBatchEvery = 200 * time.Millisecond
-	// newsWait is how long after the last batch a ledger gets one of its own.
+	// newsWait is how long after the last batch a sent set gets one of its own.
 	newsWait = 6 * time.Millisecond
 
 	maxBatchBytes = 1 << 20
@@ -33,10 +33,10 @@ const (
 	busyOps = 8
 )
 
-// An office is a leader's state for one term.
-type office struct {
+// A leaderState is a leader's state for one term.
+type leaderState struct {
 	*member
-	steward
+	controller
 	term      uint64
 	sequencer *sequencer.Sequencer
 	opened    time.Time
@@ -66,23 +66,23 @@ type flight struct {
 	answers []answer
 }
 
-func openOffice(m *member) *office {
+func openLeaderState(m *member) *leaderState {
 	//sim:probe leader elected
 	a := m.applied
-	s := sequencer.New(a.stamp.Position, a.lendWindow(), a.ledgers, max(2, m.WindowSize/activityShare))
+	s := sequencer.New(a.stamp.Position, a.lendWindow(), a.sentSets, max(2, m.WindowSize/activityShare))
 	for _, l := range slices.Backward(m.heard) {
 		s.Hear(l)
 	}
 	m.heard = nil
-	return &office{
-		member: m, steward: newSteward(a.cluster), term: a.term, sequencer: s,
+	return &leaderState{
+		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
 		inherited: reached{a.stamp.Position, m.appended},
 		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
 
-func (o *office) admit(s *submission) {
+func (o *leaderState) admit(s *submission) {
 	if s.term != o.term || s.number <= o.latest[s.client].number || o.waitingBytes > maxWaitingBytes {
 		return
 	}
@@ -97,7 +97,7 @@ func (o *office) admit(s *submission) {
 }
 
 // propose orders the waiting operations into a batch, if one is due.
-func (o *office) propose() {
+func (o *leaderState) propose() {
 	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
 	case len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
@@ -140,12 +140,12 @@ func (o *office) propose() {
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
 		o.vacate("a batch was dropped: " + err.Error())
-		o.office = nil
+		o.leaderState = nil
 	}
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
-func (o *office) order() (answers []answer) {
+func (o *leaderState) order() (answers []answer) {
 	shed := o.Log.Bytes() > 2*o.LogBytes
 	taken, ordered := 0, 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
@@ -167,7 +167,7 @@ func (o *office) order() (answers []answer) {
 }
 
 // release sends the results of the batches that have committed.
-func (o *office) release() {
+func (o *leaderState) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		answers, inherited := o.flying[0].answers, inheritance{o.inherited.position, time.Since(o.inherited.by)}

@@ -13,7 +13,7 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-const tallyPath = "/log/tally"
+const highWaterPath = "/log/tally"
 
 // rewrite replaces the contents of a file.
 func rewrite(t *testing.T, disk vfs.FS, path string, change func([]byte) []byte) {
@@ -79,20 +79,20 @@ func TestLogWithoutItsEndIsDamaged(t *testing.T) {
 	}
 }
 
-func TestLogWithoutItsEndAndItsTallyIsDamaged(t *testing.T) {
+func TestLogWithoutItsEndAndItsHighWaterIsDamaged(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
 		"removed":   nil,
 		"emptied":   func([]byte) []byte { return nil },
-		"zeroed":    func(tally []byte) []byte { clear(tally); return tally },
+		"zeroed":    func(highWater []byte) []byte { clear(highWater); return highWater },
 		"cut short": halve,
-		"garbled":   func(tally []byte) []byte { tally[7]--; return tally },
+		"garbled":   func(highWater []byte) []byte { highWater[7]--; return highWater },
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := kill(runningLog(t))
 			rewrite(t, disk, newestSegment(t, disk), halve)
 			if change != nil {
-				rewrite(t, disk, tallyPath, change)
-			} else if err := disk.Remove(tallyPath); err != nil {
+				rewrite(t, disk, highWaterPath, change)
+			} else if err := disk.Remove(highWaterPath); err != nil {
 				t.Fatal(err)
 			}
 			expectDamage(t, disk)
@@ -100,7 +100,7 @@ func TestLogWithoutItsEndAndItsTallyIsDamaged(t *testing.T) {
 	}
 }
 
-func TestAStartBringsTheTallyUpToDate(t *testing.T) {
+func TestAStartBringsTheHighWaterUpToDate(t *testing.T) {
 	disk := loseUnsynced(runningLog(t), 0, 0)
 	defer mustOpen(t, disk).Close()
 	disk = loseUnsynced(disk, 0, 0)

@@ -19,38 +19,38 @@ import (
 // minHistoryAge lets a gateway fetch the version that it has just recorded.
 const minHistoryAge = 2 * time.Second
 
-// tidyAll tidies each replica after each of its checkpoints, until ctx ends. That can
+// collectAll collects each replica after each of its checkpoints, until ctx ends. That can
 // take long, and checkpoints must not wait for it: they are what frees memory.
-func (s *Store) tidyAll(ctx context.Context) {
-	for s.bells.tidy.await(ctx) {
+func (s *Store) collectAll(ctx context.Context) {
+	for s.bells.collect.await(ctx) {
 		for _, r := range s.live.Load() {
 			if r != nil && r.untidy.Load() && ctx.Err() == nil {
-				s.tidy(r)
+				s.collect(r)
 				_ = r.with(func() { r.untidy.Store(false) }) // so that only a later checkpoint sets it
 			}
 		}
 	}
 }
 
-// tidy brings a replica back within its budgets. It reads the database without the
+// collect brings a replica back within its budgets. It reads the database without the
 // replica's lock, and leaves its changes in the batch for the next checkpoint.
-func (s *Store) tidy(r *replica) {
+func (s *Store) collect(r *replica) {
 	var historyBytes int64
 	if r.with(func() { historyBytes = r.at.historyBytes }) != nil {
 		return
 	}
 	now := r.logTime()
-	err := cmp.Or(s.tidyFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.tidySessions(r))
+	err := cmp.Or(s.collectFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.collectSessions(r))
 	if err == nil {
-		err = s.tidyKeys(r, now)
+		err = s.collectKeys(r, now)
 	}
 	if err != nil {
 		s.Env.Fatal(err)
 	}
 }
 
-// tidyKeys shrinks the outcomes that are past the cluster's retention, if it is the partition's turn.
-func (s *Store) tidyKeys(r *replica, now time.Duration) error {
+// collectKeys shrinks the outcomes that are past the cluster's retention, if it is the partition's turn.
+func (s *Store) collectKeys(r *replica, now time.Duration) error {
 	m := s.Directory.Map()
 	if m == nil || m.Settings.Rules.KeyRetention == 0 {
 		return nil
@@ -126,7 +126,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	return nil
 }
 
-// expireKeys shrinks the outcomes decided before a log time to fingerprints.
+// expireKeys shrinks the outcomes decided before a log time to tombstones.
 // Replicas need not agree on when: with either, the key is never run again.
 func (s *Store) expireKeys(r *replica, before time.Duration) error {
 	type expiry struct {
@@ -142,10 +142,10 @@ func (s *Store) expireKeys(r *replica, before time.Duration) error {
 		return true
 	})
 	for chunk := range slices.Chunk(expired, 512) {
-		_ = r.with(func() { // a replica that has gone needs no tidying
+		_ = r.with(func() { // a replica that has gone needs no collecting
 			for _, e := range chunk {
 				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
-					r.setFingerprint(expiredKeys, e.key)
+					r.setTombstone(expiredKeys, e.key)
 				}
 			}
 		})

@@ -1,0 +1,103 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate/internal/core/cluster"
+)
+
+func (m *member) chosen() bool { return m.MemberID != 0 }
+
+// votes reports whether Raft has made a voter of m's member ID.
+func (p *plan) votes(m *member) bool { return m.chosen() && slices.Contains(p.voters, m.MemberID) }
+
+// renewMemberIDs gives a new member ID to each member that cannot run under its own, since
+// it has restarted and may have forgotten what it promised there.
+func (p *plan) renewMemberIDs() {
+	for _, m := range p.members {
+		switch {
+		case !m.live || !m.chosen() || m.running == m.MemberID:
+		case slices.Contains(p.voters, m.running):
+			// It resumed its old member ID, as Raft had no majority without it, before it heard of the new one.
+			m.MemberID, p.changed = m.running, true
+		case m.offer != m.MemberID && m.offer != 0:
+			m.MemberID, p.changed = m.offer, true
+		}
+	}
+}
+
+// moveMember takes one step toward a sequencer of the right size, on nodes that
+// stay, that the operator prefers, and in different zones.
+// A live member gives up its member ID only after its
+// successor votes, so that the move never lowers the number of faults survived.
+func (p *plan) moveMember() {
+	chosen := filter(p.members, (*member).chosen)
+	if slices.ContainsFunc(chosen, func(m *member) bool { return m.live && !p.votes(m) }) {
+		return // Raft is still taking the last step.
+	}
+	if len(chosen) > p.Settings.Replicas {
+		if p.removeMember(worstMember(chosen)) {
+			return
+		}
+	}
+	best := p.bestForMember()
+	if best == nil || len(chosen) == 0 || !p.majorityWithout(0) {
+		return
+	}
+	worst := worstMember(chosen)
+	short := count(chosen, (*member).staying) < p.Settings.Replicas
+	rest := filter(chosen, func(m *member) bool { return m != worst })
+	better := cmp.Or(first(best.PreferMember, worst.PreferMember), cmp.Compare(neighbours(best, rest), neighbours(worst, rest))) < 0
+	if short || better && len(chosen) == p.Settings.Replicas {
+		best.MemberID, p.changed = best.offer, true
+		if worst.gone && len(chosen) >= p.Settings.Replicas {
+			p.removeMember(worst)
+		}
+	}
+}
+
+// removeMember takes m's member ID away, if the voters that are left have a live majority.
+func (p *plan) removeMember(m *member) bool {
+	if !p.majorityWithout(m.MemberID) {
+		return false
+	}
+	m.MemberID, p.changed = 0, true
+	return true
+}
+
+func (p *plan) majorityWithout(memberID cluster.MemberID) bool {
+	left := count(p.voters, func(s cluster.MemberID) bool { return s != memberID })
+	live := count(p.members, func(m *member) bool { return m.live && m.MemberID != memberID && m.running == m.MemberID && p.votes(m) })
+	return live > left/2
+}
+
+// bestForMember returns the node that should have the next member ID, or nil.
+func (p *plan) bestForMember() *member {
+	candidates := filter(p.members, func(m *member) bool { return m.available() && !m.chosen() && m.offer != 0 })
+	if len(candidates) == 0 {
+		return nil
+	}
+	staying := filter(p.members, func(m *member) bool { return m.chosen() && m.staying() })
+	return slices.MinFunc(candidates, func(a, b *member) int {
+		return cmp.Or(first(a.PreferMember, b.PreferMember), cmp.Compare(neighbours(a, staying), neighbours(b, staying)))
+	})
+}
+
+// worstMember returns the member that should be the next to give up its member ID.
+func worstMember(chosen []*member) *member {
+	return slices.MinFunc(chosen, func(a, b *member) int {
+		unwanted := first(!a.staying() || !a.PreferMember, !b.staying() || !b.PreferMember)
+		return cmp.Or(unwanted, worstFirst(a, b, chosen), cmp.Compare(b.ID, a.ID))
+	})
+}
+
+// worstFirst orders a group's members by how much it would gain by replacing them.
+func worstFirst(a, b *member, group []*member) int {
+	return cmp.Or(
+		first(a.gone, b.gone),
+		first(a.Leaving, b.Leaving),
+		cmp.Compare(neighbours(b, group), neighbours(a, group)),
+		first(!a.live, !b.live),
+	)
+}
