@@ -361,3 +361,105 @@ The new build collects garbage [on all cores](cores.md#all-cores-for-a-collectio
 
 So it helps when cores are short, and does nothing for p99 when they are ample. There its p99.9 was a little worse: 26 to 27 ms for reads against 22 to 25, and 30 to 34 for commits against 26 to 32.
 The host had not yet turned busy for the run of 16.4 ms in the second row, which therefore says nothing.
+
+## The last release's own page
+
+These sections stood in docs/performance.md at `3862369`. † is an older build, and ‡ a development machine whose host was busy.
+
+### Against the alternatives
+
+Load 1 is the peak: 8,000 attempts and 60,000 reads a second. Cells are ranges of three runs, unless the row says otherwise.
+Readgate's runs alternated with those of `a4e9af4`, which took as much CPU on three nodes.
+
+| system | load | accepts/s | server CPU per accept, µs | p99 read, ms | p99 commit, ms |
+|---|---|---|---|---|---|
+| Readgate | 1, for 20 s | 7,083 to 7,209 | 662 to 766 | 16 to 20 | 20 to 23 |
+| | 1 in scope `session`, for 70 s, at `034d2dc` | 7,120 to 7,178 | 713 to 771 | 16 to 18 | 20 to 22 |
+| | 1, for 30 s after 35 s of warm-up, at `d8516ad` ‡ | 7,118 to 7,185 | 763 to 848 | 16 to 17 | 21 |
+| | 1.5, for 20 s, at `2d12f1f` | 10,611 to 10,824 | 658 to 665 | 19 to 21 | 25 to 33 |
+| | 2, for 20 s | 14,279 to 14,651 | 708 to 756 | 49 to 664 | 134 to 794 |
+| | 2.5, overloaded, one run of 12 s | 16,848 | 674 | seconds | seconds |
+| the baseline, `a33ee10` † | 1 | 7,115 to 7,226 | 1,203 to 1,316 | 14 to 20 | 35 to 44 |
+| | 3, overloaded | 9,735 to 11,445 | 966 to 1,139 | seconds | seconds |
+| PostgreSQL 18, one run beside those and three † | 1, overloaded | 2,591 to 4,712 | 1,961 to 2,200 | seconds | seconds |
+| Valkey 9, likewise | 1, overloaded | 629 to 1,517 | 2,754 to 4,185 | seconds | seconds |
+
+Those rounds were unkind to Valkey, so the targets below use each alternative's best run. These are single runs, all †:
+
+| system | most accepts/s | least CPU per accept, µs | most accepts/s seen within 25 / 50 ms |
+|---|---|---|---|
+| Valkey 9 | 3,347 | 1,306 | 697; not 1,750 |
+| PostgreSQL 18 | see above | see above | not even 697 |
+| etcd 3.7 | 1,446 | 5,209 | not even 696 |
+| the floor, which tracks nothing | 32,874 | 362; 524 to 653 at load 1 | 7,995; not 24,659 |
+
+### Targets
+
+| target | result | |
+|---|---|---|
+| 5 times the best alternative's accepts/s, within 25 / 50 ms | 2.3 times its most at any wait; 3.6 times if Readgate may also be late | **missed** |
+| half the cheapest alternative's CPU per accept | 0.51 to 0.59 of Valkey's best at the peak, and 0.50 to 0.51 at load 1.5. Confined to 6 cores, 0.45 to 0.49 | **missed** on 12 cores |
+| the peak through a leader's loss, within 100 / 250 ms | see [below](#losing-the-leader) | met in five runs of six |
+| the peak on 6 cores, for 25 s, at `2d12f1f` | 20 to 23 / 23 to 28 ms, at 590 to 644 µs. ‡ 51 to 894 / 139 to 1,090 ms in six runs, and the build before did not hold it either | met on the quiet machine, **missed** on the busy one |
+| 6 GB of memory a node | 5.3 to 5.4 GB. With `--memory 1GiB` and 3 GB of data †: 935 MB, 21 / 29 ms, 1,255 µs | met |
+| disk within 2.5 times the live data | 3.7 to 4.6 GB a node for about 3 GB, and 5.8 GB after `peak-rewrites`; see [Faults](../docs/faults.md#pruning) for long runs | met in short runs |
+| 1% needless rejections | none at the peak; at most 4 in a run that lost its leader | met |
+| no cliffs | see [other shapes](#other-shapes-of-load) | met but for wide reads, and random nodes on the busy machine |
+| CPU per accept within 1.5 times that of 3 nodes | see [more nodes](#more-nodes) | **missed**: on 12 narrowly, in two rounds of three |
+| the sequencer alone orders 300,000 ten-read commits/s ‡ | 357,000 to 431,000, without Raft or the network (`BenchmarkTenReadCommits`) | met in three runs of three |
+
+### Losing the leader
+
+Six runs ‡ of 28 s at the peak (`--kill-leader`). The leader is killed, stays down for 7 s, and catches up. They made 7,988 to 8,004 attempts/s, and no request was given up.
+
+| runs | CPU per accept, µs | longest gap in accepts, ms | p99 read, ms | p99 commit, ms |
+|---|---|---|---|---|
+| three | 827 to 840 | 80 to 110 | 18 to 20 | 24 to 38 |
+| three, with the host at its slowest | 1,163 to 1,245 | 120 to 190 | 50, 54 and **110** | 142, 173 and **289** |
+
+### More nodes
+
+Three rounds ‡ of 15 s at the peak, after 40 s in which the caches fill (`--nodes N --warmup 40s`). All nodes share the same 12 cores, and 24 keep nearly 11 of them busy.
+
+| nodes | CPU per accept, µs | times that of 3 nodes | p99 read, ms | p99 commit, ms |
+|---|---|---|---|---|
+| 3 | 1,130, 892, 855 | | 52, 34, 16 | 119, 52, 20 |
+| 12 | 1,242, 1,340, 1,354 | 1.10, 1.50, 1.59 | 18, 28, 21 | 39, 56, 43 |
+| 24 | 1,457, 1,535, 1,507 | 1.29, 1.72, 1.76 | 142, 778, 112 | 319, 1,007, 284 |
+
+On the quiet machine, after only 6 s of warm-up, 12 nodes took 1.7 to 1.9 times as much.
+
+### Other shapes of load
+
+Single runs at load 1. The first table is of 8 s each, one after the other on one cluster, at `f0b0938`. It is from the development machine,
+in an hour when that was quick and with the swarm on 10 cores: compare its rows with the first.
+
+| workload | accepts/s | CPU per accept, µs | p99 read / commit, ms |
+|---|---|---|---|
+| `peak` | 7,155 | 434 | 13 / 18 |
+| `peak-new-connections` | 7,174 | 606 | 17 / 18 |
+| `peak-rewrites` | 7,132 | 668 | 12 / 26 |
+| `peak-random-node` | 7,051 | 365 | 11 / 15 |
+| `peak-popular` | 7,250 | 374 | 12 / 17 |
+| `peak-task-resets` | 7,205 | 397 | 12 / 17 |
+| `peak-content` | 7,074 | 359 | 11 / 15 |
+| `peak-append` | 7,093 | 437 | 13 / 15 |
+| `peak-edits` | 7,213 | 383 | 11 / 15 |
+| `peak-delete` | 7,212 | 463 | 15 / 21 |
+
+These are from the quiet machine, where an older build's deletes had a read p99 of 30 ms:
+
+| workload | accepts/s | CPU per accept, µs | p99 read / commit, ms |
+|---|---|---|---|
+| `peak-many-shards` at `2d12f1f`, cut to 2 to 6 KB to fit the disk | 7,896 | 789 | 19 / 22 |
+| [`hot-peak`](../docs/hot-shards.md#beside-other-load) at `70f12f8` | see there | 768 to 805 | see there |
+| `peak-working-set` in scope `session` † | 5,748 of 8,008 attempts | 1,263 | 17 / 21 |
+
+On the busy machine ‡, `peak-idle` with its 55,000 connections took 922 µs, at 24 / 29 ms. `peak-random-node` cost what `peak` did, but missed the limit for reads in three runs: 25 to 56 / 33 to 121 ms.
+
+`peak-wide-reads` misses the limit for commits. Three runs of 8 s at `d390113` ‡ had a p99 of 5 / **119 to 176** ms, with 66 to 68 accepts/s of 122 attempts on 6.2 cores. The median commit takes 3 ms.
+The rest is the agent's lateness: its timetable may leave 1.25 s for 500 reads in a row, and each takes 2.5 ms. The leader spends CPU on shorter rounds for such a load.
+
+While the host takes two cores or more from the machine (`steal` in `top`), every wait is two or three times as long and the peak misses its limits.
+
+![p99 wait against accepted commits per second](../docs/wait.svg)

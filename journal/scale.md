@@ -256,3 +256,107 @@ A collection on the leader still shows in every gateway's p99 for that second.
 
 Some runs were spoilt by the scripts: in two, agents' machines missed the start, and in one of those and the next a server had failed to restart.
 One of them first showed the stalls under the lock. The 1,496 ms above is from the other, which had 10 of the 11 machines.
+
+## The last release's own page
+
+These sections stood in docs/sizing.md at `3862369`. Their agents follow a timetable.
+
+### By number of servers
+
+The [`peak` workload](../docs/swarm.md), from 11 other machines (19 for 24 servers). Each row is one run of 10 to 20 s, at `ca0f270` with timing probes added.
+The nine servers had the same changes on `7c73187`. From nine on, the sequencer's three members take no agents.
+Waits include the time behind the timetable, so under overload they grow with the run. CPU per accept is that of the server processes, without the tunnel.
+
+| servers | offered | attempts/s | accepts/s | accepts/s a core | CPU per accept | read p50 / p99, ms | commit p50 / p99, ms | the floor's read p50 / p99 |
+|---|---|---|---|---|---|---|---|---|
+| 3 | peak | **6,203** | 5,403 | 450 | 786 µs | seconds | seconds | 3.9 / 24 |
+| 4 | peak | **7,728** | 6,901 | 431 | 799 µs | 556 / 4,812 | 810 / 5,107 | 2.3 / 7.7 |
+| 5 | peak | **7,869** | 6,933 | 347 | 900 µs | 75 / 2,137 | 295 / 2,406 | 2.9 / 10 |
+| 6 | peak | 8,065 | 7,278 | 303 | 939 µs | 43 / 326 | 114 / 514 | 1.9 / 5.2 |
+| | | 7,902 | 7,134 | 297 | 969 µs | 34 / 237 | 57 / 430 | 3.2 / 16 |
+| | | 8,004 | 7,307 | 304 | 924 µs | 29 / 123 | 40 / 295 | 2.7 / 9.0 |
+| 6, no agents on the leader | peak | 7,999 | 7,286 | 304 | 948 µs | 23 / 107 | 32 / 295 | |
+| 9 | peak | 8,001 | 7,196 | 200 | 1,338 µs | 15 / 62 | 23 / 215 | |
+| | | 7,949 | 7,177 | 199 | 1,355 µs | 18 / 101 | 29 / 307 | |
+| 12 | peak | 7,999 | 7,123 | 148 | 1,573 µs | 15 / 25.3 | 22 / 50.6 | |
+| | | 7,998 | 7,255 | 151 | 1,511 µs | 14 / 25.8 | 22 / 51.6 | |
+| | | 7,991 | 7,217 | 150 | 1,460 µs | 13 / **23.4** | 20 / **45.8** | |
+| 12 | 1.5 × | 11,971 | 10,815 | 225 | 1,155 µs | 19 / 46 | 32 / 150 | |
+| 24 | 2 × | 15,980 | 14,122 | 147 | 1,692 µs | 23 / 71 | 35 / 252 | |
+| 24 | 3 × | **23,433** | 20,306 | 212 | 1,319 µs | 44 / 2,359 | 180 / 2,605 | |
+
+The floor's runs were made at other times, and it kept the rate in each. It used 387 to 624 µs an accept, and was not run on more than six.
+On 24 servers there are twice the agents and shards. Any other rise in the load is the same agents going faster.
+Of the six servers' accepts per core, 12 keep 74% and 24 keep 48%, at the most that they kept up with.
+
+#### What sets the waits
+
+- **The fullest machine.** The floor alone keeps each of six servers two cores busy, and Readgate adds up to one. A read takes three round trips
+  (agent, leader, follower) where the floor takes one, and each is several times as long to a full machine. If that one leads, all agents wait for it.
+- **The timetable.** An agent makes 8.5 requests in a row every 625 ms. Once reads take over about 20 ms some commits start late, and
+  past 70 ms the agent falls ever further behind. So a few milliseconds at the median move the p99 a long way.
+- **Lookups.** With six servers half of the partitions are local. With more, nearly every cache miss is a call to another node. So is a commit, unless its agent stays on one node and thinks for 0.1 s or more.
+
+### After a restart
+
+Every server is killed and started again, and the full peak begins about 12 s after all are ready. Runs are 25 s.
+
+| servers | attempts/s | the worst second's read p99, ms | read p99 over the run, ms | commit p99 over the run, ms |
+|---|---|---|---|---|
+| 6, three runs | 8,050 to 8,071 | 389, 614 and 1,753 | 202, 367 and 1,252 | 397, 578 and 1,496 |
+| 9, one run | 8,053 | 614 | 284 | 494 |
+
+A node spends those first seconds on having its memory backed, which on these machines costs 2 to 3 s of CPU a gigabyte. `/readyz` does not wait for that.
+In a rolling restart, leave a node 15 s before it gets agents.
+
+### Faults
+
+One run of 165 s at the peak on each size. All 24 million requests were checked: **no violation**, and none given up.
+Cells are the worst second's p99 for reads and commits, and how long until reads were back under 100 ms.
+
+| second | fault | 9 servers | 12 servers |
+|---|---|---|---|
+| 23 | the leader loses power, and starts again 5 s later | 352 / 523 ms; 2 s | 338 / 389 ms; 1 s |
+| 53 | a gateway is cut off from all for 8 s | 5.3 / 5.4 s; 16 s | 5.1 / 5.4 s; 13 s |
+| 83 | a gateway is destroyed, and 38 s later a new host has its number | 16.4 / 16.8 s; not by the end | 5.2 / 5.4 s; 36 s, and once more at 153 ms |
+| | attempts/s over the run | 7,860 | 7,999 |
+| | longest gap in accepts | 330 ms | 320 ms |
+| | needless rejections | 48 of 139,163 | 15 of 132,434 |
+| | `unread_target` | 2 | 0 |
+
+The targets under faults, 100 and 250 ms, were **missed**. The agents of a host that falls silent wait out their 5 s timeout, and those were the only failed tries.
+The swarm then sends all of them to the next node, which carries a double share. Among nine servers that was more than it could bear.
+
+### 49 servers, on an older build
+
+These are from `01999af` or before, which used 1.4 times the CPU on six servers, and 1.5 times on 24 at twice the peak. Two of the members had 8 cores.
+
+| offered | attempts/s | accepts/s | accepts/s a core | CPU per accept | read p50 / p99, ms | commit p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| 3 × | 23,947 | 21,720 | 106 | 2,410 µs | 50 / 4,908 | 148 / 5,209 |
+| 3 ×, losing the leader | 23,932 | 21,670 | 106 | 2,260 µs, without the leader | 38 / 842 | 85 / 1,090 |
+| 4 × | 29,404 | 25,352 | 124 | 2,270 µs | 4,908 / 14,586 | 5,209 / 14,878 |
+
+On that build six servers were also added to six under the peak, just after all had lost power and their caches. Attempts rose from
+3,900 a second to 10,600 within 50 seconds, as the agents caught up, and no request failed.
+
+#### The largest run
+
+749 machines: 49 servers, and 700 with 15,000 agents, all but one of them with one core. They ran three times the peak for 65 seconds,
+and the leader's machine was destroyed in the 44th.
+
+| reads/s | attempts/s | accepts/s | read p50 / p99, ms | commit p50 / p99, ms | longest gap in accepts | errors |
+|---|---|---|---|---|---|---|
+| 179,300 | 23,871 | 21,547 | 35 / 602 | 71 / 826 | 320 ms | none |
+
+Another node took the empty seat with no operator. The 700 histories, 14.6 million requests, were checked as one:
+no violation, and no needless rejection.
+
+## Closed-loop agents, after the one path
+
+A first run at `e84446c`, before the leader [gathered](one-path.md#who-waits-and-where), was slower than the release on six servers: 5,573 attempts/s at 46 / 90 ms for reads,
+against 5,998 at 36 / 81. The model made 7,311 there, and the floor 9,516. On twelve, 50 µs of timer slack in place of 2 ms changed no wait and cost 17% more CPU.
+
+At `d74ee0c`, on other machines, the two builds made the same rate on six. [Sizing](../docs/sizing.md#by-number-of-servers) has those runs.
+The gains are in CPU (5 to 11% for each attempt), in packets on twelve (a fifth), in the leader's machine on twelve (1.3 cores against 2.0) and in commits' waits.
+Reads are no quicker. Nothing larger than 24 servers was run.
