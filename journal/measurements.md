@@ -340,7 +340,7 @@ Nothing else of ours was running, but the host was slow and uneven: the swarm's 
 | `peak-idle`, from four processes, 20 s | new | 23.9 | 28.5 | 922 |
 
 The first losses of the leader looked like the price of the new ration, so they were run again beside the old build. The two were then alike. The slow seconds of the random-node runs
-came in ones and twos, and were not traced. [The docs](../docs/performance.md#more-nodes) have the runs on 12 and 24 nodes; the one on 24 that had given no result only needed more than a minute.
+came in ones and twos, and were not traced. [The docs](#more-nodes) have the runs on 12 and 24 nodes; the one on 24 that had given no result only needed more than a minute.
 The sequencer alone ordered 429,000, 431,000 and 357,000 commits/s, against 223,000, 257,000 and 237,000.
 
 ## `d8516ad`, against `8845f0c`, on the development machine
@@ -462,4 +462,4 @@ The rest is the agent's lateness: its timetable may leave 1.25 s for 500 reads i
 
 While the host takes two cores or more from the machine (`steal` in `top`), every wait is two or three times as long and the peak misses its limits.
 
-![p99 wait against accepted commits per second](../docs/wait.svg)
+![p99 wait against accepted commits per second](wait.svg)
