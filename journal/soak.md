@@ -92,3 +92,37 @@ in both directions: it could also hide 31 MiB of real growth behind an early bur
 The row now walks the log's own files, with the same limit. The old one would also have caught files that the database or the blobs leak, so
 a new row judges those, by their mean, against the same 5% of the log.
 The log itself can also take one more file for a while, when a checkpoint is late. If that is what the failed run met, the new row will show it. It has not had a 30-minute run yet.
+
+## Both soaks at `2c874a8`
+
+They ran side by side, with 8 cores for each cluster and one disk. [Faults](../docs/faults.md#pruning) has the table. The row on the log's files passed in both: at most 194 MiB, before the last third and in it.
+
+With a name for each task, the row on the database **failed**: 2,660 MiB in the middle third and 3,783 in the last, or 247 bytes an attempt against 128. It was 109 at `f15b9ca`. It was not run again.
+The cause is not known. The new [lists of used keys](views.md) explain about 36 bytes by arithmetic. The rest may be compaction that had fallen behind:
+the cluster used 7.3 of its 8 cores, its waits reached 35 s, and single samples swung by 800 MiB. A run alone on 12 cores, with a full compaction at the end, would tell the two apart.
+
+### The soaks at `f15b9ca`
+
+They ran at `f15b9ca`, on 12 cores of a virtual 32-core AMD EPYC. The simulation and other tests had 14 more, and shared the disk.
+
+| a node's MiB, in minutes | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|---|---|---|---|---|
+| a new session for each task: most resident memory | 5,227 | 5,277 | 5,198 | 5,182 | 5,220 |
+| mean disk | 5,920 | 6,132 | 6,297 | 6,537 | 6,657 |
+| most sessions, for a budget of 256 | 257 | 257 | 254 | 255 | 254 |
+| 5,000 fixed names: most resident memory | 5,152 | 5,143 | 5,184 | 5,173 | 5,136 |
+| mean disk | 5,494 | 5,530 | 5,580 | 5,638 | 5,686 |
+| most sessions, for a budget of 16 | 16 | 15 | 15 | 15 | 15 |
+
+| | a new session for each task | 5,000 fixed names |
+|---|---|---|
+| attempts/s | 8,000 | 8,000 |
+| requests checked, with no violation | 123.5 million | 124.9 million |
+| elections, errors, requests given up, needless rejections | none | none |
+| growth of the database: [tombstones](../docs/guarantees.md#what-is-forgotten), and what awaits compaction | 109 bytes an attempt | 26 |
+| CPU per accept | 932 µs | 958 µs |
+| p99 read / commit | 23 / 30 ms | **30** / 40 ms |
+| read p99 in the worst 30 s | 139 ms | 578 ms |
+
+In both, a read from the start still rejected a stale commit and admitted a fresh one at the end, and every pruned session got 410 before and after reading again.
+With fixed names, reads missed their target of 25 ms. No long run has had a quiet machine. [Sizing](../docs/sizing.md#over-days) says what longer ones would meet.
