@@ -88,6 +88,16 @@ The monitor thread is under 3% of a profile, so we had guessed that little was l
 In those runs the swarm had the same slack as the nodes, since it is the same program. Only nodes have it now.
 We chose 2 ms, because the monitor needs two wake-ups to take a core back from a slow sync. No run had a slow disk.
 
+| slack on the nodes alone, on 4 cores | three rounds | mean | read p99, ms |
+|---|---|---|---|
+| 50 µs | 925, 951, 922 | 933 | 35, 33, 27 |
+| 250 µs | 928, 941, 932 | 934 | 39, 32, 30 |
+| **2 ms** | 894, 870, 799 | 854 | 27, 31, 26 |
+| 2 ms, without the constructor that limits malloc to one arena | 893, 881, 813 | 862 | 30, 27, 26 |
+
+So 2 ms saves 8%. The 5% that 250 µs gained in the first table is not there, and may have come from the swarm's slack.
+The one arena saves no CPU. It is there against memory that creeps up over a long run, which these runs are too short to show, so it stays.
+
 ### The governor
 
 | on 8 cores | three rounds | read p99, ms |
@@ -98,6 +108,21 @@ We chose 2 ms, because the monitor needs two wake-ups to take a core back from a
 
 It saves 11%, for about a millisecond on the median read. On 4 cores it saves 1%, and a fixed two cores for each node saved 3 to 11% more in the two quiet rounds, with a p99 of 50 ms against 32.
 In two rounds in which the machine's host was short of cores, the fixed two accepted 14 and 57% more. We did not follow that up.
+
+### More cores for a collection, and a tenth of the peak
+
+The open-loop peak at full size, on 10 cores, for 11 s at each load. The host was short of cores in all three rounds.
+
+| | µs an accept | read p99, ms | cores at a tenth of the peak | cores at the peak |
+|---|---|---|---|---|
+| **with forced collections on more cores** | 888, 946, 706 | 39, 112, 14 | 2.1, 1.8, 1.9 | 6.4, 6.8, 5.0 |
+| without | 887, 977, 712 | 33, 326, 15 | 2.0, 1.7, 1.9 | 6.3, 6.9, 5.0 |
+
+They save no CPU, and on three nodes, whose heaps are [now small](memory.md), these runs cannot tell whether they help the tail. They stay for larger clusters, whose caches still fill:
+that is the case in which [they were measured](#all-cores-for-a-collection), and it was not run again.
+
+A tenth of the peak took 0.33, 0.26 and 0.38 of the peak's CPU, and 0.38 on the development machine. We aimed for a third, and the round with the quickest host missed it.
+Three idle nodes took 0.29 cores on the overloaded development machine, beside 0.47 for `3862369`, before the slack was raised. Of what their goroutines used, half was Raft's loop.
 
 ### Profile-guided optimisation, again
 

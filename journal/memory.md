@@ -38,6 +38,9 @@ since damage to a file would change a cached body. A borrowed buffer has one own
 
 Bodies of other nodes' replicas are still cached at once, because a miss costs a call. So are blobs over 64 KiB, whose readers share one load.
 
+The first version read whatever it lacked on the batch's goroutine, one blob after another, which would be slow with data larger than memory. A batch now takes only what the page cache has (`RWF_NOWAIT`),
+and the rest is loaded apart and cached. That was not timed.
+
 ## Room for garbage
 
 With borrowing, at half scale, three rounds of three clusters at once:
@@ -53,7 +56,7 @@ In three rounds it had seemed to gain something (968, 999 and 930 µs against 1,
 
 ## Huge pages
 
-Eight rounds at a quarter of the scale: 1,116 µs with them and 1,186 without, and lower in every round. They stay.
+Eight rounds at a quarter of the scale: 1,116 µs with them and 1,186 without, and lower with them in every round. They stay.
 
 The advice used to be given through one object of the budget's size. Two of 54 nodes in the first runs above had 5,661 MB resident, with a heap of 1 GB: Go clears a whole object if it begins on a page that has been used.
 That is over ten seconds of CPU at the start of one node in thirty. The advice now goes through objects of 16 MiB.

@@ -4,7 +4,8 @@
 // burst by waking a thread for every idle core, and most of them find nothing
 // left to do; on a large machine that costs more than the work. So a node starts
 // with all of its cores, gives them up while it is idle enough, and
-// takes them back at once when it is not.
+// takes them back at once when it is not. With three nodes on 8 cores that saves 11% of
+// the CPU; see journal/cores.md.
 package cores
 
 import (
@@ -26,6 +27,7 @@ const (
 	// Go changes the number only between collections, so it is raised just before one.
 	collectorCores = 4
 	// Requests are slow while it marks, so a collection whose start can be timed gets up to this many.
+	// That saves no CPU. With full caches it left a ninth as many reads over 30 ms.
 	sprintCores = 16
 	// Cores are added above busyShare of their time, and not cut back to more than calmShare.
 	busyShare, calmShare = 0.8, 0.6
