@@ -360,3 +360,6 @@ against 5,998 at 36 / 81. The model made 7,311 there, and the floor 9,516. On tw
 At `d74ee0c`, on other machines, the two builds made the same rate on six. [Sizing](../docs/sizing.md#by-number-of-servers) has those runs.
 The gains are in CPU (5 to 11% for each attempt), in packets on twelve (a fifth), in the leader's machine on twelve (1.3 cores against 2.0) and in commits' waits.
 Reads are no quicker. Nothing larger than 24 servers was run.
+
+Those first machines also showed what the leader's own agents cost. At `2579e3c`, in single runs whose histories were not checked, six servers made 5,546 attempts/s with reads at 46 / 103 ms.
+With no agents on the leader they made 6,412, at 32 / 64 ms. The leader was the same machine in both. A 503 at the leader's `/routez`, below 12 nodes too, has not been tried.
