@@ -108,9 +108,9 @@ finished. Its number cannot be used again.`,
 	connect := clientFlags(cmd)
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the removal has begun")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 16)
+		id, err := parseNodeID(args[0])
 		if err != nil {
-			return fmt.Errorf("%q is not a node's number: take one from readgate cluster status", args[0])
+			return err
 		}
 		client, err := connect()
 		if err != nil {
@@ -119,13 +119,21 @@ finished. Its number cannot be used again.`,
 		if err := client.Call(cmd.Context(), http.MethodDelete, fmt.Sprint("/v1/cluster/nodes/", id), nil, nil); err != nil || noWait {
 			return err
 		}
-		if err := awaitRemoval(cmd.Context(), client, cluster.NodeID(id), cmd.ErrOrStderr()); err != nil {
+		if err := awaitRemoval(cmd.Context(), client, id, cmd.ErrOrStderr()); err != nil {
 			return fmt.Errorf("the removal goes on, but cannot be followed: %w", err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has been removed. It can be stopped, and its data deleted.\n", id)
 		return err
 	}
 	return cmd
+}
+
+func parseNodeID(arg string) (cluster.NodeID, error) {
+	id, err := strconv.ParseUint(arg, 10, 16)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a node's number: take one from readgate cluster status", arg)
+	}
+	return cluster.NodeID(id), nil
 }
 
 func awaitRemoval(ctx context.Context, client *admin.Client, id cluster.NodeID, progress io.Writer) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -27,9 +26,9 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 	}
 	connect := clientFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 16)
+		id, err := parseNodeID(args[0])
 		if err != nil {
-			return fmt.Errorf("%q is not a node's number: take one from readgate cluster status", args[0])
+			return err
 		}
 		client, err := connect()
 		if err != nil {
