@@ -29,6 +29,8 @@ linters:
             - readgate$
             - readgate/internal/core/
             - readgate/internal/net/wire$
+            - readgate/internal/base/assert$
+            - readgate/internal/base/timing$
             - bytes
             - cmp
             - compress/flate
@@ -74,6 +76,15 @@ linters:
             - readgate/internal/net/
             - readgate/internal/storage/
             - readgate/internal/consensus
+        # The parts of consensus and of replica know nothing of the package that assembles them.
+        parts:
+          files: ["**/internal/consensus/*/*.go", "**/internal/replica/*/*.go", "!$test"]
+          list-mode: lax
+          deny:
+            - pkg: readgate/internal/consensus$
+              desc: imports point one way; see .golangci.yml and docs/architecture.md
+            - pkg: readgate/internal/replica$
+              desc: imports point one way; see .golangci.yml and docs/architecture.md
         replica:
           files: ["**/internal/replica/**", "!$test"]
           list-mode: lax
@@ -123,6 +134,12 @@ linters:
             - readgate/internal/gateway
             - readgate/internal/node$
             - readgate/internal/server/
+        schedule:
+          files: ["**/internal/server/schedule/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
         cli:
           files: ["**/internal/cli/**", "!$test"]
           list-mode: lax

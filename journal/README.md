@@ -24,13 +24,16 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
+| | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
+| | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
+| The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
 | | [checker](checker.md) | How is a history checked without a search? |
 | | [simulation](simulation.md), [faults](faults.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |

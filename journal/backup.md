@@ -72,3 +72,25 @@ Two single runs on a busy machine prove little about the time. The cache was byp
 
 An import first reads each shard, to leave identical ones alone. That makes a second run take 12 s in place of 36, makes a retried
 batch harmless without an idempotency key, and keeps a re-import from making every agent's reads stale.
+
+## The commands' times before ba61e43
+
+The docs now have 20,000 shards at ba61e43. These earlier runs are the only ones with ten times as many.
+
+Wall time of the whole command, on `readgate up` with 3 nodes. The nodes and the command shared one disk and 12 cores of a 32-core
+AMD EPYC virtual machine that was heavily loaded by other work (load average 70 to 135), so read these as upper bounds. Shards are
+text of 2 to 50 KB, 15 KB on average, and the files to import were in the page cache. Two figures are two runs.
+
+| command | 100 shards (1.5 MB) | 200,000 shards (3.0 GB) |
+|---|---|---|
+| `import` | 0.23 s | 36 s, 44 s |
+| `import` again, with nothing changed | | 12 s |
+| `export` | 0.08 s | 31 s, from a cluster of one node |
+| `backup` | 0.11 s | 33 s, to a file of 0.93 GB |
+| `restore --verify` | | 10 s |
+| `restore` | 0.53 s | 42 s, 49 s |
+| `ls` | 0.06 s | 0.53 s |
+| `get`, `put`, `history`, `diff` | under 0.06 s | under 0.05 s |
+| `why` | 0.05 s, for 1 read | 0.18 s, for 9,000 reads |
+
+`readgate demo` takes 8.8 s, nearly all of it pauses.

@@ -94,3 +94,14 @@ In 40 model runs each, the five new bugs showed in: arrival at the last byte 22,
 
 In the simulation, ordinary agents with slow uploads and slow answers did not find a late fetch that permits a write in 200 seeds: they nearly always have another read of the shard. One agent
 now does nothing but commit after a fetch that it has not seen, each time in a new session. At its first run it found that a read in a batch lost the ID by which it is cancelled. Only MCP sets one, and it does not batch, so no user could meet that yet.
+
+## Its speed before ba61e43
+
+The docs now have the benchmark at 8 million requests. These longer runs were not repeated.
+
+These are single runs of `GOGC=25 readgate check`, on an AMD EPYC whose cores other work was also using. The largest got under three of them.
+
+| history | ops | sessions | file | time | CPU | peak memory |
+|---|---|---|---|---|---|---|
+| a [soak](../bench/README.md#the-soak) of 7 minutes, with fixed names | 11.5 million | 121,000 | 0.46 GB | 38 s | not taken | 2.1 GB |
+| the benchmark's `task`, as long as 30 minutes of the peak | 123 million | 14 million | 5.4 GB | 388 s | 1,105 s | 24.6 GB |

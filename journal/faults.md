@@ -141,3 +141,38 @@ it would send every body twice to a slow disk. The same logs showed busy connect
 
 The whole kit then ran once, unchanged, on `d390113`: 28 scenarios, 8.8 million requests and 466 faults, with no wrong answer and no limit missed. The worst gap after losing a leader was 525 ms,
 the worst wait after losing a follower 125 ms, and the slowest answer 3,844 ms. Needless rejections were 0.03%. Nine runs of the scenario that had failed, on a build between, had no wait over 126 ms.
+
+## An answer after 4.7 seconds
+
+A rehearsal of the independent check, on overloaded cores, had one GET answered with 200 after 4.73 s, just as a majority returned. Twelve other answers in that run were 1 to 104 ms late, which the cores explain.
+
+Reading the code gave a cause, though the record cannot prove it. An answer that is overdue takes one more round of Raft, and if its deadline had passed it was given a whole new one.
+That was meant for slow downloads, but it also applied when the gateway itself had used up the time. A request could thus take two timeouts.
+Now a deadline moves only by the time that the download took. `TestOnlyASlowDownloadExtendsAnAnswersDeadline` failed before the change.
+
+## What faults cost, before ba61e43
+
+The table in the docs was measured again at ba61e43, on half as many cores. Gaps in accepts are alike. Waits and recoveries are longer, and so are the waits without a fault. The two builds were not run alternately, so this shows neither a gain nor a loss. The earlier table:
+
+Ranges of three runs at a tenth of the `peak` workload. Nodes and agents shared twelve cores of an AMD EPYC with other heavy work, which
+is the likely cause of the one long gap without a fault. Agents used only the nodes that survived, and saw no error in any run. No follower's fault caused an election.
+
+| fault | longest gap in accepts, ms: 3 nodes | 6 nodes | longest wait, ms | ready after its return, s |
+|---|---|---|---|---|
+| none | 20–390 | 20 | 25–651 | |
+| leader killed | 30–50 | 20–60 | 42–63 | 0.7–1.0 |
+| leader paused | 290–310 | 300–320 | 313–374 | 0.2–0.5 |
+| follower killed | 20–30 | 20 | 13–40 | 0.6–1.3 |
+| follower paused | 20 | 20–30 | 10–101 | 0.1–0.3 |
+| either killed, back on an older copy | 20–70 | 20–180 | 23–339 | 0.7–1.6 |
+| either killed, back on an empty disk (300 MB of shards) | 40–160 | 50–170 | 51–272 | 1.4–3.2 |
+| all killed | | | | 0.4–1.0 |
+| rolling restart, agents on all nodes, no request lost | 20–30 | 20–30 | 15–80 | |
+
+## The independent check at `e85ec43`
+
+The kit was written anew from the contract and the docs, by someone who had not read the code, and its limits were fixed before its first run. It catches 66 corruptions of a good record.
+It ran unchanged on six 8-core machines that did nothing else: 18 scenarios on 3, 4, 5 and 12 nodes, with kills, pauses, partitions, empty and old disks, tokens, MCP and parallel commits.
+
+**All passed**, with 3.2 million requests and 5 needless rejections. The slowest answer took 3,897 ms (limit 4,000), and the longest gap in accepts was 324 ms (700). The worst p99 with a node down was 53 ms for reads and 74 for commits (100 and 250).
+On three separate machines, with the power cut on one, on another and then on all, and a partition between, 631,940 requests had no violation. Times were not judged there.

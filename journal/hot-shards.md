@@ -259,3 +259,47 @@ Eight of the sixteen planners landed nothing with the old build, and none with t
 `hot` and `hot-mixed` have no inputs, so this change cannot be what moved them. Those runs are shorter than a round of their queues, and say nothing of fairness.
 
 Planners who wait for a guard now race, where the turns had held them, so they make more attempts: 54 a second against 10. Holding them would save those, and lose the accepts that come by luck.
+
+## The figures before ba61e43
+
+The docs now have runs of ba61e43. Those agree with these, except that `hot-several` took 4.3 attempts an accept and `hot-planners` 38, in one run each. The leader's death, `hot-slow`, `hot-reader`, most races and the runs beside the peak were not repeated.
+
+Three nodes on one busy AMD EPYC machine, with syncs on and every history checked. Ranges cover all runs.
+
+```sh
+readgate up &
+readgate swarm --workload hot --duration 70s --warmup 5s --check
+```
+
+| workload | accepts/s | attempts per accept | longest task | without turns |
+|---|---|---|---|---|
+| `hot`: 300 writers who think for 0.1 s | 11.7 to 12.3 | 5.6 to 5.8 | 55 s, about two rounds | 15 to 16 accepts/s, 170 attempts each; some never win |
+| `hot-patient`, with `--timeout 60s` | 9.4 | 1.9 | 68 s, counting the wait after the run's end | |
+| `hot`, with the leader killed | 12.5 | 5.8 | 87 s; no gap in accepts above 0.16 s | |
+| `hot-mixed`: slow thinkers and walk-aways | 8.5 to 8.9 | 7.2 to 7.5 | 71 s for the slow and 67 s for the quick, about two rounds | |
+| `hot-slow`: all think for 10 to 30 s | one in 11 s | 123 | longer than the run | |
+| `hot-several`: two of five shards | 17.1 to 18.2 | 3.9 | 20 s | |
+| `hot-mild`: about three writers a shard | 745 to 760 | 3.4 to 3.5 | 2.7 s | 750 to 766 accepts/s, 3.7 attempts, 5.5 s |
+| `hot-moving`: three shards, others every 30 s | 48.5 to 51.8 | 6.7 to 6.8 | 16 s | 47.4 to 50.6 accepts/s, 53 attempts, 37 s |
+| `hot-reader`: its writers | 12.6 | 1.1 | 2 s | 12.8 to 12.9 accepts/s |
+| `hot-reader`: its readers | about 4 each in two minutes | 27 | 40 s | none ever wins |
+| `hot-planners`: 16 who write one plan, and read an input that changes every 0.1 s | 1.8 | 31 | 22 s | |
+| `hot-blind`: 20 blind retriers | | one attempt a second each | | 136 a second each |
+
+Rows with a range are from three runs, and the others from one.
+
+### Beside other load
+
+Three alternating pairs of 60 s, of [`peak`](../docs/swarm.md#shipped-workloads) and `hot-peak`, on [the quiet machine](../docs/performance.md#method). Every history was checked.
+
+| | without the hot shard | with it |
+|---|---|---|
+| its accepts/s | | 10.3 to 10.6, and no writer starved |
+| its attempts per accept | | 6.3 to 6.5 |
+| the other agents' accepts/s | 7,082 to 7,170 | 7,123 to 7,171 |
+| their p99 read, ms | 16.1 to 16.7 | 16.7 to 17.7 |
+| their p99 commit, ms | 20.0 to 20.4 | 20.4 to 21.2 |
+| the p99 of those who only watch the shard, ms | | 20 to 23 |
+
+The peak alone makes no shard hot. A slow cluster lengthens every turn, and attempts rise with it: at a quarter of the peak they were 6.3 to 6.7
+while other agents' reads took 25 to 33 ms at p99, and 7.4 to 8.2 while those took 77 to 123 ms.

@@ -55,7 +55,7 @@ But four took 560 messages of Raft, against a limit of 300, in a test whose mess
 
 So a third design let the third and fourth batch follow only 1 ms after the one before. On the busy machine, in turn with two, its median read was 7.0 against 9.4 ms,
 and then 10.2 against 9.8, for 16% and 3% more socket writes. That settles nothing. **The number stays at two**, since packets are what separate machines run out of.
-Four is probably a millisecond better on one machine, and has not been tried on several.
+Four is probably a millisecond better on one machine. A large cluster now [keeps eight](scale.md#what-was-kept).
 
 ## Ordering
 
@@ -72,7 +72,26 @@ The aim was 150,000 a second. **It was missed, by 10 to 25%.** The benchmark was
 
 The one slot gained nothing here, as 50,000 sessions fit in the processor's cache either way. It stays because it is one mechanism in place of five.
 The ordering goroutine is still the limit, and spends 85% of its time in the sequencer, mostly waiting for memory: for 15 lookups an attempt in the window of writes, and for operations that another core has decoded.
-Flat batches, checked and appended in place, would remove the second of those. They were not built. The benchmark's 11 allocations an attempt are over all 27 nodes.
+Flat batches, checked and appended in place, would remove the second of those. The next section has them. The benchmark's 11 allocations an attempt are over all 27 nodes.
+
+## Flat reads
+
+Four builds ran in turn, three times, on six cores. The CPU figures are µs an attempt, from the profile. "All" includes the followers and the 24 gateways.
+
+| build | attempts/s | the sequencer | decoding | all |
+|---|---|---|---|---|
+| before | 89,000 to 104,000 | 6.0 to 6.4 | 2.9 to 3.5 | 32.7 to 34.7 |
+| a quicker codec for flags and lengths (`fed3fff`) | 90,000 to 102,000 | 5.8 to 6.3 | 2.5 to 3.0 | 32.6 to 34.5 |
+| **that, and reads of fixed width, used where they lie** (`db82cce`) | 92,000 to 105,000 | 5.9 to 6.3 | 1.2 to 1.3 | 30.0 to 31.7 |
+| the old codec, and such reads checked and appended by code of their own (`681a718`) | 95,000 to 115,000 | 5.4 to 5.8 | 1.4 to 1.8 | 29.9 to 32.9 |
+
+Flat reads save over half of the decoding, and 8% of all CPU. They hardly raise the rate, since decoding was already on other cores. The guess that the ordering goroutine
+waits for operations that another core has decoded was mostly wrong: it waits for the windows. Code of their own saved it a tenth, but was a second way to place a read, so it was taken out.
+
+**The host matters more than any of this.** Forty minutes earlier the code of the first row ordered 188,000 attempts a second on the same cores, in one run.
+So the aim of 150,000 is met while the host is quick, and missed while it is slow.
+
+Naming a session once in a batch was not built. An agent that waits for each read has one event in a batch, so there is nothing to share. The log's format is unchanged.
 
 ## Elections under load
 

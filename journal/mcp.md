@@ -27,6 +27,7 @@ on a machine that had other work on its remaining cores, and the GET's own sprea
 With the library, quoting was 22% of the profile. By itself it takes 13 to 20 µs for 15 KB, and either loop by words 7 to 10.
 We guessed that copying while scanning would halve that again. The small benchmark shows no difference, and the last two rows differ by about the noise.
 What is left over a GET is a goroutine for each request where GETs share one, parsing the message, and the escaped copy.
+Calls have since joined the batches: see [interfaces](interfaces.md#mcp).
 
 A batch of 150 reads of 4 MiB now gets one content and 149 `too_large`, in 23 ms, and did not raise the node's peak memory.
 

@@ -362,6 +362,67 @@ The new build collects garbage [on all cores](cores.md#all-cores-for-a-collectio
 So it helps when cores are short, and does nothing for p99 when they are ample. There its p99.9 was a little worse: 26 to 27 ms for reads against 22 to 25, and 30 to 34 for commits against 26 to 32.
 The host had not yet turned busy for the run of 16.4 ms in the second row, which therefore says nothing.
 
+## `db82cce`: overload on the quiet machine
+
+`go run ./bench/overload --server-cores 8`, once for each row: 12 s for the floods and `quiet`, and 8 s for the rest. No row had an election or a violation, so those two fields are left out.
+The host took 20 core-seconds during the four rows from `large-writes` to `long-memories`, and about one or less during each other group.
+It named three misses: `rewrites-at-once` (quick refusals, share of capacity), `large-reads` (quick refusals) and `one-session-rejections` (bystanders).
+
+```
+rewrites-after-a-pause: 6750/s of 6681 (101%), errors [overloaded:44764 unreachable:58]; bystanders' p99 2054/228 ms, errors [overloaded:47], afterwards 10/33 ms; answers [404:838 429:295], slowest 2.767s, refusals' p99 86ms; 1017 MiB resident; 110 MiB/s of disk
+rewrites-at-once: 6757/s of 10150 (67%), errors [overloaded:292496]; bystanders' p99 3647/397 ms, errors [overloaded:201], afterwards 11/18 ms; answers [404:309 429:821], slowest 3.187s, refusals' p99 147ms; 1042 MiB resident; 121 MiB/s of disk
+small-edits: 18688/s of 20762 (90%), errors []; bystanders' p99 1027/126 ms, errors [], afterwards 10/20 ms; answers [404:1132], slowest 1.172s, refusals' p99 0s; 1492 MiB resident; 20 MiB/s of disk
+reads: 87686/s of 78568 (112%), errors [overloaded:14407]; bystanders' p99 1090/95 ms, errors [overloaded:17], afterwards 8/18 ms; answers [404:1048 429:84], slowest 1.295s, refusals' p99 66ms; 1481 MiB resident; 11 MiB/s of disk
+mix: 4625/s of 5747 (80%), errors [overloaded:72200]; bystanders' p99 2054/142 ms, errors [overloaded:51], afterwards 11/19 ms; answers [404:718 429:416], slowest 2.169s, refusals' p99 62ms; 1321 MiB resident; 16 MiB/s of disk
+quiet: bystanders' p99 4/5 ms, errors [], afterwards 5/9 ms; answers [404:1125], slowest 9ms, refusals' p99 0s; 136 MiB resident; 5 MiB/s of disk
+deletes: bystanders' p99 9/9 ms, errors [], afterwards 5/9 ms; answers [200:1001 409:27], slowest 654ms, refusals' p99 0s; 866 MiB resident; 6 MiB/s of disk
+unread-answers: bystanders' p99 5/6 ms, errors [], afterwards 4/9 ms; answers [], slowest 0s, refusals' p99 0s; 454 MiB resident; 6 MiB/s of disk
+mcp-batch: bystanders' p99 7/7 ms, errors [], afterwards 5/9 ms; answers [200:150], slowest 49ms, refusals' p99 0s; 821 MiB resident; 5 MiB/s of disk
+deep-folders: bystanders' p99 8/9 ms, errors [], afterwards 5/11 ms; answers [413:696], slowest 33ms, refusals' p99 0s; 251 MiB resident; 5 MiB/s of disk
+slow-uploads: bystanders' p99 5/6 ms, errors [], afterwards 7/9 ms; answers [], slowest 0s, refusals' p99 0s; 214 MiB resident; 5 MiB/s of disk
+large-writes: bystanders' p99 24/75 ms, errors [], afterwards 8/12 ms; answers [200:1066 429:14026], slowest 1.263s, refusals' p99 71ms; 494 MiB resident; 537 MiB/s of disk
+many-edits: bystanders' p99 14/18 ms, errors [], afterwards 5/10 ms; answers [200:55], slowest 740ms, refusals' p99 0s; 806 MiB resident; 49 MiB/s of disk
+blind-retries: bystanders' p99 34/34 ms, errors [], afterwards 10/30 ms; answers [409:300], slowest 1.112s, refusals' p99 0s; 438 MiB resident; 6 MiB/s of disk
+long-memories: bystanders' p99 28/34 ms, errors [], afterwards 5/9 ms; answers [200:7157 429:96], slowest 2.278s, refusals' p99 56ms; 706 MiB resident; 16 MiB/s of disk
+trickling-sessions: bystanders' p99 12/20 ms, errors [], afterwards 5/10 ms; answers [], slowest 0s, refusals' p99 0s; 309 MiB resident; 5 MiB/s of disk
+most-folders: bystanders' p99 9/59 ms, errors [], afterwards 4/8 ms; answers [200:18], slowest 1.079s, refusals' p99 0s; 232 MiB resident; 7 MiB/s of disk
+large-reads: bystanders' p99 59/57 ms, errors [], afterwards 6/10 ms; answers [200:15245 429:2930], slowest 751ms, refusals' p99 150ms; 871 MiB resident; 3 MiB/s of disk
+large-mcp-reads: bystanders' p99 59/65 ms, errors [], afterwards 4/10 ms; answers [200:10339], slowest 378ms, refusals' p99 0s; 887 MiB resident; 2 MiB/s of disk
+large-commits: bystanders' p99 16/20 ms, errors [], afterwards 5/9 ms; answers [200:143 409:320], slowest 884ms, refusals' p99 0s; 386 MiB resident; 23 MiB/s of disk
+wide-commits: bystanders' p99 15/18 ms, errors [], afterwards 20/107 ms; answers [200:82 409:182], slowest 1.663s, refusals' p99 0s; 346 MiB resident; 9 MiB/s of disk
+one-session-reads: bystanders' p99 14/17 ms, errors [], afterwards 5/31 ms; answers [200:192499 429:66764], slowest 709ms, refusals' p99 65ms; 249 MiB resident; 5 MiB/s of disk
+one-session-listings: bystanders' p99 8/9 ms, errors [], afterwards 5/10 ms; answers [200:8223 429:11489], slowest 1.575s, refusals' p99 57ms; 179 MiB resident; 7 MiB/s of disk
+one-session-memories: bystanders' p99 18/22 ms, errors [], afterwards 17/27 ms; answers [200:713 429:158476], slowest 1.948s, refusals' p99 56ms; 319 MiB resident; 4 MiB/s of disk
+one-session-rejections: bystanders' p99 19/22 ms, errors [overloaded:16], afterwards 8/25 ms; answers [409:941 429:161459], slowest 1.705s, refusals' p99 58ms; 598 MiB resident; 5 MiB/s of disk
+```
+
+## `a987bc2`, against `3862369`
+
+On the quiet machine, alternately and in this order: `closed` on 12 cores in scope `commit`, 10 s after 6 s of warm-up. No run had an error or a violation.
+
+| build | load | accepts/s | attempts/s | µs per accept | read p50/p99, ms | commit p50/p99, ms | longest gap, ms | servers' cores | swarm's cores | holds |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `3862369` | 1 | 6972 | 8511 | 818 | 10.6/17.4 | 11.0/22.9 | 50 | 5.7 | 3.6 | yes |
+| `3862369` | 2 | 11290 | 14160 | 820 | 11.0/28.5 | 12.2/38.4 | 20 | 9.3 | 5.9 | no |
+| `3862369` | 3 | 12791 | 15760 | 836 | 15.4/50.6 | 17.0/75.2 | 30 | 10.7 | 6.7 | no |
+| `a987bc2` | 1 | 6909 | 8836 | 707 | 7.4/13.4 | 7.9/17.7 | 10 | 4.9 | 4.1 | yes |
+| `a987bc2` | 2 | 11956 | 15000 | 664 | 9.4/18.4 | 9.6/21.6 | 20 | 7.9 | 6.1 | yes |
+| `a987bc2` | 3 | 14525 | 17690 | 686 | 12.9/27.4 | 13.4/32.1 | 10 | 10.0 | 7.2 | no |
+| `3862369` | 1 | 6819 | 8603 | 751 | 8.9/16.1 | 10.4/20.8 | 10 | 5.1 | 3.6 | yes |
+| `3862369` | 2 | 11627 | 14585 | 766 | 10.2/27.4 | 11.0/34.1 | 10 | 8.9 | 5.6 | no |
+| `3862369` | 3 | 12998 | 15682 | 847 | 15.7/51.6 | 17.0/62.9 | 30 | 11.0 | 6.7 | no |
+| `a987bc2` | 1 | 6737 | 8808 | 741 | 7.7/14.5 | 8.0/18.8 | 20 | 5.0 | 4.2 | yes |
+| `a987bc2` | 2 | 11737 | 14728 | 698 | 10.2/19.2 | 10.4/22.9 | 10 | 8.2 | 6.3 | yes |
+| `a987bc2` | 3 | 14071 | 17272 | 720 | 13.7/29.7 | 14.3/32.7 | 10 | 10.1 | 7.3 | no |
+| `3862369` | 1 | 6630 | 8542 | 834 | 10.2/17.0 | 10.8/21.6 | 10 | 5.5 | 3.7 | yes |
+| `3862369` | 2 | 11707 | 14636 | 769 | 10.2/22.5 | 11.2/27.4 | 10 | 9.0 | 5.8 | yes |
+| `3862369` | 3 | 14086 | 17018 | 758 | 13.2/40.7 | 14.5/58.1 | 20 | 10.7 | 6.6 | no |
+| `a987bc2` | 1 | 6927 | 8825 | 689 | 7.4/13.4 | 7.9/18.1 | 10 | 4.8 | 4.1 | yes |
+| `a987bc2` | 2 | 12167 | 14952 | 663 | 9.6/17.7 | 10.0/21.2 | 10 | 8.1 | 6.2 | yes |
+| `a987bc2` | 3 | 14420 | 17353 | 690 | 13.4/31.5 | 14.0/38.4 | 10 | 10.0 | 7.2 | no |
+
+Not run with this build: the comparison with `a33ee10`, two minutes at the highest load, fewer than 12 cores, a tenth of the peak, scope `session`, a killed leader, and 12 or 24 nodes.
+
 ## The last release's own page
 
 These sections stood in docs/performance.md at `3862369`. † is an older build, and ‡ a development machine whose host was busy.
@@ -463,3 +524,8 @@ The rest is the agent's lateness: its timetable may leave 1.25 s for 500 reads i
 While the host takes two cores or more from the machine (`steal` in `top`), every wait is two or three times as long and the peak misses its limits.
 
 ![p99 wait against accepted commits per second](wait.svg)
+
+## `e814c75` against `a33ee10`
+
+Three alternating runs of 6 s at load 1, on the quiet machine, with histories checked. The first version took 1,715, 1,278 and 1,341 µs an accept, at 6,016 to 7,165 accepts/s.
+This one took 704, 687 and 670, at 7,021 to 7,215. On 6, 5 and 4 cores it took 610, 628 and 579 µs, in one run each.

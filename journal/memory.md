@@ -77,3 +77,20 @@ With `--memory 1GiB`, 3 GB of data and 70 s of the closed loop, the largest node
 
 - **"The page cache's own first touches are a large part."** In the one profile that was taken apart, after the shards were loaded, nearly all of the cleared pages were the heap's.
 - **"A lower threshold is the safer middle."** Caching on the second miss was the worst of the four: it pays for the misses and for the cache.
+
+## What the flat profile is made of
+
+Half of the CPU is in our own code, spread over 7,800 instructions, of which the busiest hundred have 30%. The runs below were on a busy machine, where µs an accept moves by 20%.
+So each is given as samples in user code for each sample in the kernel's TCP, which does the same work in every build. That ratio repeats to about 3%.
+
+| attempt | before | after | |
+|---|---|---|---|
+| profile-guided optimisation, from the `closed` and `closed-tasks` workloads | 2.45, 2.43 | 2.43, 2.48 | not kept: the time is in waiting for memory, and not in calls |
+| the program's text on huge pages, by `mremap` | 2.32, 2.37 | 2.42, 2.48 | not kept |
+| frames and borrowed versions made in memory that is used again | 2.32 to 2.45 | 2.22 | kept |
+
+The first two were a build flag and a scratch file, and were not committed. The last is one run, whose build also had the new compaction of the database.
+In it `mallocgc` fell from 5.7% of the profile to 4.3%, and marking from 1.1% to 0.8%. It also removed a second way to encode a frame.
+
+About 35 KB of garbage are left for each attempt, on three nodes together. The largest parts are frames as they arrive (17%), events that replicas keep undecoded (11%), and Raft's copies of an entry (12%).
+Reusing arriving frames would save about 1% of the CPU. It was not built, since a handler that kept a slice of one would then store another's bytes.

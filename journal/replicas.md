@@ -86,6 +86,22 @@ A folder that has changed still costs 256 seeks in Pebble, about 4 ms. Asking th
 | Rarer checkpoints | They lengthen the replay after a power cut. The interval is unchanged. |
 | Heads without pointers, with their deltas in an arena | The arena needs a collector of its own. Extending chains is 0.4% of a node's CPU. |
 
+## With a name for each task
+
+In scope `session`, three nodes spent 18% of their CPU here, in 20 s that included a compaction: Pebble's flushes and compactions 4.7%, checkpoints 3.9, following the log 3.2, views 2.1, finding content 1.9, and `Alone` 1.0.
+In a [soak](soak.md#why-the-database-grew), compaction took 7.5%, and collecting 7.1, of which 4.6 was the scan for pruned sessions.
+
+| change | by itself |
+|---|---|
+| A session's keys are in its record (`5a9cb90`) | A checkpoint takes 8.1 to 10.1 µs an accept, where it took 10.1 to 11.4. Three runs each, in turn |
+| Tables end every 32 partitions (`5a00dd5`) | A replay of the soak's writes rewrites a quarter less, with 18% less CPU |
+| Blocks of 16 KiB (`31b1c86`) | In that replay a scan takes 0.4 to 0.5 µs a session, where it took 1.1 to 1.7, and writing 10% less CPU. A lookup takes 8 to 14 µs, against 11 to 13 |
+| The codec handles flags, lengths and small numbers without a further call (`fed3fff`) | In `BenchmarkRead`, encoding takes 75 ns for 94, and decoding 116 for 132. In `BenchmarkAccept` that is lost in the noise |
+| Decoding a number from one 8-byte load | Nothing: 117 ns against 116. Not kept |
+
+The first two were already in the profiles above, and no profile was taken after the others. By arithmetic they save about 4% of a node in a soak, and 1% in a short run.
+**So the share is still about 17%.** Each replica must decode and store every session, and no piece of that is over 2%.
+
 ## What is left
 The profile is flat. Applying a revision is four or five trips to memory in a row, under a lock that keeps them from overlapping with the next one's. A view is about as many, and one allocation for its reads.
 With a name for each task a checkpoint still costs three times what it does in scope commit, since each replica must decode and store every session.

@@ -1,6 +1,6 @@
 # Scaling out, on separate machines
 
-The aims: the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
+The latest runs are [at the end](#up-to-99-servers). The first aims were the customer's peak on six 4-core servers within 25 and 50 ms; ten times it on about 60, keeping 70% of the accepts
 per core; one run on close to 1,000 machines. **All three were missed.** No promise was found broken.
 [Sizing](../docs/sizing.md) describes the machines and has the current figures.
 
@@ -357,9 +357,88 @@ no violation, and no needless rejection.
 A first run at `e84446c`, before the leader [gathered](one-path.md#who-waits-and-where), was slower than the release on six servers: 5,573 attempts/s at 46 / 90 ms for reads,
 against 5,998 at 36 / 81. The model made 7,311 there, and the floor 9,516. On twelve, 50 µs of timer slack in place of 2 ms changed no wait and cost 17% more CPU.
 
-At `d74ee0c`, on other machines, the two builds made the same rate on six. [Sizing](../docs/sizing.md#by-number-of-servers) has those runs.
+At `d74ee0c`, on other machines, the two builds made the same rate on six. Each row is one checked run of 15 s, with 5,000 agents.
+
+| servers | build | attempts/s | accepts/s | CPU per attempt | packets per attempt | read p50 / p99, ms | commit p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| 6 | `d74ee0c` | 6,448 | 5,287 | 982 µs | 12.7 | 29 / 78 | 29 / 86 |
+| | `3862369` | 6,447 | 5,191 | 1,038 µs | 13.2 | 29 / 85 | 39 / 123 |
+| 12 | `d74ee0c` | 7,713 | 6,064 | 1,199 µs | 12.7 | 16 / 38 | 15 / 43 |
+| | `3862369` | 7,835 | 6,361 | 1,354 µs | 15.8 | 14 / 35 | 22 / 66 |
+| 24 | `d74ee0c` | 7,626 | 6,128 | 2,015 µs | 18.0 | 17 / 34 | 17 / 39 |
+| 24, half the thinking | `d74ee0c` | 12,237 | 9,284 | 1,546 µs | 15.6 | 18 / 37 | 17 / 42 |
+
 The gains are in CPU (5 to 11% for each attempt), in packets on twelve (a fifth), in the leader's machine on twelve (1.3 cores against 2.0) and in commits' waits.
 Reads are no quicker. Nothing larger than 24 servers was run.
 
 Those first machines also showed what the leader's own agents cost. At `2579e3c`, in single runs whose histories were not checked, six servers made 5,546 attempts/s with reads at 46 / 103 ms.
-With no agents on the leader they made 6,412, at 32 / 64 ms. The leader was the same machine in both. A 503 at the leader's `/routez`, below 12 nodes too, has not been tried.
+With no agents on the leader they made 6,412, at 32 / 64 ms. The leader was the same machine in both.
+
+## Up to 99 servers
+
+The aim was 80,000 attempts a second on at most 100 servers. **It was missed: 99 made 56,576, and 60 made 53,576**, where `3862369` had made 31,000 on other machines.
+[Sizing](../docs/sizing.md) has the final runs. Those on 99 servers are of `09eda08`, less one change to frames' memory, and the others add `a987bc2`.
+
+Trials used a scratch build whose constants changed every 6 or 7 s within one run, and which timed each step. Their histories were not checked.
+The same constants gave 28,400 and 35,900 attempts/s within one run, and 40,300 and 56,300 within another, so small differences mean nothing. Waits are a read's p50 / p99 in ms.
+
+### The first run, and a slow link
+
+60 servers made 35,930 attempts/s at 101 / 237, and the model only 27,452. A gateway's round took 78 ms, of which Raft took 36. The leader had 2.4 MB unsent for a follower.
+We blamed BBR, but the model made 28,422 with CUBIC. The cause was that one machine: its links to six others carried 30 to 49 MB/s, and theirs to each other 130 to 250.
+With either of two other leaders the model made over 60,000. Measure the members' links first.
+
+The agents' machines were a limit too. With 22 of them the floor made 63,000 on 60 servers, and with 37 it made 77,000.
+
+### What was kept
+
+| change | by itself |
+|---|---|
+| A window of writes four times as large (`5ce8869`) | It had forgotten half of 2 million shards. Second rounds fell from 23,000 to 33,000 a second to about 55, and reads that fetch before their round from up to 47,000 to none. Writes to witnesses fell from 1.97 an attempt to 0.65. The rate did not rise, since the slow link set it |
+| Eight batches in Raft in a large cluster (`09eda08`) | On 60 servers with a good leader, two made 41,206 attempts/s, four 42,254, and eight 47,452 and 47,492. A submission spent 44, 34 and 15 to 19 ms at the leader. On 12 servers four changed nothing. On 99, sixteen could not be told from eight |
+| No agents on the leader from six nodes on (`a987bc2`) | Tried by leaving the leader out of the agents' list. On six, in turn: 5,106 and 5,636 attempts/s with them, and 5,375 and 5,849 without. The median read fell from 55 and 43 ms to 49 and 39. On nine, 6,959 and 6,918 against 7,323. The model loses 6% by it on six |
+
+None of them changes what three nodes with 200,000 shards do, and that was not timed again.
+
+### What was not
+
+The largest cost is the leader's traffic. The second row above and the first three here were aimed at it.
+
+| trial | result |
+|---|---|
+| Compress batches with zstd (`51b903b`, taken out in `5d28c06`) | They shrank to 62%, but each took 4.5 ms on its link's goroutine, and the leader a core more. 41,504 against 47,452 |
+| Compress the feed too | 39,464. A follower took 1.7 cores more |
+| Ask for a tick of 0.2 or 0.35 ms a gateway, not 0.1 | Half or a third of the submissions, but only a fifth fewer packets at the leader. Behind the slow link, 40,812 and 40,133 against 38,810. On 99 servers, 56,267 with 0.2 and 56,657 without |
+| No gathering at the leader | On 60, 48,085 against 47,492. On 12, 8,306 against 8,057 to 8,120, with a median read 2 ms shorter and 6% more packets. That was before [nodes ticked together](ticks.md), which removes most of the same wait |
+| At most one announcement in 4 ms | Behind the slow link, 3 packets fewer an attempt, and reads 4 ms longer. No gain in the rate could be shown with a good leader |
+| Gather misses for 8 or 40 ms, not 20 | 8 made 60% more calls and 3.6 more packets an attempt. 40 made a fifth fewer calls. Neither moved the rate |
+| On 12 servers: calls 0.5 ms apart, no pacing of queries, a tick of 2 ms | 8,104, 8,076 and 8,176, against 8,057 and 8,120 |
+| Push the feed every 20 to 40 ms | No change |
+
+### Where a read's time goes
+
+Means in ms, from the scratch build with eight batches in flight and the longer tick. A fetch runs beside the round.
+
+| servers, attempts/s | in the gateway | its round | of that, at the leader | of that, in Raft | a fetch: gathering, and the call |
+|---|---|---|---|---|---|
+| 60, 47,452 | 30 | 22 | 15 | 8 | 14 + 12 |
+| 99, 56,267 | 51 | 48 | 39 | 22 | 10 + 8 |
+
+On 99 the ordering goroutine was about 70% busy, and gateways had room. So the measurement does point at the leader, and chiefly at what its machine can send while it handles 36,000 packets a second.
+**Reads off the log were not built**, for lack of time. Nor was having one follower pass batches to the other: that would halve what the leader sends, but the followers already send 90 to 100 MB/s of feed each.
+
+### The targets
+
+| target | result |
+|---|---|
+| 80,000 attempts/s within 100 and 250 ms | missed: 56,576 at a p99 of 257 and 289. 38,006 stayed within 59 and 63 |
+| the most within 25 and 50 ms | none: 14,755 on 99 servers had 35 and 40, and the peak on 12 at best 27 and 33 |
+| 90% of the model's rate | 79% on 6, 89% on 24, **94% on 60** |
+| a median read within 1.25 times the model's | missed: 2.2, 1.7 and 1.3 times |
+| at most 15 packets an attempt | **12.6 on 6, 14.5 on 24**; 18.5 on 60, where the model sent 15.4 |
+| faults at five times the peak | the run began at 4.8 times and stayed near 4.1. The **gap of 240 ms** and a **clean history** were met. Reads missed 100 ms after every fault, and commits missed 250 after the leader's loss |
+| 90% of the rate within 15 s of a start | missed: 17 s. A leader was elected after 7 s. The next 6 s, with hardly any accepts and many refusals as overloaded, are not explained |
+| random nodes at most 1.5 times the cost | **1.14 times** the CPU |
+
+The first try at losing one of 9 and of 12 servers was spoilt by the script, which ran only a fifth of the agents. The second began after the rebuild, so the moment of the loss was not measured at those sizes.
+The run of two minutes and that on 60 servers did not read their shards back. The CPU of 12 and 24 nodes on one machine was not measured again.

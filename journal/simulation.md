@@ -120,3 +120,26 @@ Only one run in twenty has no faults, and only those are checked strictly. Once 
   the same gap, since it kept whichever end it was told of first; it now keeps the earliest, as rule 4 says.
 
 Afterwards 200 such seeds passed. A change of the source changes every seed's run, so the case has a test of its own.
+
+## Four of 10,080 at `a987bc2`
+
+| seeds | what was seen | whose fault |
+|---|---|---|
+| 6350 | With one replica, a partition was gone after a power cut. | **The product's: data loss.** |
+| 2917, 9742 | Every node waited for a voter that was gone for good, and asked for a vouch. | The simulation's operator had stopped vouching once the map had replaced that host. It can stay a voter for a moment longer. |
+| 9328 | A rejection named a version that the session was never shown. | The checker's. A fetch overlapped the commit, and was answered with a later version. By our reading it had started again, a case that the guarantees had always listed. |
+
+**The lost partition.** Over its budget, the log is cut behind a majority of a partition's present replicas, and a newcomer counts only once it has saved something.
+Here the newcomer's first flush took a second, and the cut passed the checkpoint that it was saving. The newcomer followed the log in memory, so it was up to date and the move completed.
+The old replica was erased, the power failed, and the only checkpoint left was older than the log. With three replicas the same steps leave the partition on a minority of disks.
+
+| remedy | |
+|---|---|
+| Hold the cut for a newcomer from the start of its copy | A slow or dead newcomer would then fill the log, which is what the budget is for. |
+| **Complete a move only once the newcomer's disk has reached the cut** | It delays a move by a checkpoint, and only while the log is over its budget. |
+
+With that change the seed takes the same course, the newcomer's replica is still left behind the cut, and it is copied again from the old one.
+
+Our first change to the checker was wrong too: it judged the version by the latest overlapping fetch, and so failed seed 9328 with "an acknowledged commit is missing".
+At `e85ec43` that was the only failure in the same 10,080 seeds. At `da7c6de` it passes, as do 10,200 new seeds from 20,001. All 36 planted bugs were found at `e85ec43`.
+A review found both changes to the tests looser than they had to be. They were tightened in `32481b2`, where the first 10,080 seeds all pass.

@@ -98,7 +98,7 @@ The log itself can also take one more file for a while, when a checkpoint is lat
 They ran side by side, with 8 cores for each cluster and one disk. [Faults](../docs/faults.md#pruning) has the table. The row on the log's files passed in both: at most 194 MiB, before the last third and in it.
 
 With a name for each task, the row on the database **failed**: 2,660 MiB in the middle third and 3,783 in the last, or 247 bytes an attempt against 128. It was 109 at `f15b9ca`. It was not run again.
-The cause is not known. The new [lists of used keys](views.md) explain about 36 bytes by arithmetic. The rest may be compaction that had fallen behind:
+The cause was not known then; [the next section](#why-the-database-grew) has it. The new [lists of used keys](views.md) explain about 36 bytes by arithmetic. The rest may be compaction that had fallen behind:
 the cluster used 7.3 of its 8 cores, its waits reached 35 s, and single samples swung by 800 MiB. A run alone on 12 cores, with a full compaction at the end, would tell the two apart.
 
 ### The soaks at `f15b9ca`
@@ -126,3 +126,63 @@ They ran at `f15b9ca`, on 12 cores of a virtual 32-core AMD EPYC. The simulation
 
 In both, a read from the start still rejected a stale commit and admitted a fresh one at the end, and every pruned session got 410 before and after reading again.
 With fixed names, reads missed their target of 25 ms. No long run has had a quiet machine. [Sizing](../docs/sizing.md#over-days) says what longer ones would meet.
+
+## Why the database grew
+
+Nothing leaked but the lists of keys. The rest of the 247 bytes was Pebble holding the database twice while it compacted. The failed run's disk is gone, so this rests on three smaller experiments.
+
+**A count of the live records.** The soak ran with a tenth of the data for ten minutes, and a node counted its records every 30 s. These are MiB of keys and values.
+
+| after | sessions | outcomes | revisions | heads and names | pruned names | expired keys | lists of keys |
+|---|---|---|---|---|---|---|---|
+| 5 minutes | 26.0 | 16.8 | 41.0 | 2.3 | 7.4 | 13.6 | 22.6 |
+| 10 minutes | 25.7 | 16.9 | 41.0 | 2.3 | 16.7 | 31.3 | 45.7 |
+
+So pruning and expiry kept up, and the lists took nearly as much as both kinds of tombstone. But the files jumped from about 180 MiB to as much as 342, for single samples.
+
+**A replay.** A program wrote the soak's records to Pebble alone, with the node's options, at a fifth of the size and 10 or 15 times the speed. Sizes are scaled back up, in MiB. Each row is one run.
+
+| lists of keys | tables end | base level | bytes an attempt | most on disk, at the end | largest compaction | compacted in all |
+|---|---|---|---|---|---|---|
+| kept | anywhere | 2 GiB | **126** | 3,268 | 1,059 | 36,600 |
+| dropped | anywhere | 2 GiB | 63 | 2,755 | 888 | 31,200 |
+| dropped | at Pebble's own splits, made eight times as close | 2 GiB | 62 | 2,928 | 866 | 34,300 |
+| kept | every 32 partitions | 2 GiB | 110 | 2,423 | 198 | 28,000 |
+| dropped | every 32 partitions | 2 GiB | 39 | 1,706 | 149 | 23,700 |
+| dropped | every 16 partitions | 2 GiB | 36 | 1,589 | 74 | 23,700 |
+| dropped | every 16 partitions | 1 GiB | 41 | 2,285 | 66 | 23,500 |
+| **dropped** | **every 32 partitions** | **512 MiB** | **40** | 1,946 | 96 | 25,100 |
+| the same, compacting after 16 flushes and not 8 | | | 38 | 2,488 | 104 | 16,800 |
+
+The fourth row shared its cores with tests, which probably explains its growth. The replay showed two things.
+
+- Every flush has keys of all partitions, and its tables ended at different keys each time. So they overlapped in a chain, and one compaction took three quarters of the database.
+  Its input stays until its output is complete. As the database grows such a compaction is both larger and longer, and on full cores one is nearly always running.
+  The failed run's 2,660 and 3,783 MiB are about twice its live records, which the third experiment puts at 1,400 and 1,750 with the lists. The replay did not reach 247, though.
+- Once the database passes the size of the base level, Pebble adds a level, and deleted records stay in the lower one until the upper is full. With a base of 1 GiB that was a step of 630 MiB.
+  With 2 GiB it would come near the end of a soak, and be larger. We do not know whether the failed run reached it.
+
+| change | why |
+|---|---|
+| A session's latest keys are in its record, and all its lists go with its tombstone (`5a9cb90`) | A pruned session makes no commits. The price: a name that is reset after pruning has its keys looked up from then on. An empty session that is forgotten still leaves its list |
+| Tables end every 32 partitions (`5a00dd5`) | A compaction takes an eighth of the database at most, and a quarter less is rewritten. With 16, a flush would sync twice as many files for little gain |
+| The base level is 512 MiB (`5a00dd5`) | That bounds the deleted records that wait, and cost 6% more compaction. The step comes in the first minutes, and the next at 5.7 GB |
+
+Compacting half as often would save a third of that work. It was not taken, since listings and scans would merge twice as many tables.
+
+**A rehearsal.** At `5a00dd5` the soak ran for its 30 minutes with a third of the agents, shards, budgets and Pebble's sizes, on three cores. It passed every row, with **40 bytes an attempt**:
+533 MiB in the middle third and 595 in the last. From the seventh minute on only the tombstones grew. In the last eight minutes the read p99 rose from 50 ms to 8 s. The host was slow by then
+(the leader's benchmark ran at half its earlier rate), and compaction was level, at 2.1 to 2.4 GB in five minutes.
+
+With fixed names, `db82cce` ran for nine minutes at a fifth of the peak, and the database grew by 60 bytes an attempt. **The row on memory failed**, with 797 MiB in the middle third and 863 in the last.
+Memory was still filling until the sixth minute, and stayed between 859 and 865 MiB from then on.
+
+## Both soaks at `e85ec43`
+
+The database's row now passes, at 35 and 22 bytes an attempt. But **both failed the row on memory**: 4,772 MiB in the middle third and 5,028 in the last with a name for each task, and 4,498 and 4,943 with fixed names.
+Neither was run again, and the limit is unchanged. An earlier pair, at `a987bc2`, was stopped after a quarter of an hour because the product had changed.
+
+Memory rose until the 23rd minute and then stayed level, under its budget. Our guess is that the cache now takes that long to fill, since it admits a version only on its fifth miss. That is not proved:
+the samples do not separate the cache from the rest of the heap. Sampling that is the next step.
+
+Both clusters had slow samples at the same moments, with a read p99 of up to 447 ms and gaps in accepts of 650 and 820 ms. That points at the host or the disk that they shared, and was not traced.

@@ -21,7 +21,7 @@ Keys were the hard part, since outcomes are stored under a hash that does not le
 | the gateway remembers the keys of sessions that began with it | One restart, or one retry on another node, and a long-lived name needs lookups for ever. |
 | a filter in the session's record | It is rewritten at each checkpoint, and lost when an empty session is forgotten, though its keys are not. |
 | a record for each key, under its session | One more write for each commit on every replica, also where no copy is kept. |
-| **a record for each session and checkpoint, with 4 bytes a key** | It never goes away, and partitions from format 4 or a backup have keys that it lacks. There a commit with a key still asks. |
+| **a record for each session and checkpoint, with 4 bytes a key** | It never went away (it [now does](soak.md#why-the-database-grew), with a pruned session), and partitions from format 4 or a backup have keys that it lacks. There a commit with a key still asks. |
 
 On 12 nodes, for each attempt, without and with copies:
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate/internal/base/wait"
+	"readgate/internal/net/socket"
 	"readgate/internal/verify/swarm"
 )
 
@@ -29,10 +31,12 @@ type client struct {
 
 	mu      sync.Mutex
 	answers answers
+	wrong   error // the first answer that a row has found to be
 }
 
 func newClient(cluster swarm.Cluster) *client {
 	const manyConnections = 10_000
+	socket.Reserve(manyConnections) // or this process's own stalls would count as the nodes'
 	return &client{
 		Client: http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: manyConnections}},
 		nodes:  cluster.Nodes, answers: answers{},
@@ -68,7 +72,10 @@ func commit(agent int, session string, writes []object) request {
 func (c *client) url(agent int) string { return c.nodes[agent%len(c.nodes)].URL }
 
 // send returns the status of the answer. The end of ctx does not cut it short.
-func (c *client) send(ctx context.Context, r request) (status int) {
+func (c *client) send(ctx context.Context, r request) int { return c.fetch(ctx, r, io.Discard) }
+
+// fetch is send, and also copies the answer's body.
+func (c *client) fetch(ctx context.Context, r request, body io.Writer) (status int) {
 	began := time.Now()
 	defer func() {
 		c.mu.Lock()
@@ -88,17 +95,31 @@ func (c *client) send(ctx context.Context, r request) (status int) {
 		return 0
 	}
 	defer answer.Body.Close()
-	if _, err := io.Copy(io.Discard, answer.Body); err != nil {
+	if _, err := io.Copy(body, answer.Body); err != nil {
 		return 0
 	}
 	return answer.StatusCode
 }
 
+// expect sends a request whose answer must have a given status.
+func (c *client) expect(ctx context.Context, r request, want int) {
+	if status := c.send(ctx, r); status != want {
+		c.check(fmt.Errorf("%s %s: status %d, not %d", r.method, r.path, status, want))
+	}
+}
+
+// check notes a wrong answer, unless err is nil.
+func (c *client) check(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wrong = cmp.Or(c.wrong, err)
+}
+
 // sendAll sends n requests, a few at a time, and fails unless each is answered with 200.
 func (c *client) sendAll(ctx context.Context, n, atOnce int, nth func(i int) request) error {
-	var group errgroup.Group
+	group, going := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for i := range n {
+	for i := 0; i < n && going.Err() == nil; i++ {
 		group.Go(func() error {
 			r := nth(i)
 			if status := c.send(ctx, r); status != http.StatusOK {
@@ -107,7 +128,7 @@ func (c *client) sendAll(ctx context.Context, n, atOnce int, nth func(i int) req
 			return nil
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // loops has some agents each repeat a step, with no pause, until ctx ends.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -46,9 +47,9 @@ var rows = []row{
 	{name: "reads", flood: flood("reads = 5\nwrites = 0"), attack: probe},
 	{name: "mix", flood: flood("reads = 7\nobey_retry_after = true"), attack: probe},
 
-	{name: "deletes", prepare: writeLarge(largeShards), attack: deletes},
+	{name: "deletes", prepare: writeLarge(readgate.MaxCommitWrites), attack: deletes},
 	{name: "unread-answers", prepare: writeLarge(largeShards), attack: unreadAnswers},
-	{name: "mcp-batch", prepare: writeLarge(150), attack: mcpBatch},
+	{name: "mcp-batch", prepare: writeLarge(batchedReads), attack: mcpBatch},
 	{name: "deep-folders", attack: folders(240)},
 	{name: "slow-uploads", attack: slowUploads},
 	{name: "large-writes", attack: largeWrites},
@@ -56,6 +57,7 @@ var rows = []row{
 	{name: "blind-retries", prepare: readStale, attack: blindRetries},
 	{name: "long-memories", prepare: readMuch, attack: commitWithLongMemories},
 
+	{name: "trickling-sessions", attack: tricklingSessions},
 	{name: "most-folders", attack: folders(8)},
 	{name: "large-reads", prepare: writeLarge(largeShards), attack: largeReads},
 	{name: "large-mcp-reads", prepare: writeLarge(100), attack: largeMCPReads},
@@ -98,22 +100,29 @@ func randomText(size int) []byte {
 	return hex.AppendEncode(nil, random)
 }
 
+var largeContent = sync.OnceValue(func() []byte { return randomText(readgate.MaxShardBytes) })
+
 func largeShard(i int) string { return fmt.Sprint("large/", i) }
 
 func writeLarge(count int) func(context.Context, *client) error {
 	return func(ctx context.Context, c *client) error {
-		content := randomText(readgate.MaxShardBytes)
-		return c.sendAll(ctx, count, 3, func(i int) request { return put(i, fmt.Sprint("writer-", i), largeShard(i), content) })
+		return c.sendAll(ctx, count, 3, func(i int) request { return put(i, fmt.Sprint("writer-", i), largeShard(i), largeContent()) })
 	}
 }
 
-// deletes sends commits that delete every large shard. They are rejected, since it has read none.
+// deletes sends commits that delete 1,000 large shards. They are rejected, since it has read none.
+// Halfway through it reads them all, and the next commit is accepted.
 func deletes(ctx context.Context, c *client) {
 	var writes []object
-	for i := range largeShards {
+	for i := range readgate.MaxCommitWrites {
 		writes = append(writes, object{"shard": largeShard(i), "delete": true})
 	}
-	loops(ctx, 1, func(_, round int) { c.send(ctx, commit(round, "hog", writes)) })
+	end, _ := ctx.Deadline()
+	firstHalf, cancel := context.WithTimeout(ctx, time.Until(end)/2)
+	defer cancel()
+	loops(firstHalf, 1, func(_, round int) { c.expect(ctx, commit(round, "hog", writes), http.StatusConflict) })
+	c.check(c.sendAll(context.WithoutCancel(ctx), len(writes), 6, func(i int) request { return get(i, "hog", "/v1/shards/"+largeShard(i)) }))
+	c.expect(ctx, commit(0, "hog", writes), http.StatusOK)
 }
 
 func unreadAnswers(ctx context.Context, c *client) {
@@ -128,21 +137,10 @@ func slowUploads(ctx context.Context, c *client) {
 	})
 }
 
-func mcpRead(i int) object {
-	return object{"jsonrpc": "2.0", "id": i, "method": "tools/call", "params": object{"name": "read", "arguments": object{"shard": largeShard(i)}}}
-}
-
-func mcpBatch(ctx context.Context, c *client) {
-	var batch []object
-	for i := range 150 {
-		batch = append(batch, mcpRead(i))
-	}
-	loops(ctx, 1, func(_, _ int) { c.send(ctx, post(0, "hog", "/mcp", batch)) })
-}
-
-func largeMCPReads(ctx context.Context, c *client) {
-	loops(ctx, 300, func(agent, round int) {
-		c.send(ctx, post(agent, fmt.Sprint("reader-", agent), "/mcp", mcpRead((agent+round)%100)))
+// tricklingSessions each send a small upload at a byte a second, and begin another if they are cut off.
+func tricklingSessions(ctx context.Context, c *client) {
+	loops(ctx, 10_000, func(agent, _ int) {
+		c.dawdle(ctx, fmt.Sprintf("PUT /s/slow-%d/v1/shards/%[1]d HTTP/1.1\r\nHost: localhost\r\nContent-Length: 60000\r\n\r\n", agent), "x")
 	})
 }
 
@@ -166,7 +164,7 @@ func folders(depth int) func(context.Context, *client) {
 }
 
 func largeWrites(ctx context.Context, c *client) {
-	content := randomText(readgate.MaxShardBytes)
+	content := largeContent()
 	loops(ctx, 200, func(agent, round int) {
 		c.send(ctx, put(agent, fmt.Sprint("writer-", agent), fmt.Sprintf("new/%d.%d", agent, round), content))
 	})

@@ -117,7 +117,7 @@ func (t *trial) load(ctx context.Context) error {
 	defer cancel()
 	t.attack(loading, c)
 	t.answers = c.answers
-	return group.Wait()
+	return errors.Join(c.wrong, group.Wait())
 }
 
 // swarm runs a workload, and returns its report.

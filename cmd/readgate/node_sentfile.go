@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/sentset"
 	"readgate/internal/node"
 )
 
@@ -28,11 +28,11 @@ func openSentFile(dir string) ([]byte, error) {
 	defer f.Close()
 	// A hole would need room on the disk at the first note, when there may be none.
 	size, err := f.Seek(0, io.SeekEnd)
-	if err == nil && size < consensus.SentFileBytes {
-		_, err = f.Write(make([]byte, consensus.SentFileBytes-size))
+	if err == nil && size < sentset.FileBytes {
+		_, err = f.Write(make([]byte, sentset.FileBytes-size))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(f.Fd()), 0, consensus.SentFileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return unix.Mmap(int(f.Fd()), 0, sentset.FileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"readgate/internal/consensus/protocol"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 )
@@ -19,7 +20,7 @@ const (
 // An answer is the verdicts for one submission.
 type answer struct {
 	to       string
-	verdicts verdicts
+	verdicts protocol.Verdicts
 	memory   *decoded
 }
 

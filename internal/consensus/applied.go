@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/base/assert"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -53,6 +54,7 @@ func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 }
 
 func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
+	assert.That(e.GetIndex() == a.index+1, "each entry is applied once, in order")
 	a.index, a.term = e.GetIndex(), e.GetTerm()
 	if e.GetType() != pb.EntryNormal {
 		return a.reconfigure(e, node)
@@ -61,6 +63,8 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 		return nil
 	}
 	batch := event.Open(e.GetData())
+	assert.That(batch.Header.Position >= a.stamp.Position, "no position is given out twice")
+	assert.That(batch.Header.Time >= a.stamp.Time, "log time never goes back")
 	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
 	if len(batch.Header.Map) > 0 {
 		a.cluster = new(cluster.Map)

@@ -18,6 +18,8 @@ import (
 	"readgate"
 	"readgate/internal/base/memory"
 	"readgate/internal/cli/credentials"
+	"readgate/internal/consensus/sentset"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
@@ -35,7 +37,7 @@ func BenchmarkAttempts(b *testing.B) {
 	const members, gateways, submitters, attemptsPerBatch = 3, 24, 6, 8
 	memory.Enforce(8 << 30) // for the huge pages that a node has
 	clients := startNodes(b, members+gateways)[members:]
-	batches := make([][]*Ops, gateways*submitters)
+	batches := make([][]*submit.Ops, gateways*submitters)
 	for i := range batches {
 		for range 128 {
 			batches[i] = append(batches[i], someAttempts(attemptsPerBatch))
@@ -55,13 +57,12 @@ func BenchmarkAttempts(b *testing.B) {
 					return
 				}
 				waited.Add(int64(time.Since(began)))
-				for _, r := range ops.results {
-					if r.Status != sequencer.Placed {
+				for op := range attemptsPerBatch * 17 / 2 {
+					if r := ops.Answer(op); r.Status != sequencer.Placed {
 						b.Errorf("an operation has status %d", r.Status)
 						return
 					}
 				}
-				ops.results = nil
 			}
 		})
 	}
@@ -76,13 +77,13 @@ func BenchmarkAttempts(b *testing.B) {
 
 // someAttempts returns the operations of attempts by 50,000 sessions on 2 million shards.
 // They are submitted over and over, so their claims are dated far ahead.
-func someAttempts(attempts int) *Ops {
+func someAttempts(attempts int) *submit.Ops {
 	const current = 1 << 34
 	someID := func(kind string, among int) readgate.ID {
 		return readgate.SessionID(fmt.Sprint(kind, rand.IntN(among)))
 	}
 	someShard := func() sequencer.Check { return sequencer.Check{Subject: someID("shard", 2_000_000), AsOf: current} }
-	ops, bodies := new(Ops), make([]byte, 380)
+	ops, bodies := new(submit.Ops), make([]byte, 380)
 	for i := range attempts {
 		session := someID("session", 50_000)
 		commit := &sequencer.Commit{
@@ -102,8 +103,13 @@ func someAttempts(attempts int) *Ops {
 	return ops
 }
 
+type benchNode struct {
+	*submit.Client
+	directory *cluster.Directory
+}
+
 // startNodes starts a cluster whose nodes have only a peer and a client, and returns the clients once it has a leader.
-func startNodes(b *testing.B, count int) (clients []*Client) {
+func startNodes(b *testing.B, count int) (clients []benchNode) {
 	security := newSecurity(b)
 	var nodes []cluster.Node
 	var listeners []net.Listener
@@ -131,7 +137,7 @@ func startNodes(b *testing.B, count int) (clients []*Client) {
 	return clients
 }
 
-func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *rpc.Endpoint) *Client {
+func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *rpc.Endpoint) benchNode {
 	logger, fatal := slog.New(slog.DiscardHandler), func(err error) { b.Error(err) }
 	log, err := raftlog.Open(pebbledb.Env{FS: vfs.Default, Dir: b.TempDir(), Logger: logger, Fatal: fatal}, 128<<20)
 	if err != nil {
@@ -142,7 +148,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 	log.Append(nil, nil, nil, func() { close(stored) })
 	<-stored
 
-	directory, sentFile := cluster.NewDirectory(time.Now), OpenSentFile(nil)
+	directory, sentFile := cluster.NewDirectory(time.Now), sentset.OpenFile(nil)
 	var peer *Peer
 	peer = NewPeer(Config{
 		Self: self, Log: log, SentFile: sentFile, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
@@ -154,7 +160,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 			r.Durable = peer.landmark().Index
 		},
 	})
-	client := NewClient(self.ID, endpoint, directory, sentFile)
+	client := submit.NewClient(self.ID, endpoint, directory, sentFile)
 	endpoint.Start()
 	peer.Start()
 	b.Cleanup(func() {
@@ -164,7 +170,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 			b.Error(err)
 		}
 	})
-	return client
+	return benchNode{client, directory}
 }
 
 func newSecurity(b *testing.B) *tls.Config {

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"readgate/internal/base/timing"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -21,7 +23,7 @@ func TestAFollowerThatIsFarBehindGetsEveryEntryACatchUpBudgetAtATime(t *testing.
 	storage := &budgetedLog{Storage: memory}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: leader, Storage: storage, Applied: last, Logger: raftLogger{slog.New(slog.DiscardHandler)},
-		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512,
+		ElectionTick: timing.LeaseTicks, HeartbeatTick: timing.HeartbeatTicks, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512,
 	})
 	must(t, err)
 	// turn gives the leader the follower's answer, and returns the entries that it then sends.

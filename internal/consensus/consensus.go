@@ -3,8 +3,15 @@
 // Every node has a Peer, which reports to the members and learns from them who
 // leads and who holds what. A node that the map gives a member ID is also a member:
 // it replicates the log, and while it leads it orders operations and maintains
-// the map. A Client submits operations to the leader, and a Feed follows what
-// has committed.
+// the map. One goroutine runs all of that, in three layers:
+//
+//	the peer    consensus.go, heartbeat.go, rejoin.go, vouch.go, diverge.go
+//	the member  member.go, election.go, applied.go, voters.go, catchup.go
+//	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go; controller.go for the map
+//
+// What runs on other goroutines has its own package. Package submit sends operations to the
+// leader, in the messages of package protocol. Package sentset tells the leader which fetches
+// were answered. Package feed follows what has committed.
 //
 // Raft is safe only if members never forget, yet any start may be from an old or
 // empty disk. So a node never votes on the word of its disk alone; see package rejoin and rejoin.go.
@@ -21,7 +28,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/base/watermark"
+	"readgate/internal/consensus/feed"
+	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
@@ -31,12 +41,7 @@ import (
 	"readgate/internal/storage/raftlog"
 )
 
-// Timing. An election starts 300 ms after the leader's last word, or at
-// once if its connections break.
 const (
-	tickEvery     = 10 * time.Millisecond
-	reportTicks   = 10
-	silentAfter   = 5 * reportTicks * tickEvery
 	inboxMessages = 4096
 )
 
@@ -47,7 +52,7 @@ type Config struct {
 	// Seeds are addresses at which to look for the cluster.
 	Seeds     []string
 	Log       *raftlog.Log
-	SentFile  *SentFile
+	SentFile  *sentset.File
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Logger    *slog.Logger
@@ -76,9 +81,8 @@ type Peer struct {
 	durable    durableQueue
 	intake     intake
 	answerer   *answerer
-	pushes     chan *push     // for the node's pushed feed
+	feeds      *feed.Source
 	committed  watermark.Mark // the log index applied here
-	sorted     sortedCache
 	silent     atomic.Pointer[[]cluster.NodeID]
 	voting     atomic.Bool
 	counted    atomic.Bool
@@ -133,7 +137,7 @@ func NewPeer(cfg Config) *Peer {
 		addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		divergences: rate.Sometimes{Interval: time.Minute},
 	}
-	p.durable.ready, p.intake.ready, p.pushes = make(chan struct{}, 1), make(chan struct{}, 1), make(chan *push, maxPushesWaiting)
+	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		p.post(func() { p.onRaft(from, e) })
@@ -154,9 +158,9 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *nodeRequest, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
 	})
-	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
-	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
-	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
+	p.feeds = feed.NewSource(feed.Config{
+		Self: p.Self, Log: p.Log, RPC: p.RPC, Directory: p.Directory, Committed: &p.committed, Voting: p.Voting, Silent: p.Silent,
+	})
 	p.RPC.OnLost(func(peer string) {
 		p.post(func() {
 			if p.member != nil {
@@ -198,7 +202,7 @@ func (p *Peer) run(ctx context.Context) {
 			_ = recover()
 		}
 	}()
-	ticker := time.NewTicker(tickEvery)
+	ticker := time.NewTicker(timing.RaftTick)
 	defer ticker.Stop()
 	for {
 		select {
@@ -218,7 +222,7 @@ func (p *Peer) run(ctx context.Context) {
 		if p.member != nil {
 			p.member.advance()
 		}
-		p.intake.setFull(p.leaderState() != nil && len(p.leaderState().flying) >= maxBatchesFlying)
+		p.intake.setFull(p.leaderState() != nil && p.leaderState().full())
 	}
 }
 
@@ -229,7 +233,7 @@ func (p *Peer) takeInbox() {
 }
 
 func (p *Peer) tick() {
-	if p.ticks%reportTicks == 0 {
+	if p.ticks%timing.ReportTicks == 0 {
 		p.sendHeartbeats()
 		p.reviewWait()
 	}
@@ -248,6 +252,9 @@ func (p *Peer) leaderState() *leaderState {
 	}
 	return p.member.leaderState
 }
+
+// Feeds returns the node's access to the committed log.
+func (p *Peer) Feeds() *feed.Source { return p.feeds }
 
 // Voting reports whether the node has a vote in the sequencer, and the
 // sequencer is not in the middle of replacing a member.
@@ -274,7 +281,7 @@ func (p *Peer) HandOver(ctx context.Context) {
 			if !still {
 				return
 			}
-			time.Sleep(tickEvery)
+			time.Sleep(timing.RaftTick)
 		case <-ctx.Done():
 			return
 		}

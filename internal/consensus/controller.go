@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/core/rejoin"
@@ -53,7 +54,7 @@ func (s *controller) posthumous(r *cluster.Report) bool {
 
 func (o *leaderState) healthOf(id cluster.NodeID) cluster.Health {
 	if r, ok := o.reports[id]; ok {
-		return cluster.Health{Report: r.Report, Silent: time.Since(r.at)}
+		return cluster.Health{Report: r.Report, Silent: time.Since(r.at), BehindCut: r.Durable < max(o.cut, o.applied.cut)}
 	}
 	return cluster.Health{Silent: time.Since(o.opened)}
 }
@@ -74,7 +75,7 @@ func (o *leaderState) health() map[cluster.NodeID]cluster.Health {
 func (o *leaderState) silent() (nodes []cluster.NodeID) {
 	for _, n := range o.current.Nodes {
 		health, last := o.healthOf(n.ID), o.addresses[n.ID].at
-		if health.Silent > silentAfter || health.Report == nil && !last.IsZero() && time.Since(last) > leaseTicks*tickEvery {
+		if health.Silent > timing.SilentAfter || health.Report == nil && !last.IsZero() && time.Since(last) > timing.LeaseTicks*timing.RaftTick {
 			nodes = append(nodes, n.ID)
 		}
 	}
@@ -82,7 +83,7 @@ func (o *leaderState) silent() (nodes []cluster.NodeID) {
 }
 
 func (o *leaderState) tick() {
-	if o.ticks%(reportTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
+	if o.ticks%(timing.ReportTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
@@ -136,7 +137,7 @@ func (o *leaderState) reconfigure() bool {
 		case n.MemberID == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
-		case progress.IsLearner && progress.Match > 0 && progress.Match+4*maxBatchesFlying >= status.GetCommit() && o.running(n.MemberID):
+		case progress.IsLearner && progress.Match > 0 && progress.Match+4*uint64(o.flightLimit()) >= status.GetCommit() && o.running(n.MemberID):
 			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}

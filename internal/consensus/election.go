@@ -8,23 +8,12 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/raftlog"
 )
 
 const (
-	heartbeatTicks = 5
-	// leaseTicks is how long a follower ignores candidates after a leader's word,
-	// and how long a leader lasts without a majority.
-	leaseTicks = 28
-	// A follower stands after 300 ms of silence, counted here and not by Raft, whose
-	// range of one to two leases would make failover slow.
-	timeoutTicks, timeoutSpreadTicks = 30, 10
-	// staggerTicks lies between followers that stand. If they drew lots instead, one
-	// election in ten would split the vote.
-	staggerTicks = 3
-	// After a lost election, or a broken connection to the leader, it takes less.
-	retryTicks, retrySpreadTicks = 6, 10
 	// rivalTicks is how long it leaves another to win, once that has asked for pre-votes.
 	rivalTicks = 3
 )
@@ -39,16 +28,16 @@ func (m *member) tick() {
 		}
 		return
 	}
-	if lead := cluster.MemberID(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > leaseTicks*tickEvery {
+	if lead := cluster.MemberID(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick {
 		m.standIn += m.forget(lead)
 	}
 	m.standIn--
 	//sim:plant vote-below-the-bound true 3
 	if m.standIn <= 0 && !m.retiring && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
-		m.standIn = retryTicks + rand.IntN(retrySpreadTicks)
+		m.standIn = timing.RetryTicks + rand.IntN(timing.RetrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
-			m.standIn += timeoutTicks // votes wait for disks, which may be slow
-			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(timeoutTicks)) * tickEvery)
+			m.standIn += timing.TimeoutTicks // votes wait for disks, which may be slow
+			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(timing.TimeoutTicks)) * timing.RaftTick)
 		}
 		m.yielded = false
 		_ = m.raft.Campaign() // it cannot fail
@@ -80,7 +69,7 @@ func (m *member) onLost(peer string) {
 func (m *member) forget(lead cluster.MemberID) int {
 	_ = m.raft.ForgetLeader() // it cannot fail
 	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.MemberID) bool { return s == lead })
-	return staggerTicks * max(0, slices.Index(others, m.memberID))
+	return timing.StaggerTicks * max(0, slices.Index(others, m.memberID))
 }
 
 // handOver asks the voter that is furthest along to lead. It reports whether

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 )
 
@@ -34,7 +35,7 @@ func leaderOfThree(t *testing.T) *member {
 	must(t, storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: &pb.ConfState{Voters: memberIDs}}}))
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: memberIDs[0], Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
-		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+		ElectionTick: timing.LeaseTicks, HeartbeatTick: timing.HeartbeatTicks, MaxInflightMsgs: 1,
 	})
 	must(t, err)
 	must(t, node.Campaign())
@@ -71,7 +72,7 @@ func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
 					}
 				}
 				hear(one, two)
-				time.Sleep(silentAfter)
+				time.Sleep(timing.SilentAfter)
 				hear(c.running...)
 
 				asked := m.handOver()

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/placement"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
@@ -139,7 +139,7 @@ type sighting struct {
 // sight notes a node's address, unless the node is alive at another. A second host
 // that was given its ID would otherwise draw off the messages meant for it.
 func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberID) bool {
-	if last := p.addresses[id]; last.address != address && time.Since(last.at) < placement.LiveWithin {
+	if last := p.addresses[id]; last.address != address && time.Since(last.at) < timing.LiveWithin {
 		p.twins.Do(func() {
 			p.Logger.Warn("ignoring a second host with a live node's number", "node", id, "at", address, "live", last.address)
 		})
@@ -152,7 +152,7 @@ func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberI
 // running reports whether a member ID has been heard from lately.
 func (p *Peer) running(memberID cluster.MemberID) bool {
 	last := p.addresses[memberID.Node()]
-	return last.memberID == memberID && time.Since(last.at) < silentAfter
+	return last.memberID == memberID && time.Since(last.at) < timing.SilentAfter
 }
 
 // address returns where a node was last heard from, or else where the map puts it.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"readgate/internal/consensus/protocol"
+	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -23,6 +25,13 @@ type intake struct {
 	taken []*submission // the peer's goroutine owns it
 }
 
+// A submission is one that has reached this node.
+type submission struct {
+	protocol.Submission
+	from    string
+	decoded *decoded
+}
+
 // decoded is a submission's operations, and room for their results. It is used again once those are sent.
 type decoded struct {
 	sequencer.Decoded
@@ -34,14 +43,14 @@ var decodedOps = sync.Pool{New: func() any { return new(decoded) }}
 // addSubmission runs on the goroutine of the sender's connection, so decoding uses every core.
 func (in *intake) addSubmission(from string, s *submission) {
 	s.from, s.decoded = from, decodedOps.Get().(*decoded)
-	s.decoded.Decode(s.ops) // if it is malformed, the client sees too few results
-	s.decoded.results = slices.Grow(s.decoded.results[:0], len(s.decoded.Ops))[:len(s.decoded.Ops)]
+	s.decoded.Decode(s.Ops) // if it is malformed, the client sees too few results
+	s.decoded.results = slices.Grow(s.decoded.results[:0], s.decoded.Len())[:s.decoded.Len()]
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.bytes > maxWaitingBytes {
 		return
 	}
-	in.submissions, in.bytes = append(in.submissions, s), in.bytes+len(s.ops)
+	in.submissions, in.bytes = append(in.submissions, s), in.bytes+len(s.Ops)
 	if !in.full {
 		signal(in.ready)
 	}
@@ -87,4 +96,20 @@ func (p *Peer) takeIn() {
 	for _, s := range in.taken {
 		o.admit(s)
 	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// onSentSets notes another node's first sent set at once, as this one may be killed next. It then
+// gives all of them to the sequencer, or keeps them for when this node leads.
+func (p *Peer) onSentSets(from string, m *sentset.Page) {
+	if from != p.Self.Address && len(m.SentSets) > 0 && m.SentSets[0].Len() > 0 {
+		p.SentFile.NoteHeard(m.SentSets[0])
+	}
+	p.intake.addSentSets(m.SentSets)
 }

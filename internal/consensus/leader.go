@@ -7,6 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"readgate/internal/base/assert"
+	"readgate/internal/base/timing"
+	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -14,21 +17,16 @@ import (
 )
 
 const (
-	// idleBatchEvery keeps log time moving when there is nothing to order.
-	idleBatchEvery = 200 * time.Millisecond
-	// newsWait is how long after the last batch a sent set gets one of its own.
-	newsWait = 6 * time.Millisecond
-
 	maxBatchBytes = 1 << 20
-	// What arrives while maxBatchesFlying are in Raft shares the next batch.
-	maxBatchesFlying = 2
-	maxWaitingBytes  = 64 << 20
-	// forgetClientAfter is far longer than a repeated submission can be on its way.
-	forgetClientAfter = time.Hour
+	// What arrives while fewBatchesFlying are in Raft shares the next batch, which saves syncs and packets.
+	// A large cluster's batches take milliseconds to order and to send, so those steps must overlap:
+	// with two in flight 60 servers made 41,000 attempts a second, and with eight 47,500.
+	fewBatchesFlying, maxBatchesFlying = 2, 8
+	maxWaitingBytes                    = 64 << 20
 	// activityShare is the window of writes' size over that of sessions and keys.
-	// Theirs must outlast an agent's think time: with 12 GB of memory it holds
-	// 500,000, which is five seconds at 100,000 commits a second.
-	activityShare = 4
+	// Theirs must outlast an agent's think time: with the default 5.5 GiB of memory it holds
+	// 220,000, which is over two seconds at 100,000 commits a second.
+	activityShare = 16
 	// A batch with busyOps operations is a sign that the next is about to follow.
 	busyOps = 8
 )
@@ -41,7 +39,7 @@ type leaderState struct {
 	sequencer *sequencer.Sequencer
 	opened    time.Time
 	openedAt  time.Duration // in log time
-	inherited reached
+	inherited protocol.Reached
 
 	latest       map[uint64]admitted // by client
 	waiting      []*submission
@@ -77,40 +75,51 @@ func openLeaderState(m *member) *leaderState {
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
-		inherited: reached{a.stamp.Position, m.appended},
+		inherited: protocol.Reached{Position: a.stamp.Position, By: m.appended},
 		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
 
 func (o *leaderState) admit(s *submission) {
-	if s.term != o.term || s.number <= o.latest[s.client].number || o.waitingBytes > maxWaitingBytes {
+	if s.Term != o.term || s.Number <= o.latest[s.Client].number || o.waitingBytes > maxWaitingBytes {
 		return
 	}
-	if s.number == 1 { // a node has started: forget those that stopped long ago
-		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > forgetClientAfter })
+	if s.Number == 1 { // a node has started: forget those that stopped long ago
+		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > timing.ForgetClientAfter })
 	}
 	now := time.Now()
-	o.latest[s.client] = admitted{s.number, now}
-	o.pace.count(s.client, now)
+	o.latest[s.Client] = admitted{s.Number, now}
+	o.pace.count(s.Client, now)
 	o.gathering.add(s, now)
-	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.ops)
+	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.Ops)
 }
+
+// flightLimit returns how many batches may be in Raft at a time.
+func (o *leaderState) flightLimit() int {
+	if o.current.Large() {
+		return maxBatchesFlying
+	}
+	return fewBatchesFlying
+}
+
+// full reports whether the next batch has to wait for one that is in Raft.
+func (o *leaderState) full() bool { return len(o.flying) >= o.flightLimit() }
 
 // propose orders the waiting operations into a batch, if one is due.
 func (o *leaderState) propose() {
 	since, status := time.Since(o.proposed), o.raft.BasicStatus()
 	switch {
-	case len(o.flying) >= maxBatchesFlying, o.Log.Backlogged(),
+	case o.full(), o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return
-	case o.next != nil, since >= idleBatchEvery:
+	case o.next != nil, since >= timing.IdleBatchEvery:
 	case len(o.waiting) > 0:
 		left := o.gathering.left(time.Now())
 		if left > 0 && o.waitingBytes < maxBatchBytes {
 			o.gathered.Reset(left)
 			return
 		}
-	case !o.sequencer.HasNews(), since < newsWait:
+	case !o.sequencer.HasNews(), since < timing.NewsWait:
 		return
 	}
 	o.gathered.Stop()
@@ -132,8 +141,8 @@ func (o *leaderState) propose() {
 	o.proposed = time.Now()
 	for i := range answers {
 		v := &answers[i].verdicts
-		v.stamp, v.barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
-		v.horizon, v.sessionHorizon, v.maxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
+		v.Stamp, v.Barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
+		v.Horizon, v.SessionHorizon, v.MaxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
 	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
@@ -150,17 +159,18 @@ func (o *leaderState) order() (answers []answer) {
 	taken, ordered := 0, 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
 		s := o.waiting[taken]
-		ops := s.decoded.Ops
+		ops := &s.decoded.Decoded
 		o.sequencer.Expect(ops)
-		v := verdicts{stream: s.stream, tick: o.pace.tick, results: s.decoded.results}
-		for i := range ops {
-			op := &ops[i]
-			if v.results[i] = (sequencer.Result{Status: sequencer.Shed}); !shed || op.Read == nil && op.Commit == nil {
-				v.results[i] = o.sequencer.Order(op)
+		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Results: s.decoded.results}
+		for i := range ops.Len() {
+			if op := ops.Op(i); shed && (op.Read != nil || op.Commit != nil) {
+				v.Results[i] = sequencer.Result{Status: sequencer.Shed}
+			} else {
+				v.Results[i] = o.sequencer.Order(op)
 			}
 		}
 		answers = append(answers, answer{s.from, v, s.decoded})
-		o.waitingBytes, ordered = o.waitingBytes-len(s.ops), ordered+len(ops)
+		o.waitingBytes, ordered = o.waitingBytes-len(s.Ops), ordered+ops.Len()
 	}
 	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
 	return answers
@@ -170,9 +180,10 @@ func (o *leaderState) order() (answers []answer) {
 func (o *leaderState) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
-		answers, inherited := o.flying[0].answers, inheritance{o.inherited.position, time.Since(o.inherited.by)}
+		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
+		answers, inherited := o.flying[0].answers, protocol.Inheritance{Position: o.inherited.Position, Age: time.Since(o.inherited.By)}
 		for i := range answers {
-			answers[i].verdicts.inherited = inherited
+			answers[i].verdicts.Inherited = inherited
 		}
 		o.answerer.answer(answers)
 		o.flying = slices.Delete(o.flying, 0, 1)

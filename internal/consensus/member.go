@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -33,14 +34,14 @@ type member struct {
 	holdUntil time.Time // before which it does not
 	yielded   bool      // it has left this round of pre-votes to a rival
 	chosen    time.Time
-	appended  time.Time // when a batch last reached its log, or it was seated
+	appended  time.Time // when a batch last reached its log, or it began to run
 	lastLed   time.Time // when it last heard from a leader
 }
 
 func newMember(p *Peer) (*member, error) {
 	m := &member{
 		Peer: p, memberID: p.Log.Standing().MemberID, storage: budgetedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(retrySpreadTicks),
+		chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(timing.RetrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -49,7 +50,7 @@ func newMember(p *Peer) (*member, error) {
 	}
 	m.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(m.memberID), Storage: &m.storage, Logger: raftLogger{p.Logger},
-		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks,
+		ElectionTick: timing.LeaseTicks, HeartbeatTick: timing.HeartbeatTicks,
 		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 8 << 20,
 		MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
@@ -61,7 +62,7 @@ func newMember(p *Peer) (*member, error) {
 // leader returns the member ID that this member follows, or 0.
 func (m *member) leader() cluster.MemberID {
 	status := m.raft.BasicStatus()
-	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > leaseTicks*tickEvery {
+	if status.RaftState != raft.StateLeader && time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick {
 		return 0
 	}
 	return cluster.MemberID(status.Lead)
@@ -128,9 +129,9 @@ func (p *Peer) onRaft(from string, e *envelope) {
 	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
 	switch status := m.raft.BasicStatus(); {
 	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
-		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timeoutTicks
+		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timing.TimeoutTicks
 	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
-		m.standIn = timeoutTicks + rand.IntN(timeoutSpreadTicks)
+		m.standIn = timing.TimeoutTicks + rand.IntN(timing.TimeoutSpreadTicks)
 	}
 }
 
@@ -310,7 +311,7 @@ func (m *member) reviewLeaderState() {
 	if m.leaderState != nil && (!leads || status.GetTerm() != m.leaderState.term) {
 		m.Logger.Info("no longer leading", "term", m.leaderState.term)
 		m.applied.reclaimWindow()
-		m.standIn = timeoutTicks + rand.IntN(timeoutSpreadTicks)
+		m.standIn = timing.TimeoutTicks + rand.IntN(timing.TimeoutSpreadTicks)
 		if status.GetTerm() == m.leaderState.term {
 			// It has lost its majority. Followers that still hear it would wait out
 			// their timeout too; its standing for election tells them not to.

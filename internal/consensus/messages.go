@@ -2,21 +2,18 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/rejoin"
-	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/raftlog"
 )
 
-// An envelope carries a Raft message, and the sender's mark for the receiver to remember.
+// An envelope carries a Raft message, and the sender's disk generation for the receiver to remember.
 type envelope struct {
 	generation raftlog.Generation
 	committed  raftlog.Landmark
@@ -41,9 +38,6 @@ func (e *envelope) Fields(c *wire.Codec) {
 	encoded, _ = proto.MarshalOptions{}.MarshalAppend(c.Buffer(), e.message) // it has no field that can be invalid
 	*c = wire.Writer(encoded)
 }
-
-// BulkBytes implements rpc.Sized.
-func (e *envelope) BulkBytes() int { return proto.Size(e.message) }
 
 // A heartbeat is a node's regular word to the members.
 type heartbeat struct {
@@ -95,125 +89,6 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
-}
-
-// A stream numbers one client's submissions. A leader takes only those meant
-// for its term, and only in order, so once a client has the results of one it
-// knows that the earlier ones were placed before it or never will be.
-type stream struct {
-	term, client, number uint64
-}
-
-func (s *stream) Fields(c *wire.Codec) {
-	wire.Int(c, &s.term)
-	wire.Int(c, &s.client)
-	wire.Int(c, &s.number)
-}
-
-// A submission is a client's operations since its last.
-type submission struct {
-	stream
-	ops []byte // encoded one after the other
-	// ticking is set if its node gathers requests by the tick, and so will soon send another.
-	ticking bool
-
-	// These are not sent.
-	from    string
-	decoded *decoded
-}
-
-func (s *submission) Fields(c *wire.Codec) {
-	s.stream.Fields(c)
-	c.Bytes(&s.ops)
-	c.Bool(&s.ticking)
-}
-
-// verdicts answers a submission, once the batch that it went into has committed.
-type verdicts struct {
-	stream
-	tick      time.Duration // the least that the client should leave between submissions
-	stamp     cluster.Stamp
-	barrier   readgate.Position
-	horizon   readgate.Position
-	inherited inheritance
-	results   []sequencer.Result
-
-	sessionHorizon readgate.Position
-	maxReads       int // of the batch's header
-}
-
-func (v *verdicts) Fields(c *wire.Codec) {
-	v.stream.Fields(c)
-	wire.Int(c, &v.tick)
-	v.stamp.Fields(c)
-	wire.Int(c, &v.barrier)
-	wire.Int(c, &v.horizon)
-	v.inherited.Fields(c)
-	wire.Int(c, &v.sessionHorizon)
-	wire.Int(c, &v.maxReads)
-	wire.Slice(c, &v.results)
-}
-
-// A feedRequest asks for some partitions' events after a log index.
-type feedRequest struct {
-	after      uint64
-	partitions cluster.PartitionSet
-}
-
-func (r *feedRequest) Fields(c *wire.Codec) {
-	wire.Int(c, &r.after)
-	c.Array(r.partitions[:])
-}
-
-// A subscription asks a member to send stretches as they commit, for feedLease.
-type subscription struct {
-	feedRequest
-	id      uint64
-	address string
-	every   time.Duration // the least time between two
-}
-
-func (s *subscription) Fields(c *wire.Codec) {
-	s.feedRequest.Fields(c)
-	wire.Int(c, &s.id)
-	c.String(&s.address)
-	wire.Int(c, &s.every)
-}
-
-// A push is one stretch of a subscription.
-type push struct {
-	Stretch
-	id uint64
-}
-
-func (p *push) Fields(c *wire.Codec) {
-	p.Stretch.Fields(c)
-	wire.Int(c, &p.id)
-}
-
-// An Entry is a committed batch of events.
-type Entry struct {
-	Index uint64
-	Batch []byte // empty in the entries that Raft makes for itself
-}
-
-// Fields implements wire.Message.
-func (e *Entry) Fields(c *wire.Codec) {
-	wire.Int(c, &e.Index)
-	c.Bytes(&e.Batch)
-}
-
-// A Stretch is consecutive entries of the log.
-type Stretch struct {
-	Entries []Entry
-	// More is set if its source had already committed later ones.
-	More bool
-}
-
-// Fields implements wire.Message.
-func (s *Stretch) Fields(c *wire.Codec) {
-	wire.Slice(c, &s.Entries)
-	c.Bool(&s.More)
 }
 
 // A nodeRequest names the node that an operator's command is about.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/raftlog"
@@ -27,13 +28,6 @@ import (
 //
 // If the others cannot keep a leader (all lost power, or one is dead), the node resumes the
 // ID that has its vote, even from the middle of a swap, as soon as package rejoin allows it.
-
-const (
-	// stragglerWait is how long a majority waits for the other nodes' word.
-	stragglerWait = 1500 * time.Millisecond
-	// electionWait is how long a node leaves a majority of its peers to elect without it.
-	electionWait = 3 * time.Second
-)
 
 // A search is what a node knows of whether the sequencer needs its old member ID.
 type search struct {
@@ -141,11 +135,11 @@ func (p *Peer) needed(voter cluster.MemberID) bool {
 	case present < majority:
 		return false
 	case running >= majority, p.rejoin.Forgetful():
-		return waited > electionWait
+		return waited > timing.ElectionWait
 	case present == len(voters) && p.seedsAnswered():
 		return true
 	default:
-		return waited > stragglerWait
+		return waited > timing.StragglerWait
 	}
 }
 
@@ -162,7 +156,7 @@ func (p *Peer) seedsAnswered() bool {
 // reviewMemberID starts or stops Raft on this node, as the map and the peers require.
 func (p *Peer) reviewMemberID() {
 	for id, e := range p.search.replies {
-		if time.Since(e.at) > silentAfter {
+		if time.Since(e.at) > timing.SilentAfter {
 			delete(p.search.replies, id)
 			p.rejoin.Miss(id)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 )
@@ -55,6 +56,6 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
 			return err
 		}
-		time.Sleep(reportTicks * tickEvery)
+		time.Sleep(timing.ReportTicks * timing.RaftTick)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -51,7 +52,7 @@ func (p *Peer) Advance(ctx context.Context, step RestoreStep) error {
 		}
 		leader, _ := p.Directory.Leader()
 		_ = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Advance, &step, &rpc.None{}) // the map will tell
-		time.Sleep(reportTicks * tickEvery)
+		time.Sleep(timing.ReportTicks * timing.RaftTick)
 	}
 	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/raftlog"
@@ -74,7 +75,7 @@ func committedVoters(log *raftlog.Log) (rejoin.VoterSet, error) {
 	next, _ := log.FirstIndex()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: 1, Storage: log, Logger: raftLogger{slog.New(slog.DiscardHandler)},
-		ElectionTick: leaseTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+		ElectionTick: timing.LeaseTicks, HeartbeatTick: timing.HeartbeatTicks, MaxInflightMsgs: 1,
 	})
 	if err != nil {
 		return rejoin.VoterSet{}, err

@@ -106,7 +106,7 @@ func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	p.hear("peer", reply(2, false, log.Standing().LastIndex, []cluster.MemberID{memberID0, memberID1, newMemberID}))
 	p.reviewMemberID()
 	if p.member.advance(); p.member.applied.joint() {
-		t.Errorf("it still needs the old seat: %v", p.member.applied.conf)
+		t.Errorf("it still needs the old member ID: %v", p.member.applied.conf)
 	}
 }
 

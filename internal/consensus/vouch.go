@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -38,7 +39,7 @@ func (p *Peer) reviewWait() {
 		p.search.led = time.Now()
 	}
 	var waiting *Waiting
-	if time.Since(p.search.led) > stragglerWait {
+	if time.Since(p.search.led) > timing.StragglerWait {
 		waiting = explain(p.Self.ID, p.rejoin.Wait())
 	}
 	before := p.waiting.Swap(waiting)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -25,6 +26,14 @@ import (
 // the node was cut off or there was no leader, the commit arrived at some unknown point between
 // the last position that its gateway knew and the barrier. It is then refused with 503, unless
 // its session's reads were the same all through that span.
+//
+// The invariant is that a read counts for a commit if it did anywhere in the span in which the
+// commit may have arrived, and permits a write only if it did at the span's start. So doubt
+// can refuse a commit, but cannot let one pass.
+//
+// It would be simpler to stamp the first byte with the time, and compare that with the times of
+// reads. But the session's reads may be served by other nodes, which share no clock with this one.
+// Asking for a barrier before every commit would be simpler too, and cost each a second round.
 //
 // The other half of the rule is the fetch's: see Gateway.Late.
 
@@ -48,9 +57,6 @@ type barrier struct {
 	err      error
 }
 
-// promptBarrier is how soon after an arrival a barrier must be back to stand for it exactly.
-const promptBarrier = 100 * time.Millisecond
-
 // A moment is a time, and the last position that the gateway knew by then.
 type moment struct {
 	time  time.Time
@@ -62,7 +68,7 @@ func (g *Gateway) now() moment { return moment{time.Now(), g.Directory.Stamp().P
 // earliestAt returns the earliest position at which the order may have stood at a moment,
 // given a position at which it has stood since.
 func (g *Gateway) earliestAt(m moment, since readgate.Position) readgate.Position {
-	if time.Since(m.time) <= promptBarrier {
+	if time.Since(m.time) <= timing.PromptBarrier {
 		return since
 	}
 	return min(max(m.known, g.Sequencer.ReachedBy(m.time)), since)
@@ -151,9 +157,6 @@ type heldReads struct {
 	view *session.View // nil if it could not be taken
 }
 
-// holdAfter leaves time to take the view while replicas still have it.
-const holdAfter = session.KeepEnded / 4
-
 // Hold keeps a session's reads as they were at the arrival, if its upload goes on for long.
 // It may be called again, and on nil.
 func (a *Arrival) Hold(name string) {
@@ -166,7 +169,7 @@ func (a *Arrival) Hold(name string) {
 		defer close(held.done)
 		select {
 		case <-b.ctx.Done():
-		case <-time.After(holdAfter):
+		case <-time.After(timing.HoldReadsAfter):
 			if <-b.done; b.err == nil {
 				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.at) // without it the commit is refused
 			}

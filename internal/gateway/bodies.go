@@ -28,7 +28,7 @@ type document struct {
 	asOf              atomic.Uint64 // the latest position at which it is known to be current
 	withheld          *withheld     // set in place of body, if that was larger than asked for
 	// buffer is set if the body lies in a borrowed one; see borrow.go.
-	buffer *[]byte
+	buffer *buffer
 }
 
 // withheld describes content that has not been loaded.
@@ -159,17 +159,17 @@ func (b *bodies) versionWithin(shard readgate.ID, version readgate.Position, max
 	if have == nil && !b.misses.frequent(shard, version) {
 		return b.borrow(request)
 	}
-	request.Buffer = new([]byte)
-	return b.keep(shard, b.buildHere(have, request))
+	return b.keep(shard, b.buildHere(have, request, new(buffer)))
 }
 
 // buildHere makes a version from this node's replica, or returns nil.
-func (b *bodies) buildHere(have *document, request replica.ContentRequest) *document {
+func (b *bodies) buildHere(have *document, request replica.ContentRequest, in *buffer) *document {
+	request.Room = &in.parts
 	parts, err := b.partitions.LocalContent(request)
 	if err != nil {
 		return nil
 	}
-	doc, _ := b.build(request.Shard, have, parts) // version will meet the same error
+	doc, _ := b.build(request.Shard, have, parts, &in.made) // version will meet the same error
 	return doc
 }
 
@@ -186,11 +186,11 @@ func (b *bodies) fetch(ctx context.Context, have *document, request replica.Cont
 	if err != nil {
 		return nil, err
 	}
-	return b.build(request.Shard, have, parts)
+	return b.build(request.Shard, have, parts, new([]byte))
 }
 
-// build makes a version from its parts.
-func (b *bodies) build(shard readgate.ID, have *document, parts *replica.Content) (_ *document, err error) {
+// build makes a version from its parts. It keeps those, and room.
+func (b *bodies) build(shard readgate.ID, have *document, parts *replica.Content, room *[]byte) (_ *document, err error) {
 	if have != nil && have.Version == parts.Version {
 		have.confirm(parts.AsOf)
 		return have, nil
@@ -204,7 +204,7 @@ func (b *bodies) build(shard readgate.ID, have *document, parts *replica.Content
 	if len(parts.Deltas) > 0 && !parts.Whole {
 		body = have.body
 	}
-	body, err = body.Apply(parts.Deltas...) // which checks what it makes
+	body, err = body.ApplyIn(room, parts.Deltas...) // which checks what it makes
 	if err != nil || len(parts.Deltas) == 0 && rev.Form != event.Deleted && xxh3.Hash(parts.Base) != rev.Checksum {
 		b.cache.Invalidate(shard)
 		return nil, fmt.Errorf("version %d of %q does not match its checksum", parts.Version, rev.Shard)

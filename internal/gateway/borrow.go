@@ -22,18 +22,23 @@ import (
 // missesToCache is how often a version is read from a replica before it is cached.
 const missesToCache = 4
 
-// buffers grow to the size of the largest small blob, admission.SmallBytes.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// A buffer is the memory for one version. It grows to the size of the largest small one, admission.SmallBytes.
+type buffer struct {
+	parts replica.Room
+	made  []byte // of those
+}
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // borrow makes a version from this node's replica for one request, or returns nil.
 func (b *bodies) borrow(request replica.ContentRequest) *document {
-	request.Buffer = buffers.Get().(*[]byte)
-	doc := b.buildHere(nil, request)
+	borrowed := buffers.Get().(*buffer)
+	doc := b.buildHere(nil, request, borrowed)
 	if doc == nil || doc.withheld != nil {
-		buffers.Put(request.Buffer)
+		buffers.Put(borrowed)
 		return doc
 	}
-	doc.buffer = request.Buffer
+	doc.buffer = borrowed
 	return doc
 }
 

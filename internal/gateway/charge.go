@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 )
@@ -17,8 +18,6 @@ const (
 	listingWork = 128 << 10
 	// An inspection of a session goes through its reads, whose number may not be known beforehand.
 	inspectionWork = 128 << 10
-	// readBytes is the memory that a commit keeps for each of its session's reads.
-	readBytes = 128
 )
 
 func charge(ctx context.Context, cost int) error { return admission.From(ctx).Work(ctx, cost, nil) }
@@ -35,20 +34,17 @@ func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readga
 		return nil, err
 	}
 	if !cached {
-		const loadsPerWrite = 4 // in cost, for each byte
-		if err := charge(ctx, bytes/loadsPerWrite); err != nil {
+		if err := charge(ctx, bytes); err != nil {
 			return nil, err
 		}
 	}
 	return g.bodies.version(ctx, shard, version, anySize)
 }
 
-// chargeForWhole charges for content that is wanted in one piece, in order to be encoded or compared.
+// chargeForWhole charges for large content that is wanted in one piece, in order to be encoded or compared.
 func chargeForWhole(ctx context.Context, doc *document) error {
 	const passesPerWrite = 2 // in cost, for each byte
-	if doc.small() {
-		return nil
-	}
+	wait.Before(ctx)
 	return charge(ctx, doc.bytes()/passesPerWrite)
 }
 
@@ -78,7 +74,7 @@ func (c *commit) admit(ctx context.Context) error {
 	b := &c.bill
 	b.pass, b.writes = admission.From(ctx), WorkOf(c.Writes)
 	b.pass.Committing()
-	if err := b.pass.Reserve(ctx, b.pass.Reads()*readBytes); err != nil {
+	if err := b.pass.Reserve(ctx, b.pass.Reads()*admission.ReadBytes); err != nil {
 		return err
 	}
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
@@ -107,7 +103,7 @@ func (c *commit) payForReads(ctx context.Context) error {
 		return nil
 	}
 	b.reads += more * admission.ItemWork
-	if err := b.pass.Keep(more * readBytes); err != nil {
+	if err := b.pass.Keep(more * admission.ReadBytes); err != nil {
 		return b.refusal(err)
 	}
 	return c.pay(ctx)

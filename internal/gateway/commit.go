@@ -9,7 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -73,7 +73,7 @@ type attempt struct {
 	op *sequencer.Op
 	// inRound is set once it has been added to a round, and submitted once it has its answer.
 	inRound, submitted bool
-	answer             consensus.Answer
+	answer             submit.Answer
 }
 
 // A commit is one request on its way to an outcome.
@@ -198,7 +198,7 @@ func (c *commit) addAttempt(round *Round) {
 }
 
 // take notes the sequencer's answer to the attempt.
-func (c *commit) take(answer consensus.Answer, err error) {
+func (c *commit) take(answer submit.Answer, err error) {
 	c.attempt.submitted, c.attempt.answer, c.err = true, answer, err
 	c.bill.resent = c.bill.resent || answer.Resent
 	if err == nil && answer.Status == sequencer.Placed {
@@ -233,7 +233,7 @@ func (c *commit) begin(ctx context.Context) error {
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.
-func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
+func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 	if !c.fenced {
 		c.fenced, c.fence = true, c.view.At
 		if answer.Status == sequencer.Behind {
@@ -263,7 +263,7 @@ func (c *commit) catchUp(ctx context.Context, answer consensus.Answer) error {
 		}
 		return c.refresh(ctx, moved, answer.Position)
 	case sequencer.Unheard:
-		//sim:probe fetch not yet in a ledger
+		//sim:probe fetch not yet in a sent set
 		return c.awaitSentSets(ctx, answer.Moved)
 	case sequencer.Outdated:
 		return c.awaitRules(ctx)

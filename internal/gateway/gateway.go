@@ -6,6 +6,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -16,7 +17,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/observe"
@@ -28,7 +29,7 @@ import (
 // Config is what a Gateway needs.
 type Config struct {
 	Directory  *cluster.Directory
-	Sequencer  *consensus.Client
+	Sequencer  *submit.Client
 	Partitions *replica.Store
 	Turns      *turns.Client
 	// CacheBytes is the memory for shards' content.
@@ -118,6 +119,11 @@ const maxParallel = 64
 
 // forEach calls f on all items side by side, and returns the first error.
 func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
+	return forEachOn(ctx, maxParallel, items, f)
+}
+
+// forEachOn is forEach on a given number of goroutines at most.
+func forEachOn[T any](ctx context.Context, goroutines int, items []T, f func(T) error) error {
 	if len(items) == 1 {
 		return f(items[0])
 	}
@@ -125,9 +131,14 @@ func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
 		wait.Before(ctx)
 	}
 	var group errgroup.Group
-	group.SetLimit(maxParallel)
-	for _, item := range items {
-		group.Go(func() error { return f(item) })
+	var taken atomic.Int64
+	for range min(goroutines, len(items)) {
+		group.Go(func() (first error) {
+			for i := taken.Add(1) - 1; i < int64(len(items)); i = taken.Add(1) - 1 {
+				first = cmp.Or(first, f(items[i]))
+			}
+			return first
+		})
 	}
 	return group.Wait()
 }

@@ -59,7 +59,11 @@ type judgement struct {
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.
 func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
 	asker := replica.Asker{Session: c.CommitRequest.Session, Arrival: c.arrived()}
-	return forEach(ctx, subjects, func(s *subject) error {
+	goroutines := maxParallel
+	if len(subjects) > maxParallel && c.Partitions.HoldsAll() {
+		goroutines = 1 // no answer waits for a peer, so more would only take the cores from other requests
+	}
+	return forEachOn(ctx, goroutines, subjects, func(s *subject) error {
 		if err := ctx.Err(); err != nil { // a local replica would answer all the same
 			return err
 		}

@@ -148,7 +148,7 @@ func (b *bodies) buildAndKeep(shard readgate.ID, have *document, parts *replica.
 	if parts == nil {
 		return nil
 	}
-	doc, _ := b.build(shard, have, parts) // a read will meet the same error
+	doc, _ := b.build(shard, have, parts, new([]byte)) // a read will meet the same error
 	return b.keep(shard, doc)
 }
 

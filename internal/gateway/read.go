@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
@@ -24,6 +24,7 @@ type Reading struct {
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 	call     event.Call
+	encoded  bool // see ReadRequest
 
 	// These are for a shard of which this node has no replica; see remote.go.
 	remote     bool
@@ -48,26 +49,23 @@ type Reading struct {
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
 	var round Round
 	var r Reading
+	request.Encoded = true
 	if err := g.BeginRead(ctx, &round, &r, request); err != nil {
 		return readgate.Document{}, Receipt{}, err
 	}
 	round.Submit(ctx, false)
-	doc, _, err := g.FinishRead(ctx, &r)
+	doc, content, err := g.FinishRead(ctx, &r)
 	if err != nil {
 		return readgate.Document{}, Receipt{}, err
 	}
-	if err := chargeForWhole(ctx, r.doc); err != nil {
-		g.retract(r.Receipt, event.KindWithdrawn)
-		return readgate.Document{}, Receipt{}, err
-	}
-	doc.Content = g.bodies.whole(r.shard, r.doc).Content
+	doc.Content = content.Joined(new([]byte))
 	return doc, r.Receipt, nil
 }
 
 // BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
-	r.call, r.shard = g.call(request.Call), readgate.ShardID(request.Shard)
+	r.call, r.shard, r.encoded = g.call(request.Call), readgate.ShardID(request.Shard), request.Encoded
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
 	}
@@ -91,13 +89,27 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 // FinishRead takes whatever steps a read has left: mostly none. It returns the version recorded,
 // with its content as it is cached. The read's Receipt must then be announced and settled.
 func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document, delta.Body, error) {
-	if err := r.run(ctx); err != nil {
+	content, err := r.content(ctx)
+	if err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, delta.Body{}, refusal(err)
 	}
 	shown := r.doc.Document
 	shown.Version = g.shown(shown.Version)
-	return shown, r.doc.body, nil
+	return shown, content, nil
+}
+
+func (r *Reading) content(ctx context.Context) (delta.Body, error) {
+	if err := r.run(ctx); err != nil {
+		return delta.Body{}, err
+	}
+	if !r.encoded || r.doc.small() {
+		return r.doc.body, nil
+	}
+	if err := chargeForWhole(ctx, r.doc); err != nil {
+		return delta.Body{}, err
+	}
+	return delta.Whole(r.g.bodies.whole(r.shard, r.doc).Content), nil
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -201,8 +213,8 @@ func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 	r.hear(answer, err, time.Now())
 }
 
-func (r *Reading) hear(answer consensus.Answer, err error, now time.Time) {
-	r.recorded = r.recorded || !errors.Is(err, consensus.ErrFull)
+func (r *Reading) hear(answer submit.Answer, err error, now time.Time) {
+	r.recorded = r.recorded || !errors.Is(err, submit.ErrFull)
 	r.tried, r.result, r.err = true, answer.Result, err
 	r.replaceable, r.decided, r.recordedAt = answer.Replaceable, answer.Decided, now
 	if answer.Status == sequencer.Shed {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 )
@@ -36,7 +36,7 @@ func (r *Receipt) Overdue() bool { return time.Since(r.recordedAt) > promptAnswe
 // a commit that arrived meanwhile was planned without it. Call Late before Announce. If it
 // fails, the reads must be settled as not delivered.
 func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
-	var ops consensus.Ops
+	var ops submit.Ops
 	for _, r := range receipts {
 		ops.Add(r.op(event.KindLate))
 	}

@@ -15,6 +15,8 @@ type ReadRequest struct {
 	Head bool
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
+	// Encoded is set if the content will be encoded or compared. Large content is then charged for that, and comes in one piece.
+	Encoded bool
 }
 
 // A ListRequest asks for one page of the names under a prefix.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 )
 
@@ -28,7 +28,7 @@ type roundBarrier commit
 
 func (c *commit) addBarrier(round *Round) { round.add(c.Gateway, (*roundBarrier)(c), &sequencer.Op{}) }
 
-func (b *roundBarrier) hear(answer consensus.Answer, err error, _ time.Time) {
+func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 	b.arrival, b.err = b.arrivedAt(b.received, answer.Barrier), err
 }
 
@@ -68,8 +68,8 @@ func (c *commit) submit(ctx context.Context) {
 }
 
 // hear takes the answer to the attempt from a round.
-func (c *commit) hear(answer consensus.Answer, err error, _ time.Time) {
-	if errors.Is(err, consensus.ErrUnwanted) {
+func (c *commit) hear(answer submit.Answer, err error, _ time.Time) {
+	if errors.Is(err, submit.ErrUnwanted) {
 		c.bill.resent = true // the round may have been sent before it was withheld
 		return
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 )
 
@@ -13,7 +13,7 @@ import (
 // The zero value is empty and ready, and a round may be moved by assignment.
 type Round struct {
 	g       *Gateway // nil while it is empty
-	ops     consensus.Ops
+	ops     submit.Ops
 	members []member
 	scratch readOp
 
@@ -23,7 +23,7 @@ type Round struct {
 
 // A member is a read or a commit that awaits the answer to its operation.
 type member interface {
-	hear(answer consensus.Answer, err error, now time.Time)
+	hear(answer submit.Answer, err error, now time.Time)
 }
 
 func (r *Round) add(g *Gateway, m member, op *sequencer.Op) {

@@ -111,6 +111,9 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 			c.readSet.Add(id)
 			continue
 		}
+		if len(subjects) == cap(subjects) { // append would copy a long list five times over
+			subjects = slices.Grow(subjects, min(3*len(subjects), len(ids)-i)+len(c.Writes))
+		}
 		s := subjectOf(reads, id)
 		if version != replica.Unknown && version >= oldest.Version && !oldest.Listing {
 			s.head = replica.Head{Version: version, AsOf: max(since, version)}

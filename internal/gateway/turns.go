@@ -6,14 +6,11 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
 )
-
-// maxCommitHold is how long a commit waits for another session's turn to end. It
-// is well within event.Lifetime.
-const maxCommitHold = 3 * time.Second
 
 // HotShards returns the cluster's contended shards and their queues, longest first.
 func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
@@ -40,7 +37,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
 	var limit time.Duration
 	if c.fenced {
-		limit = maxCommitHold - (c.Directory.Stamp().Time - c.began)
+		limit = timing.MaxCommitHold - (c.Directory.Stamp().Time - c.began)
 	}
 	if slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
 		c.beforeAsking()

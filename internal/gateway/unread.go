@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -61,7 +61,7 @@ func (c *commit) awaitSentSets(ctx context.Context, fetches []int) error {
 
 // announced asks the sequencer whether each of some fetches is in a sent set. It returns the
 // sequencer's answer, whose Moved lists those that are not.
-func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.View, fetches []sequencer.Fetch) (consensus.Answer, error) {
+func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.View, fetches []sequencer.Fetch) (submit.Answer, error) {
 	return g.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{
 		Began: g.Directory.Stamp().Time, Session: sequencer.Check{Subject: id}, Fenced: true,
 		Key: sequencer.Check{AsOf: view.KeyAt}, Fetches: fetches,
@@ -90,7 +90,7 @@ func (g *Gateway) settledView(ctx context.Context, id readgate.ID, at readgate.P
 			return nil, err
 		}
 		if answer.Status == sequencer.Placed || answer.Status == sequencer.Unheard {
-			for _, i := range answer.Moved { // they have had holdAfter to be heard of
+			for _, i := range answer.Moved { // they have had timing.HoldReadsAfter to be heard of
 				doubtful[i].Fetched = false
 			}
 			return &view.View, nil

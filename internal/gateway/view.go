@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/replica"
 )
 
@@ -77,11 +78,7 @@ func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position)
 	return view, nil
 }
 
-// settleWait is how long a commit waits to hear whether a fetch was delivered. It
-// runs out only if that fetch's gateway has died or its client is very slow.
-const settleWait = 250 * time.Millisecond
-
-// A timeout lasts until settleWait has passed on this node's clock, and in log time too.
+// A timeout lasts until timing.SettleWait has passed on this node's clock, and in log time too.
 // That stands still while there is no leader to bring the word.
 type timeout struct {
 	began   time.Time
@@ -91,7 +88,7 @@ type timeout struct {
 func (g *Gateway) newTimeout() timeout { return timeout{time.Now(), g.Directory.Stamp().Time} }
 
 func (g *Gateway) lasts(p timeout) bool {
-	return time.Since(p.began) < settleWait || g.Directory.Stamp().Time-p.logTime < settleWait
+	return time.Since(p.began) < timing.SettleWait || g.Directory.Stamp().Time-p.logTime < timing.SettleWait
 }
 
 // view returns a session's reads, once it is known which of them were replaced.

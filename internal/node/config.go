@@ -33,7 +33,7 @@ type Config struct {
 
 	FS       vfs.FS
 	Dir      string
-	SentFile []byte // memory for a consensus.SentFile, or nil
+	SentFile []byte // memory for a sentset.File, or nil
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note    []byte
 	Network transport.Network
@@ -75,7 +75,7 @@ const (
 	cachePercent    = 56
 	sessionPercent  = 40
 	databasePercent = 6
-	windowPercent   = 2
+	windowPercent   = 8
 	viewPercent     = 2
 	logPercent      = 1
 )

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/sentset"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
@@ -59,7 +59,7 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 }
 
 // sentFiles outlive the crashes of three nodes.
-type sentFiles [3][consensus.SentFileBytes]byte
+type sentFiles [3][sentset.FileBytes]byte
 
 func (n *sentFiles) keep(cfg *node.Config) { cfg.SentFile = n[cfg.ID][:] }
 

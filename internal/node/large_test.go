@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
@@ -23,6 +23,20 @@ func TestOnlyTheMembersOfALargeClusterAreSparedAndTheyStillServe(t *testing.T) {
 		}
 		s.on(s.Leader(), "agent put plan 1 => accepted v1", "agent get plan => v1 1")
 	})
+}
+
+func TestFromSixNodesOnTheLeaderIsSpared(t *testing.T) {
+	for _, nodes := range []int{5, 6} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: nodes}, func(s *stage) {
+				for i, n := range s.Nodes {
+					if want := nodes == 6 && i == s.Leader(); n.Spared() != want {
+						s.t.Errorf("node %d of %d: spared is %v, want %v", i, nodes, n.Spared(), want)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestAWitnessSpeaksForAGatewayThatIsLostBeforeTheLeaderHearsIt(t *testing.T) {
@@ -82,7 +96,7 @@ func TestATicksBatchesAndOtherOperationsShareOneSubmission(t *testing.T) {
 				client.Expect(3)
 				for range 3 {
 					batches.Go(func() {
-						if err := client.SubmitAll(s.t.Context(), new(consensus.Ops).Add(&sequencer.Op{}), true); err != nil {
+						if err := client.SubmitAll(s.t.Context(), new(submit.Ops).Add(&sequencer.Op{}), true); err != nil {
 							s.t.Error(err)
 						}
 					})
@@ -97,7 +111,7 @@ func TestATicksBatchesAndOtherOperationsShareOneSubmission(t *testing.T) {
 		}
 		// A batch that has been promised, and never comes, only delays the others.
 		client.Expect(2)
-		if err := client.SubmitAll(s.t.Context(), new(consensus.Ops).Add(&sequencer.Op{}), true); err != nil {
+		if err := client.SubmitAll(s.t.Context(), new(submit.Ops).Add(&sequencer.Op{}), true); err != nil {
 			s.t.Error(err)
 		}
 	})

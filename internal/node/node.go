@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/sentset"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/turns"
@@ -31,7 +33,7 @@ type Node struct {
 	log       *raftlog.Log
 	endpoint  *rpc.Endpoint
 	peer      *consensus.Peer
-	sequencer *consensus.Client
+	sequencer *submit.Client
 	store     *replica.Store
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
@@ -109,13 +111,13 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
-	sentFile := consensus.OpenSentFile(cfg.SentFile)
+	sentFile := sentset.OpenFile(cfg.SentFile)
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, SentFile: sentFile, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
 		Note: cfg.Note, TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
-	n.sequencer = consensus.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
+	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
 	n.store, err = replica.Open(replica.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: replica.Budgets{
@@ -180,7 +182,8 @@ func (n *Node) Ready() bool {
 // Spared reports whether a load balancer should keep agents off the node. It serves any that come.
 func (n *Node) Spared() bool {
 	m := n.directory.Map()
-	return m != nil && m.Spares(n.self.ID, n.peer.Silent())
+	leader, _ := n.directory.Leader()
+	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent())
 }
 
 // inPlace reports whether the map knows this incarnation of the node, and the node has

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -40,7 +42,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 		// arrival returns a position at which a request that has not expired could have arrived.
 		arrival := func(t *rapid.T) readgate.Position {
 			at := h.Position
-			for back := rapid.IntRange(0, 4).Draw(t, "back"); back > 0 && at > 0 && h.Time-times[at] <= event.Lifetime; back-- {
+			for back := rapid.IntRange(0, 4).Draw(t, "back"); back > 0 && at > 0 && h.Time-times[at] <= timing.CommitLifetime; back-- {
 				at--
 			}
 			return at
@@ -58,7 +60,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 				return
 			}
 			want, kept := model[request.Session].View(got.At)
-			if got.Pruned && model[request.Session].Pruned() || !kept && !got.Pruned && h.Time-times[got.At+1] > event.Lifetime {
+			if got.Pruned && model[request.Session].Pruned() || !kept && !got.Pruned && h.Time-times[got.At+1] > timing.CommitLifetime {
 				return
 			}
 			if got.Progress == 0 && want.Progress <= cutoff { // an empty session may have been forgotten since
@@ -102,7 +104,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 			},
 			"prune": func(t *rapid.T) {
 				idle := arrival(t)
-				h.Time += rapid.SampledFrom([]time.Duration{2 * event.Lifetime, event.Lifetime * 2 / 3, 0}).Draw(t, "wait")
+				h.Time += rapid.SampledFrom([]time.Duration{2 * timing.CommitLifetime, timing.CommitLifetime * 2 / 3, 0}).Draw(t, "wait")
 				next()
 				cutoff = max(cutoff, idle)
 				happen(event.KindPrune, readgate.ID{}, &event.Prune{Idle: idle})
@@ -127,6 +129,12 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 				check(t, s, ViewRequest{Session: id, Key: readgate.ID{1}, Fenced: true, At: arrival(t)})
 				for _, key := range spent[id] {
 					check(t, s, ViewRequest{Session: id, Key: key})
+				}
+				past := s.replica().past(PastRequest{Session: id})
+				for _, key := range spent[id] {
+					if past != nil && past.KeysListed && !slices.Contains(past.Keys, event.HashOfKey(key)) {
+						t.Fatalf("the list of keys is said to be complete, but lacks %v", key)
+					}
 				}
 			},
 		})

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/assert"
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -17,16 +19,16 @@ import (
 
 // follow applies the log to the live replicas, until ctx ends.
 func (s *Store) follow(ctx context.Context) {
-	feed, at := s.Peer.PushedFeed(s.Sequencer), new(cursor)
+	log, at := s.Peer.Feeds().PushedFeed(s.Sequencer.Tick), new(cursor)
 	for ctx.Err() == nil {
 		at.point(s.live.Load())
 		if at.index() == 0 {
 			s.bells.follow.await(ctx)
 			continue
 		}
-		stretch, err := feed.Next(ctx, at.index(), &at.partitions)
+		stretch, err := log.Next(ctx, at.index(), &at.partitions)
 		switch {
-		case errors.Is(err, consensus.ErrCut):
+		case errors.Is(err, feed.ErrCut):
 			//sim:probe replica behind the cut
 			for _, r := range at.replicas {
 				if r != nil && r.progress.Load().index == at.index() {
@@ -52,7 +54,7 @@ func (s *Store) follow(ctx context.Context) {
 
 // apply applies a stretch of the log to each of a cursor's replicas that has yet to, and
 // returns the stamp of its last batch.
-func (s *Store) apply(at *cursor, stretch *consensus.Stretch) (stamp cluster.Stamp) {
+func (s *Store) apply(at *cursor, stretch *feed.Stretch) (stamp cluster.Stamp) {
 	var index uint64
 	for _, entry := range stretch.Entries {
 		if index = entry.Index; len(entry.Batch) == 0 {
@@ -169,6 +171,7 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 		return
 	}
 	now := r.head(e.Owner)
+	assert.That(e.Position >= now.version, "a shard's versions are applied in order")
 	existed := now.exists
 	r.linkBytes -= now.linkBytes()
 	if rev.form != event.Delta {
@@ -182,7 +185,7 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	}
 	if rev.form == event.Staged {
 		now.staged, now.blob, now.bytes = true, rev.blob, int64(rev.bytes)
-		if r.store.orphans.clear(rev.blob); !r.store.blobs.Has(rev.blob) {
+		if r.store.stager.Orphans.Clear(rev.blob); !r.store.blobs.Has(rev.blob) {
 			r.miss(missingBlob{rev.blob, e.Position, time.Now(), int64(rev.bytes)})
 		}
 	}
@@ -200,14 +203,13 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 
 func (r *replica) touch(e *event.Event) {
 	var t event.Touch
-	var f folder
-	key := r.key(folders, e.Owner[:]...)
 	if !r.decode(e.Body, &t) {
 		return
 	}
-	if r.get(key, &f); f.last.session != t.Session {
+	f := r.folder(e.Owner)
+	if f.last.session != t.Session {
 		f.other = f.last
 	}
 	f.last = touch{e.Position, t.Session}
-	r.set(key, wire.Marshal(&f))
+	r.set(r.key(folders, e.Owner[:]...), wire.Marshal(f))
 }

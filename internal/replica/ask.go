@@ -6,38 +6,32 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
-// Why a replica did not answer.
-const (
-	ErrNotHere rpc.Error = "this node has no replica of the partition"
-	ErrBehind  rpc.Error = "this replica is behind"
-	// ErrGone means that the version, or the view, is too old to be given.
-	ErrGone rpc.Error = "that is no longer kept"
-)
+// ErrGone means that the version, or the view, is too old to be given.
+const ErrGone = route.ErrGone
 
-const (
-	// roundTimeout is how long all replicas have before they are asked afresh.
-	roundTimeout = 500 * time.Millisecond
-	retryAfter   = 5 * time.Millisecond
-)
+// retryAfter is the pause before all replicas are asked afresh.
+const retryAfter = 5 * time.Millisecond
 
 // replica returns the live replica of a partition, once it has applied a position.
 func (s *Store) replica(ctx context.Context, partition int, atLeast readgate.Position) (*replica, error) {
 	live := s.live.Load()
 	if partition < 0 || partition >= len(live) || live[partition] == nil {
-		return nil, ErrNotHere
+		return nil, route.ErrNotHere
 	}
 	r := live[partition]
 	if s.lagging() {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	if r.position() < atLeast {
-		if s.applied.Await(ctx, uint64(atLeast), minHedge); r.position() < atLeast {
-			return nil, ErrBehind
+		if s.applied.Await(ctx, uint64(atLeast), timing.MinHedge); r.position() < atLeast {
+			return nil, route.ErrBehind
 		}
 	}
 	return r, nil
@@ -97,10 +91,10 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 			return answer, nil
 		}
 		var behind []string
-		if answer = new(A); errors.Is(err, ErrBehind) {
+		if answer = new(A); errors.Is(err, route.ErrBehind) {
 			behind = append(behind, s.Self.Address)
 		}
-		remote := s.askPeers(ctx, kind, q, q.where().partition, behind, PA(answer))
+		remote := s.router.Ask(ctx, kind, q, q.where().partition, behind, PA(answer))
 		switch {
 		case remote == nil:
 			return answer, nil
@@ -110,49 +104,6 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 			return nil, ctx.Err()
 		}
 	}
-}
-
-// askPeers asks a partition's other replicas: the next as soon as the last has failed
-// or is slow. While any has yet to reply, those that were behind or out of reach are asked again.
-func (s *Store) askPeers(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
-	wait.Before(ctx)
-	sources := s.sources(partition, true)
-	replies, calls := make(chan rpc.Reply, len(sources)+len(again)), make([]uint64, 0, len(sources))
-	defer func() { s.RPC.Forget(calls...) }()
-	began, hedgeAfter := time.Now(), s.peers.hedgeAfter()
-	timer := time.NewTimer(hedgeAfter)
-	defer timer.Stop()
-	failure, asked := error(ErrNotHere), time.Time{}
-	for unasked, failed := sources, 0; len(unasked) > 0 || failed < len(calls); {
-		if len(unasked) > 0 {
-			calls, unasked, asked = append(calls, s.RPC.Go(unasked[0], kind, q, replies)), unasked[1:], time.Now()
-		}
-		timer.Reset(hedgeAfter)
-		select {
-		case reply := <-replies:
-			err := reply.Into(answer)
-			if err == nil {
-				s.peers.answered(sources[0], reply.From, time.Since(began))
-				return nil
-			}
-			if errors.Is(err, ErrBehind) || errors.Is(err, rpc.ErrUnreachable) {
-				again = append(again, reply.From)
-			}
-			if failed++; !errors.Is(failure, ErrGone) {
-				failure = err
-			}
-		case <-timer.C:
-			if len(unasked) == 0 && (time.Since(asked) >= roundTimeout || len(s.sources(partition, true)) != len(sources)) {
-				return failure // a call may have been lost, or a peer has fallen silent or come back
-			}
-			for ; len(again) > 0; again = again[1:] {
-				calls = append(calls, s.RPC.Go(again[0], kind, q, replies))
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return failure
 }
 
 func (s *Store) serveQueries() {

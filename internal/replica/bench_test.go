@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -77,9 +78,9 @@ func (t *traffic) open() {
 	t.sequencer.Open(event.Header{Stamp: cluster.Stamp{Time: t.now}, Barrier: t.sequencer.Position()}, t.Directory.Map())
 }
 
-func (t *traffic) close() *consensus.Stretch {
+func (t *traffic) close() *feed.Stretch {
 	t.index++
-	return &consensus.Stretch{Entries: []consensus.Entry{{Index: t.index, Batch: t.sequencer.Close()}}}
+	return &feed.Stretch{Entries: []feed.Entry{{Index: t.index, Batch: t.sequencer.Close()}}}
 }
 
 // create writes every shard, and gives each agent its working set.
@@ -105,7 +106,7 @@ func (t *traffic) create() {
 func (t *traffic) shardOf(agent, n int) string { return t.shards[(agent*7919+n*31)%len(t.shards)] }
 
 // next returns a batch, the sessions that commit in the one after it, and its accepts.
-func (t *traffic) next() (_ *consensus.Stretch, committing []readgate.ID, accepts int) {
+func (t *traffic) next() (_ *feed.Stretch, committing []readgate.ID, accepts int) {
 	t.open()
 	for i := range t.agents {
 		a := &t.agents[i]
@@ -214,7 +215,7 @@ func (t *traffic) round(spent map[string]time.Duration) (accepts int) {
 	return accepts
 }
 
-func (t *traffic) applyLive(stretch *consensus.Stretch) {
+func (t *traffic) applyLive(stretch *feed.Stretch) {
 	t.cursor.point(t.live.Load())
 	t.apply(&t.cursor, stretch)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -29,7 +30,7 @@ const bucketsPerLock = 64
 func (r *replica) catchUp(id readgate.ID) {
 	var taken [1]bucket
 	entries := r.takeBuckets(bucketOf(id), taken[:])
-	r.applyBuckets(entries, taken[:], true)
+	r.applyBuckets(entries, taken[:], &id)
 }
 
 // catchUpAll applies all events in the backlog.
@@ -60,11 +61,12 @@ func warm(memory []byte) (loaded byte) {
 func (r *replica) catchUpFrom(first int) {
 	var taken [bucketsPerLock]bucket
 	entries := r.takeBuckets(first, taken[:])
-	r.applyBuckets(entries, taken[:], false)
+	r.applyBuckets(entries, taken[:], nil)
 }
 
 // applyBuckets applies events that have been taken from the backlog, one session's at a time.
-func (r *replica) applyBuckets(entries []byte, buckets []bucket, asked bool) {
+// Unless asked is nil, the caller is about to use that session.
+func (r *replica) applyBuckets(entries []byte, buckets []bucket, asked *readgate.ID) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	byOwner := func(a, b deferred) int { return bytes.Compare(a.Owner[:], b.Owner[:]) }
@@ -79,7 +81,7 @@ func (r *replica) applyBuckets(entries []byte, buckets []bucket, asked bool) {
 		}
 		for rest := w.events; len(rest) > 0; {
 			n := ownEvents(rest)
-			r.applyToSession(w, rest[:n], asked)
+			r.applyToSession(w, rest[:n], asked != nil && *asked == rest[0].Owner)
 			rest = rest[n:]
 		}
 	}
@@ -96,16 +98,16 @@ func ownEvents(events []deferred) (n int) {
 // applyToSession applies some events of one session.
 func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	id := events[0].Owner
-	for i := range events {
-		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
-			d.effect, d.view = w.decoded.Decision.Effect, w.decoded.Decision.View
-			r.remember(d, &w.decoded.Decision)
-		}
-	}
 	if w.spare == nil {
 		w.spare = new(cachedSession)
 	}
 	s := r.findSession(id, events[0].restored, w.spare)
+	for i := range events {
+		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
+			d.effect, d.view = w.decoded.Decision.Effect, w.decoded.Decision.View
+			r.remember(s, d, &w.decoded.Decision)
+		}
+	}
 	if !s.appendToParts(events, &w.decoded.Decision) {
 		r.loadParts(id, s)
 	}
@@ -115,10 +117,10 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	}
 
 	// With a name for each task, most sessions have ended before anyone looks at them here.
-	if s == w.spare && !asked && s.storedBytes == 0 && r.logTime()-s.Active().Time > idleSessionAge {
+	if s == w.spare && !asked && s.storedBytes == 0 && r.logTime()-s.Active().Time > timing.IdleSessionAge {
 		r.saveSession(id, s)
 		s.Clear()
-		*s = cachedSession{State: s.State}
+		*s = cachedSession{State: s.State, keys: latestKeys{hashes: s.keys.hashes[:0]}}
 		return
 	}
 	if s == w.spare {
@@ -127,6 +129,9 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	if !s.dirty {
 		s.dirty = true
 		*r.sessions.put(id) = s
+	}
+	if !asked {
+		r.keepOrUnload(id, s)
 	}
 }
 
@@ -149,19 +154,21 @@ func (r *replica) decodeEvent(into *session.Event, e *event.Event) bool {
 }
 
 // remember stores the outcome of a decision's key. Each decision comes here once, even if its session skips it.
-func (r *replica) remember(e *deferred, d *event.Decision) {
+func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 	r.stored.add(decisionOf(e.Owner))
 	r.stored.add(d.Key)
 	r.scratch.outcome = heldOutcome{cluster.Stamp{Position: e.Position, Time: e.time}, d.Outcome}
 	r.put(outcomes, d.Key, &r.scratch.outcome)
-	r.listKey(&e.Event, d)
+	if d.Keyed() {
+		s.keys.add(d.Key, e.Position)
+	}
 }
 
 // skipRetired takes a state past the events that no longer matter, and returns the others.
 //
 // In scope commit an accepted commit retires the reads that it was validated against. If those
 // are all of the session's reads, what they were makes no difference afterwards, except to a view
-// from before the commit, and those need be given only for session.KeepEnded. Replicas skip
+// from before the commit, and those need be given only for timing.KeepEnded. Replicas skip
 // different events, and must still agree. So this stops at whatever leaves another trace: a reset,
 // a cancelled call, a write in scope session, or enough reads to get the session pruned.
 func skipRetired(s *session.State, events []deferred) []deferred {
@@ -169,7 +176,7 @@ func skipRetired(s *session.State, events []deferred) []deferred {
 scan:
 	for i := range events {
 		switch d := &events[i]; {
-		case now-d.time <= session.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel:
+		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel:
 			break scan
 		case d.Kind == event.KindRead:
 			lastRead, reads = d.Position, reads+1

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -64,7 +65,7 @@ func (f *follower) compare(id readgate.ID) {
 // However late events are applied, and whichever are skipped or stored in parts, the state comes out the same.
 func TestPostponedEventsGiveTheSameState(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFollower(t, rapid.SampledFrom([]int64{1 << 20, 256 << 20}).Draw(t, "memory"), rapid.SampledFrom([]int{4, 100}).Draw(t, "limit"))
+		f := newFollower(t, rapid.SampledFrom([]int64{4 << 10, 1 << 20, 256 << 20}).Draw(t, "memory"), rapid.SampledFrom([]int{4, 100}).Draw(t, "limit"))
 		defer func() { f.must(f.Close()) }()
 		ids := []readgate.ID{{2: 1}, {2: 2}} // they share a bucket
 		var keys [][2]readgate.ID
@@ -83,7 +84,7 @@ func TestPostponedEventsGiveTheSameState(t *testing.T) {
 			lag := readgate.Position(rapid.SampledFrom([]int{0, 0, 0, 1, 3}).Draw(t, "lag"))
 			key := f.decide(id, rapid.SampledFrom(effects).Draw(t, "effect"), f.header.Position-min(lag, f.header.Position))
 			keys = append(keys, [2]readgate.ID{id, key})
-			f.header.Time += rapid.SampledFrom([]time.Duration{0, session.KeepEnded * 2 / 3, 2 * idleSessionAge}).Draw(t, "wait")
+			f.header.Time += rapid.SampledFrom([]time.Duration{0, timing.KeepEnded * 2 / 3, 2 * timing.IdleSessionAge}).Draw(t, "wait")
 			switch rapid.IntRange(0, 19).Draw(t, "then") {
 			case 10:
 				f.next(event.KindCancel, id, new(event.CallID(1)))
@@ -113,7 +114,7 @@ func TestOnlyReadsThatWereRetiredAWhileAgoAreSkipped(t *testing.T) {
 	defer func() { f.must(f.Close()) }()
 	var arrivals []readgate.Position
 	for range 10 {
-		f.header.Time += session.KeepEnded * 2 / 5
+		f.header.Time += timing.KeepEnded * 2 / 5
 		f.fetch(id, "plan")
 		arrivals = append(arrivals, f.header.Position)
 		f.decide(id, event.AcceptedOnly, f.header.Position)
@@ -153,7 +154,7 @@ func TestACheckpointWritesOnlyWhatIsNewOfALargeSession(t *testing.T) {
 		}
 	}
 	f.compare(id)
-	f.header.Position, f.header.Time = f.header.Position+1, f.header.Time+2*event.Lifetime
+	f.header.Position, f.header.Time = f.header.Position+1, f.header.Time+2*timing.CommitLifetime
 	f.happen(&f.header, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: f.header.Position - 1}))
 	f.save()
 	if f.audit(); f.Usage().SessionBytes != 0 || !f.view(id, false).Pruned {

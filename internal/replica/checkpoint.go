@@ -69,7 +69,7 @@ func (s *Store) keep(ctx context.Context) {
 		for i, r := range replicas {
 			r.saved.Store(max(r.saved.Load(), indexes[i]))
 		}
-		s.copies.closeOlder(copyIdle)
+		s.copies.CloseOlder(copyIdle)
 	}
 }
 

@@ -9,15 +9,13 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
-
-// minHistoryAge lets a gateway fetch the version that it has just recorded.
-const minHistoryAge = 2 * time.Second
 
 // collectAll collects each replica after each of its checkpoints, until ctx ends. That can
 // take long, and checkpoints must not wait for it: they are what frees memory.
@@ -56,7 +54,7 @@ func (s *Store) collectKeys(r *replica, now time.Duration) error {
 		return nil
 	}
 	// Partitions take turns, so that the work is spread over the time between searches.
-	retention := max(m.Settings.Rules.KeyRetention, 2*event.Lifetime)
+	retention := max(m.Settings.Rules.KeyRetention, 2*timing.CommitLifetime)
 	every := retention / 4
 	search := int64((now + every/cluster.MaxPartitions*time.Duration(r.number)) / every)
 	if search == r.keySearch || now <= retention {
@@ -94,7 +92,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	held := s.holds.oldest()
 	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain) bool {
 		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
-		if freed >= excess || now-chain.ended < minHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
+		if freed >= excess || now-chain.ended < timing.MinHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
 			return false
 		}
 		reached.to = ended

@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
 // maxContentsBytes is the size past which an answer leaves out the remaining shards.
@@ -20,7 +21,7 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 	if !s.Remote(shard) {
 		return "", false
 	}
-	sources := s.sources(s.Directory.Map().PartitionOf(shard), true)
+	sources := s.router.Sources(s.Directory.Map().PartitionOf(shard), true)
 	if len(sources) == 0 {
 		return "", false
 	}
@@ -31,9 +32,9 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 // and its result is nil for each request that the node could not answer at once.
 func (s *Store) Contents(ctx context.Context, source string, requests []ContentRequest) []*Content {
 	var answer contents
-	timeout := 2 * s.peers.hedgeAfter() // for which a stalled node can hold up the reads
+	timeout := 2 * s.router.HedgeAfter() // for which a stalled node can hold up the reads
 	if s.RPC.Call(ctx, timeout, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
-		s.peers.failed(source)
+		s.router.Failed(source)
 		return make([]*Content, len(requests))
 	}
 	for _, t := range answer {
@@ -46,7 +47,7 @@ func (s *Store) Contents(ctx context.Context, source string, requests []ContentR
 
 func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*contents, error) {
 	if s.Directory.Map() == nil || s.lagging() {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	answer, room := make(contents, len(*requests)), maxContentsBytes
 	for i, request := range *requests {

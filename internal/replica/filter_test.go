@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 )
 
@@ -20,7 +21,7 @@ func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
 			h.Position++
 			s.happen(&h, event.New(event.KindRead, name(h.Position), readOf("a", h.Position)))
 		}
-		h.Time += 2 * event.Lifetime
+		h.Time += 2 * timing.CommitLifetime
 		s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: idle}))
 		s.save()
 		for at := idle + 1; at <= h.Position; at++ {

@@ -8,7 +8,7 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(target), new(staging), new(ack), new(copyRequest), new(copyPage), new(checkpoint), new(head),
+		new(target), new(checkpoint), new(head),
 		new(Revision), new(oldChain), new(folder), new(heldOutcome), new(namesQuery), new(namesPage), new(View),
 		new(viewQuery), new(Head), new(headQuery), new(Content), new(contentQuery), new(historyQuery), new(history),
 		new(hold), new(trimmed), new(SnapshotPage), new(snapshotQuery), new(SpentPage), new(spentQuery),

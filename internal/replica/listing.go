@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
@@ -52,7 +53,7 @@ func (s *Store) list(ctx context.Context, request listing, at readgate.Position)
 	var pages []*namesPage
 	var answered cluster.PartitionSet
 	var calls sync.WaitGroup
-	for source, wanted := range s.cover(partitions) {
+	for source, wanted := range s.router.Cover(partitions) {
 		calls.Go(func() {
 			answer := s.namesFrom(ctx, source, &nodeNamesQuery{query, *wanted, request.limit})
 			mu.Lock()
@@ -89,35 +90,13 @@ func (s *Store) list(ctx context.Context, request listing, at readgate.Position)
 	return mergePages(pages, request.limit), nil
 }
 
-// cover shares out the partitions among a few nodes that hold them, by their addresses.
-func (s *Store) cover(partitions int) map[string]*cluster.PartitionSet {
-	shares, live := map[string]*cluster.PartitionSet{}, s.live.Load()
-	for partition := range partitions {
-		var sources []string
-		if live[partition] == nil || s.lagging() {
-			sources = s.sources(partition, true)
-		}
-		source := s.Self.Address
-		if len(sources) > 0 {
-			// Any replica will do that is called anyway, but for the last choice, which may be the leader or slow.
-			good := sources[:max(1, len(sources)-1)]
-			source = good[max(0, slices.IndexFunc(good, func(address string) bool { return shares[address] != nil }))]
-		}
-		if shares[source] == nil {
-			shares[source] = new(cluster.PartitionSet)
-		}
-		shares[source].Add(partition)
-	}
-	return shares
-}
-
 // namesFrom tries once. If it fails, its answer is for no partition.
 func (s *Store) namesFrom(ctx context.Context, source string, q *nodeNamesQuery) *nodeNames {
 	answer := new(nodeNames)
 	if source == s.Self.Address {
 		answer, _ = s.serveNodeNames(ctx, q) // it does not fail
-	} else if s.RPC.Call(ctx, 2*s.peers.hedgeAfter(), source, rpc.NodeNames, q, answer) != nil {
-		s.peers.failed(source)
+	} else if s.RPC.Call(ctx, 2*s.router.HedgeAfter(), source, rpc.NodeNames, q, answer) != nil {
+		s.router.Failed(source)
 		return new(nodeNames)
 	}
 	return answer
@@ -152,7 +131,7 @@ func (s *Store) serveNodeNames(ctx context.Context, q *nodeNamesQuery) (*nodeNam
 	if s.lagging() {
 		return answer, nil
 	}
-	s.applied.Await(ctx, uint64(q.atLeast), minHedge)
+	s.applied.Await(ctx, uint64(q.atLeast), timing.MinHedge)
 	var pages []*namesPage
 	for partition, r := range s.live.Load() {
 		if r == nil || !q.partitions.Has(partition) || r.position() < q.atLeast {

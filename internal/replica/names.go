@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
@@ -68,9 +69,6 @@ func (r *replica) createOrDelete(change nameChange) {
 	r.nameLog.changes = append(r.nameLog.changes, change)
 }
 
-// keepNameChanges is how long, in log time, a listing can take to reach a partition.
-const keepNameChanges = 5 * time.Second
-
 // A nameChange is a shard's creation or deletion.
 type nameChange struct {
 	cluster.Stamp
@@ -100,7 +98,7 @@ func (l *nameLog) since(at readgate.Position) (existed map[string]bool, ok bool)
 
 // trim frees the changes that no listing can need any more, at a log time.
 func (l *nameLog) trim(now time.Duration) {
-	old := sort.Search(len(l.changes), func(i int) bool { return now-l.changes[i].Time <= keepNameChanges })
+	old := sort.Search(len(l.changes), func(i int) bool { return now-l.changes[i].Time <= timing.KeepNameChanges })
 	if old > 0 {
 		// Slicing would keep the whole array.
 		l.floor, l.changes = l.changes[old-1].Position, append([]nameChange(nil), l.changes[old:]...)

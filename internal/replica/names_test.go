@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 )
 
@@ -14,12 +15,12 @@ func TestNameLogAnswersUntilItIsTrimmedAndThenHoldsNothing(t *testing.T) {
 		{cluster.Stamp{Position: 20, Time: time.Second}, "a", false},
 		{cluster.Stamp{Position: 20, Time: time.Second}, "b", true},
 	}}
-	log.trim(keepNameChanges)
+	log.trim(timing.KeepNameChanges)
 	if existed, ok := log.since(9); !ok || !maps.Equal(existed, map[string]bool{"a": false, "b": false}) {
 		t.Errorf("before all changes: %v, %v", existed, ok)
 	}
 
-	log.trim(keepNameChanges + time.Second)
+	log.trim(timing.KeepNameChanges + time.Second)
 	if _, ok := log.since(9); ok {
 		t.Error("it answered for a position before a change that it has dropped")
 	}

@@ -40,6 +40,9 @@ var errPartLost = errors.New("a part of a session is missing")
 type parts struct {
 	count                  uint8
 	firstBytes, laterBytes int64
+	// floor is the StoredFloor of the first part. With it a commit that is waiting
+	// for its turn can still be judged after its session has been written whole.
+	floor readgate.Position
 
 	// summary is set while the session's State has only the point of its last event.
 	summary bool
@@ -51,7 +54,10 @@ type parts struct {
 
 func (s *cachedSession) loaded() bool { return s.parts == nil || !s.parts.summary }
 
-// Fields implements wire.Message. It is the session's record.
+// inParts reports whether the session's parts, with the unsaved one, make up its state.
+func (s *cachedSession) inParts() bool { return s.parts != nil && !s.parts.rewrite && !s.Pruned() }
+
+// Fields implements wire.Message. It is the session's record, up to its latest keys.
 func (s *cachedSession) Fields(c *wire.Codec) {
 	if s.parts == nil || c.Reading() {
 		s.State.Fields(c)
@@ -67,6 +73,7 @@ func (s *cachedSession) Fields(c *wire.Codec) {
 	wire.Int(c, &s.parts.count)
 	wire.Int(c, &s.parts.firstBytes)
 	wire.Int(c, &s.parts.laterBytes)
+	wire.Int(c, &s.parts.floor)
 }
 
 // bytes returns what the parts take on disk.
@@ -138,6 +145,7 @@ func (r *replica) loadParts(id readgate.ID, s *cachedSession) {
 			r.check(pebbledb.Damaged(errPartLost))
 		case number == 0:
 			r.decode(part, &s.State)
+			s.SetFloor(s.parts.floor)
 		default:
 			r.applyPart(s, part)
 		}
@@ -158,7 +166,7 @@ func (r *replica) applyPart(s *cachedSession, part []byte) {
 
 // saveParts puts in the batch all of a session but its record. That is nothing for a small one, whose record is returned.
 func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
-	if p := s.parts; p != nil && !p.rewrite && !s.Pruned() {
+	if p := s.parts; s.inParts() {
 		if len(p.unsaved) > 0 {
 			//sim:plant lost-part insert p.unsaved = nil
 			r.set(r.partKey(id, p.count), p.unsaved)
@@ -168,11 +176,12 @@ func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
 	}
 	r.deleteParts(id, s)
 	whole := r.encode(s)
-	if int64(len(whole)) < min(largeSessionBytes, r.store.MemoryBytes/largeSessionShare) || s.Pruned() {
+	small := int64(len(whole)) < min(largeSessionBytes, r.store.MemoryBytes/largeSessionShare)
+	if small && !s.unloading || s.Pruned() {
 		return whole
 	}
 	r.set(r.partKey(id, 0), whole)
-	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole))}
+	s.parts = &parts{count: 1, firstBytes: recordBytes(len(whole)), floor: s.StoredFloor()}
 	return r.encode(s)
 }
 

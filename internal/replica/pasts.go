@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
 // A Past is all that a gateway needs to go on applying a session's events by itself.
@@ -44,10 +46,10 @@ const (
 // Pasts fetches some sessions' pasts from few nodes, with one call to each. It does not wait, and
 // tries only once. It calls done for each request, on other goroutines, with nil if that failed.
 func (s *Store) Pasts(requests []PastRequest, done func(i int, past *Past)) {
-	for _, sh := range s.shareOut(len(requests), func(i int) readgate.ID { return requests[i].Session }) {
+	for _, sh := range s.router.ShareOut(len(requests), func(i int) readgate.ID { return requests[i].Session }) {
 		go func() {
-			for i, past := range s.pastsFrom(sh.source, pick(sh, requests)) {
-				done(sh.indexes[i], past)
+			for i, past := range s.pastsFrom(sh.Source, route.Pick(sh, requests)) {
+				done(sh.Indexes[i], past)
 			}
 		}()
 	}
@@ -59,7 +61,7 @@ func (s *Store) pastsFrom(source string, requests pastRequests) pasts {
 	}
 	var answer pasts
 	if s.RPC.Call(s.running, pastsTimeout, source, rpc.Pasts, &requests, &answer) != nil || len(answer) != len(requests) {
-		s.peers.failed(source)
+		s.router.Failed(source)
 		return make(pasts, len(requests))
 	}
 	return answer
@@ -67,7 +69,7 @@ func (s *Store) pastsFrom(source string, requests pastRequests) pasts {
 
 func (s *Store) servePasts(ctx context.Context, requests *pastRequests) (*pasts, error) {
 	if s.Directory.Map() == nil || s.lagging() {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	answer := s.pastsHere(ctx, *requests)
 	return &answer, nil
@@ -78,7 +80,7 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 	for _, request := range requests {
 		latest = max(latest, request.AtLeast)
 	}
-	s.applied.Await(ctx, uint64(latest), minHedge)
+	s.applied.Await(ctx, uint64(latest), timing.MinHedge)
 	answer, room := make(pasts, len(requests)), maxPastsBytes
 	for i, request := range requests {
 		if r := s.local(request.Session, request.AtLeast); r != nil && room > 0 {
@@ -99,12 +101,13 @@ func (r *replica) past(request PastRequest) (past *Past) {
 	err := r.with(func() {
 		at := r.position()
 		s := r.session(request.Session, false)
+		defer r.keepOrUnload(request.Session, s)
 		if r.marked(request.Session, s) {
 			return
 		}
 		// In the middle of a batch the state is ahead of the replica's position.
 		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
-		past.Keys, past.KeysListed = r.keysSince(request.Session, request.KeysAfter)
+		past.Keys, past.KeysListed = r.keysSince(request.Session, &s.keys, request.KeysAfter)
 	})
 	if err != nil {
 		return nil

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/consensus"
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
@@ -80,8 +80,8 @@ func (c *cursor) index() uint64 {
 
 // leadsTo reports whether a stretch can be what follows the earliest replicas. It cannot if they were saved from a
 // history that the cluster has lost. The first batch is enough to tell: it starts no earlier than its barrier, and no later than it ends.
-func (c *cursor) leadsTo(stretch *consensus.Stretch) bool {
-	j := slices.IndexFunc(stretch.Entries, func(e consensus.Entry) bool { return len(e.Batch) > 0 })
+func (c *cursor) leadsTo(stretch *feed.Stretch) bool {
+	j := slices.IndexFunc(stretch.Entries, func(e feed.Entry) bool { return len(e.Batch) > 0 })
 	if j < 0 {
 		return true
 	}

@@ -12,11 +12,21 @@ import (
 	"readgate/internal/storage/pebbledb"
 )
 
-// Sessions are pruned by a cutoff: one event says that all of a partition's sessions
-// that have been idle since a position are. So replicas agree on which, and applying
-// it reads none of them. A session learns of it when it is next loaded or saved.
+// Sessions are pruned by a cutoff: one event says that all of a partition's sessions that have been
+// idle since a position are. Applying it reads none of them. A session learns of it when it is next
+// loaded or saved. Each replica later shrinks those sessions' records to tombstones, at its own pace.
 //
-// Each replica then shrinks those sessions' records to tombstones, at its own pace.
+// The invariants are:
+//
+//  1. A session loses all of its reads or none, and one that has lost any cannot commit until it is reset.
+//  2. Whether a session is pruned at a position depends only on the log, so all replicas agree.
+//  3. A pruned session's record is replaced by its tombstone in one checkpoint, and only a reset
+//     removes a tombstone. So a pruned session never passes for a new one, which could commit.
+//
+// Each replica could drop sessions when its own disk is full. But any one replica may judge a commit,
+// so the same commit would pass on one and get 410 on the next. Dropping only a session's oldest
+// reads would be worse: a plan that rests on one of them would be accepted. And an event for each
+// session would make every replica read each one from the disk, while the log waits.
 
 const (
 	// A cutoff leaves this much of the budget in use. Each costs a pass over the sessions.

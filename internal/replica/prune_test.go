@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -163,7 +164,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 					}
 				}
 			},
-			"wait":    func(*rapid.T) { h.Time += event.Lifetime * 2 / 3 },
+			"wait":    func(*rapid.T) { h.Time += timing.CommitLifetime * 2 / 3 },
 			"lift":    func(*rapid.T) { h.Restored = h.Restored && h.Position%4 != 0 },
 			"restart": func(*rapid.T) { s.must(s.Close()); s.open() },
 			"save":    func(*rapid.T) { s.audit(); s.save() },
@@ -187,7 +188,7 @@ func TestATombstoneOutlastsNewReadsUntilAReset(t *testing.T) {
 	defer func() { s.must(s.Close()) }()
 	id, h := readgate.SessionID("agent"), event.Header{MaxReads: 100}
 	next := func(kind event.Kind, owner readgate.ID, body wire.Message) {
-		h.Position, h.Time = h.Position+1, h.Time+2*event.Lifetime
+		h.Position, h.Time = h.Position+1, h.Time+2*timing.CommitLifetime
 		s.happen(&h, event.New(kind, owner, body))
 		s.save()
 	}
@@ -215,7 +216,7 @@ func TestPrunedSessionsAreShrunkAFewAtATime(t *testing.T) {
 		s.happen(&h, event.New(event.KindRead, readgate.SessionID(fmt.Sprint(h.Position)), readOf("a", h.Position)))
 	}
 	s.save()
-	h.Time += 2 * event.Lifetime
+	h.Time += 2 * timing.CommitLifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: pruned}))
 	for _, want := range []int{2*maxShrunk + 2, maxShrunk + 2, 2, 1, 1} {
 		s.save()
@@ -234,7 +235,7 @@ func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 	r, h := s.replica(), event.Header{Stamp: cluster.Stamp{Position: 1}, MaxReads: 100}
 	s.happen(&h, event.New(event.KindRead, readgate.SessionID("agent"), readOf("a", 1)))
 	s.save()
-	h.Position, h.Time = 2, 2*event.Lifetime
+	h.Position, h.Time = 2, 2*timing.CommitLifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
 	if s.must(s.shrink(r, r.cutoff, r.checkpointed-1)); s.Usage().SessionBytes == 0 {
 		t.Error("it wrote what it had read before the last checkpoint")

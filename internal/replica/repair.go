@@ -9,7 +9,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/net/rpc"
 	"readgate/internal/storage/blob"
 )
 
@@ -20,8 +19,6 @@ const (
 	// repairBytes bounds the blobs on their way here, but for a single larger one.
 	// Commits' blobs, and the acknowledgements of them, wait behind those.
 	repairBytes = 1 << 20
-	// A source has repairTimeout to answer, and a link of 8 Mbit/s the time for its bytes.
-	repairTimeout, repairTimeoutPerByte = time.Second, time.Microsecond
 )
 
 // A missingBlob starts a shard's current chain, and is not on this node yet.
@@ -92,27 +89,16 @@ func (s *Store) repairBlob(ctx context.Context, partition int, b missingBlob, ro
 	if err := room.Acquire(ctx, bytes); err != nil {
 		return err
 	}
-	fetched, err := s.fetch(ctx, partition, b)
+	fetched, err := s.stager.Fetch(ctx, s.router.Sources(partition, false), b.id, b.bytes)
 	if room.Release(bytes); err != nil {
 		return err
 	}
 	stored := make(chan error, 1)
 	//sim:probe blob repaired
-	s.put(fetched, func(err error) { stored <- err })
+	s.stager.Put(fetched, func(err error) { stored <- err })
 	select {
 	case err = <-stored:
 	case <-ctx.Done():
 	}
 	return err
-}
-
-func (s *Store) fetch(ctx context.Context, partition int, b missingBlob) (*staging, error) {
-	timeout, err := repairTimeout+repairTimeoutPerByte*time.Duration(b.bytes), error(ErrNotHere)
-	for _, address := range s.sources(partition, false) {
-		fetched := new(staging)
-		if err = s.RPC.Call(ctx, timeout, address, rpc.Blob, &b.id, fetched); err == nil {
-			return fetched, nil
-		}
-	}
-	return nil, err
 }

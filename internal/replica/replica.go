@@ -6,13 +6,14 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -36,19 +37,19 @@ type replica struct {
 	dirtyHeads   []readgate.ID
 	fresh        writes // those after the batch's
 	sessions     index[*cachedSession]
+	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
 	stored       filter        // of the sessions and outcomes that it has, and of sessions' decisions since
-	tombstones   filter        // of pruned names, expired keys and sessions with used keys; in time it fills up, and stops helping
+	tombstones   filter        // of pruned names, expired keys and sessions with lists of keys; in time it fills up, and stops helping
 	cutoff       cluster.Stamp // see prune.go
 	at           checkpoint    // its index and stamp are those of the last one
 	checkpointed int           // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
+	folders      [16]*recentFolder           // by their IDs
 	missing      map[readgate.ID]missingBlob // by shard
 	loaded       byte                        // keeps the compiler from dropping the loads that only fill the cache
 
-	// See usedkeys.go.
-	usedKeys      []usedKey
-	allKeysListed bool
+	allKeysListed bool // see usedkeys.go
 
 	// The mutex does not guard the rest.
 	backlog backlog
@@ -112,7 +113,7 @@ func (r *replica) lock() error {
 	r.mu.Lock()
 	if r.batch == nil || r.err != nil {
 		r.mu.Unlock()
-		return ErrNotHere
+		return route.ErrNotHere
 	}
 	return nil
 }
@@ -147,12 +148,19 @@ func (r *replica) decode(value []byte, into wire.Message) bool {
 	return r.checkDecoded(wire.Unmarshal(value, into))
 }
 
+// maxScratchBytes keeps each of 256 replicas from holding on to room for its largest session.
+const maxScratchBytes = 32 << 10
+
 // encode returns an encoding that is good until the next call.
 func (r *replica) encode(m wire.Message) []byte {
 	c := &r.scratch.codec
 	*c = wire.Writer(c.Buffer()[:0])
 	m.Fields(c)
-	return c.Buffer()
+	encoded := c.Buffer()
+	if cap(encoded) > maxScratchBytes {
+		*c = wire.Codec{}
+	}
+	return encoded
 }
 
 // get reads a record, and reports whether there is one.
@@ -208,6 +216,23 @@ func (r *replica) head(shard readgate.ID) *head {
 	return h
 }
 
+// A recentFolder spares a listing, a create or a delete a lookup in the database, which takes 45 µs
+// under load: a folder's record is old, so every level above it has to be searched.
+type recentFolder struct {
+	id readgate.ID
+	folder
+}
+
+// folder returns a folder's record. Whoever changes that must also set it in the database.
+func (r *replica) folder(id readgate.ID) *folder {
+	slot := &r.folders[int(id[len(id)-1])%len(r.folders)]
+	if *slot == nil || (*slot).id != id {
+		*slot = &recentFolder{id: id}
+		r.get(r.key(folders, id[:]...), &(*slot).folder)
+	}
+	return &(*slot).folder
+}
+
 // headBytes returns the memory that the heads take.
 func (r *replica) headBytes() int { return len(r.heads.items)*bytesPerHead + r.linkBytes }
 
@@ -217,7 +242,6 @@ func (r *replica) headBytes() int { return len(r.heads.items)*bytesPerHead + r.l
 func (r *replica) checkpoint() (index uint64, err error) {
 	err = r.with(func() {
 		r.emptyBacklog()
-		r.saveUsedKeys()
 		r.saveSessions()
 		r.saveHeads()
 		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
@@ -226,7 +250,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			r.fresh.shrink()
 			all := r.store.db.NewBatchWithSize(r.batch.Len() + len(r.fresh.data) + batchBytesPerWrite*len(r.fresh.list))
 			r.check(errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all), all.Commit(pebble.NoSync), all.Close()))
-			r.batch.Reset()
+			r.emptyBatch()
 			index = r.at.index
 			r.checkpointed++
 			r.evict()
@@ -236,6 +260,19 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		}
 	})
 	return index, err
+}
+
+// emptyBatch forgets the writes that a checkpoint has saved. It keeps their memory only within the replica's share.
+func (r *replica) emptyBatch() {
+	share := int(r.store.share(r.store.MemoryBytes / batchShare))
+	if cap(r.fresh.data) > share {
+		r.fresh = writes{}
+	}
+	if r.batch.Len() > share {
+		r.check(r.batch.Close())
+		r.batch = r.store.db.NewIndexedBatch()
+	}
+	r.batch.Reset()
 }
 
 // batchBytesPerWrite is more than a Pebble batch usually takes for a write, apart from its key and value.
@@ -254,12 +291,9 @@ func (r *replica) saveHeads() {
 	r.dirtyHeads = nil
 }
 
-// idleSessionAge is how long a saved session stays in memory without an event.
-const idleSessionAge = 3 * time.Second
-
 // Store.MemoryBytes over these is the memory for each purpose. Heads get the most, since
 // each delta that is not with its head costs a read as much as a whole blob from the disk.
-const headShare, sessionShare, filterShare, backlogShare, batchShare = 2, 8, 24, 16, 4
+const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare = 2, 8, 3, 24, 16, 4
 
 // evict drops idle sessions from memory, and then whatever else is over the
 // replica's share of the budget. Nothing is dirty.
@@ -267,12 +301,13 @@ func (r *replica) evict() {
 	left := int(r.store.share(r.store.MemoryBytes / sessionShare))
 	r.sessions.keep(func(_ readgate.ID, cached **cachedSession) bool {
 		s := *cached
-		if s == nil || r.at.stamp.Time-s.Active().Time > idleSessionAge || s.MemoryBytes() > left {
+		if s == nil || r.at.stamp.Time-s.Active().Time > timing.IdleSessionAge || s.MemoryBytes() > left {
 			return false
 		}
-		left -= s.MemoryBytes()
+		left, s.charged = left-s.MemoryBytes(), s.loaded()
 		return true
 	})
+	r.releaseLoaded()
 	budget := int(r.store.share(r.store.MemoryBytes / headShare))
 	if r.headBytes() <= budget {
 		return
@@ -326,5 +361,6 @@ func (r *replica) close() {
 	if r.readers.Wait(); r.batch != nil {
 		r.check(r.batch.Close())
 	}
+	r.releaseLoaded()
 	r.batch, r.sessions, r.heads, r.fresh = nil, index[*cachedSession]{}, index[head]{}, writes{}
 }

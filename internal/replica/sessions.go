@@ -18,10 +18,13 @@ type cachedSession struct {
 	dirty bool
 	// unmarked is set once its name is known to have no tombstone.
 	unmarked bool
+	// charged is set once its memory is part of a budget, and unloading while there is no room for it: see loaded.go.
+	charged, unloading bool
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
 	// parts is set for a large session. Its State is then whole only if it is loaded.
 	parts *parts
+	keys  latestKeys
 }
 
 // recordBytes returns what a session's record costs on disk.
@@ -33,7 +36,7 @@ func recordBytes(valueBytes int) int64 {
 // session returns a session's state, with all its events applied, and so its keys' outcomes stored.
 //
 // Events go on arriving in the backlog meanwhile. The state is therefore complete up to
-// the replica's position only if that was read before the call.
+// the replica's position only if that was read before the call. The caller ends with keepOrUnload.
 func (r *replica) session(id readgate.ID, restored bool) *cachedSession {
 	r.catchUp(id)
 	s := r.findSession(id, restored, nil)
@@ -92,9 +95,11 @@ func (r *replica) readSession(id readgate.ID, into *cachedSession) bool {
 
 // read fills in a session from its record.
 func (s *cachedSession) read(record []byte) error {
-	err := wire.Unmarshal(record, s)
+	c := wire.Reader(record)
+	s.Fields(&c)
+	s.keys.Fields(&c)
 	s.storedBytes = recordBytes(len(record)) + s.parts.bytes()
-	return err
+	return c.Finish()
 }
 
 func (r *replica) saveSessions() {
@@ -114,6 +119,9 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 		if r.delete(r.idKey(sessions, id)); s.Pruned() {
 			//sim:probe fingerprint of a session made
 			r.setTombstone(prunedNames, id)
+			r.dropLists(id, &s.keys)
+		} else {
+			r.listKeys(id, &s.keys)
 		}
 		if cached := r.sessions.get(id); cached != nil {
 			*cached = nil // the next checkpoint drops the item
@@ -123,7 +131,13 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 	if s.storedBytes == 0 {
 		r.stored.add(id)
 	}
-	record := r.saveParts(id, s)
+	if len(s.keys.hashes) > maxLatestKeys*keyHashBytes {
+		r.listKeys(id, &s.keys)
+	}
+	c := wire.Writer(r.saveParts(id, s))
+	//sim:plant forgotten-keys insert s.keys = latestKeys{}
+	s.keys.Fields(&c)
+	record := c.Buffer()
 	r.set(r.idKey(sessions, id), record)
 	s.dirty, s.storedBytes = false, recordBytes(len(record))+s.parts.bytes()
 	r.at.sessionBytes += s.storedBytes
@@ -146,6 +160,7 @@ func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 			r.decode(old, &s.State)
 		}
 		r.delete(key)
+		r.noteDroppedKeys(id, &s.keys)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
@@ -87,8 +88,7 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 	h := new(Head)
 	return h, r.with(func() {
 		if q.listing {
-			var f folder
-			r.get(r.key(folders, q.subject[:]...), &f)
+			f := r.folder(q.subject)
 			t := f.last
 			if t.session == q.asking.Session {
 				t = f.other
@@ -164,9 +164,24 @@ type ContentRequest struct {
 	Want, AtLeast readgate.Position
 	// MaxBytes, unless it is 0, is the size of the largest blob to read and send.
 	MaxBytes int
-	// Buffer is for LocalContent. If it is not nil, a blob is read into it, and the call
-	// fails with blob.ErrWouldWait rather than go to the disk for that or for a delta.
-	Buffer *[]byte
+	// Room is for LocalContent. If it is not nil, the answer is made in it, and the call
+	// fails with blob.ErrWouldWait rather than go to the disk for a blob or a delta.
+	Room *Room
+}
+
+// A Room is the memory for one answer of LocalContent, which is good until the room is used again.
+type Room struct {
+	content Content
+	blob    []byte
+}
+
+// newContent returns an empty answer, and the buffer for its blob if there is a room.
+func (r *Room) newContent() (*Content, *[]byte) {
+	if r == nil {
+		return new(Content), nil
+	}
+	r.content = Content{Deltas: r.content.Deltas[:0]}
+	return &r.content, &r.blob
 }
 
 // Content returns the parts of a version. It fails with ErrGone if the shard's
@@ -179,7 +194,7 @@ func (s *Store) Content(ctx context.Context, request ContentRequest) (*Content, 
 func (s *Store) LocalContent(request ContentRequest) (*Content, error) {
 	r := s.local(request.Shard, max(request.Want, request.AtLeast))
 	if r == nil {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	return (&contentQuery{ContentRequest: request}).answer(r)
 }
@@ -198,7 +213,8 @@ func (q *contentQuery) Fields(c *wire.Codec) {
 }
 
 func (q *contentQuery) answer(r *replica) (*Content, error) {
-	t, found := new(Content), true
+	t, buffer := q.Room.newContent()
+	found := true
 	var version readgate.Position
 	var rev outline
 	var bad error
@@ -228,7 +244,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 		version = t.Version
 		walk(func() []byte { return h.revision(version) })
 	})
-	if err == nil && !found && q.Buffer != nil {
+	if err == nil && !found && q.Room != nil {
 		err = blob.ErrWouldWait
 	}
 	if err == nil && !found {
@@ -248,7 +264,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case t.Whole && rev.form == event.Staged && q.MaxBytes > 0 && rev.bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.bytes, nil
 	case t.Whole && rev.form == event.Staged:
-		t.Base, err = r.blob(rev.blob, q.Buffer)
+		t.Base, err = r.blob(rev.blob, buffer)
 	case t.Whole:
 		t.Base = rev.data
 	}
@@ -272,7 +288,7 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 			if _, known := r.missing[id.Shard]; !known {
 				r.miss(missingBlob{id: id, version: h.version, bytes: h.bytes})
 			}
-			err = ErrBehind
+			err = route.ErrBehind
 		}
 	})
 	return nil, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
@@ -23,9 +24,6 @@ import (
 // replica knows how far it has trimmed, and refuses any position before that.
 
 const (
-	holdLease = 10 * time.Second
-	// holdEvery is under minHistoryAge, so the first hold arrives before any trim could matter.
-	holdEvery = 500 * time.Millisecond
 	// heldBudgets is how many times its budget history may exceed it by for a hold.
 	heldBudgets = 15
 	// snapshotPageShards bounds the time for which a page has the replica's lock.
@@ -38,7 +36,7 @@ func (s *Store) Hold(ctx context.Context, at readgate.Position) {
 		for _, n := range s.Directory.Map().Nodes {
 			s.RPC.Notify(n.Address, rpc.Hold, &hold{at})
 		}
-		if !wait.For(ctx, holdEvery) {
+		if !wait.For(ctx, timing.RenewSnapshotEvery) {
 			return
 		}
 	}
@@ -66,7 +64,7 @@ func (h *holds) renew(at readgate.Position) {
 func (h *holds) oldest() readgate.Position {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	maps.DeleteFunc(h.renewed, func(_ readgate.Position, renewed time.Time) bool { return time.Since(renewed) > holdLease })
+	maps.DeleteFunc(h.renewed, func(_ readgate.Position, renewed time.Time) bool { return time.Since(renewed) > timing.SnapshotLease })
 	oldest := readgate.Position(math.MaxUint64)
 	for at := range h.renewed {
 		oldest = min(oldest, at)

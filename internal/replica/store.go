@@ -8,6 +8,17 @@
 //
 // The one thing here that the log cannot rebuild is a blob: a whole body, which
 // a gateway puts on a majority of a shard's replicas before it commits.
+//
+// This package has all that needs a replica's lock:
+//
+//	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
+//	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go
+//	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
+//	placing       copy.go, repair.go
+//	collecting    collect.go, prune.go, sweep.go
+//
+// What only talks to other nodes is apart. Package route chooses whom to ask, package
+// staging moves blobs, and package recovery copies a checkpoint.
 package replica
 
 import (
@@ -21,12 +32,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/recovery"
+	"readgate/internal/replica/route"
+	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
@@ -38,7 +54,7 @@ type Config struct {
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Peer      *consensus.Peer
-	Sequencer *consensus.Client
+	Sequencer *submit.Client
 	Budgets
 }
 
@@ -72,6 +88,7 @@ type Store struct {
 	applied      watermark.Mark // a position
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
+	loadedBytes  atomic.Int64 // the sum of the replicas'
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs sync.Mutex
 	// round is where the present round of checkpoints began, and wakeKeepAt the Store.roundUsed at which the next one is due.
@@ -80,13 +97,12 @@ type Store struct {
 	bells      bells
 
 	lastWrites lastWrites
-	peers      peers
+	router     *route.Router
 	listings   listings
 
-	copies  copies
-	orphans orphans
-	holds   holds
-	lowDisk atomic.Bool
+	stager *staging.Stager
+	copies recovery.Sender
+	holds  holds
 
 	running context.Context // until Stop
 	stop    context.CancelFunc
@@ -102,15 +118,31 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 		CacheSize:    memoryBytes,
 		MemTableSize: uint64(memoryBytes / 4), MemTableStopWritesThreshold: 4,
 		// Requests seldom read the database, so it is tuned to rewrite little.
-		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000, LBaseMaxBytes: 2 << 30,
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000,
+		// Records in lower levels stay on disk after their deletion, until the base level is full.
+		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
-	options.Experimental.ReadSamplingMultiplier = -1
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Experimental.ReadSamplingMultiplier, options.Experimental.SpanPolicyFunc = -1, endOfSpan
+	// Pruning's scans take a third as long as with Pebble's blocks of 4 KiB, and a lookup no longer.
+	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize = bloom.FilterPolicy(10), 16<<10
 	// Tables are small while the database is, and large enough later for all to stay open.
 	copy(options.TargetFileSizes[:], []int64{8 << 20, 8 << 20, 32 << 20, 128 << 20, 256 << 20, 256 << 20, 256 << 20})
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return pebbledb.Open(env.In(DatabaseDir), options)
+}
+
+// partitionsPerSpan is how many partitions may share one of Pebble's tables.
+const partitionsPerSpan = 32
+
+// endOfSpan makes all tables end at the same few keys, so that a compaction takes one span of partitions.
+// Every flush has keys of every partition. If their tables overlapped at random, one compaction would
+// take nearly the whole database, and hold it on disk twice. See journal/soak.md.
+func endOfSpan(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if next := (int(start[0])/partitionsPerSpan + 1) * partitionsPerSpan; next < cluster.MaxPartitions {
+		end, _ = bounds(next)
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // Found writes the empty replicas that a new cluster's map gives a node.
@@ -135,7 +167,7 @@ func Open(cfg Config) (*Store, error) {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.round.Store(new(round))
-	s.orphans.suspects = map[blob.ID]struct{}{}
+	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
 		return nil, err
@@ -146,6 +178,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
+	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Stored: s.bells.sweep.ring})
 	s.live.Store(new(replicaSet))
 	for number := range cluster.MaxPartitions {
 		r, err := s.loadReplica(number)
@@ -157,11 +190,10 @@ func Open(cfg Config) (*Store, error) {
 			s.publish(r)
 		}
 	}
-	s.orphans.suspectAll()
+	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()
-	s.serveBlobs()
-	rpc.OnCall(s.RPC, rpc.Copy, s.serveCopy)
+	s.copies.Serve(s.RPC, s.beginCopy)
 	return s, nil
 }
 
@@ -180,7 +212,7 @@ func (s *Store) Stop() {
 
 // Close saves the replicas and closes the store. Nothing may be using it.
 func (s *Store) Close() error {
-	s.copies.closeOlder(0)
+	s.copies.CloseOlder(0)
 	for _, r := range s.replicas() {
 		_, _ = r.checkpoint() // a failure has been reported, and the log still has the events
 		r.close()
@@ -240,11 +272,18 @@ func (s *Store) share(budget int64) int64 {
 	return budget / max(1, held)
 }
 
-// lagAllowed is how far behind the log's time a store still answers queries.
-const lagAllowed = time.Second
-
 func (s *Store) lagging() bool {
-	return s.Directory.Stamp().Time-time.Duration(s.logTime.Load()) > lagAllowed
+	return s.Directory.Stamp().Time-time.Duration(s.logTime.Load()) > timing.LagAllowed
+}
+
+// answersFor reports whether this node has an up-to-date replica of a partition.
+func (s *Store) answersFor(partition int) bool {
+	return s.live.Load()[partition] != nil && !s.lagging()
+}
+
+// Stage puts a blob on the disks of a majority of its shard's replicas; see staging.Stager.Stage.
+func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
+	return s.stager.Stage(ctx, id, data)
 }
 
 // HoldsAll reports whether this node has an up-to-date replica of every partition,

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
@@ -37,7 +38,7 @@ func TestAnOldLogsPruneForgetsAnEmptySession(t *testing.T) {
 	h.Position = 1
 	s.happen(&h, event.New(event.KindDecision, id, &event.Decision{Effect: event.Reset}))
 	s.save()
-	h.Position, h.Time = 2, 2*event.Lifetime
+	h.Position, h.Time = 2, 2*timing.CommitLifetime
 	s.happen(&h, event.New(event.KindPrune, id, &event.Prune{Idle: 1}))
 	if !s.view(id, true).Pruned {
 		t.Error("a replica that applied this before the upgrade says that it is pruned")

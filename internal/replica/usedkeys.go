@@ -7,34 +7,57 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
 )
 
 // An outcome is stored under its key's ID, so the outcomes cannot tell which keys a session has
-// used. A gateway that keeps a session's view must know that, to prove that a key is new. So each
-// checkpoint also stores, for each session, the hashes of the keys that it has used since the last.
-// Like tombstones they are never dropped, since keys outlive a reset and a session's record.
+// used. A gateway that keeps a session's view must know that, to prove that a key is new. So a
+// session's record ends with the hashes of its latest keys. They move to a list in the table
+// usedKeys when they are many, or when the record of an empty session goes.
 //
-// The list is complete only in a partition that has had it from its founding, and has not been
+// A pruned session makes no commits, so all of its hashes go when it gets its tombstone. A reset
+// makes the name usable again, though its old keys are still refused. It therefore leaves an empty
+// list, which says that the others are incomplete. Gateways then look up each key of that session.
+//
+// The lists are complete only in a partition that has had them from its founding, and has not been
 // given the keys of a backup. Such a partition has a record in the table allKeysListed.
 
-// A usedKey is one that is waiting for a checkpoint.
-type usedKey struct {
-	session readgate.ID
-	at      readgate.Position
-	hash    event.KeyHash
+// latestKeys are those of a session that are in no list yet.
+type latestKeys struct {
+	hashes []byte
+	last   readgate.Position // of the newest
+	// listed is set if the session has been given a list since its record was made.
+	listed bool
 }
 
 const (
 	keyHashBytes = 4
+	// maxLatestKeys is the most keys that are saved in a session's record.
+	maxLatestKeys = 32
 	// maxListedKeys is the most keys that a gateway is sent. With more, each is looked up.
 	maxListedKeys = 1 << 16
+	// keysGroup is the group of added fields that ends a session's record.
+	keysGroup = partsGroup + 1
+	// endOfLog is after every position.
+	endOfLog readgate.Position = 1 << 63
 )
 
-func (r *replica) listKey(e *event.Event, d *event.Decision) {
-	if d.Keyed() {
-		r.usedKeys = append(r.usedKeys, usedKey{e.Owner, e.Position, event.HashOfKey(d.Key)})
+// Fields implements wire.Message.
+func (k *latestKeys) Fields(c *wire.Codec) {
+	if !c.Added(keysGroup, len(k.hashes) > 0 || k.listed) {
+		return
 	}
+	c.Bytes(&k.hashes)
+	wire.Int(c, &k.last)
+	c.Bool(&k.listed)
+	if c.Reading() {
+		k.hashes = bytes.Clone(k.hashes)
+	}
+}
+
+func (k *latestKeys) add(key readgate.ID, at readgate.Position) {
+	k.hashes, k.last = binary.LittleEndian.AppendUint32(k.hashes, uint32(event.HashOfKey(key))), at
 }
 
 func (r *replica) usedKeysKey(session readgate.ID, last readgate.Position) []byte {
@@ -42,45 +65,57 @@ func (r *replica) usedKeysKey(session readgate.ID, last readgate.Position) []byt
 	return binary.BigEndian.AppendUint64(r.key(usedKeys, id[:]...), uint64(last))
 }
 
-// saveUsedKeys puts the waiting keys in the batch.
-func (r *replica) saveUsedKeys() {
-	slices.SortFunc(r.usedKeys, func(a, b usedKey) int { return bytes.Compare(a.session[:], b.session[:]) })
-	var hashes []byte
-	var last readgate.Position
-	for i, k := range r.usedKeys {
-		hashes, last = binary.LittleEndian.AppendUint32(hashes, uint32(k.hash)), max(last, k.at)
-		if i+1 == len(r.usedKeys) || r.usedKeys[i+1].session != k.session {
-			r.tombstones.add(decisionOf(k.session))
-			//sim:plant forgotten-keys skip
-			r.set(r.usedKeysKey(k.session, last), hashes)
-			hashes, last = hashes[:0], 0
-		}
+func (r *replica) setList(session readgate.ID, last readgate.Position, hashes []byte) {
+	r.tombstones.add(decisionOf(session))
+	r.set(r.usedKeysKey(session, last), hashes)
+}
+
+// listKeys moves a session's latest keys to a list.
+func (r *replica) listKeys(session readgate.ID, k *latestKeys) {
+	if len(k.hashes) > 0 {
+		r.setList(session, k.last, k.hashes)
+		k.hashes, k.listed = k.hashes[:0], true
 	}
-	r.usedKeys = nil
+}
+
+// dropLists deletes the lists of a session that has been given a tombstone.
+func (r *replica) dropLists(session readgate.ID, k *latestKeys) {
+	if !k.listed {
+		return
+	}
+	r.scan(r.reader(), r.usedKeysKey(session, 0), r.usedKeysKey(session, endOfLog), func(key, _ []byte) bool {
+		r.delete(key)
+		return true
+	})
+}
+
+// noteDroppedKeys records that a session which has lost its tombstone has keys that are in no list.
+func (r *replica) noteDroppedKeys(session readgate.ID, k *latestKeys) {
+	r.setList(session, endOfLog-1, nil)
+	k.listed = true
 }
 
 // keysSince returns the keys that a session has used after a position, and perhaps some
 // others, or reports that it cannot. The session's events must have been applied.
-func (r *replica) keysSince(session readgate.ID, after readgate.Position) (hashes []event.KeyHash, complete bool) {
-	if !r.allKeysListed {
-		return nil, false
+func (r *replica) keysSince(session readgate.ID, k *latestKeys, after readgate.Position) (hashes []event.KeyHash, complete bool) {
+	take := func(list []byte) {
+		for hash := range slices.Chunk(list, keyHashBytes) {
+			hashes = append(hashes, event.KeyHash(binary.LittleEndian.Uint32(hash)))
+		}
 	}
-	if r.tombstones.mayHave(decisionOf(session)) {
-		// Only a checkpoint writes this table, so the batch has none of it.
-		r.scan(r.store.db, r.usedKeysKey(session, after+1), r.usedKeysKey(session, 1<<63), func(_, value []byte) bool {
-			for hash := range slices.Chunk(value, keyHashBytes) {
-				hashes = append(hashes, event.KeyHash(binary.LittleEndian.Uint32(hash)))
-			}
-			return len(hashes) <= maxListedKeys
+	complete = r.allKeysListed
+	if complete && r.tombstones.mayHave(decisionOf(session)) {
+		r.scan(r.reader(), r.usedKeysKey(session, after+1), r.usedKeysKey(session, endOfLog), func(_, list []byte) bool {
+			take(list)
+			complete = len(list) > 0 && len(hashes) <= maxListedKeys
+			return complete
 		})
 	}
-	if len(hashes) > maxListedKeys {
+	if !complete {
 		return nil, false
 	}
-	for i := range r.usedKeys {
-		if k := &r.usedKeys[i]; k.at > after && k.session == session {
-			hashes = append(hashes, k.hash)
-		}
+	if k.last > after {
+		take(k.hashes)
 	}
 	return hashes, true
 }

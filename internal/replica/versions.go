@@ -6,10 +6,12 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
 // Unknown is what Versions gives for a shard whose replica did not answer. It is later than any version.
@@ -24,10 +26,10 @@ func (s *Store) Versions(ctx context.Context, shards []readgate.ID, atLeast read
 	}
 	all := make(versions, len(shards))
 	var calls sync.WaitGroup
-	for _, sh := range s.shareOut(len(shards), func(i int) readgate.ID { return shards[i] }) {
+	for _, sh := range s.router.ShareOut(len(shards), func(i int) readgate.ID { return shards[i] }) {
 		calls.Go(func() {
-			for i, version := range s.versionsFrom(ctx, sh.source, &versionsQuery{atLeast, pick(sh, shards)}) {
-				all[sh.indexes[i]] = version
+			for i, version := range s.versionsFrom(ctx, sh.Source, &versionsQuery{atLeast, route.Pick(sh, shards)}) {
+				all[sh.Indexes[i]] = version
 			}
 		})
 	}
@@ -39,10 +41,10 @@ func (s *Store) versionsFrom(ctx context.Context, source string, q *versionsQuer
 	if source == s.Self.Address {
 		return s.versionsHere(ctx, q)
 	}
-	if s.RPC.Call(ctx, roundTimeout, source, rpc.Versions, q, &answer) == nil && len(answer) == len(q.shards) {
+	if s.RPC.Call(ctx, timing.AskTimeout, source, rpc.Versions, q, &answer) == nil && len(answer) == len(q.shards) {
 		return answer
 	}
-	s.peers.failed(source)
+	s.router.Failed(source)
 	answer = make(versions, len(q.shards))
 	for i := range answer {
 		answer[i] = Unknown
@@ -52,14 +54,14 @@ func (s *Store) versionsFrom(ctx context.Context, source string, q *versionsQuer
 
 func (s *Store) serveVersions(ctx context.Context, q *versionsQuery) (*versions, error) {
 	if s.Directory.Map() == nil {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	answer := s.versionsHere(ctx, q)
 	return &answer, nil
 }
 
 func (s *Store) versionsHere(ctx context.Context, q *versionsQuery) versions {
-	s.applied.Await(ctx, uint64(q.atLeast), roundTimeout/2)
+	s.applied.Await(ctx, uint64(q.atLeast), timing.AskTimeout/2)
 	// Each partition's shards are chained, last first, so that its lock is taken once.
 	m, answer := s.Directory.Map(), make(versions, len(q.shards))
 	var last [cluster.MaxPartitions]int32 // one past an index, like before

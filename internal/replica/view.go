@@ -8,6 +8,7 @@ import (
 	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
 // A View is what a commit needs to know of its session and its key.
@@ -99,7 +100,7 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 func (q *viewQuery) answer(r *replica) (*View, error) {
 	m := r.store.Directory.Map()
 	if m == nil {
-		return nil, ErrBehind
+		return nil, route.ErrBehind
 	}
 	v, kept := new(View), false
 	err := r.with(func() {
@@ -108,8 +109,10 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
+		s := r.session(q.Session, m.Settings.Restored)
+		defer r.keepOrUnload(q.Session, s)
 		//sim:plant ignored-fingerprint false
-		if s := r.session(q.Session, m.Settings.Restored); r.marked(q.Session, s) {
+		if r.marked(q.Session, s) {
 			v.Pruned, kept = true, true
 		} else {
 			v.View, kept = s.Between(q.Arrival(v.At), v.At)
@@ -127,6 +130,6 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	case q.Fenced, q.Early:
 		return nil, ErrGone
 	default:
-		return nil, ErrBehind // it is in the middle of a batch
+		return nil, route.ErrBehind // it is in the middle of a batch
 	}
 }

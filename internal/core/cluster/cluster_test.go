@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/net/wire"
 )
 
@@ -52,7 +53,7 @@ func TestMemberIDNamesItsNodeAndIsNeverZero(t *testing.T) {
 	for _, node := range []NodeID{0, 1, MaxNodeID} {
 		for _, random := range []uint64{0, math.MaxUint64} {
 			if memberID := NewMemberID(node, random); memberID == 0 || memberID.Node() != node {
-				t.Errorf("node %d got seat %x", node, memberID)
+				t.Errorf("node %d got member ID %x", node, memberID)
 			}
 		}
 	}
@@ -74,9 +75,9 @@ func TestServingWaitsForAFormedMapAndALiveLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, leader := NewDirectory(time.Now), Leader{Node: 1, Term: 1}
 		servesAfter := func(news func()) bool {
-			ctx, cancel := context.WithTimeout(t.Context(), leaderSilence/4)
+			ctx, cancel := context.WithTimeout(t.Context(), timing.LeaderSilence/4)
 			defer cancel()
-			time.AfterFunc(leaderSilence/8, news)
+			time.AfterFunc(timing.LeaderSilence/8, news)
 			_, err := d.Serving(ctx)
 			return err == nil
 		}
@@ -86,7 +87,7 @@ func TestServingWaitsForAFormedMapAndALiveLeader(t *testing.T) {
 		if !servesAfter(func() { d.Learn(Stamp{}, moving()) }) {
 			t.Error("it does not serve once the cluster has")
 		}
-		if time.Sleep(leaderSilence); servesAfter(func() {}) {
+		if time.Sleep(timing.LeaderSilence); servesAfter(func() {}) {
 			t.Error("it serves under a silent leader")
 		}
 		if !servesAfter(func() { d.Follow(leader) }) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/net/wire"
 )
 
@@ -46,9 +47,6 @@ type Directory struct {
 	changed chan struct{} // closed and replaced when the map or the leader changes
 }
 
-// leaderSilence is how long a leader is believed in after its last word.
-const leaderSilence = time.Second
-
 // NewDirectory returns a directory that knows nothing. The core has no clock, so it is given one.
 func NewDirectory(now func() time.Time) *Directory {
 	return &Directory{now: now, leader: Leader{Node: NoNode}, changed: make(chan struct{})}
@@ -66,7 +64,7 @@ func (d *Directory) Stamp() Stamp {
 func (d *Directory) Leader() (leader Leader, alive bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.leader, d.now().Sub(d.heard) < leaderSilence
+	return d.leader, d.now().Sub(d.heard) < timing.LeaderSilence
 }
 
 // Changed returns a channel that is closed at the next change of map or leader.
@@ -112,7 +110,7 @@ func (d *Directory) Follow(leader Leader) {
 	if leader.Term < d.leader.Term {
 		return
 	}
-	if leader != d.leader || d.now().Sub(d.heard) >= leaderSilence {
+	if leader != d.leader || d.now().Sub(d.heard) >= timing.LeaderSilence {
 		d.announce()
 	}
 	d.leader, d.heard = leader, d.now()

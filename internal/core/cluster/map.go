@@ -147,24 +147,31 @@ func (m *Map) AllNodes() []Node {
 // Nodes that are down count too: the loss of one must not move partitions back.
 func (m *Map) Large() bool {
 	const leastNodes, nodesPerMember = 12, 4
-	staying := 0
-	for _, n := range m.Nodes {
-		if !n.Leaving {
-			staying++
-		}
-	}
-	return staying >= max(leastNodes, nodesPerMember*m.Settings.Replicas)
+	return m.staying() >= max(leastNodes, nodesPerMember*m.Settings.Replicas)
 }
 
-// Spares reports whether agents should be kept off a node, given the nodes that are silent.
-// That holds for the members of a large cluster, while most of the other nodes are up.
-func (m *Map) Spares(id NodeID, silent []NodeID) bool {
-	if n := m.Node(id); n == nil || n.MemberID == 0 || !m.Large() {
+func (m *Map) staying() (nodes int) {
+	for _, n := range m.Nodes {
+		if !n.Leaving {
+			nodes++
+		}
+	}
+	return nodes
+}
+
+// Spares reports whether agents should be kept off a node, given the leader and the nodes that are silent.
+// That holds for the members of a large cluster, and for the leader of a middling one, while most of the other nodes are up.
+// A leader whose machine is full slows every request, and from six nodes on the others can take its agents; see journal/scale.md.
+func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
+	const middlingNodes = 6
+	large := m.Large()
+	spared := func(n *Node) bool { return n.MemberID != 0 && (large || n.ID == leader) }
+	if n := m.Node(id); n == nil || !spared(n) || m.staying() < middlingNodes {
 		return false
 	}
 	others, up := 0, 0
 	for _, n := range m.Nodes {
-		if n.MemberID != 0 {
+		if spared(&n) {
 			continue
 		}
 		others++

@@ -52,4 +52,7 @@ type Health struct {
 	Report *Report
 	// Silent is the time since that report, or since this leader took office.
 	Silent time.Duration
+	// BehindCut is set if the log may be dropped past the report's Durable. A restart
+	// would then cost the node its partitions, however far they have come in memory.
+	BehindCut bool
 }

@@ -7,17 +7,10 @@
 package event
 
 import (
-	"time"
-
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
-
-// Lifetime is how long, in log time, a commit can be accepted after its gateway
-// began it. It is what makes forgetting safe: a staged blob that no commit has
-// named by then never will be.
-const Lifetime = 30 * time.Second
 
 // A Header opens a batch.
 type Header struct {

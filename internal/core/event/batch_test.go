@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 )
@@ -53,6 +54,31 @@ func FuzzBatch(f *testing.F) {
 		gotHeader, got, err := readAll(rebuilt)
 		if err != nil || !reflect.DeepEqual(gotHeader, header) || !reflect.DeepEqual(got, events) {
 			t.Fatalf("got %+v %+v, %v; want %+v %+v", gotHeader, got, err, header, events)
+		}
+	})
+}
+
+// BenchmarkRead encodes and decodes the event of a read, and its body.
+func BenchmarkRead(b *testing.B) {
+	read := Read{Receipt: Receipt{Subject: readgate.Subject{Name: "swarm/docs/123/456789.md"}, RequestID: 1 << 60}, Fetch: true}
+	e := New(KindRead, readgate.SessionID("agent"), &read)
+	e.Partition, e.Position, e.Version = 200, 1<<30, 1<<29
+	encoded := wire.Marshal(&e)
+	b.Run("encode", func(b *testing.B) {
+		for buf := []byte(nil); b.Loop(); {
+			c := wire.Writer(buf[:0])
+			read.Fields(&c)
+			e.Fields(&c)
+			buf = c.Buffer()
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			c := wire.Reader(encoded)
+			e.Fields(&c)
+			if err := wire.Unmarshal(e.Body, &read); err != nil {
+				b.Fatal(err)
+			}
 		}
 	})
 }

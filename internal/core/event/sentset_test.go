@@ -12,7 +12,7 @@ func TestSentSetIsASetInTheFewestRuns(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const first = 1000
 		l, want := SentSet{First: first}, map[RequestID]bool{}
-		for _, n := range rapid.SliceOf(rapid.IntRange(first, first+20)).Draw(t, "tickets") {
+		for _, n := range rapid.SliceOf(rapid.IntRange(first, first+20)).Draw(t, "request IDs") {
 			l.Add(RequestID(n))
 			want[RequestID(n)] = true
 		}
@@ -30,7 +30,7 @@ func TestSentSetIsASetInTheFewestRuns(t *testing.T) {
 			}
 		}
 		if got.Len() != uint64(len(want)) || len(got.runs) != runs {
-			t.Fatalf("%v should have %d tickets in %d runs", got, len(want), runs)
+			t.Fatalf("%v should have %d request IDs in %d runs", got, len(want), runs)
 		}
 	})
 }
@@ -49,10 +49,10 @@ func TestSentSetsKeepTheLatestOfEachIncarnationAndForgetTheQuietest(t *testing.T
 		ls.Add(sentSetOf(10*incarnation+10, 2))
 	}
 	if ls.Add(sentSetOf(10, 1)) || ls.Add(sentSetOf(10, 2)) || !ls.Add(sentSetOf(10, 3)) {
-		t.Error("only a longer ledger is news")
+		t.Error("only a longer sent set is news")
 	}
 	ls.Add(sentSetOf(1, 1))
 	if len(ls) != maxSentSets || !ls.Has(1) || !ls.Has(12) || ls.Has(20) || !ls.Has(30) {
-		t.Errorf("the wrong ledger was forgotten: %v ... %v", ls[:3], ls[len(ls)-1])
+		t.Errorf("the wrong sent set was forgotten: %v ... %v", ls[:3], ls[len(ls)-1])
 	}
 }

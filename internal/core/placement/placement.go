@@ -13,21 +13,20 @@ import (
 	"slices"
 	"time"
 
+	"readgate/internal/base/assert"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 )
 
 // Defaults for the zero fields of a Policy.
 const (
-	DefaultGoneAfter    = 20 * time.Second
-	DefaultExcuseAfter  = time.Minute
+	DefaultGoneAfter    = timing.GoneAfter
+	DefaultExcuseAfter  = timing.ExcuseAfter
 	DefaultMovesPerNode = 4
 )
 
-// LiveWithin is how recently a node must have reported to be relied on.
-const LiveWithin = 2 * time.Second
-
-// Live reports whether a node has reported within LiveWithin.
-func Live(h cluster.Health) bool { return h.Report != nil && h.Silent < LiveWithin }
+// Live reports whether a node has reported within timing.LiveWithin.
+func Live(h cluster.Health) bool { return h.Report != nil && h.Silent < timing.LiveWithin }
 
 // A Policy sets the pace of change.
 type Policy struct {
@@ -90,7 +89,23 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	if !p.changed {
 		return nil
 	}
+	for i := range p.Partitions {
+		p.assertSafeStep(&m.Partitions[i], &p.Partitions[i])
+	}
 	return p.Map
+}
+
+// assertSafeStep checks what keeps a partition's data through one change of the map.
+func (p *plan) assertSafeStep(before, after *cluster.Partition) {
+	assert.That(len(after.Replicas) >= len(before.Replicas), "a partition loses a replica only to a successor")
+	holders := after.Holders()
+	for i, id := range holders {
+		assert.That(p.Node(id) != nil, "a node is removed only when it holds nothing")
+		assert.That(!slices.Contains(holders[:i], id), "a partition's holders are different nodes")
+	}
+	for _, id := range after.Replicas {
+		assert.That(before.Holds(id), "a node becomes a replica only after it has copied the partition")
+	}
 }
 
 // Admits reports whether the leader should take r as its node's latest report,
@@ -103,7 +118,7 @@ func Admits(m *cluster.Map, held cluster.Health, r *cluster.Report) bool {
 	} else if n := m.Node(r.Node.ID); n != nil {
 		address = n.Address
 	}
-	return address == "" || address == r.Node.Address || held.Silent >= LiveWithin
+	return address == "" || address == r.Node.Address || held.Silent >= timing.LiveWithin
 }
 
 // A plan is the next map while it is being made.
@@ -173,7 +188,10 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 			continue
 		}
 		r := h.Report
-		m.reborn, m.running, m.offer, m.epoch, m.whole = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch, r.Whole
+		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
+		if !h.BehindCut { // or a move would give up a durable copy for one that is not
+			m.whole = r.Whole
+		}
 		now := r.Node
 		now.ID, now.MemberID, now.Leaving = n.ID, n.MemberID, n.Leaving
 		if now != *n {

@@ -75,10 +75,10 @@ func TestPreferredMachinesBecomeTheMembers(t *testing.T) {
 
 func TestAgentsAreKeptOffMembersWhileOtherNodesCanTakeThem(t *testing.T) {
 	small, large := newWorld(t, 11, 3, 4).m, newWorld(t, 12, 3, 4).m
-	if small.Spares(0, nil) || !large.Spares(0, nil) || large.Spares(3, nil) {
+	if small.Spares(0, 1, nil) || !large.Spares(0, 1, nil) || large.Spares(3, 1, nil) {
 		t.Error("the members of a large cluster, and no other nodes, should be spared")
 	}
-	if !large.Spares(0, []cluster.NodeID{3, 4, 5, 6}) || large.Spares(0, []cluster.NodeID{3, 4, 5, 6, 7}) {
+	if !large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6}) || large.Spares(0, 1, []cluster.NodeID{3, 4, 5, 6, 7}) {
 		t.Error("members should take agents once five of the nine other nodes are silent, and no sooner")
 	}
 }
@@ -147,23 +147,27 @@ func TestARestartedMemberGetsOneNewMemberID(t *testing.T) {
 	}
 	h.report.Node.MemberID = w.m.Node(1).MemberID
 	if n := placement.Next(w.m, w.health(), w.voters, placement.Policy{}).Node(1); n.MemberID != h.report.Node.MemberID {
-		t.Errorf("a node that resumed its seat was given %x", n.MemberID)
+		t.Errorf("a node that resumed its member ID was given %x", n.MemberID)
 	}
 }
 
 func TestOnlyAFreshReportCompletesAMove(t *testing.T) {
-	for name, spoil := range map[string]func(*cluster.Report){
-		"":               func(*cluster.Report) {},
-		"an older epoch": func(r *cluster.Report) { r.Epoch-- },
-		"another life":   func(r *cluster.Report) { r.Node.Incarnation++ },
-		"a partial copy": func(r *cluster.Report) { r.Whole = cluster.PartitionSet{} },
+	for name, spoil := range map[string]func(*cluster.Health){
+		"":                            func(*cluster.Health) {},
+		"an older epoch":              func(h *cluster.Health) { h.Report.Epoch-- },
+		"another incarnation":         func(h *cluster.Health) { h.Report.Node.Incarnation++ },
+		"a partial copy":              func(h *cluster.Health) { h.Report.Whole = cluster.PartitionSet{} },
+		"a disk behind the log's cut": func(h *cluster.Health) { h.BehindCut = true },
 	} {
 		w := newWorld(t, 3, 3, 4)
 		h := w.add("")
 		w.tick()
 		w.follow(h)
-		spoil(&h.report)
-		if next := placement.Next(w.m, w.health(), w.voters, placement.Policy{}); next != nil {
+		health := w.health()
+		newcomer := health[3]
+		spoil(&newcomer)
+		health[3] = newcomer
+		if next := placement.Next(w.m, health, w.voters, placement.Policy{}); next != nil {
 			w.m = next
 		}
 		if completed := w.loads()[3] > 0; completed != (name == "") {

@@ -183,7 +183,7 @@ func (w *world) checkStep(next *cluster.Map) {
 			}
 		}
 		if live <= left/2 {
-			w.t.Fatalf("a seat was taken with %d of the other %d voters live", live, left)
+			w.t.Fatalf("a member ID was taken with %d of the other %d voters live", live, left)
 		}
 	}
 	copying := map[cluster.NodeID]int{}

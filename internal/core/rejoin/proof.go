@@ -96,14 +96,10 @@ func (s *State) unheard(round uint64) []cluster.NodeID {
 }
 
 // forgetfulAmong counts the members whose nodes are known to have forgotten.
-func (s *State) forgetfulAmong(members []cluster.MemberID) (count int) {
-	for _, member := range members {
-		says := func(r Reply) bool { return r.From == member.Node() && s.lacksPromises(r.From, r.Kept) }
-		if member.Node() == s.self && s.Forgetful() || slices.ContainsFunc(s.replies, says) {
-			count++
-		}
-	}
-	return count
+func (s *State) forgetfulAmong(members []cluster.MemberID) int {
+	return s.countWhere(members, func(member cluster.MemberID, kept []cluster.MemberID) bool {
+		return s.lacksPromises(member.Node(), kept)
+	})
 }
 
 // soundEnough is false if the disks that are known to have forgotten make a majority.
@@ -127,10 +123,16 @@ func (s *State) indispensable() bool {
 }
 
 // lostAmong counts the member IDs whose promises their nodes say that they do not keep.
-func (s *State) lostAmong(members []cluster.MemberID) (count int) {
+func (s *State) lostAmong(members []cluster.MemberID) int {
+	return s.countWhere(members, func(member cluster.MemberID, kept []cluster.MemberID) bool { return !slices.Contains(kept, member) })
+}
+
+// countWhere counts the members that pass a test, given the IDs that their nodes say that they keep.
+// One whose node is silent does not pass.
+func (s *State) countWhere(members []cluster.MemberID, test func(member cluster.MemberID, kept []cluster.MemberID) bool) (count int) {
 	for _, member := range members {
-		says := func(r Reply) bool { return r.From == member.Node() && !slices.Contains(r.Kept, member) }
-		if member.Node() == s.self && !slices.Contains(s.Kept(), member) || slices.ContainsFunc(s.replies, says) {
+		says := func(r Reply) bool { return r.From == member.Node() && test(member, r.Kept) }
+		if member.Node() == s.self && test(member, s.Kept()) || slices.ContainsFunc(s.replies, says) {
 			count++
 		}
 	}

@@ -46,6 +46,7 @@ package rejoin
 import (
 	"slices"
 
+	"readgate/internal/base/assert"
 	"readgate/internal/core/cluster"
 )
 
@@ -148,6 +149,7 @@ func (s *State) SetMoved(moved bool) { s.moved = moved }
 // Admit starts the node under a new member ID, which has promised nothing. It returns the
 // earlier IDs that the disk should go on listing, in case the node has to go back to one.
 func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
+	assert.That(member.Node() == s.self, "a node runs only under member IDs of its own")
 	// Besides the voter, one of the last two may be about to be promoted.
 	const recent = 2
 	kept := s.Kept()
@@ -175,6 +177,7 @@ func (s *State) Resumable() cluster.MemberID {
 // Resume starts the node under the ID that Resumable returns. It returns the term up to
 // which the node must not vote.
 func (s *State) Resume() (term uint64) {
+	assert.That(s.Resumable() != 0, "a node resumes only a member ID for which it has a bound")
 	s.forgot = s.Forgetful()
 	s.onDisk, s.outdated, s.resumed = union(s.onDisk, s.Resumable()), false, true
 	return s.bound.Term

@@ -7,13 +7,15 @@ import "readgate"
 //
 // Order branches on what it finds, so its lookups wait for memory one after the
 // other. Nothing depends on these loads, and a dozen of them wait at once.
-func (s *Sequencer) Expect(ops []Op) {
+func (s *Sequencer) Expect(ops *Decoded) {
 	slots := s.expected[:0]
-	for i := range ops {
-		op := &ops[i]
-		if op.Read != nil {
-			slots = s.writes.homes(slots, op.Read.Subject)
+	for _, p := range ops.places {
+		if p.flat {
+			read := ops.encoded[p.at:]
+			slots = append(s.writes.homes(slots, readgate.ID(read[subjectAt:])), s.sessions.young.first(readgate.ID(read[ownerAt:])))
+			continue
 		}
+		op := &ops.others[p.at]
 		if c := op.Commit; c != nil {
 			slots = s.keys.homes(slots, c.Key.Subject)
 			for _, check := range c.Checks {

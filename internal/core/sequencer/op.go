@@ -82,7 +82,7 @@ const (
 	Behind          // the view of the session or the key is too old
 	Moved           // the window does not bear out some checks
 	Restage         // a blob is not on a majority of today's replicas
-	Expired         // the commit is older than event.Lifetime
+	Expired         // the commit is older than timing.CommitLifetime
 	Shed            // the log is at its budget
 	Unheard         // no sent set bears out some fetches
 	Outdated        // the cluster has other rules

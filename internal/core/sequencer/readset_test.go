@@ -56,25 +56,29 @@ func TestReadSetOlderThanTheListIsSentBack(t *testing.T) {
 	}
 }
 
-// BenchmarkLargeReadSet times the leader's decoding and checking of 7,000 reads, 200 writes after the gateway's own check.
+// BenchmarkLargeReadSet times the leader's decoding and checking of some reads, 200 writes after the gateway's own check.
 func BenchmarkLargeReadSet(b *testing.B) {
 	const shards, written = 7000, 500_000
 	s := openSequencer(1 << 20)
 	for n := range written {
 		writeShard(s, shards+n)
 	}
-	filtered, listed := claimOf(s, s.Position()-200, shards), &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: s.Position()}}}
+	listed := &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: s.Position()}}}
 	for n := range shards {
 		listed.Commit.Checks = append(listed.Commit.Checks, Check{id(n), s.Position()})
 	}
-	for name, op := range map[string]*Op{"filter": filtered, "checks": listed} {
+	ops := map[string]*Op{"checks of 7000": listed}
+	for _, reads := range []int{70, 700, shards} {
+		ops[fmt.Sprint("filter of ", reads)] = claimOf(s, s.Position()-200, reads)
+	}
+	for name, op := range ops {
 		b.Run(name, func(b *testing.B) {
 			encoded := wire.Marshal(op)
 			var d Decoded
 			for b.Loop() {
 				d.Decode(encoded)
-				s.Expect(d.Ops)
-				if r := s.Order(&d.Ops[0]); r.Status != Placed {
+				s.Expect(&d)
+				if r := s.Order(d.Op(0)); r.Status != Placed {
 					b.Fatal(r)
 				}
 			}

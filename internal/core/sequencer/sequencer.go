@@ -17,6 +17,8 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/assert"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -47,6 +49,7 @@ type Sequencer struct {
 // New returns a sequencer that goes on from a position. It takes over writes,
 // which must have seen every write up to there; see Observe.
 func New(position readgate.Position, writes *Window, sentSets event.SentSets, activitySize int) *Sequencer {
+	assert.That(writes.youngEnd <= position, "a new leader's window has no write from beyond the log")
 	return &Sequencer{
 		writes: writes, keys: NewWindow(activitySize, position), sessions: newWindow[past](activitySize, position),
 		recent: newRecentWrites(activitySize/2, position), position: position, sentSets: slices.Clone(sentSets),
@@ -79,6 +82,7 @@ func (s *Sequencer) Horizon() readgate.Position { return s.writes.horizon }
 
 // Open starts a batch under a map. The header's position is filled in by Close.
 func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
+	assert.That(header.Time >= s.header.Time, "log time never goes back")
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
 	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
 	for i := range s.news {
@@ -130,7 +134,7 @@ func (s *Sequencer) read(r *Read) Result {
 }
 
 func (s *Sequencer) check(c *Commit) Result {
-	if s.header.Time-c.Began > event.Lifetime {
+	if s.header.Time-c.Began > timing.CommitLifetime {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.

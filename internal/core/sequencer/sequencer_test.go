@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -123,26 +124,26 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		change  func(*Commit)
 		want    Status
 	}{
-		"nothing has happened":              {nil, 100, nil, Placed},
-		"another session has read":          {happens(event.KindRead, id(3)), 101, nil, Placed},
-		"the view misses an answered read":  {happens(event.KindRead, session), 101, nil, Behind},
-		"or one still in flight":            {happens(event.KindRead, session), 100, nil, Placed},
-		"or one after its fence":            {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
-		"or a delivery":                     {happens(event.KindDelivered, session), 101, nil, Placed},
-		"or a broken fetch":                 {happens(event.KindBroken, session), 100, nil, Behind},
-		"even after its fence":              {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
-		"the view misses a prune":           {happens(event.KindPrune, readgate.ID{}), 101, nil, Behind},
-		"or one that is in flight":          {happens(event.KindPrune, readgate.ID{}), 100, nil, Placed},
-		"the view is from another term":     {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},
-		"the key has been used":             {used, 100, func(c *Commit) { c.Fenced = true }, Behind},
-		"the key was seen in another term":  {nil, 100, func(c *Commit) { c.Key.AsOf = 99 }, Behind},
-		"its fetch is in the log's ledgers": {nil, 100, fetched(10), Placed},
-		"or one of them in a new one":       {nil, 100, fetched(11, 20), Placed},
-		"or in none":                        {nil, 100, fetched(11, 21), Unheard},
-		"it is too old":                     {nil, 100, func(c *Commit) { c.Began = -event.Lifetime - 1 }, Expired},
-		"its blob is on a majority":         {nil, 100, staged(10, 12), Placed},
-		"or on one node, twice":             {nil, 100, staged(10, 10), Restage},
-		"or in an earlier life of one":      {nil, 100, staged(10, 2), Restage},
+		"nothing has happened":                {nil, 100, nil, Placed},
+		"another session has read":            {happens(event.KindRead, id(3)), 101, nil, Placed},
+		"the view misses an answered read":    {happens(event.KindRead, session), 101, nil, Behind},
+		"or one still in flight":              {happens(event.KindRead, session), 100, nil, Placed},
+		"or one after its fence":              {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
+		"or a delivery":                       {happens(event.KindDelivered, session), 101, nil, Placed},
+		"or a broken fetch":                   {happens(event.KindBroken, session), 100, nil, Behind},
+		"even after its fence":                {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"the view misses a prune":             {happens(event.KindPrune, readgate.ID{}), 101, nil, Behind},
+		"or one that is in flight":            {happens(event.KindPrune, readgate.ID{}), 100, nil, Placed},
+		"the view is from another term":       {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},
+		"the key has been used":               {used, 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"the key was seen in another term":    {nil, 100, func(c *Commit) { c.Key.AsOf = 99 }, Behind},
+		"its fetch is in the log's sent sets": {nil, 100, fetched(10), Placed},
+		"or one of them in a new one":         {nil, 100, fetched(11, 20), Placed},
+		"or in none":                          {nil, 100, fetched(11, 21), Unheard},
+		"it is too old":                       {nil, 100, func(c *Commit) { c.Began = -timing.CommitLifetime - 1 }, Expired},
+		"its blob is on a majority":           {nil, 100, staged(10, 12), Placed},
+		"or on one node, twice":               {nil, 100, staged(10, 10), Restage},
+		"or in an earlier life of one":        {nil, 100, staged(10, 2), Restage},
 	} {
 		s := New(100, NewWindow(8, 100), event.SentSets{sentSet(10)}, 8)
 		s.Hear(sentSet(20))
@@ -196,10 +197,9 @@ func BenchmarkTenReadCommits(b *testing.B) {
 	for n := 0; b.Loop(); n++ {
 		s.Open(event.Header{}, m)
 		decoded.Decode(submissions[n%len(submissions)])
-		ops := decoded.Ops
-		s.Expect(ops)
-		for i := range ops {
-			if s.Order(&ops[i]).Status != Placed {
+		s.Expect(&decoded)
+		for i := range decoded.Len() {
+			if s.Order(decoded.Op(i)).Status != Placed {
 				b.Fatal("a commit was not placed")
 			}
 		}

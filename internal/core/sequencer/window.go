@@ -1,11 +1,25 @@
 package sequencer
 
-import "readgate"
+import (
+	"readgate"
+	"readgate/internal/base/assert"
+)
 
 // A window remembers when each recently written ID was last written, and a note about it.
 //
-// It holds two generations, and forgets the older when the newer is full. Its
-// invariant: every write after the horizon is in one of them.
+// It holds two generations, and forgets the older when the newer is full. Its invariants are:
+//
+//  1. Every write after the horizon is in one of the two.
+//  2. If it has an ID at all, it has that ID's last write.
+//  3. The horizon never goes back.
+//
+// So a claim "unchanged since p" has three answers. If the window has the ID, the position there
+// decides. If it does not, and p is no earlier than the horizon, the claim is true. Otherwise the
+// window cannot tell, and the claim is sent back for a later p.
+//
+// A table of every shard's version would need no horizon. But it would have to fit in one
+// node's memory, and a new leader could order nothing until it had loaded it. A cache that drops
+// the least used ID would not do either: an ID's absence would then prove nothing.
 type window[N any] struct {
 	young, old *table[N]
 	limit      int
@@ -31,6 +45,7 @@ func newWindow[N any](size int, horizon readgate.Position) *window[N] {
 func (w *window[N]) Write(id readgate.ID, at readgate.Position) { w.write(id, at) }
 
 func (w *window[N]) write(id readgate.ID, at readgate.Position) (s *slot[N], added bool) {
+	assert.That(at >= w.youngEnd, "a window is given its writes in the order of their positions")
 	if w.young.used >= w.limit {
 		w.old.clear()
 		w.young, w.old = w.old, w.young

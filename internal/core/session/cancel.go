@@ -24,15 +24,13 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
 
 const (
-	// keepNotices is how long, in log time, a notice waits for its call. A gateway
-	// gives up on a request well before that.
-	keepNotices = 2 * time.Minute
-	maxNotices  = 1024
+	maxNotices = 1024
 	// unmet is the end of a notice that has not yet met a read with its ID.
 	unmet readgate.Position = math.MaxUint64
 )
@@ -110,7 +108,7 @@ func cancelAmong(records []record, call event.CallID) (result []record, found bo
 
 func (s *State) forgetNotices() {
 	n := max(0, len(s.notices)-maxNotices)
-	for n < len(s.notices) && s.active.Time-s.notices[n].time > keepNotices {
+	for n < len(s.notices) && s.active.Time-s.notices[n].time > timing.KeepNotices {
 		n++
 	}
 	s.notices = slices.Delete(s.notices, 0, n)

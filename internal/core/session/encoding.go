@@ -3,6 +3,7 @@ package session
 import (
 	"unsafe"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -20,6 +21,29 @@ func (s *State) Fields(c *wire.Codec) {
 		s.subjects, s.floor = s.pages.countSubjects(), s.active.Position
 	}
 }
+
+// StoredFloor returns the earliest position for which all that a view needs is stored.
+//
+// A state that has been read back assumes that this is its last event. Most events end no
+// read, so it is often much earlier. Whoever stores it too can pass it to SetFloor.
+func (s *State) StoredFloor() readgate.Position {
+	if s.calls { // a cancellation can bring back a record that was answered late
+		return s.active.Position
+	}
+	floor := s.floor
+	for i := range s.ended {
+		floor = max(floor, s.ended[i].until)
+	}
+	for p := range s.pages.all() {
+		for i := range p.records {
+			floor = max(floor, p.records[i].late)
+		}
+	}
+	return floor
+}
+
+// SetFloor tells a state that has just been read back what StoredFloor was when it was written.
+func (s *State) SetFloor(floor readgate.Position) { s.floor = floor }
 
 // Fields codes the records as one list.
 func (ps *pages) Fields(c *wire.Codec) {
@@ -58,11 +82,11 @@ func (r *record) Fields(c *wire.Codec) {
 // MemoryBytes estimates the memory that the state takes.
 func (s *State) MemoryBytes() int {
 	const typicalNameBytes = 48
-	records, room := len(s.ended), s.countReplaced()
-	for p := range s.pages.all() {
-		records, room = records+len(p.records), room+cap(p.records)
+	nameBytes, room := len(s.ended)*typicalNameBytes, s.countReplaced()
+	for p := range s.pages.all() { // one name stands for those of its page
+		nameBytes, room = nameBytes+len(p.records)*max(typicalNameBytes, len(p.from.Name)), room+cap(p.records)
 	}
 	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
 		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
-		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + records*typicalNameBytes
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + nameBytes
 }

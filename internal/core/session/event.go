@@ -2,6 +2,7 @@ package session
 
 import (
 	"readgate"
+	"readgate/internal/base/assert"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -32,6 +33,7 @@ func (v *Event) Decode(e *event.Event) error {
 
 // Apply changes the state by an event of the batch that has a header.
 func (s *State) Apply(h *event.Header, e *Event) {
+	assert.That(e.at >= s.active.Position, "a session is given its events in the order of the log")
 	switch e.kind {
 	case event.KindRead:
 		version := e.version
@@ -48,4 +50,6 @@ func (s *State) Apply(h *event.Header, e *Event) {
 	default:
 		s.Settle(h, e.at, e.kind, &e.read.Receipt)
 	}
+	assert.That(s.subjects >= 0, "a session counts each subject once")
+	assert.That(!s.pruned || s.subjects == 0, "a pruned session has no reads")
 }

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -234,7 +235,7 @@ func TestStateAgreesWithTheModel(t *testing.T) {
 				"late":   m.late,
 				"decide": m.decide,
 				"reload": m.reload,
-				"wait":   func(*rapid.T) { m.header.Time += KeepEnded * 2 / 3 },
+				"wait":   func(*rapid.T) { m.header.Time += timing.KeepEnded * 2 / 3 },
 				"fetch": func(t *rapid.T) {
 					m.read(t, rapid.SampledFrom(subjects).Draw(t, "subject"))
 					m.settle(t)

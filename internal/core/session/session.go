@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
@@ -20,9 +21,6 @@ const (
 	maxPerSubject = 8
 	// usualRecords is the room that a new session starts with.
 	usualRecords = 8
-	// KeepEnded is how long, in log time, a view can still be taken from before a
-	// record ended. A gateway asks within a round trip or two.
-	KeepEnded = time.Second
 )
 
 // A record is one read, or several that were merged.
@@ -37,7 +35,7 @@ type record struct {
 	fetched bool
 	crowd   crowd
 	// late is set if the answer was completed only after that position. It is not
-	// stored: a state that has been read back gives no view from before its last event.
+	// stored: a state that has been read back gives no view from before it.
 	late readgate.Position
 	// requestID is set until the read is settled, and began is then its barrier.
 	requestID event.RequestID
@@ -301,7 +299,7 @@ func (s *State) Prune(idle readgate.Position) {
 // Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
 // It was idle, and by the cutoff's time no request from before its last reset could still arrive; or it has had no event.
 func (s *State) Forgettable(cutoff cluster.Stamp) bool {
-	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > event.Lifetime
+	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > timing.CommitLifetime
 }
 
 func (s *State) prune() {
@@ -317,7 +315,7 @@ func (s *State) advance(h *event.Header, at readgate.Position) {
 // forgetEnded drops the records that ended a while ago.
 func (s *State) forgetEnded() {
 	n := 0
-	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > KeepEnded; n++ {
+	for ; n < len(s.ended) && s.active.Time-s.ended[n].time > timing.KeepEnded; n++ {
 		s.floor = max(s.floor, s.ended[n].until)
 	}
 	s.ended = slices.Delete(s.ended, 0, n)

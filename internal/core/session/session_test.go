@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 )
 
@@ -125,7 +126,7 @@ func TestPruneTakesOnlyIdleSessionsWithReads(t *testing.T) {
 	if a.Prune(a.now); a.Pruned() || a.Forgettable(cutoff) {
 		t.Fatal("an empty session has nothing to lose, and must remember its reset for a while")
 	}
-	if cutoff.Time += event.Lifetime + 1; !a.Forgettable(cutoff) {
+	if cutoff.Time += timing.CommitLifetime + 1; !a.Forgettable(cutoff) {
 		t.Fatal("it can be forgotten by now")
 	}
 }

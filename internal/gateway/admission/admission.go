@@ -22,8 +22,9 @@
 //     continue an attempt go before those that start one, but do not starve them.
 //   - A request is refused for delay only when its queue has stood for a while, and at the
 //     speed that it moves would take longer than Config.MaxWait. A burst or a stall of the
-//     cluster, such as a failover, thus causes waits and no refusals. The exception is
-//     one session's burst of costly requests: see sessionTurn.
+//     cluster, such as a failover, thus causes waits and no refusals. The exceptions are
+//     a burst of large bodies, or of one session's costly requests: see [Pass.HoldUpload] and sessionTurn.
+//   - Requests that wait for their clients hold at most half of present: see [Controller.BeginStall].
 //   - Waits cannot form a cycle. A request that waits holds no work, and one that holds
 //     buffers never waits for more.
 //
@@ -73,6 +74,9 @@ func sizeOf(cost int) int {
 	}
 }
 
+// ReadBytes is the memory that a commit keeps for each of its session's reads.
+const ReadBytes = 128
+
 // SmallBytes is the most content that a request may have in memory without first calling Hold.
 const SmallBytes = 64 << 10
 
@@ -92,6 +96,9 @@ const (
 	// A session's burst of such costly requests is not queued whole, or most would be refused
 	// only after a long wait. Its share is assumed to take sessionTurn, so 15 shares may queue.
 	sessionTurn = 100 * time.Millisecond
+
+	// assumedTransferRate is the bytes a second of large bodies that a node is taken to move, until that has been measured.
+	assumedTransferRate = 384 << 20
 
 	// sessionSlots is the number of accounts among which sessions are spread by a hash.
 	// Two that meet in one slot have one share between them, which is rare and costs only time.
@@ -132,8 +139,9 @@ type Controller struct {
 	// A session whose entry another has overwritten only loses its place in a queue.
 	attempts [attemptSlots]atomic.Uint32
 	// reads holds the mark of each session that was last seen to have many reads, and their number.
-	reads [sessionSlots]atomic.Uint64
-	debts debts
+	reads  [sessionSlots]atomic.Uint64
+	debts  debts
+	stalls stalls
 }
 
 // New returns a controller with nothing charged.
@@ -148,6 +156,7 @@ func New(cfg Config) *Controller {
 	c := &Controller{cfg: cfg, seed: maphash.MakeSeed()}
 	c.present.init(c, cfg.MemoryBytes/4, 4)
 	c.buffers.init(c, min(max(cfg.MemoryBytes/8, 2*readgate.MaxCommitBytes), maxBufferBytes), 4)
+	c.buffers.node.assumedTurn = time.Duration(c.buffers.node.limit) * time.Second / assumedTransferRate
 	c.work[light].init(c, min(max(int64(cfg.Cores)*lightWorkPerCore, minLightWork), maxLightWorkInAll), 16)
 	c.work[medium].init(c, mediumWork, 4)
 	c.work[heavy].init(c, heavyWork, 2)

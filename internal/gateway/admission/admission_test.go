@@ -85,11 +85,11 @@ func (m *model) agents(n int, step func(agent int)) {
 	}
 }
 
-// names returns sessions no two of which share an entry among the attempts.
+// names returns sessions no two of which share a slot, or an entry among the attempts.
 func (m *model) names(n int) (names []string) {
 	taken := map[uint64]bool{}
 	for i := 0; len(names) < n; i++ {
-		if slot := maphash.String(m.seed, fmt.Sprint(i)) % attemptSlots; !taken[slot] {
+		if slot := maphash.String(m.seed, fmt.Sprint(i)) % sessionSlots; !taken[slot] {
 			taken[slot], names = true, append(names, fmt.Sprint(i))
 		}
 	}
@@ -321,6 +321,19 @@ func BenchmarkUsualRead(b *testing.B) {
 	c, p := New(Config{}), new(Pass)
 	for b.Loop() {
 		usualRead(c, p)
+	}
+}
+
+func BenchmarkUsualCommit(b *testing.B) {
+	c, p, ctx := New(Config{}), new(Pass), b.Context()
+	for b.Loop() {
+		c.Enter(p, "holder", "holder/agent-1234")
+		p.Committing()
+		err := errors.Join(p.Hold(ctx, 16<<10, nil), p.Reserve(ctx, p.Reads()*ReadBytes), p.AwaitDebt(ctx, nil), p.WorkWithReads(ctx, 2*CommitWork, nil))
+		if p.NoteReads(0); err != nil {
+			b.Fatal(err)
+		}
+		p.Leave()
 	}
 }
 

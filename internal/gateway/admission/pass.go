@@ -21,6 +21,9 @@ type Pass struct {
 	commit     bool
 	waited     time.Duration
 	waiter     *waiter // while it is in a queue
+	// promised is set once its upload has been let in, and uploaded while that counts as coming.
+	promised bool
+	uploaded func()
 
 	present, buffers, work charge
 	cost                   int   // of the work
@@ -45,6 +48,7 @@ func (p *Pass) Leave() {
 		return
 	}
 	p.Rest()
+	p.endUpload()
 	p.controller.buffers.give(p.slot(), p.buffers)
 	p.controller.present.give(p.slot(), p.present)
 	*p = Pass{}
@@ -96,6 +100,7 @@ func (p *Pass) tryWork(cost int) bool {
 func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	if sizeOf(cost) > 0 {
 		wait.Before(ctx) // the work itself would hold up others
+		defer p.endUpload()
 	}
 	if p.tryWork(cost) {
 		return nil
@@ -133,7 +138,7 @@ func (p *Pass) timeout(ctx context.Context, cost int64) (giveUp time.Time, longe
 	switch {
 	case !cfg.Serving():
 		return giveUp, time.Hour
-	case p.waited > RefusalDelay: // its client has waited too long for a refusal that can be avoided
+	case p.promised, p.waited > RefusalDelay: // its client has waited too long for a refusal that can be avoided
 		return giveUp, max(0, time.Until(giveUp))
 	default:
 		return giveUp, cfg.MaxWait
@@ -258,12 +263,7 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
 		return p.tryMore(&c.buffers, &p.buffers, charge{int64(bytes), int64(bytes)})
 	}
-	// The work comes next, and there is no point in waiting for the memory if the two waits are too long.
-	wait := c.buffers.expectedWait(p, int64(bytes))
-	if p.commit {
-		wait += c.work[sizeOf(bytes)].expectedWait(p, int64(bytes))
-	}
-	if _, longest := p.timeout(ctx, int64(bytes)); wait > longest {
+	if _, longest := p.timeout(ctx, int64(bytes)); c.buffers.expectedWait(p, int64(bytes)) > longest {
 		return c.refuse(ctx)
 	}
 	taken := c.buffers.chargeOf(int64(bytes))

@@ -34,6 +34,8 @@ type pool struct {
 	sessionTurn time.Duration
 	demand      atomic.Int64
 	bySession   [sessionSlots]atomic.Int64
+	coming      atomic.Int64 // the cost of the uploads that will ask for it
+	uploading   sync.Mutex   // held to decide on one more, so that those of a burst count each other
 
 	mu       sync.Mutex
 	node     queue
@@ -54,7 +56,14 @@ func (p *pool) chargeOf(cost int64) charge {
 }
 
 // workOf is chargeOf for work. However long one request takes, it leaves room for other sessions.
-func (p *pool) workOf(cost int) charge { return p.chargeOf(min(int64(cost), p.share)) }
+// Heavy work keeps a core busy, so a session gets to do only one piece of it at a time.
+func (p *pool) workOf(cost int) charge {
+	c := p.chargeOf(min(int64(cost), p.share))
+	if sizeOf(cost) == heavy {
+		c.session = p.share
+	}
+	return c
+}
 
 // force takes a charge whether or not there is room, and reports whether there was.
 func (p *pool) force(slot int, c charge) bool {
@@ -122,6 +131,9 @@ func (p *pool) wait(ctx context.Context, pass *Pass, cost int64, forSession bool
 	w, err := p.join(ctx, pass, cost, forSession, woken)
 	if w == nil {
 		return err
+	}
+	if p != &p.controller.buffers {
+		pass.endUpload()
 	}
 	if beforeWaiting != nil {
 		beforeWaiting()

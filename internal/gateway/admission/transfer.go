@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -34,11 +35,13 @@ func (c *Controller) Transfer(cut func()) *Transfer {
 	return t
 }
 
-// Step says that another StepBytes have been moved.
+// Step says that another StepBytes have been moved, and lets other goroutines have the core.
+// A transfer to a quick client never blocks, so dozens of them would each keep it for 10 ms.
 func (t *Transfer) Step() {
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.stepped = time.Now()
+	t.mu.Unlock()
+	runtime.Gosched()
 }
 
 // End stops the watch.

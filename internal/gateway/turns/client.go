@@ -8,15 +8,14 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 )
 
 const (
-	// workMargin is kept back from a deadline for the read or the commit itself. It
-	// is enough to ride out a failover. A rejection has only to be written.
-	workMargin   = time.Second
+	// answerMargin is kept back from a deadline for a rejection, which has only to be written.
 	answerMargin = 50 * time.Millisecond
 	// overdue is how long after its timeout a request waits for the keeper.
 	overdue = 2 * reviewEvery
@@ -86,7 +85,7 @@ func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
 // AwaitRead returns when a session should read a shard.
 func (c *Client) AwaitRead(ctx context.Context, session, shard string) {
 	if c.isHot(shard) {
-		c.ask(ctx, Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, workMargin)})
+		c.ask(ctx, Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, timing.WorkMargin)})
 	}
 }
 
@@ -97,7 +96,7 @@ func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readg
 	if hot == nil {
 		return Answer{}
 	}
-	return c.ask(ctx, Request{Step: Committing, Session: session, Writes: hot, Timeout: min(limit, timeout(ctx, workMargin))})
+	return c.ask(ctx, Request{Step: Committing, Session: session, Writes: hot, Timeout: min(limit, timeout(ctx, timing.WorkMargin))})
 }
 
 // Decided takes note of a commit's outcome, and returns when its session should

@@ -57,10 +57,10 @@ func New(replicas Replicas, budgetBytes int64) *Table {
 	return &Table{replicas: replicas, budgetBytes: int(budgetBytes), young: map[readgate.ID]*sessionCopy{}}
 }
 
-// Watching implements consensus.Watcher. A node that has every partition has the sessions already.
+// Watching implements submit.Watcher. A node that has every partition has the sessions already.
 func (t *Table) Watching() bool { return !t.replicas.HoldsAll() }
 
-// Placed implements consensus.Watcher.
+// Placed implements submit.Watcher.
 func (t *Table) Placed(h *event.Header, e *event.Event, link sequencer.Link) {
 	c, promoted := t.touch(e.Owner)
 	c.mu.Lock()

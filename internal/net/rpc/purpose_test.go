@@ -1,10 +1,14 @@
 package rpc
 
-import "testing"
+import (
+	"testing"
+
+	"readgate/internal/net/wire"
+)
 
 func TestAFramesFirstByteNamesItsPurpose(t *testing.T) {
 	for kind, want := range map[Kind]string{Raft: "raft", View | reply: "view_reply", failure: "failure"} {
-		if got := Purpose(encode(kind, 7, &None{})[0]); got != want {
+		if got := Purpose(wire.Marshal(&header{kind, 7}, &None{})[0]); got != want {
 			t.Errorf("kind %d is named %s, want %s", kind, got, want)
 		}
 	}

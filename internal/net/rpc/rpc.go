@@ -5,12 +5,14 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
@@ -29,8 +31,7 @@ const (
 )
 
 const (
-	maxServing   = 16384
-	serveTimeout = 2 * time.Second
+	maxServing = 16384
 )
 
 // An Endpoint is one node's end of all conversations. Register handlers, then
@@ -78,6 +79,11 @@ type None struct{}
 // Fields implements wire.Message.
 func (*None) Fields(*wire.Codec) {}
 
+// A text is the rest of a frame that reports a failure. It is only ever written.
+type text []byte
+
+func (t text) Fields(c *wire.Codec) { c.Array(t) }
+
 // New returns the endpoint of the node at address self.
 func New(self string, net transport.Network) *Endpoint {
 	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}}
@@ -104,18 +110,18 @@ func (e *Endpoint) Mute() { e.muted.Store(true) }
 // Notify sends a message that has no answer. It reports false if the message
 // was dropped at once.
 func (e *Endpoint) Notify(to string, kind Kind, m wire.Message) bool {
-	return e.send(to, kind.lane(), encode(kind, 0, m))
+	return e.NotifyWith(transport.Gathered, to, kind, m)
 }
 
 // NotifyWith is Notify for a message that should leave at once, or may wait for another.
 func (e *Endpoint) NotifyWith(haste transport.Haste, to string, kind Kind, m wire.Message) bool {
-	return e.sendWith(haste, to, kind.lane(), encode(kind, 0, m))
+	return e.send(haste, to, kind.lane(), header{kind, 0}, m)
 }
 
 // Urge is Notify on the lane that Raft and submissions take, whatever the kind's own.
 // The message goes with the next of those, if there is one soon.
 func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
-	return e.sendWith(transport.Whenever, to, transport.Control, encode(kind, 0, m))
+	return e.send(transport.Whenever, to, transport.Control, header{kind, 0}, m)
 }
 
 // Flush waits, for timeout at most, until the messages of a kind that were sent to
@@ -149,7 +155,7 @@ func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<-
 	id = e.nextID
 	e.calls[id] = call{to, replies}
 	e.mu.Unlock()
-	if !e.send(to, kind.lane(), encode(kind, id, request)) {
+	if !e.send(transport.Gathered, to, kind.lane(), header{kind, id}, request) {
 		e.finish(id, Reply{From: to, err: ErrUnreachable})
 	}
 	return id
@@ -200,9 +206,9 @@ func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(reques
 	e.handlers[kind] = func(from string, id uint64, payload []byte) {
 		answer := func(m wire.Message, err error) {
 			if err != nil {
-				e.send(from, kind.lane(), append(encode(failure, id, &None{}), err.Error()...))
+				e.send(transport.Gathered, from, kind.lane(), header{failure, id}, text(err.Error()))
 			} else {
-				e.send(from, kind.lane(), encode(kind|reply, id, m))
+				e.send(transport.Gathered, from, kind.lane(), header{kind | reply, id}, m)
 			}
 		}
 		request := new(M)
@@ -223,7 +229,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 		}
 		go func() {
 			defer e.release()
-			ctx, cancel := context.WithTimeout(e.ctx, serveTimeout)
+			ctx, cancel := context.WithTimeout(e.ctx, timing.ServeTimeout)
 			defer cancel()
 			a, err := handle(ctx, request)
 			answer(Q(a), err)
@@ -266,22 +272,27 @@ func (e *Endpoint) Lost(peer string) {
 	}
 }
 
-func (e *Endpoint) send(to string, lane transport.Lane, frame []byte) bool {
-	return e.sendWith(transport.Gathered, to, lane, frame)
-}
+// encoders keep the memory in which frames are made.
+var encoders = sync.Pool{New: func() any { return new(wire.Codec) }}
 
-func (e *Endpoint) sendWith(haste transport.Haste, to string, lane transport.Lane, frame []byte) bool {
+func (e *Endpoint) send(haste transport.Haste, to string, lane transport.Lane, h header, m wire.Message) bool {
 	if e.muted.Load() {
 		return false
 	}
+	c := encoders.Get().(*wire.Codec)
+	defer encoders.Put(c)
+	*c = wire.Writer(c.Buffer()[:0])
+	h.Fields(c)
+	m.Fields(c)
+	frame := c.Buffer()
 	if to == e.self {
-		e.Receive(to, frame)
+		e.Receive(to, bytes.Clone(frame))
 		return true
 	}
 	if scheduler, ok := e.net.(transport.Scheduler); ok {
 		return scheduler.SendWith(to, lane, frame, haste)
 	}
-	return e.net.Send(to, lane, frame)
+	return e.net.Send(to, lane, bytes.Clone(frame))
 }
 
 func (e *Endpoint) finish(id uint64, r Reply) {
@@ -320,18 +331,4 @@ type header struct {
 func (h *header) Fields(c *wire.Codec) {
 	wire.Int(c, &h.kind)
 	wire.Int(c, &h.id)
-}
-
-// A Sized message knows the size of its large fields, which spares it a copy.
-type Sized interface{ BulkBytes() int }
-
-// smallFieldsBytes is room for the header and a dozen integers.
-const smallFieldsBytes = 128
-
-func encode(kind Kind, id uint64, m wire.Message) []byte {
-	if large, ok := m.(Sized); ok {
-		frame := make([]byte, 0, smallFieldsBytes+large.BulkBytes())
-		return wire.Append(wire.Append(frame, &header{kind, id}), m)
-	}
-	return wire.Marshal(&header{kind, id}, m)
 }

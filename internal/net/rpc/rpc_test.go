@@ -116,7 +116,9 @@ func TestCallsBeyondTheBoundAreRefused(t *testing.T) {
 
 // FuzzReceive checks that a frame reaches a handler only if it is a whole notice of its kind.
 func FuzzReceive(f *testing.F) {
-	for _, frame := range [][]byte{encode(Heartbeat, 0, &number{5}), encode(reply, 1, &None{}), encode(kinds, 0, &None{}), {byte(Heartbeat)}, nil} {
+	for _, frame := range [][]byte{
+		wire.Marshal(&header{Heartbeat, 0}, &number{5}), wire.Marshal(&header{reply, 1}), wire.Marshal(&header{kinds, 0}), {byte(Heartbeat)}, nil,
+	} {
 		f.Add(frame)
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -7,11 +7,18 @@ import (
 
 // Pacing is how a listener's connections are polled together.
 type Pacing struct {
-	// Pause returns the time to leave between polls while there are events.
+	// Pause returns the time from one poll to the next while there are events.
 	Pause func() time.Duration
 	// Ready is given the owners of connections that are no longer parked. It must
 	// neither block, nor use the connections itself, nor keep the slice.
 	Ready func(owners []any)
+}
+
+// untilBeat returns the time to the next whole multiple of a pause on the wall clock. Nodes whose
+// clocks agree then poll together, and the leader need not wait long to order all their requests
+// in one round. That takes 1 ms off a read; see journal/ticks.md. A wrong clock only loses that.
+func untilBeat(now time.Time, pause time.Duration) time.Duration {
+	return pause - time.Duration(now.UnixNano())%pause
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.

@@ -123,6 +123,24 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+// WriteTo spares the kernel the copy of what is only to be discarded.
+func (c *pacedConn) WriteTo(w io.Writer) (total int64, err error) {
+	if w != io.Discard {
+		return io.Copy(w, struct{ io.Reader }{c})
+	}
+	for n := 1; n > 0 && err == nil; total += int64(n) {
+		n = 0
+		err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
+			n, errno = receive(uintptr(fd), unwritten[:], unix.MSG_TRUNC)
+			return errno
+		})
+	}
+	return total, err
+}
+
+// unwritten gives the size of a read that discards. The kernel never touches it.
+var unwritten [1 << 20]byte
+
 func (c *pacedConn) Write(p []byte) (int, error) {
 	parts := [][]byte{p}
 	err := c.send(parts)

@@ -149,3 +149,16 @@ func TestHangingUpIsSeenBehindUnreadBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestCopyToDiscardTakesEveryByte(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
+		const sent = 5 << 20
+		go func() {
+			_, _ = client.Write(make([]byte, sent)) // the count shows a failure
+			_ = client.Close()
+		}()
+		if n, err := io.Copy(io.Discard, c); n != sent || err != nil {
+			t.Errorf("it discarded %d bytes, and got %v", n, err)
+		}
+	})
+}

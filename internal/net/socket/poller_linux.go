@@ -77,7 +77,7 @@ func (p *poller) run() {
 	}
 	setAlarm := func(fd uintptr) (done bool) {
 		if waiting = !waiting; waiting {
-			_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}, nil)
+			_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(untilBeat(time.Now(), pause)))}, nil)
 		}
 		return !waiting
 	}

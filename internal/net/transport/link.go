@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -24,6 +25,8 @@ const (
 	frameOverheadBytes = 64
 	// maxDirectBytes is the most that a sender encrypts and writes by itself.
 	maxDirectBytes = 32 << 10
+	// maxCopiesBytes bounds the memory that a queue keeps for its next frames.
+	maxCopiesBytes = 128 << 10
 )
 
 // A link is the sending end of a route: a queue, and a goroutine that writes all
@@ -43,7 +46,9 @@ type link struct {
 
 	queue [][]byte
 	spare [][]byte // the memory of the queue before
-	due   bool     // the queue has a frame that should not wait for another
+	// The queue's frames lie in copies, as far as they fit, and those of the last write in taken.
+	copies, taken []byte
+	due           bool // the queue has a frame that should not wait for another
 	// deadline, unless it is zero, is when the timer makes the queue due.
 	deadline   time.Time
 	timer      *time.Timer
@@ -71,7 +76,7 @@ func (l *link) push(frame []byte, haste Haste) bool {
 		l.mu.Unlock()
 		return false
 	}
-	l.queue = append(l.queue, frame)
+	l.queue = append(l.queue, l.copyOf(frame))
 	l.queueBytes += len(frame) + frameOverheadBytes
 	switch {
 	case haste == Gathered:
@@ -84,6 +89,16 @@ func (l *link) push(frame []byte, haste Haste) bool {
 	}
 	l.mu.Unlock()
 	return true
+}
+
+// copyOf copies a frame for the queue. That mostly makes no garbage. It requires l.mu.
+func (l *link) copyOf(frame []byte) []byte {
+	from := len(l.copies)
+	if from+len(frame) > maxCopiesBytes {
+		return bytes.Clone(frame)
+	}
+	l.copies = append(l.copies, frame...)
+	return l.copies[from:]
 }
 
 // makeDue leaves the queue to the link's goroutine. It requires l.mu.
@@ -140,6 +155,7 @@ func (l *link) take() (frames [][]byte, flushed chan struct{}) {
 	}
 	frames, flushed = l.queue, l.flushed
 	l.queue, l.spare, l.queueBytes, l.flushed = l.spare, nil, 0, nil
+	l.copies, l.taken = l.taken[:0], l.copies
 	l.writing, l.due, l.deadline, l.wrote = true, false, time.Time{}, time.Now()
 	return frames, flushed
 }

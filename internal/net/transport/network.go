@@ -64,7 +64,7 @@ func (h Haste) wait() time.Duration {
 
 // A Scheduler is a Network that has packets to save.
 type Scheduler interface {
-	// SendWith is Send with a haste other than Gathered.
+	// SendWith is Send with a haste. It does not keep the frame, whose memory the caller may use again.
 	SendWith(to string, lane Lane, frame []byte, haste Haste) bool
 }
 

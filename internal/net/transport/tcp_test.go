@@ -438,9 +438,11 @@ func TestASenderNeverWaitsForAFullSocket(t *testing.T) {
 			frames := cap(b.frames) + 3000
 			frame := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1+i/cap(b.frames)*10_000) }
 			for i := range frames {
-				if !a.SendWith(b.config.Address, Control, frame(i), Haste(1+i%3)) {
+				sent := frame(i)
+				if !a.SendWith(b.config.Address, Control, sent, Haste(1+i%3)) {
 					t.Fatalf("frame %d was refused", i)
 				}
+				clear(sent) // the link has its own copy
 			}
 			for i := range frames {
 				if got := <-b.frames; !bytes.Equal(got.frame, frame(i)) {

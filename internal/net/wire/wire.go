@@ -93,6 +93,10 @@ func Int[T integer](c *Codec, v *T) {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		return
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
+		return
+	}
 	u, n := binary.Uvarint(c.buf)
 	if n <= 0 || uint64(T(u)) != u {
 		c.Fail()
@@ -103,12 +107,14 @@ func Int[T integer](c *Codec, v *T) {
 
 // Bool codes a flag.
 func (c *Codec) Bool(v *bool) {
-	var b uint8
-	if *v {
-		b = 1
-	}
-	if Int(c, &b); c.reading {
-		*v = b != 0
+	switch {
+	case c.reading:
+		b := c.take(1)
+		*v = b != nil && b[0] != 0
+	case *v:
+		c.buf = append(c.buf, 1)
+	default:
+		c.buf = append(c.buf, 0)
 	}
 }
 
@@ -227,11 +233,17 @@ func (c *Codec) Strings(v *[]string) {
 }
 
 func (c *Codec) length(n int) int {
-	if Int(c, &n); c.reading && (n < 0 || n > len(c.buf)) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(n))
+		return n
+	}
+	u, size := binary.Uvarint(c.buf)
+	if size <= 0 || u > uint64(len(c.buf)-size) {
 		c.Fail()
 		return 0
 	}
-	return n
+	c.buf = c.buf[size:]
+	return int(u)
 }
 
 func (c *Codec) take(n int) []byte {

@@ -5,8 +5,11 @@ package nodetest
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -140,11 +143,18 @@ func (c *Cluster) Crash(nodes ...int) {
 	}
 }
 
-// Kill ends the processes of the given nodes, all at once. Their hosts keep running.
+// Kill ends the processes of the given nodes, all at once. Their hosts keep running, and so
+// keep even what was not synced. But nothing that a node does as it closes reaches its disk or its note.
+// The caller must be in a synctest bubble, where all can be frozen at one moment.
 func (c *Cluster) Kill(nodes ...int) {
 	c.t.Helper()
 	for _, i := range nodes {
 		c.Net.Crash(Address(i))
+	}
+	synctest.Wait()
+	for _, i := range nodes {
+		c.Disks[i] = c.Disks[i].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		c.notes[i] = slices.Clone(c.notes[i])
 	}
 	for _, i := range nodes {
 		c.Stop(i)

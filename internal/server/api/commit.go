@@ -9,19 +9,8 @@ import (
 	"readgate/internal/gateway"
 )
 
-// Commit applies writes together, or none of them. It returns the position of
-// an accepted commit; a rejection is a Problem, like a refusal.
-func (c *Caller) Commit(ctx context.Context, key string, writes []readgate.Write) (readgate.Position, *Problem) {
-	var round gateway.Round
-	committing, p := c.BeginCommit(ctx, &round, key, writes)
-	if p != nil {
-		return 0, p
-	}
-	round.Submit(ctx, false)
-	return c.FinishCommit(ctx, committing)
-}
-
-// BeginCommit adds a commit to a round. Unless it fails, call FinishCommit once that has been submitted.
+// BeginCommit adds a commit to a round. Its writes are applied together, or none is.
+// Unless it fails, call FinishCommit once the round has been submitted.
 func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write) (gateway.Committing, *Problem) {
 	if p := c.checkCommit(key, writes); p != nil {
 		return gateway.Committing{}, p
@@ -32,7 +21,7 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	}), nil
 }
 
-// FinishCommit returns what Commit would have.
+// FinishCommit returns the position of an accepted commit. A rejection is a Problem, like a refusal.
 func (c *Caller) FinishCommit(ctx context.Context, committing gateway.Committing) (readgate.Position, *Problem) {
 	outcome, err := c.Gateway.FinishCommit(ctx, committing)
 	if err != nil {

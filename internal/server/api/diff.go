@@ -22,7 +22,7 @@ const (
 	diffOverheadBytes = 2048
 )
 
-// Diff reads the current version of a shard, exactly as Read does, and returns
+// Diff reads the current version of a shard, like any other read, and returns
 // it with the unified diff to it from an earlier version.
 //
 // The diff is empty wherever the whole content must be served instead: the
@@ -38,7 +38,7 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 	if p != nil {
 		return doc, "", p
 	}
-	if doc, p = c.Read(ctx, shard, false); p != nil {
+	if doc, p = c.read(ctx, shard); p != nil {
 		return doc, "", p
 	}
 	if !old.Exists || !doc.Exists {
@@ -60,11 +60,53 @@ func Unified(shard string, from, to readgate.Document) (diff string, ok bool) {
 		return "", false
 	}
 	label := func(d readgate.Document) string { return fmt.Sprintf("%q version %d", shard, d.Version) }
-	return udiff.Unified(label(from), label(to), string(from.Content), string(to.Content)), true
+	unified, err := diffLines(label(from), label(to), from.Content, to.Content)
+	return unified.String(), err == nil
 }
 
+// diffLines gives the library only the lines that differ, and their context. Most changes
+// are small, and it would copy and split all of both texts, which takes three times as long.
+func diffLines(labelA, labelB string, a, b []byte) (udiff.UnifiedDiff, error) {
+	head, tail := commonLines(a, b)
+	edits := udiff.Lines(string(a[len(head):len(a)-len(tail)]), string(b[len(head):len(b)-len(tail)]))
+	skipped := head
+	for range udiff.DefaultContextLines {
+		skipped = wholeLines(bytes.TrimSuffix(skipped, newline))
+		_, tail, _ = bytes.Cut(tail, newline)
+	}
+	for i := range edits {
+		edits[i].Start += len(head) - len(skipped)
+		edits[i].End += len(head) - len(skipped)
+	}
+	unified, err := udiff.ToUnifiedDiff(labelA, labelB, string(a[len(skipped):len(a)-len(tail)]), edits, udiff.DefaultContextLines)
+	skippedLines := bytes.Count(skipped, newline)
+	for _, hunk := range unified.Hunks {
+		hunk.FromLine += skippedLines
+		hunk.ToLine += skippedLines
+	}
+	return unified, err
+}
+
+var newline = []byte("\n")
+
+// commonLines returns most of the lines with which both texts begin, and of those with which they end.
+func commonLines(a, b []byte) (head, tail []byte) {
+	const block = 64 // bytes, which are compared at once
+	start, end, shorter := 0, 0, min(len(a), len(b))
+	for start+block <= shorter && bytes.Equal(a[start:][:block], b[start:][:block]) {
+		start += block
+	}
+	for start+end+block <= shorter && bytes.Equal(a[len(a)-end-block:][:block], b[len(b)-end-block:][:block]) {
+		end += block
+	}
+	_, tail, _ = bytes.Cut(a[len(a)-end:], newline)
+	return wholeLines(a[:start]), tail
+}
+
+func wholeLines(text []byte) []byte { return text[:bytes.LastIndexByte(text, '\n')+1] }
+
 func diffable(d readgate.Document) bool {
-	return len(d.Content) <= maxDiffedBytes && bytes.Count(d.Content, []byte("\n")) <= maxDiffedLines && utf8.Valid(d.Content)
+	return len(d.Content) <= maxDiffedBytes && bytes.Count(d.Content, newline) <= maxDiffedLines && utf8.Valid(d.Content)
 }
 
 // heldVersion returns a version of a shard if the session was sent it, that read

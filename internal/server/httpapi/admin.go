@@ -43,7 +43,7 @@ func (s *Server) mountAdmin() {
 // as JSON, nil as 204, and its error as a problem.
 func (s *Server) MountJSON(pattern string, f func(*http.Request) (any, error)) {
 	s.admin.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), s.clock.timeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), s.clock.Timeout)
 		defer cancel()
 		value, err := f(r.WithContext(ctx))
 		switch {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -114,7 +115,9 @@ func (x *exchange) transmit(head []byte, body delta.Body) {
 func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
 	first, rest := cutParts(x.partsOf(head, body), len(head)+body.Len()-1)
 	last = slices.Concat(rest...)
+	used := x.server.clock.Timeout - time.Until(x.deadline())
 	x.sendParts(first, body.Len())
+	x.setDeadline(x.server.clock.Before(used).Deadline) // a slow download does not use up the gateway's time
 	return last
 }
 

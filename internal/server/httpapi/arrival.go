@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"time"
 )
 
 // This file keeps rule 11: a commit arrives with its first byte. The gateway takes a
@@ -47,9 +46,6 @@ func (c *conn) endPipeline() {
 // answerLate gives the answer's reads a new place in the order, because the answer has waited
 // or its client has not waited for it. If that fails they cannot count as delivered.
 func (x *exchange) answerLate() {
-	if x.ctx.Err() != nil { // a slow download does not use up the gateway's time
-		x.setDeadline(x.server.clock.at(time.Now()).ctx)
-	}
 	if x.broken || x.conn.pipeline.Await(x.ctx) != nil || x.caller.Late(x.ctx) != nil {
 		x.caller.Settle(false)
 	}

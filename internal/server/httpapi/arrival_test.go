@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -13,7 +14,8 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/session"
+	"readgate/internal/base/timing"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -75,7 +77,7 @@ func TestUploadThatOutlastsTheReplicasMemoryIsJudgedByItsArrival(t *testing.T) {
 	s.do("GET", "/s/eve/v1/shards/budget", "").ok()
 	stale, fresh := s.begin("PUT "+bobsPlan, "fly"), s.begin("PUT /s/eve/v1/shards/budget", "200")
 	for i := range 3 { // each round replaces reads, so the older ones are forgotten
-		time.Sleep(session.KeepEnded * 3 / 4)
+		time.Sleep(timing.KeepEnded * 3 / 4)
 		for _, name := range []string{"bob", "eve"} {
 			s.do("GET", "/s/"+name+"/v1/shards/budget", "").ok()
 			s.do("PUT", "/s/"+name+"/v1/shards/by-"+name, fmt.Sprint(i)).ok()
@@ -213,4 +215,39 @@ func (g *gathering) Read(p []byte) (int, error) {
 	}
 	g.held = nil
 	return g.TCPConn.Read(p)
+}
+
+// lateStub reports how much time each Late had.
+type lateStub struct {
+	*stub
+	left chan time.Duration
+}
+
+func (s lateStub) Late(ctx context.Context, _ ...gateway.Receipt) error {
+	deadline, _ := ctx.Deadline()
+	s.left <- time.Until(deadline)
+	return nil
+}
+
+func TestOnlyASlowDownloadExtendsAnAnswersDeadline(t *testing.T) {
+	const timeout = time.Second
+	for _, slow := range []string{"gateway", "client"} {
+		t.Run(slow, func(t *testing.T) {
+			t.Parallel()
+			g := lateStub{newStub(), make(chan time.Duration, 1)}
+			g.content = make([]byte, readgate.MaxShardBytes)
+			if slow == "gateway" {
+				g.hold = make(chan struct{})
+			}
+			w := serve(t, httpapi.Config{Gateway: g, Timeout: timeout}).dial(head("GET " + bobsBudget))
+			<-g.reads
+			if time.Sleep(timeout); g.hold != nil {
+				close(g.hold)
+			}
+			w.answer().ok()
+			if left := <-g.left; (left > 0) != (slow == "client") {
+				t.Errorf("after the whole timeout, it had %v left", left)
+			}
+		})
+	}
 }

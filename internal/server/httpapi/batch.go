@@ -21,6 +21,14 @@ const maxBatch = 64
 // GoAlone first. The rest of the batch then moves to a new goroutine, and the request
 // carries on from where it is, as a batch of one. So the code for a step is plain blocking
 // code, and is written once.
+//
+// The invariants are:
+//
+//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is being served.
+//  2. A batch that has other requests waits only for what they share: their round, the calls for
+//     their content, and their announcement. So one slow client holds up no other.
+//  3. Nothing that can wait comes between a read's announcement and the write of its answer. The
+//     announcement permits a write, and a node that dies in between has permitted one wrongly.
 type batch struct {
 	server *Server
 	parser parser
@@ -60,13 +68,13 @@ func (s *Server) serveReady(owners []any) {
 		for _, c := range chunk {
 			b.ready.push(c.(*conn))
 		}
-		s.workers.run(b)
+		s.workers.Run(b)
 	}
-	s.ticker.requests.Add(int64(len(owners)))
+	s.ticker.CountRequests(len(owners))
 }
 
-// serve is the life of every request. It can be called again at any point, and goes on from there.
-func (b *batch) serve() {
+// Serve is the life of every request. It can be called again at any point, and goes on from there.
+func (b *batch) Serve() {
 	for c := range b.ready.drain() {
 		b.begin(c) // parse it, check its rights, and add its read or commit to the round
 	}
@@ -143,7 +151,7 @@ func (b *batch) handOverCleared() {
 	next := b.server.batches.Get().(*batch)
 	next.polled = false
 	next.continued, b.cleared = b.cleared, next.continued
-	b.server.workers.run(next)
+	b.server.workers.Run(next)
 }
 
 // advance puts a request in the queue for its next step, once a handler has returned.
@@ -202,7 +210,7 @@ func (x *exchange) GoAlone() {
 	rest := b.server.batches.Get().(*batch)
 	rest.work, b.work = b.work, rest.work
 	b.polled = false
-	b.server.workers.run(rest)
+	b.server.workers.Run(rest)
 }
 
 func (w *work) idle() bool {

@@ -21,6 +21,8 @@ type instant struct {
 	content []byte
 }
 
+func (instant) Late(context.Context, ...gateway.Receipt) error { return nil }
+
 func (instant) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error {
 	return nil
 }

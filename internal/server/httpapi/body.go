@@ -149,8 +149,7 @@ func (x *exchange) growBody(n, mostBytes int) *api.Problem {
 	case n <= trustedBodyBytes:
 		err = x.pass.Hold(x.ctx, 1<<class, nil)
 	case x.pass.Held() == 0:
-		x.pass.Committing()
-		err = x.pass.Hold(x.ctx, max(1<<class, mostBytes), x.arrive)
+		err = x.pass.HoldUpload(x.ctx, max(1<<class, mostBytes), x.arrive)
 	}
 	if err != nil {
 		return api.ProblemOf(err)

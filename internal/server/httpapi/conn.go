@@ -11,16 +11,19 @@ import (
 	"time"
 
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
+	"readgate/internal/server/schedule"
 )
 
 // Limits on a client's pace.
 const (
-	idleTimeout    = 30 * time.Minute // between requests
-	stallTimeout   = 4 * time.Second  // between two bytes of a request
-	receiveTimeout = time.Minute      // for a whole request
-	sendTimeout    = time.Minute      // for a whole answer
-	lingerTimeout  = 4 * time.Second  // for the rest of a refused body
+	idleTimeout    = 30 * time.Minute      // between requests
+	stallTimeout   = 4 * time.Second       // between two bytes of a request
+	receiveTimeout = time.Minute           // for a whole request
+	sendTimeout    = time.Minute           // for a whole answer
+	lingerTimeout  = 4 * time.Second       // for the rest of a refused body
+	hangUpDelay    = 50 * time.Millisecond // for a client to read a refusal and close
 
 	maxSurplusConnections = 1000
 )
@@ -43,13 +46,14 @@ type conn struct {
 	loopback bool        // the listener is
 	surplus  bool        // over the limit on connections
 	state    atomic.Int32
-	window   uint32 // see ticker
+	window   schedule.Window
 	hungUp   func() bool
 
 	exchange *exchange        // nil between requests
 	pipeline *gateway.Arrival // of requests that were sent behind others
 	pending  []byte           // has been taken from the stream, and not yet used
 	began    time.Time        // when the request's first bytes came
+	stall    admission.Stall
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.
@@ -158,7 +162,7 @@ func (c *conn) receive(in *bufio.Reader) bool {
 	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
 		c.end()
 	default:
-		c.server.ticker.count(c)
+		c.server.ticker.CountConn(&c.window)
 		return true
 	}
 	return false
@@ -202,6 +206,7 @@ func (c *conn) beforeWaiting() {
 		return
 	}
 	x.GoAlone()
+	c.server.admission.BeginStall(&c.stall, &x.pass, c.socket)
 	if x.event.Status == 0 { // it is the request that is slow, and not the answer
 		x.arrive()
 	}
@@ -237,6 +242,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.exchange == nil {
 		return c.readNow(p)
 	}
+	defer c.stall.End()
 	if c.paced == nil && !socket.Readable(c.socket) {
 		c.beforeWaiting()
 	}
@@ -256,6 +262,7 @@ func (c *conn) setReadDeadline(t time.Time) {
 
 // send writes, and shortens, parts: with one system call, if the socket has room.
 func (c *conn) send(parts [][]byte) error {
+	defer c.stall.End()
 	if time.Until(c.writeDeadline) < sendTimeout/2 {
 		c.writeDeadline = time.Now().Add(sendTimeout)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
@@ -269,9 +276,18 @@ func (c *conn) send(parts [][]byte) error {
 	return socket.WriteAll(c.stream, parts)
 }
 
+// provokeReset spares the node the rest of an upload whose client has read its refusal and gone.
+// That client's kernel would still send megabytes, and only then the end of the stream. But it
+// resets the connection if anything comes after the close. A client that is still there ignores a blank line.
+func (c *conn) provokeReset() {
+	time.Sleep(hangUpDelay)
+	_ = c.send([][]byte{[]byte("\r\n")})
+}
+
 // linger lets a refused client finish sending. Closing with its bytes unread
 // would reset the connection, and most clients would never see the answer.
 func (c *conn) linger() {
+	defer c.stall.End()
 	if half, ok := c.stream.(interface{ CloseWrite() error }); ok {
 		_ = half.CloseWrite()
 	}

@@ -171,9 +171,9 @@ func (x *exchange) unreadable(err error) *api.Problem {
 
 // startClock gives the request its deadline.
 func (x *exchange) startClock() {
-	tick := x.server.clock.at(x.conn.began)
-	x.date = tick.date
-	x.setDeadline(tick.ctx)
+	moment := x.server.clock.At(x.conn.began)
+	x.date = moment.Date
+	x.setDeadline(moment.Deadline)
 }
 
 // setDeadline makes the request's context from one that has only a deadline.
@@ -185,9 +185,9 @@ func (x *exchange) setDeadline(ctx context.Context) {
 // restartClock gives it a new one after its upload. The time that its client took does not
 // count against the gateway's, but the time that it waited to be admitted does.
 func (x *exchange) restartClock() {
-	tick := x.server.clock.before(x.pass.Waited())
-	x.date = tick.date
-	x.setDeadline(tick.ctx)
+	moment := x.server.clock.Before(x.pass.Waited())
+	x.date = moment.Date
+	x.setDeadline(moment.Deadline)
 }
 
 // finish disposes of a body that was not wanted, and reports whether another
@@ -198,6 +198,9 @@ func (x *exchange) finish() bool {
 		return false
 	case x.unread && x.last:
 		x.GoAlone()
+		if x.event.Status == http.StatusTooManyRequests && x.length > maxSkippedBytes && !x.awaitsContinue {
+			x.conn.provokeReset()
+		}
 		x.conn.linger()
 	case x.unread:
 		_, err := io.CopyN(io.Discard, x.conn, int64(x.length))

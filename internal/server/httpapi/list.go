@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
+	"sync"
 
 	"readgate/internal/server/api"
 )
@@ -26,9 +27,15 @@ func (x *exchange) list() *api.Problem {
 		return p
 	}
 	x.begin(http.StatusOK)
-	x.sendJSON(jsonType, listing)
+	text := listingTexts.Get().(*[]byte)
+	*text = append(listing.AppendJSON((*text)[:0]), '\n')
+	x.afterAnswer = func() { listingTexts.Put(text) }
+	x.send(jsonType, *text)
 	return nil
 }
+
+// listingTexts holds room for answers, since a usual page is larger than an exchange keeps.
+var listingTexts = sync.Pool{New: func() any { return new([]byte) }}
 
 // listWhicheverExists lists each folder that the prefix may mean, and returns the one
 // that holds shards. All are recorded, so a create is noticed in whichever was meant.

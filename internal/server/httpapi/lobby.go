@@ -3,7 +3,6 @@ package httpapi
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -58,7 +57,10 @@ func (x *exchange) BeforeSleep() {
 }
 
 // Wake implements admission.Sleeper.
-func (x *exchange) Wake() { x.server.woken.enter(x) }
+func (x *exchange) Wake() {
+	x.resume = (*exchange).afterSleep
+	x.server.woken.Enter(x)
+}
 
 func (x *exchange) afterSleep() *api.Problem { return x.afterQueue(x.pass.Woken()) }
 
@@ -85,7 +87,8 @@ func (x *exchange) turnAway() {
 	x.releaseParser()
 	x.releaseBody()
 	x.dismiss()
-	x.server.refused.enter(x)
+	x.resume = (*exchange).sendOverloaded
+	x.server.refused.Enter(x)
 }
 
 func (x *exchange) sendOverloaded() *api.Problem {
@@ -94,43 +97,18 @@ func (x *exchange) sendOverloaded() *api.Problem {
 	return nil
 }
 
-// A lobby gathers requests that are in no batch. When the first has waited for its delay,
-// it starts batches in which they all take their next step.
-type lobby struct {
-	server *Server
-	delay  time.Duration
-	step   handler
-
-	mu      sync.Mutex
-	waiting []*exchange
-}
-
-// enter does not wait. The caller may not touch x again.
-func (l *lobby) enter(x *exchange) {
-	x.resume = l.step
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.waiting) == 0 {
-		time.AfterFunc(l.delay, l.open)
-	}
-	l.waiting = append(l.waiting, x)
-}
-
-func (l *lobby) open() {
-	l.mu.Lock()
-	waiting := l.waiting
-	l.waiting = nil
-	l.mu.Unlock()
+// serveLobby starts batches in which the requests from a lobby take their next step.
+func (s *Server) serveLobby(waiting []*exchange) {
 	slices.SortFunc(waiting, func(x, y *exchange) int { return x.deadline().Compare(y.deadline()) })
 	for len(waiting) > 0 {
-		b := l.server.batches.Get().(*batch)
+		b := s.batches.Get().(*batch)
 		b.polled = true
 		latest := waiting[0].deadline().Add(maxDeadlineSpread)
 		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].deadline().Before(latest); n++ {
 			b.returning.push(waiting[0])
 			waiting = waiting[1:]
 		}
-		l.server.workers.run(b)
+		s.workers.Run(b)
 	}
 }
 

@@ -30,7 +30,23 @@ func (x *exchange) serveMCP() *api.Problem {
 	if p != nil {
 		return p
 	}
-	answer := mcpapi.Serve(x.ctx, mcpapi.Post{Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive})
+	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
+		Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
+		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
+	})
+	if !answer.Pending() {
+		x.sendMCP(answer)
+		return nil
+	}
+	x.resume = func(x *exchange) *api.Problem {
+		answer.Finish(x.ctx)
+		x.sendMCP(answer)
+		return nil
+	}
+	return nil
+}
+
+func (x *exchange) sendMCP(answer *mcpapi.Answer) {
 	x.afterAnswer = func() {
 		x.observeCalls(answer.Calls)
 		answer.Release()
@@ -47,7 +63,6 @@ func (x *exchange) serveMCP() *api.Problem {
 	} else {
 		x.send(jsonType, answer.Body)
 	}
-	return nil
 }
 
 // observeCalls shows each call of a post to observers as the plain request that does the same.

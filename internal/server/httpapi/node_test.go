@@ -3,10 +3,18 @@ package httpapi_test
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/net/transport"
+	"readgate/internal/server/metrics"
+	"readgate/internal/server/monitor"
+	"readgate/internal/server/operator"
 
 	"readgate"
 	"readgate/internal/node/nodetest"
@@ -28,7 +36,12 @@ func serveUnchecked(t *testing.T, cfg httpapi.Config) *site {
 	cfg.Gateway, cfg.Ready, cfg.Remove = n.Gateway(), n.Ready, n.Remove
 	cfg.Status = func() any { return n.Status() }
 	cfg.Timeout = time.Minute // however slow the machine
-	return serve(t, cfg)
+	return serve(t, cfg, func(server *httpapi.Server) {
+		operator.Mount(server, n)
+		server.Mount("GET /metrics", metrics.Handler(metrics.Config{
+			Node: n, Monitor: monitor.New(n, slog.New(slog.DiscardHandler)), Traffic: new(transport.Traffic), FS: vfs.NewMem(),
+		}))
+	})
 }
 
 func (a answer) version() string { return a.header.Get("Shard-Version") }

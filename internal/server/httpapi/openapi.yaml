@@ -161,6 +161,16 @@ paths:
       responses: &done
         "204": {description: Done.}
         default: *refusal
+  /mcp:
+    post:
+      operationId: callTools
+      summary: The same reads and commits, as the tools of a Model Context Protocol server.
+      parameters: [{$ref: "#/components/parameters/session"}]
+      requestBody: {required: true, description: A JSON-RPC message., content: {application/json: {}}}
+      responses:
+        "200": {description: "The JSON-RPC answer. A rejection is a tool's result, with isError set.", content: {application/json: {}}}
+        "202": {description: The message was a notification.}
+        default: {description: "A JSON-RPC error, or a problem.", content: *bytes}
   /v1/cluster:
     get:
       operationId: showCluster
@@ -249,6 +259,142 @@ paths:
       summary: Revoke a token.
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses: *done
+  /v1/admin/shard:
+    get:
+      operationId: peekAtShard
+      tags: *operators
+      summary: Get a shard, or an earlier version of it. This is no read of any session.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {name: version, in: query, schema: {$ref: "#/components/schemas/Position"}}]
+      responses:
+        "200": {description: The content., content: *bytes}
+        default: *refusal
+    put:
+      operationId: overwriteShard
+      tags: *operators
+      summary: Write a shard without having read it.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}]
+      requestBody: {content: *bytes}
+      responses: &written
+        "200": {description: The position of the commit., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+    delete:
+      operationId: removeShard
+      tags: *operators
+      summary: Delete a shard without having read it.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}]
+      responses: *written
+  /v1/admin/revert:
+    post:
+      operationId: revertShard
+      tags: *operators
+      summary: Commit an earlier version of a shard again, by default the one before the last.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}, {$ref: "#/components/parameters/ifVersion"}, {name: version, in: query, schema: {$ref: "#/components/schemas/Position"}}]
+      responses: *written
+  /v1/admin/names:
+    get:
+      operationId: listNames
+      tags: *operators
+      summary: List up to 10000 names. This is no read of any session.
+      parameters: [{name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}, {name: after, in: query, schema: {type: string}}]
+      responses:
+        "200": {description: The names and whether there are more., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/history:
+    get:
+      operationId: showHistory
+      tags: *operators
+      summary: List the versions of a shard that are kept, newest first.
+      parameters: [{$ref: "#/components/parameters/shardInQuery"}]
+      responses:
+        "200": {description: The versions., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/session:
+    get:
+      operationId: explainSession
+      tags: *operators
+      summary: Show any session's reads, and which are stale.
+      parameters: [{name: name, in: query, required: true, description: The session., schema: {type: string}}]
+      responses:
+        "200": {description: The reads., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/import:
+    post:
+      operationId: importShards
+      tags: *operators
+      summary: Commit one batch of an import.
+      parameters: [{name: overwrite, in: query, schema: {type: boolean}}]
+      requestBody: &archive {required: true, description: An uncompressed archive., content: *bytes}
+      responses:
+        "200": {description: What became of the shards., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/export:
+    get:
+      operationId: exportShards
+      tags: *operators
+      summary: Get the shards under a prefix, as they stood at one position.
+      parameters: [{name: prefix, in: query, allowEmptyValue: true, schema: {type: string}}]
+      responses: &archived
+        "200": {description: An uncompressed archive., content: *bytes}
+        default: *refusal
+  /v1/admin/backup:
+    get:
+      operationId: backUp
+      tags: *operators
+      summary: Get all that a restore needs, as it stood at one position.
+      responses: *archived
+  /v1/admin/restore:
+    post:
+      operationId: restoreBatch
+      tags: *operators
+      summary: Load one batch of a backup into the cluster that was founded for it.
+      requestBody: *archive
+      responses:
+        "200": {description: What became of the shards., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/restore/open:
+    post:
+      operationId: endRestore
+      tags: *operators
+      summary: Say that the backup is loaded, so that agents are served.
+      responses: *done
+  /v1/admin/quarantine:
+    delete:
+      operationId: liftQuarantine
+      tags: *operators
+      summary: Say that no agent from before a restore is left, so that new sessions need no reset.
+      responses: *done
+  /v1/admin/settings:
+    patch:
+      operationId: changeSettings
+      tags: *operators
+      summary: Change settings that hold for the whole cluster, such as read-scope.
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200": {description: The settings before and after., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/observed:
+    get:
+      operationId: showObserved
+      tags: *operators
+      summary: Show what would have been rejected, of the commits that were applied in observe mode.
+      responses:
+        "200": {description: The counts., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
+  /v1/admin/vouch:
+    post:
+      operationId: vouchForDisk
+      tags: *operators
+      summary: Give your word that a restarted node's disk is no older copy. If it is one, commits can be lost.
+      parameters: [{name: node, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      responses: *done
+  /metrics:
+    get:
+      operationId: showMetrics
+      tags: *operators
+      summary: Get the node's metrics.
+      responses:
+        "200": {description: Prometheus's text format., content: {text/plain: {}}}
+        default: *refusal
   /healthz:
     get:
       operationId: checkAlive
@@ -269,7 +415,7 @@ paths:
     get:
       operationId: checkRoutable
       tags: *operators
-      summary: Check that a load balancer should send agents to the node. It is ready, and is no member of a large cluster's sequencer.
+      summary: Check that a load balancer should send agents to the node. It is ready, and is not being kept free for the sequencer's work.
       security: []
       responses: *healthy
 components:
@@ -288,6 +434,12 @@ components:
       in: header
       description: The session. Required, unless the base URL, the Basic user name or the token names it.
       schema: {type: string, maxLength: 512}
+    shardInQuery: {name: name, in: query, required: true, description: The shard., schema: {type: string}}
+    ifVersion:
+      name: if-version
+      in: query
+      description: The version that the shard must still have, or 0 if it must not exist.
+      schema: {$ref: "#/components/schemas/Position"}
     key:
       name: Idempotency-Key
       in: header

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/delta"
@@ -34,7 +35,7 @@ func (x *exchange) read() *api.Problem {
 }
 
 func (x *exchange) beginRead() *api.Problem {
-	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, x.event.Shard, x.isHead)
+	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, gateway.ReadRequest{Shard: x.event.Shard, Head: x.isHead})
 	if p == nil {
 		x.resume = (*exchange).answerRead
 	}

@@ -14,7 +14,7 @@ type handler func(*exchange) *api.Problem
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	handle, p := x.match()
-	if x.event.Kind != KindRead && x.event.Kind != KindCommit {
+	if x.event.Kind != KindRead && x.event.Kind != KindCommit && x.event.Kind != KindMCP {
 		x.GoAlone() // the others have no use for the round, and some take long
 	}
 	if p == nil && x.event.Kind != KindPublic {
@@ -119,7 +119,7 @@ func (x *exchange) ready() *api.Problem {
 // routable answers a load balancer's health check.
 func (x *exchange) routable() *api.Problem {
 	if spared := x.server.cfg.Spared; spared != nil && spared() {
-		return api.Problemf(readgate.Unavailable, "This node keeps the log of a large cluster, and is best left to that: send agents to the other nodes.")
+		return api.Problemf(readgate.Unavailable, "This node keeps the cluster's log, and is best left to that: send agents to the other nodes.")
 	}
 	return x.ready()
 }

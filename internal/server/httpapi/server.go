@@ -23,11 +23,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/schedule"
 )
 
 // A TokenPolicy says whether a request needs a token.
@@ -46,7 +48,7 @@ func (p TokenPolicy) requiresToken(onLoopback bool) bool {
 
 // The defaults for a Config.
 const (
-	DefaultTimeout        = 3800 * time.Millisecond
+	DefaultTimeout        = timing.RequestTimeout
 	DefaultDrain          = time.Second
 	DefaultMaxConnections = 100_000
 )
@@ -97,13 +99,13 @@ type Server struct {
 
 	forLaunchers []string // patterns of admin
 
-	clock     clock
+	clock     schedule.Clock
 	admission *admission.Controller
 	batches   sync.Pool
-	workers   workers
-	woken     lobby
-	refused   lobby
-	ticker    ticker
+	workers   schedule.Workers
+	woken     schedule.Lobby[*exchange]
+	refused   schedule.Lobby[*exchange]
+	ticker    schedule.Ticker
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
@@ -131,13 +133,14 @@ func New(cfg Config) *Server {
 		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
 		openAPI:   sync.OnceValue(openAPIJSON),
-		clock:     clock{timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
+		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		admission: admission.New(cfg.Admission),
 		conns:     make(map[*conn]struct{}),
 	}
 	s.batches.New = func() any { return &batch{server: s, parser: parser{in: bufio.NewReaderSize(nil, MaxHeaderBytes)}} }
-	s.woken = lobby{server: s, delay: gatherDelay, step: (*exchange).afterSleep}
-	s.refused = lobby{server: s, delay: admission.RefusalDelay, step: (*exchange).sendOverloaded}
+	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
+	s.refused = schedule.Lobby[*exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
+	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.streams, s.drain = context.WithCancel(context.Background())
 	s.mountAdmin()
 	return s
@@ -150,7 +153,7 @@ func (s *Server) Serve(ln net.Listener) error {
 		s.mu.Unlock()
 		return ln.Close() // before it is paced, or its connections would be kept for an Accept
 	}
-	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.pause, Ready: s.serveReady})
+	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady})
 	if err != nil {
 		s.mu.Unlock()
 		return err
@@ -159,6 +162,7 @@ func (s *Server) Serve(ln net.Listener) error {
 	s.serving.Add(1)
 	defer s.serving.Done()
 	s.mu.Unlock()
+	socket.Reserve(s.cfg.MaxConnections)
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
 	if s.cfg.Tokens.requiresToken(loopback) {
@@ -180,15 +184,6 @@ func (s *Server) Serve(ln net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-}
-
-// pause returns how long requests may wait to be read together.
-func (s *Server) pause() time.Duration {
-	tick, changed := s.ticker.review(time.Now())
-	if changed {
-		s.ticker.tick = s.cfg.Gateway.SetTick(tick) // the leader may have asked for a longer one
-	}
-	return s.ticker.tick
 }
 
 func (s *Server) admit(c *conn) bool {
@@ -234,7 +229,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	})
 	s.serving.Wait()
-	s.workers.close()
+	s.workers.Close()
 	if !stop() {
 		return ctx.Err()
 	}

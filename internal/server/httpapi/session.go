@@ -21,7 +21,7 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 		return x.caller.Memory(x.ctx)
 	}
 	// By default a quarter of the request's time is kept for the answer.
-	timeout := x.server.clock.timeout
+	timeout := x.server.clock.Timeout
 	wait, p := parseWait(string(x.query.Peek("wait")), timeout-timeout/4)
 	if p != nil {
 		return api.Memory{}, p

@@ -5,6 +5,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/mcpapi"
 )
@@ -16,7 +17,7 @@ func FuzzServe(f *testing.F) {
 	f.Add([]byte(`{"id": 1, "method": "tools/call", "params": {"name": "read", "arguments": {"shard": 1, "since": "2"}}}`))
 	f.Add([]byte(`{"id": 1, "method": "tools/call", "params": {"name": "commit", "arguments": {"writes": "[{\"shard\": \"a\", \"delete\": true}]"}}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		a := mcpapi.Serve(t.Context(), mcpapi.Post{Caller: new(api.Caller), Body: body, Arrive: func() {}})
+		a := mcpapi.Serve(t.Context(), mcpapi.Post{Caller: new(api.Caller), Body: body, Arrive: func() {}, Committing: new(gateway.Committing)})
 		defer a.Release()
 		if len(a.Calls) == 0 || (a.Status == 202) != (len(a.Body) == 0) || len(a.Body) > 0 && !jsontext.Value(a.Body).IsValid() {
 			t.Errorf("got %d %q", a.Status, a.Body)

@@ -120,6 +120,9 @@ func callID(client []byte, id jsontext.Value) event.CallID {
 
 // marshal encodes one of our own values. That cannot fail, given that text is allowed to be anything.
 func marshal(value any) []byte {
+	if listing, ok := value.(api.Listing); ok {
+		return listing.AppendJSON(nil)
+	}
 	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
 	return text
 }
@@ -172,9 +175,9 @@ func appendOutput(out []byte, m *message, o output, isError bool) []byte {
 	if isError {
 		out = append(out, `"isError":true,`...)
 	}
-	out = appendEscaped(append(out, `"content":[{"type":"text","text":"`...), marshal(o.about))
+	out = api.AppendEscaped(append(out, `"content":[{"type":"text","text":"`...), marshal(o.about))
 	if o.content != nil {
-		out = appendEscaped(append(out, `\n`...), o.content)
+		out = api.AppendEscaped(append(out, `\n`...), o.content)
 	}
 	return append(out, `"}]}}`...)
 }

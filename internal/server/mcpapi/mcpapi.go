@@ -13,6 +13,9 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
 
@@ -33,6 +36,11 @@ type Post struct {
 	Client []byte
 	// Arrive sets the Caller's Arrival. It is called if a commit may have to wait behind other messages.
 	Arrive func()
+	// Round is where a post of one read or one commit puts its operation, to share a round with other
+	// requests. Reading or Committing then follows that operation, and the Answer is Pending.
+	Round      *gateway.Round
+	Reading    *gateway.Reading
+	Committing *gateway.Committing
 }
 
 // An Answer is what to send for a Post. Release it afterwards.
@@ -43,6 +51,9 @@ type Answer struct {
 	Client string
 	// Calls has what each message came to, in the order in which they were served.
 	Calls []Call
+
+	pending *invocation
+	joined  []byte // room for content that is cached in pieces
 }
 
 // An Action is what a message asked for.
@@ -67,11 +78,21 @@ type Call struct {
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
 
+// Pending reports whether the answer awaits Finish.
+func (a *Answer) Pending() bool { return a.pending != nil }
+
+// Finish completes a pending answer, once the post's Round has been submitted.
+func (a *Answer) Finish(ctx context.Context) {
+	in := a.pending
+	a.pending, in.ctx = nil, ctx
+	in.conclude(in.rest(in))
+}
+
 // Release ends the use of the answer.
 func (a *Answer) Release() {
 	if cap(a.Body) <= maxKeptBytes {
 		clear(a.Calls)
-		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0]}
+		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0], joined: a.joined}
 		answers.Put(a)
 	}
 }
@@ -83,11 +104,14 @@ type exchange struct {
 	answer *Answer
 }
 
-// Serve answers a post. Whoever calls it must have checked Host and Origin, and must
-// then announce and settle its reads, as after any use of a Caller.
+// Serve answers a post, or leaves the answer Pending. Whoever calls it must have checked
+// Host and Origin, and must then announce and settle its reads, as after any use of a Caller.
 func Serve(ctx context.Context, post Post) *Answer {
 	a := answers.Get().(*Answer)
 	x := exchange{Post: post, ctx: ctx, answer: a}
+	if len(post.Body) > admission.SmallBytes {
+		wait.Before(ctx) // parsing it would hold up other requests
+	}
 	messages, isBatch, failed := parse(post.Body)
 	if failed != nil {
 		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
@@ -100,7 +124,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 		x.serve(&messages[0])
 	}
 	switch i := slices.IndexFunc(a.Calls, func(c Call) bool { return c.Problem != nil }); {
-	case len(a.Body) > 0:
+	case len(a.Body) > 0, a.Pending():
 		a.Status = http.StatusOK
 	case i >= 0: // a notification has failed, and only HTTP can say so
 		a.Status = a.Calls[i].Problem.Status
@@ -116,6 +140,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 // The agent planned a batch's commits before it saw any of its answers, so none of its reads
 // may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
 func (x *exchange) serveBatch(messages []message) {
+	wait.Before(x.ctx)
 	rank := func(m *message) int {
 		switch {
 		case !m.isRequest():
@@ -134,30 +159,41 @@ func (x *exchange) serveBatch(messages []message) {
 		if messages[i].isRequest() {
 			a.Body, separator = append(a.Body, separator), ','
 		}
-		x.serve(&messages[i])
+		x.serveAlone(&messages[i])
 	}
 	if len(a.Body) > 0 {
 		a.Body = append(a.Body, ']')
 	}
 }
 
+// serveAlone gives a message of a batch a round of its own.
+func (x *exchange) serveAlone(m *message) {
+	x.Round, x.Reading, x.Committing = new(gateway.Round), new(gateway.Reading), new(gateway.Committing)
+	defer x.Reading.Release()
+	if x.serve(m); x.answer.Pending() {
+		x.Round.Submit(x.ctx, false)
+		x.answer.Finish(x.ctx)
+	}
+}
+
 // serve serves one message, and adds its response, if it needs one, to the answer.
 func (x *exchange) serve(m *message) {
-	var call Call
+	x.answer.Calls = append(x.answer.Calls, Call{})
+	call := &x.answer.Calls[len(x.answer.Calls)-1]
 	var failed *failure
 	switch {
 	case m.Method == "notifications/cancelled" && !m.isRequest():
+		wait.Before(x.ctx)
 		call.Problem = x.cancel(m)
 	case !m.isRequest(): // no other notification matters to a server without state
 	case m.Method == "tools/call":
-		failed = x.callTool(m, &call)
+		failed = x.callTool(m, call)
 	default:
 		failed = x.describe(m)
 	}
 	if failed != nil {
 		x.answer.Body, call.Problem = appendError(x.answer.Body, m.ID, failed), failed.problem
 	}
-	x.answer.Calls = append(x.answer.Calls, call)
 }
 
 func (x *exchange) cancel(m *message) *api.Problem {
@@ -175,20 +211,42 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 		return &failure{invalidParams, api.Problemf(api.BadRequest, "There is no tool %.80q: call one that tools/list names.", m.Params.Name)}
 	}
 	call.Action = t.action
-	var out output
+	in := &invocation{exchange: *x, message: m, call: call}
 	switch {
 	case len(x.answer.Body) >= fullAnswerBytes:
-		call.Problem = api.Problemf(readgate.TooLarge, "The answer to this batch had reached %d bytes, so this call was not made: send it again by itself.", fullAnswerBytes)
+		in.conclude(output{}, api.Problemf(readgate.TooLarge, "The answer to this batch had reached %d bytes, so this call was not made: send it again by itself.", fullAnswerBytes))
 	case x.ctx.Err() != nil:
-		call.Problem = api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again.")
+		in.conclude(output{}, api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again."))
 	default:
-		x.Caller.Call, x.Caller.Outcome = callID(x.Client, m.ID), readgate.Outcome{}
-		out, call.Problem = t.run(&invocation{x.ctx, x.Caller, m.arguments(), call})
-		call.Outcome = x.Caller.Outcome
+		x.Caller.Call = callID(x.Client, m.ID)
+		if out, p := t.run(in); in.rest == nil {
+			in.conclude(out, p)
+		} else {
+			x.answer.pending = in
+		}
 	}
-	if call.Problem != nil {
-		out = output{about: call.Problem}
-	}
-	x.answer.Body = appendOutput(x.answer.Body, m, out, call.Problem != nil)
 	return nil
+}
+
+// An invocation is one call of a tool.
+type invocation struct {
+	exchange
+	message *message
+	call    *Call
+	// rest is set by a tool that has added an operation to the round. It gives the tool's result.
+	rest func(*invocation) (output, *api.Problem)
+}
+
+func (in *invocation) decode(into any) *api.Problem {
+	return api.DecodeJSON(in.message.arguments(), into, "The arguments cannot be used (%s) and nothing was done: send those of the tool's schema, with all text in valid Unicode.")
+}
+
+// conclude adds the tool's result to the answer.
+func (in *invocation) conclude(out output, p *api.Problem) {
+	in.call.Problem = p
+	in.call.Outcome, in.Caller.Outcome = in.Caller.Outcome, readgate.Outcome{}
+	if p != nil {
+		out = output{about: p}
+	}
+	in.answer.Body = appendOutput(in.answer.Body, in.message, out, p != nil)
 }

@@ -1,12 +1,13 @@
 package mcpapi
 
 import (
-	"context"
 	"encoding/base64"
 	"fmt"
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
 
@@ -96,18 +97,6 @@ func (m *message) commits() bool {
 	return t != nil && t.action == Commit
 }
 
-// An invocation is one call of a tool.
-type invocation struct {
-	ctx       context.Context
-	caller    *api.Caller
-	arguments []byte
-	call      *Call
-}
-
-func (in *invocation) decode(into any) *api.Problem {
-	return api.DecodeJSON(in.arguments, into, "The arguments cannot be used (%s) and nothing was done: send those of the tool's schema, with all text in valid Unicode.")
-}
-
 // A heading is the first line of what read shows.
 type heading struct {
 	Shard    string            `json:"shard"`
@@ -127,26 +116,44 @@ func read(in *invocation) (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
-	shard, since := string(args.Shard), readgate.Position(args.Since)
-	in.call.Shard = shard
-	var doc readgate.Document
-	var diff string
-	if since == 0 {
-		doc, p = in.caller.Read(in.ctx, shard, false)
-	} else {
-		in.call.Action = Diff
-		doc, diff, p = in.caller.Diff(in.ctx, shard, since)
+	in.call.Shard = string(args.Shard)
+	if args.Since != 0 {
+		return in.diff(readgate.Position(args.Since))
 	}
-	about := &heading{Shard: shard, Version: doc.Version}
+	if p = in.Caller.BeginRead(in.ctx, in.Round, in.Reading, gateway.ReadRequest{Shard: in.call.Shard, Encoded: true}); p == nil {
+		in.rest = (*invocation).finishRead
+	}
+	return output{}, p
+}
+
+func (in *invocation) finishRead() (output, *api.Problem) {
+	doc, content, p := in.Caller.FinishRead(in.ctx, in.Reading)
+	if p != nil {
+		return output{}, p
+	}
+	doc.Content = content.Joined(&in.answer.joined)
+	return show(in.call.Shard, doc)
+}
+
+func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
+	wait.Before(in.ctx)
+	in.call.Action = Diff
+	doc, diff, p := in.Caller.Diff(in.ctx, in.call.Shard, since)
 	switch {
 	case p != nil:
 		return output{}, p
-	case !doc.Exists:
-		return output{}, api.Absent(shard)
-	case diff != "":
-		about.DiffFrom = since
-		return output{about, []byte(diff)}, nil
+	case diff == "":
+		return show(in.call.Shard, doc)
 	}
+	return output{&heading{Shard: in.call.Shard, Version: doc.Version, DiffFrom: since}, []byte(diff)}, nil
+}
+
+// show returns the output for a whole version.
+func show(shard string, doc readgate.Document) (output, *api.Problem) {
+	if !doc.Exists {
+		return output{}, api.Absent(shard)
+	}
+	about := &heading{Shard: shard, Version: doc.Version}
 	content, isText := charset.Decode(doc.ContentType, doc.Content)
 	if !isText {
 		about.Encoding, about.ContentType = "base64", doc.ContentType
@@ -168,11 +175,12 @@ func list(in *invocation) (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
+	wait.Before(in.ctx)
 	var listing api.Listing
 	if args.Shallow {
-		listing, p = in.caller.ListLevel(in.ctx, args.Prefix, args.Cursor)
+		listing, p = in.Caller.ListLevel(in.ctx, args.Prefix, args.Cursor)
 	} else {
-		listing, p = in.caller.List(in.ctx, args.Prefix, args.Cursor, api.DefaultPageNames)
+		listing, p = in.Caller.List(in.ctx, args.Prefix, args.Cursor, api.DefaultPageNames)
 	}
 	return output{about: listing}, p
 }
@@ -213,7 +221,15 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 	if len(writes) > 0 {
 		in.call.Shard = writes[0].Shard
 	}
-	_, p := in.caller.Commit(in.ctx, string(key), writes)
+	var p *api.Problem
+	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, string(key), writes); p == nil {
+		in.rest = (*invocation).finishCommit
+	}
+	return output{}, p
+}
+
+func (in *invocation) finishCommit() (output, *api.Problem) {
+	_, p := in.Caller.FinishCommit(in.ctx, *in.Committing)
 	if p != nil {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.
@@ -224,5 +240,5 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 		}
 		return output{}, p
 	}
-	return output{about: in.caller.Accepted()}, nil
+	return output{about: in.Caller.Accepted()}, nil
 }

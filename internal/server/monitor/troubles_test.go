@@ -52,8 +52,14 @@ func (w *watched) serve(node int, session string, e httpapi.Event, call func(con
 
 func (w *watched) get(node int, session, shard string) (content string) {
 	w.serve(node, session, httpapi.Event{Kind: httpapi.KindRead, Shard: shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
-		doc, p := c.Read(ctx, shard, false)
-		content = string(doc.Content)
+		var round gateway.Round
+		var reading gateway.Reading
+		if p := c.BeginRead(ctx, &round, &reading, gateway.ReadRequest{Shard: shard}); p != nil {
+			return p
+		}
+		round.Submit(ctx, false)
+		_, body, p := c.FinishRead(ctx, &reading)
+		content = string(body.AppendTo(nil))
 		return p
 	})
 	return content
@@ -61,7 +67,12 @@ func (w *watched) get(node int, session, shard string) (content string) {
 
 func (w *watched) commit(node int, session, key string, write readgate.Write) readgate.Code {
 	return w.serve(node, session, httpapi.Event{Kind: httpapi.KindCommit, Shard: write.Shard}, func(ctx context.Context, c *api.Caller) *api.Problem {
-		_, p := c.Commit(ctx, key, []readgate.Write{write})
+		var round gateway.Round
+		committing, p := c.BeginCommit(ctx, &round, key, []readgate.Write{write})
+		if p == nil {
+			round.Submit(ctx, false)
+			_, p = c.FinishCommit(ctx, committing)
+		}
 		return p
 	})
 }

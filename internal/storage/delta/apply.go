@@ -14,7 +14,11 @@ var ErrMismatch = errors.New("delta: malformed, or made from another base")
 // result may share b's base, and shares no memory with the deltas.
 //
 // The versions in between exist only as lists of pieces of the inputs.
-func (b Body) Apply(deltas ...[]byte) (Body, error) {
+func (b Body) Apply(deltas ...[]byte) (Body, error) { return b.ApplyIn(new([]byte), deltas...) }
+
+// ApplyIn is Apply, but keeps what it has to make in room, which grows if need be.
+// The result is good until room is used again.
+func (b Body) ApplyIn(room *[]byte, deltas ...[]byte) (Body, error) {
 	if b.size > readgate.MaxShardBytes {
 		return Body{}, ErrMismatch
 	}
@@ -36,7 +40,7 @@ func (b Body) Apply(deltas ...[]byte) (Body, error) {
 	if checksum(body...) != h.checksum {
 		return Body{}, ErrMismatch
 	}
-	return join(b.base, body), nil
+	return join(room, b.base, body), nil
 }
 
 // patch appends to out the pieces of body as edited by c. It uses body up, and

@@ -1,7 +1,7 @@
 package delta
 
 import (
-	"bytes"
+	"slices"
 	"sync"
 
 	"readgate/internal/net/wire"
@@ -44,6 +44,15 @@ func (b Body) AppendTo(content []byte) []byte {
 	return content
 }
 
+// Joined returns the content in one piece. If b has several, it joins them in room.
+func (b Body) Joined(room *[]byte) []byte {
+	if content, flat := b.Flat(); flat {
+		return content
+	}
+	*room = b.AppendTo(slices.Grow((*room)[:0], b.size))
+	return *room
+}
+
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // Diff is Make with b as the base.
@@ -59,11 +68,12 @@ func (b Body) Diff(target []byte, maxBytes int) (d []byte, ok bool) {
 }
 
 // join makes a Body of pieces. Those that are slices of base are in its order, as patch leaves them.
-func join(base []byte, pieces [][]byte) Body {
-	room := scratch.Get().(*[]byte)
-	defer scratch.Put(room)
-	edits := wire.Writer((*room)[:0])
-	e, done, shared, count := edit{insert: make([]byte, 0, 1024)}, 0, 0, 0
+func join(room *[]byte, base []byte, pieces [][]byte) Body {
+	encoded, inserted := scratch.Get().(*[]byte), scratch.Get().(*[]byte)
+	defer scratch.Put(encoded)
+	defer scratch.Put(inserted)
+	edits := wire.Writer((*encoded)[:0])
+	e, done, shared, count := edit{insert: (*inserted)[:0]}, 0, 0, 0
 	endEdit := func(at int) {
 		e.dropBytes = uint32(at - done)
 		e.Fields(&edits)
@@ -82,10 +92,16 @@ func join(base []byte, pieces [][]byte) Body {
 		e.keepBytes, done, shared = e.keepBytes+uint32(len(p)), at+len(p), shared+len(p)
 	}
 	endEdit(len(base))
-	if *room = edits.Buffer(); count > MaxPieces || shared < len(base)*3/4 {
-		return Whole(bytes.Join(pieces, nil))
+	*encoded, *inserted = edits.Buffer(), e.insert
+	if count <= MaxPieces && shared >= len(base)*3/4 {
+		*room = append((*room)[:0], *encoded...)
+		return Body{base: base, edits: *room, size: length(pieces)}
 	}
-	return Body{base: base, edits: bytes.Clone(*room), size: length(pieces)}
+	*room = slices.Grow((*room)[:0], length(pieces))
+	for _, p := range pieces {
+		*room = append(*room, p...)
+	}
+	return Whole(*room)
 }
 
 // offsetIn returns where in base a piece begins, if it is a slice of it.

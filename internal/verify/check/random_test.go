@@ -79,9 +79,25 @@ func TestModelPassesOnSkewedClocks(t *testing.T) {
 	}
 }
 
+// findEach plants each bug in copies of a world, and wants the checker to report its kind in at least one.
+func findEach(t *testing.T, template world, options check.Options, bugs map[bug]check.Kind) {
+	for planted, want := range bugs {
+		const runs = 40
+		found := 0
+		for seed := range uint64(runs) {
+			w := template
+			w.seed, w.scope, w.bug = seed, readgate.Scope(seed%2), planted
+			found += min(w.check(options).Found[want], 1)
+		}
+		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
+			t.Errorf("a server that %s was never caught", planted)
+		}
+	}
+}
+
 // Doubt must not blind the checker: each bug has to show in spite of faults.
 func TestPlantedBugsAreFound(t *testing.T) {
-	for planted, want := range map[bug]check.Kind{
+	findEach(t, world{sessions: 3, names: 6, threads: 1, requests: 2000, faultPercent: 1}, check.Options{}, map[bug]check.Kind{
 		"serves an old version":        check.WentBackward,
 		"garbles content":              check.WrongContent,
 		"loses a write":                check.LostCommit,
@@ -95,40 +111,18 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"allows a blind write":         check.UnreadAccepted,
 		"drops a name":                 check.WrongListing,
 		"forgets a key":                check.TwoOutcomes,
-	} {
-		const runs = 40
-		found := 0
-		for seed := range uint64(runs) {
-			w := &world{seed: seed, scope: readgate.Scope(seed % 2), bug: planted, sessions: 3, names: 6, threads: 1, requests: 2000, faultPercent: 1}
-			if w.check(check.Options{}).Found[want] > 0 {
-				found++
-			}
-		}
-		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
-			t.Errorf("a server that %s was never caught", planted)
-		}
-	}
+	})
 }
 
 // These take several clients in one session.
 func TestBugsInParallelRequestsAreFound(t *testing.T) {
-	for planted, want := range map[bug]check.Kind{
+	findEach(t, world{sessions: 2, names: 4, threads: 3, requests: 4000}, check.Options{Strict: true}, map[bug]check.Kind{
 		"takes the last byte for the arrival": check.UnreadAccepted,
 		"trusts a cancelled fetch":            check.UnreadAccepted,
 		"overwrites a parallel commit":        check.StaleAccepted,
 		"spares others' commits":              check.StaleAccepted,
 		"rejects parallel commits":            check.SelfRejected,
-	} {
-		const runs = 40
-		found := 0
-		for seed := range uint64(runs) {
-			w := &world{seed: seed, scope: readgate.Scope(seed % 2), bug: planted, sessions: 2, names: 4, threads: 3, requests: 4000}
-			found += min(w.check(check.Options{Strict: true}).Found[want], 1)
-		}
-		if t.Logf("%s: %d of %d runs", planted, found, runs); found == 0 {
-			t.Errorf("a server that %s was never caught", planted)
-		}
-	}
+	})
 }
 
 // It takes two creates or deletes during one listing, so this world is a crowded one.

@@ -191,6 +191,21 @@ var scripts = []struct {
 		put("ann", 1, "z").key("k").replayed(), get("ann", "x", 2), put("ann", 3, "y"),
 	}},
 	{name: "rule 4: a lost replacement is needless", needless: 1, script: moved(rejected, get("ann", "x", 2), rejected)},
+	{name: "a fetch that starts again has had a record", needless: 1, script: []op{
+		put("bob", 1, "x"), get("ann", "x", 2).slow(2), put("bob", 2, "x"), put("ann", 3, "y").stale("x", 1, 2),
+	}},
+	{name: "also beside a later fetch", needless: 1, script: []op{
+		put("bob", 1, "x"), get("ann", "x", 2).slow(3), put("bob", 2, "x"), put("ann", 3, "y").stale("x", 1, 2).slow(1), get("ann", "x", 2),
+	}},
+	{name: "but not of a version that never was", want: check.UnjustifiedRejection, needless: 1, script: []op{
+		put("bob", 1, "x"), get("ann", "x", 3).slow(2), put("bob", 3, "x"), put("ann", 4, "y").stale("x", 2, 3),
+	}},
+	{name: "nor once it has been answered", want: check.UnjustifiedRejection, needless: 1, script: []op{
+		put("bob", 1, "x"), get("ann", "x", 2).slow(1), put("bob", 2, "x"), get("bob", "x", 2), put("ann", 3, "y").stale("x", 1, 2),
+	}},
+	{name: "nor of a version that had been replaced", want: check.LostCommit, needless: 1, script: []op{
+		put("bob", 1, "x"), put("bob", 2, "x"), get("ann", "x", 2).slow(2), put("ann", 3, "y").stale("x", 1, 2),
+	}},
 	{name: "rule 5: a write is a read", want: check.StaleAccepted, script: moved(get("cy", "x", 2), put("cy", 3, "x"), put("bob", 4, "y"))},
 	{name: "rule 5: it replaces the validated read", want: check.UnjustifiedRejection, needless: 1, script: moved(put("bob", 3, "y").stale("x", 1, 2))},
 	{name: "rule 6: a blind write", want: check.UnreadAccepted, script: moved(put("cy", 3, "x"))},

@@ -154,7 +154,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		case m.impliesAbsence(cm, e):
 			needed = true
 		case !sub.reads.has(m.unretired(sub, cm), isNamed):
-			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named cannot both count and be stale", name)
+			m.checkFirstRecord(sub, cm, e)
 		case m.Strict:
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}
@@ -165,6 +165,25 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		m.counts.BySelf++
 	}
 	return needed
+}
+
+// checkFirstRecord checks a stale entry that names a version which the session was never shown.
+// Only a fetch that overlaps the commit can explain that. It starts again if its version leaves
+// the history, and its first record counts until then. That version was current during the fetch.
+// It takes a long stall, so a strict check does not allow it.
+func (m *memory) checkFirstRecord(sub *subject, cm *commit, e staleEntry) {
+	var earliest *read
+	sub.reads.has(cm.span, func(r *read) bool {
+		if r.write == nil && r.version > e.read && (earliest == nil || r.start < earliest.start) {
+			earliest = r
+		}
+		return false // so that it sees them all
+	})
+	if _, existed := m.shards[e.subject.name()].search(e.read); existed && earliest != nil && !e.subject.listing() && !m.Strict {
+		m.checkCurrent(sub, e.read, earliest.span, cm.op)
+		return
+	}
+	m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named cannot both count and be stale", m.name(e.subject.name()))
 }
 
 // impliesAbsence reports whether an entry can be the read that creating a shard

@@ -35,6 +35,7 @@ http {
 // A proxy is HAProxy or nginx in front of a cluster.
 type proxy struct {
 	t       *testing.T
+	name    string
 	address string
 	client  *http.Client
 }
@@ -55,7 +56,7 @@ func behindEachProxy(t *testing.T, test func(c *cluster, start func(upstreams ..
 }
 
 func (c *cluster) startProxy(program string, upstreams []string) *proxy {
-	p := &proxy{t: c.t, address: fmt.Sprint("127.0.0.1:", c.port+8), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
+	p := &proxy{t: c.t, name: filepath.Base(program), address: fmt.Sprint("127.0.0.1:", c.port+8), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
 	replacements := []string{"bind :7400", "bind " + p.address, "listen 7400", "listen " + p.address, "maxconn 10000", "maxconn 1000"}
 	for i, upstream := range upstreams {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), strings.TrimPrefix(upstream, "http://"))
@@ -63,7 +64,7 @@ func (c *cluster) startProxy(program string, upstreams []string) *proxy {
 	dir := c.t.TempDir()
 	file := filepath.Join(dir, "config")
 	shipped, frame, arguments := "haproxy.cfg", "%s", []string{program, "-db", "-f", file}
-	if filepath.Base(program) == "nginx" {
+	if p.name == "nginx" {
 		shipped, frame, arguments = "nginx.conf", nginxMain, []string{program, "-p", dir, "-c", file, "-e", "stderr"}
 	}
 	text, err := os.ReadFile(filepath.Join("../../../packaging/proxies", shipped))
@@ -217,11 +218,15 @@ func TestProxysRepeatIsTheSameCommit(t *testing.T) {
 			c.t.Errorf("the log is %q", got)
 		}
 
-		// HAProxy answers for a lost node only on a client's new connection. A used one it closes.
-		p.client.CloseIdleConnections()
 		dying.Close()
-		if a := p.ask("PUT", "/s/a/v1/shards/log", ""); a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, `"unavailable"`) || a.header.Get("Retry-After") != "1" {
-			c.t.Errorf("with no node, got %d %s %v", a.status, a.body, a.header)
+		for _, used := range []bool{true, false} {
+			a := p.ask("PUT", "/s/a/v1/shards/log", "")
+			// HAProxy may close a client's used connection in place of answering for a lost node.
+			closed := used && p.name == "haproxy" && a.status == 0 && strings.HasSuffix(a.body, io.EOF.Error())
+			if !closed && (a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, `"unavailable"`) || a.header.Get("Retry-After") != "1") {
+				c.t.Errorf("with no node, on a used connection (%v), got %d %s %v", used, a.status, a.body, a.header)
+			}
+			p.client.CloseIdleConnections()
 		}
 	})
 }

@@ -17,7 +17,7 @@ var probes = []string{
 	"checks refreshed",
 	"blob staged again",
 	"read older than the window",
-	"fetch not yet in a ledger",
+	"fetch not yet in a sent set",
 	"read shed",
 	"partition copied",
 	"replica behind the cut",

@@ -1,9 +1,9 @@
 package swarm
 
 import (
-	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"sync"
@@ -32,7 +32,9 @@ type agent struct {
 	// The current task. Its first len(drafts) shards are the ones to write.
 	shards []shard
 	names  []string
-	named  []string // other shards that the last rejection named
+	named  []string        // other shards that the last rejection named
+	stale  []history.Stale // all that it named
+	listed string          // the folder that each attempt lists, if any
 	drafts []draft
 	writes []history.Write
 }
@@ -112,7 +114,7 @@ func (a *agent) chooseTask() {
 	if a.tasks++; g.WorkingSet > 0 {
 		rng = rand.New(rand.NewPCG(a.seed, uint64(2+a.tasks%g.WorkingSet)))
 	}
-	a.shards, a.names, a.named = a.shards[:0], a.names[:0], a.named[:0]
+	a.shards, a.names, a.named, a.stale = a.shards[:0], a.names[:0], a.named[:0], a.stale[:0]
 	add := func(s shard) bool {
 		if slices.Contains(a.shards, s) {
 			return false
@@ -138,10 +140,17 @@ func (a *agent) chooseTask() {
 		}
 	}
 	draw(int(g.Reads+rng.Float64())-max(len(a.shards), g.Writes), g.readFrom, g.ReadSkew)
+	a.listed = ""
+	if a.chance(g.Listings) && len(a.names) > 0 {
+		a.listed = path.Dir(a.names[0]) + "/"
+	}
 }
 
 // readAll fetches the task's shards, and drafts a change to each that it will write.
 func (a *agent) readAll() bool {
+	if a.listed != "" && !a.fetch(listRequest(a.session, a.listed)) {
+		return false
+	}
 	for _, name := range a.named {
 		if !a.read(name, nil) {
 			return false
@@ -164,11 +173,23 @@ func (a *agent) readAll() bool {
 }
 
 func (a *agent) read(name string, onContent func([]byte)) bool {
+	r := getRequest(a.session, name)
+	switch i := slices.IndexFunc(a.stale, func(s history.Stale) bool { return s.Shard == name }); {
+	case a.habits.MCP:
+		r.callTool("read", object{"shard": name})
+	case a.habits.Diffs && i >= 0 && onContent == nil:
+		r = diffRequest(a.session, a.stale[i])
+	}
+	r.onContent = onContent
+	return a.fetch(r)
+}
+
+// fetch sends a request that is a read, and counts its answer.
+func (a *agent) fetch(r request) bool {
 	if a.over() {
 		return false
 	}
-	r := getRequest(a.session, name)
-	r.onContent, r.hangUp = onContent, a.chance(a.habits.HangUps)
+	r.hangUp = a.chance(a.habits.HangUps)
 	due := a.elapsed() - a.pace.late
 	a.send(&r)
 	now := a.elapsed()
@@ -199,7 +220,7 @@ type submission struct {
 
 // commit sends the drafts. Those of a rejected commit are left for the next attempt.
 func (a *agent) commit() ending {
-	a.named, a.writes = a.named[:0], a.writes[:0]
+	a.named, a.stale, a.writes = a.named[:0], a.stale[:0], a.writes[:0]
 	if a.habits.Parallel > 1 {
 		return a.commitInParallel()
 	}
@@ -283,6 +304,7 @@ func (a *agent) conclude(op *history.Op) ending {
 		}
 		return finished
 	case http.StatusConflict:
+		a.stale = append(a.stale, op.Stale...)
 		for _, stale := range op.Stale {
 			known := slices.Contains(a.names, stale.Shard) || slices.Contains(a.named, stale.Shard)
 			if !known && plainShard.MatchString(stale.Shard) {
@@ -316,14 +338,15 @@ func (a *agent) commitRequest(from, to int) request {
 		a.writes = append(a.writes, w)
 	}
 	r := postRequest(a.session, key, a.writes[from:to], a.drafts[from].text)
-	if kind != writePost || to-from > 1 {
-		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", a.commitJSON(from, to)
+	if a.habits.MCP {
+		r.callTool("commit", object{"writes": a.jsonWrites(from, to), "idempotency_key": key})
+	} else if kind != writePost || to-from > 1 {
+		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", marshal(object{"writes": a.jsonWrites(from, to)})
 	}
 	return r
 }
 
-func (a *agent) commitJSON(from, to int) []byte {
-	type object = map[string]any
+func (a *agent) jsonWrites(from, to int) []object {
 	writes := make([]object, 0, to-from)
 	for i := from; i < to; i++ {
 		d, w := &a.drafts[i], object{"shard": a.names[i]}
@@ -339,8 +362,7 @@ func (a *agent) commitJSON(from, to int) []byte {
 		}
 		writes = append(writes, w)
 	}
-	body, _ := json.Marshal(object{"writes": writes}) // strings and booleans always encode
-	return body
+	return writes
 }
 
 func (a *agent) reset() bool {

@@ -24,6 +24,7 @@ type request struct {
 	path, shard string // the URL's path is the two together
 	contentType string
 	body        []byte
+	mcp         bool                 // the answer is a tool's result
 	hangUp      bool                 // close the connection in place of reading the first answer
 	onContent   func(content []byte) // sees the body of a GET's 200, and must not keep it
 }
@@ -241,6 +242,13 @@ func (c *client) write(r *request) error {
 	return err
 }
 
+type object = map[string]any
+
+func marshal(o object) []byte {
+	text, _ := json.Marshal(o) // strings, numbers and booleans always encode
+	return text
+}
+
 func appendAll(dst []byte, parts ...string) []byte {
 	for _, part := range parts {
 		dst = append(dst, part...)
@@ -256,15 +264,19 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 		n, _ := fasthttp.ParseUint(answer.Header.Peek(header))
 		return max(n, 0)
 	}
-	op.Status = answer.StatusCode()
+	status, version, text := answer.StatusCode(), readgate.Position(number("Shard-Version")), answer.Body()
+	if r.mcp && status == http.StatusOK {
+		status, version, text = unwrapResult(op.Kind, text)
+	}
+	op.Status = status
 	if op.Kind == history.Get {
-		op.Version = readgate.Position(number("Shard-Version"))
+		op.Version = version
 		if op.Status == http.StatusOK {
-			if c.history != nil {
-				op.Content = history.Sum(answer.Body())
+			if c.history != nil && number("Diff-From") == 0 {
+				op.Content = history.Sum(text)
 			}
 			if r.onContent != nil {
-				r.onContent(answer.Body())
+				r.onContent(text)
 			}
 			return
 		}
@@ -274,8 +286,10 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 		Code     string
 		Stale    []history.Stale
 		Shards   []string
+		Next     string
 	}
-	_ = json.Unmarshal(answer.Body(), &body)
+	_ = json.Unmarshal(text, &body)
+	op.More = body.Next != ""
 	op.Position, op.Code, op.Stale, op.Shards = body.Position, body.Code, body.Stale, body.Shards
 	op.Replayed = string(answer.Header.Peek("Idempotent-Replayed")) == "true"
 	if op.Status >= http.StatusBadRequest {
@@ -300,6 +314,19 @@ func getRequest(session, shard string) request {
 	return request{
 		op:     history.Op{Kind: history.Get, Session: session, Shard: shard},
 		method: http.MethodGet, path: shardsPath, shard: shard,
+	}
+}
+
+func diffRequest(session string, stale history.Stale) request {
+	r := getRequest(session, stale.Shard)
+	r.path, r.shard = "/v1/diffs/", stale.Shard+"?from="+strconv.FormatUint(uint64(stale.Read), 10)
+	return r
+}
+
+func listRequest(session, prefix string) request {
+	return request{
+		op:     history.Op{Kind: history.List, Session: session, Shard: prefix},
+		method: http.MethodGet, path: "/v1/shards?prefix=", shard: prefix,
 	}
 }
 

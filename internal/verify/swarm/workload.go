@@ -73,6 +73,9 @@ type Group struct {
 	Write      string  `toml:"write"`
 	Rewrites   float64 `toml:"rewrites"`    // share of writes that keep none of the text
 	WorkingSet int     `toml:"working_set"` // if set, each agent repeats this many tasks
+	Listings   float64 `toml:"listings"`    // share of tasks that also list their first shard's folder
+	Diffs      bool    `toml:"diffs"`       // a stale shard that is only read is fetched again as a diff
+	MCP        bool    `toml:"mcp"`         // reads and commits are calls of tools
 	// An edit replaces a passage whose length is uniform between these two.
 	MinEditBytes int `toml:"min_edit_bytes"`
 	MaxEditBytes int `toml:"max_edit_bytes"`
@@ -284,7 +287,10 @@ func (w *Workload) validate() error {
 		need(slices.Contains([]string{sessionAuto, sessionAgent, sessionTask}, g.Session),
 			"group %s: session must be auto, agent or task", name)
 		need(0 < g.MinEditBytes && g.MinEditBytes < g.MaxEditBytes, "group %s: need 0 < min_edit_bytes < max_edit_bytes", name)
-		chances := []float64{g.Rewrites, g.BlindRetries, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
+		// A tool's result has neither the version of a deleted shard nor a mark of a replay, which the checker needs.
+		need(!g.MCP || g.Write != writeDelete && g.Duplicates == 0 && g.HangUps == 0 && !g.Diffs,
+			"group %s: mcp cannot go with deletes, duplicates, hang_ups or diffs", name)
+		chances := []float64{g.Rewrites, g.Listings, g.BlindRetries, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
 		need(slices.Min(chances) >= 0 && slices.Max(chances) <= 1, "group %s: a chance must be from 0 to 1", name)
 	}
 	return errors.Join(problems...)

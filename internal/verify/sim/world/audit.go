@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/core/event"
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/verify/history"
@@ -71,7 +71,7 @@ func (w *world) compareReplicas(session string) {
 
 // auditDisks waits until all garbage should have gone, and checks that it has.
 func (w *world) auditDisks() {
-	time.Sleep(2*event.Lifetime + 15*time.Second)
+	time.Sleep(2*timing.CommitLifetime + 15*time.Second)
 	var liveBytes int64
 	latest := map[string]int{}
 	for _, op := range w.ops {

@@ -27,8 +27,14 @@ func (w *world) loseHost() {
 		w.addHost().start()
 	}
 	go func() {
-		for !w.doesWithout(h) {
+		// The host can stay a voter for a while after the map has replaced it. The last
+		// power cut of a run gets no help, so by then it must have left the voters too.
+		for ; !w.stopping; time.Sleep(200 * time.Millisecond) {
 			w.vouchInPlaceOf(h)
+		}
+	}()
+	go func() {
+		for !w.doesWithout(h) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		w.logf("%v has been replaced", h)

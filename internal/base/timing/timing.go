@@ -1,0 +1,146 @@
+// Package timing holds the timeouts that work only if they are longer or shorter than one in
+// another part of the system. Its test lists each such relation, and what goes wrong without it.
+// A timeout that depends on no other stays beside its code.
+//
+// A bad value makes the cluster slow, or has it refuse requests. Only two sorts can do more harm:
+// PromptBarrier is how exactly a commit's arrival is known, and those in log time are part of how
+// the log is applied, so all nodes of a cluster must have the same.
+package timing
+
+import "time"
+
+// What the documentation promises.
+const (
+	// AnswerWithin is how soon every request is answered. Common HTTP clients give up after 5 s.
+	AnswerWithin = 4 * time.Second
+	// FailoverWithin is the longest that accepts stop when the leader is lost.
+	FailoverWithin = 700 * time.Millisecond
+)
+
+// A request.
+const (
+	// RequestTimeout is how long a gateway works on a request, unless the operator sets another.
+	RequestTimeout = 3800 * time.Millisecond
+	// WorkMargin is kept back from a deadline for the read or the commit itself, when it waits for a turn.
+	WorkMargin = time.Second
+	// MaxCommitHold is how long a commit waits for another session's turn to end.
+	MaxCommitHold = 3 * time.Second
+	// PromptBarrier is how soon after a commit's arrival a barrier must be back to stand for it exactly.
+	PromptBarrier = 100 * time.Millisecond
+	// HoldReadsAfter is how long an upload lasts before its gateway takes a view of the session, and keeps it.
+	HoldReadsAfter = KeepEnded / 4
+	// SettleWait is how long a commit waits to hear whether a fetch was delivered. It
+	// runs out only if that fetch's gateway has died or its client is very slow.
+	SettleWait = 250 * time.Millisecond
+	// RetellEvery is how often a gateway sends its sent set again, in case it was lost.
+	RetellEvery = 100 * time.Millisecond
+)
+
+// Ticks and submissions.
+const (
+	// MaxTick is the longest tick that a gateway chooses by itself.
+	MaxTick = 3500 * time.Microsecond
+	// MinAskedTick and MaxAskedTick bound the tick that the leader of a large cluster asks for.
+	MinAskedTick = time.Millisecond
+	MaxAskedTick = 10 * time.Millisecond
+	// A gateway is busy if it sent BusySubmissions in the last PaceWindow.
+	BusySubmissions = 50
+	PaceWindow      = time.Second
+	// TickSlack is about the longest that a tick lasts, however short it is meant to be.
+	TickSlack = 8 * time.Millisecond
+	// BatchesWait is how long the batches of one tick wait for one that has not come.
+	BatchesWait = 3 * time.Millisecond
+	// MaxGathering bounds the leader's wait for a gateway that is late, or has nothing to send after all.
+	MaxGathering = 2500 * time.Microsecond
+	// TickingFor is how long after its last tick the leader expects a gateway again.
+	TickingFor = 20 * time.Millisecond
+	// NewsWait is how long after the last batch a sent set gets one of its own.
+	NewsWait = 6 * time.Millisecond
+	// ResendAfter is how long a leader may take before a submission counts as lost.
+	ResendAfter = 500 * time.Millisecond
+	// ForgetClientAfter is how long the leader remembers a gateway's last submission.
+	ForgetClientAfter = time.Hour
+	// IdleBatchEvery keeps log time moving when there is nothing to order.
+	IdleBatchEvery = 200 * time.Millisecond
+)
+
+// RaftTick is how often a member looks at its timers.
+const RaftTick = 10 * time.Millisecond
+
+// Elections, in RaftTicks. One starts 300 ms after the leader's last word, or at once if its connections break.
+const (
+	// HeartbeatTicks lies between a leader's heartbeats.
+	HeartbeatTicks = 5
+	// LeaseTicks is how long a follower ignores candidates after a leader's word,
+	// and how long a leader lasts without a majority.
+	LeaseTicks = 28
+	// A follower stands after TimeoutTicks of silence. We count those, and not Raft, whose
+	// range of one to two leases would make failover slow.
+	TimeoutTicks       = 30
+	TimeoutSpreadTicks = 10
+	// StaggerTicks lies between followers that stand. If they drew lots instead, one
+	// election in ten would split the vote.
+	StaggerTicks = 3
+	// After a lost election, or a broken connection to the leader, it takes less.
+	RetryTicks       = 6
+	RetrySpreadTicks = 10
+)
+
+// Who is alive.
+const (
+	// ReportTicks lies between a node's reports to the members, in RaftTicks.
+	ReportTicks = 10
+	// SilentAfter is the silence after which other nodes stop asking a node.
+	SilentAfter = 5 * ReportTicks * RaftTick
+	// LeaderSilence is how long a node believes in a leader after its last word.
+	LeaderSilence = time.Second
+	// LiveWithin is how recently a node must have reported to be given work.
+	LiveWithin = 2 * time.Second
+	// GoneAfter is the silence after which a node's work is given to others, by default.
+	GoneAfter = 20 * time.Second
+	// ExcuseAfter is the silence after which the sequencer does without a voter that it cannot replace, by default.
+	ExcuseAfter = time.Minute
+	// StragglerWait is how long a majority that has restarted waits for the other nodes' word.
+	StragglerWait = 1500 * time.Millisecond
+	// ElectionWait is how long a node that has restarted leaves a majority of its peers to elect without it.
+	ElectionWait = 3 * time.Second
+)
+
+// Feeds and questions to replicas.
+const (
+	// ServeTimeout is how long a node works on another's call.
+	ServeTimeout = 2 * time.Second
+	// FeedTimeout is how long a feed's source may have nothing new before another is tried.
+	FeedTimeout = IdleBatchEvery + 100*time.Millisecond
+	// FeedHedgeAfter is how long it may withhold what is known to have committed.
+	FeedHedgeAfter = 25 * time.Millisecond
+	// FeedLease is how long a source pushes for one subscription, and so how long it may do so in vain.
+	FeedLease = 500 * time.Millisecond
+	// LagAllowed is how far behind the log's time a node's replicas still answer queries.
+	LagAllowed = time.Second
+	// MinHedge and MaxHedge bound how long one replica has before the next is asked too.
+	MinHedge = 30 * time.Millisecond
+	MaxHedge = 120 * time.Millisecond
+	// AskTimeout is how long all replicas have before they are asked afresh.
+	AskTimeout = 500 * time.Millisecond
+	// A replica keeps history for a snapshot for SnapshotLease, which its reader renews each RenewSnapshotEvery.
+	SnapshotLease      = 10 * time.Second
+	RenewSnapshotEvery = 500 * time.Millisecond
+)
+
+// When things may be forgotten, in log time.
+const (
+	// CommitLifetime is how long a commit can be accepted after its gateway began it.
+	// It is what makes forgetting safe: a staged blob that no commit has named by then never will be.
+	CommitLifetime = 30 * time.Second
+	// KeepEnded is how long a view can still be taken from before a read stopped counting.
+	KeepEnded = time.Second
+	// KeepNotices is how long the notice of a cancelled call waits for that call.
+	KeepNotices = 2 * time.Minute
+	// IdleSessionAge is how long a saved session stays in a replica's memory without an event.
+	IdleSessionAge = 3 * time.Second
+	// KeepNameChanges is how long a listing can take to reach a partition.
+	KeepNameChanges = 5 * time.Second
+	// MinHistoryAge is how long a version is kept after the next has replaced it, whatever the budget.
+	MinHistoryAge = 2 * time.Second
+)

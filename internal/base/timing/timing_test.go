@@ -1,0 +1,71 @@
+package timing
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTimeoutsKeepTheirOrder(t *testing.T) {
+	const (
+		heartbeat     = HeartbeatTicks * RaftTick
+		lease         = LeaseTicks * RaftTick
+		firstCampaign = TimeoutTicks * RaftTick
+		lastCampaign  = (TimeoutTicks + TimeoutSpreadTicks + 3*StaggerTicks) * RaftTick // of four followers
+		retry         = (RetryTicks + RetrySpreadTicks) * RaftTick
+		report        = ReportTicks * RaftTick
+	)
+	for _, r := range []struct {
+		shorter, longer time.Duration
+		orElse          string
+	}{
+		// A request.
+		{RequestTimeout, AnswerWithin, "a request that times out is answered later than promised"},
+		{FailoverWithin, WorkMargin, "a request that has waited for its turn cannot ride out a failover"},
+		{WorkMargin, RequestTimeout, "no request can wait for a turn"},
+		{FailoverWithin + ResendAfter + AskTimeout, RequestTimeout, "one dead node, which led and held a replica, can make a request fail"},
+		{RequestTimeout, CommitLifetime, "a commit expires while its gateway is still trying"},
+		{MaxCommitHold + FailoverWithin, CommitLifetime, "a commit expires because it waited for a turn"},
+		{RequestTimeout, KeepNotices, "a call that is held for its turn outlives the notice that cancels it"},
+		{RequestTimeout, KeepNameChanges, "a partition forgets the names that a listing in progress needs"},
+		{PromptBarrier + AskTimeout, KeepEnded, "one lost question leaves a commit without the reads at its arrival"},
+		{HoldReadsAfter + AskTimeout, KeepEnded, "one lost question leaves a slow upload without the reads at its arrival"},
+		{KeepEnded, IdleSessionAge, "a session leaves memory, and with it the ended reads that a commit in flight needs"},
+		{2 * RetellEvery, SettleWait, "one lost sent set makes a commit fail as unread"},
+		{2 * RetellEvery, HoldReadsAfter, "one lost sent set makes a slow upload fail as unread"},
+		{2 * AskTimeout, MinHistoryAge, "a version is gone before the gateway that has recorded its read can fetch it"},
+
+		// Ticks and submissions.
+		{MaxTick, TickSlack, "a gateway that keeps its longest tick does not count as ticking"},
+		{TickSlack + MaxAskedTick, TickingFor, "a gateway that keeps the longest tick is not waited for"},
+		{BusySubmissions * MaxAskedTick, PaceWindow, "a gateway that keeps the longest tick looks idle"},
+		{BatchesWait + MaxGathering + NewsWait, ResendAfter, "a submission is sent again while it is being gathered"},
+		{CommitLifetime, ForgetClientAfter, "a repeated submission can be ordered as new"},
+
+		// Elections.
+		{3 * heartbeat, lease, "two lost heartbeats depose a leader"},
+		{lease, firstCampaign, "a candidate's peers still ignore it"},
+		{lastCampaign + retry, FailoverWithin, "one lost election breaks the promised time"},
+		{lastCampaign + retry, ElectionWait, "a restarted node resumes its old ID while its peers are still electing"},
+
+		// Who is alive.
+		{2 * report, SilentAfter, "one lost report makes a node look silent"},
+		{2 * report, LeaderSilence, "one lost reply makes a gateway stop submitting to a live leader"},
+		{FailoverWithin, LiveWithin, "a change of leader makes healthy nodes look dead"},
+		{SilentAfter, LiveWithin, "a node's work is moved while requests still go to it"},
+		{LiveWithin, GoneAfter, "a node is replaced while it counts as live"},
+		{GoneAfter, ExcuseAfter, "the voters shrink to two where a spare node could have been the third"},
+		{SilentAfter, StragglerWait, "a majority goes on before it can tell who is missing"},
+
+		// Feeds and questions to replicas.
+		{IdleBatchEvery, FeedTimeout, "an idle cluster's feeds keep changing their source"},
+		{FeedLease + FeedTimeout, ServeTimeout, "a subscription ends in an error, and its source is passed over"},
+		{FeedTimeout + 2*FeedHedgeAfter, LagAllowed, "a node's replicas stop answering whenever its feed's source dies"},
+		{2 * MaxHedge, AskTimeout, "a question starts afresh before the third replica has been asked"},
+		{RenewSnapshotEvery, MinHistoryAge, "history is trimmed before a new snapshot's hold arrives"},
+		{3 * RenewSnapshotEvery, SnapshotLease, "two lost renewals end a snapshot"},
+	} {
+		if r.shorter >= r.longer {
+			t.Errorf("%v must be less than %v, or else %s", r.shorter, r.longer, r.orElse)
+		}
+	}
+}

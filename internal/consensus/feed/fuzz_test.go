@@ -1,0 +1,11 @@
+package feed
+
+import (
+	"testing"
+
+	"readgate/internal/net/wire/wiretest"
+)
+
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f, new(feedRequest), new(subscription), new(push), new(Entry), new(Stretch))
+}

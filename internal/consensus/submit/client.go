@@ -1,0 +1,422 @@
+// Package submit is a node's way to have operations ordered. Its Client sends them to
+// whoever leads, one message in a tick, and sends them again until it has their results.
+// An operation may therefore be placed twice; its Answer says when that is possible.
+package submit
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/consensus/protocol"
+	"readgate/internal/consensus/sentset"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
+)
+
+// Errors of Submit.
+const (
+	// ErrFull means that too many operations are waiting for a leader.
+	ErrFull rpc.Error = "too many operations are waiting for the sequencer"
+	// ErrUnwanted means that the operation was withheld on its caller's word.
+	ErrUnwanted rpc.Error = "the operation is no longer wanted"
+)
+
+const (
+	// maxQueuedOps does not keep out retractions: each follows a read that it let in.
+	maxQueuedOps       = 1 << 18
+	maxSubmissionBytes = 1 << 20
+	reviewEvery        = 20 * time.Millisecond
+	// minPause is the shortest pause that is worth a timer.
+	minPause = 200 * time.Microsecond
+	// maxQueryPace bounds the part of a tick for which queries wait to share a packet.
+	maxQueryPace = 3 * time.Millisecond
+)
+
+// An Answer is the sequencer's committed result for one operation.
+type Answer struct {
+	sequencer.Result
+	// Barrier covers every answer given before the operation reached the leader.
+	Barrier readgate.Position
+	// Resent is set if an earlier result may have been lost, and so the operation placed twice.
+	Resent bool
+}
+
+// A Client submits one node's operations to the leader, in batches and in order.
+// It submits them again, to whoever leads, until it has their results.
+type Client struct {
+	*sentset.Announcer
+	rpc       *rpc.Endpoint
+	directory *cluster.Directory
+	id        uint64
+	wake      chan struct{}
+	asked     atomic.Int64 // the least tick that the leader has asked for
+	waiters   sync.Pool
+	horizon   atomic.Uint64
+	inherited atomic.Pointer[protocol.Reached]
+	tick      atomic.Int64 // see SetTick
+	coming    atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
+	stop      context.CancelFunc
+	stopped   chan struct{}
+
+	watcher        Watcher
+	sessionHorizon atomic.Uint64
+
+	mu     sync.Mutex
+	queue  []*Ops
+	sent   []sent // oldest first
+	number uint64
+	closed bool
+
+	// These say when the queue is next sent; see schedule.
+	lastTick    time.Time // when a batch of a tick was last queued
+	lastSent    time.Time
+	refusedTerm uint64    // whose leader could not be reached at lastSent, or 0
+	deadline    time.Time // when the timer fires, or zero
+	timer       *time.Timer
+
+	sending    sync.Mutex // keeps submissions in order
+	submission protocol.Submission
+}
+
+type sent struct {
+	protocol.Stream
+	at      time.Time
+	waiters []*Ops // nil where one has expired
+	counts  []int  // of each one's operations
+}
+
+// NewClient registers the client's handlers and starts it.
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, sentFile *sentset.File) *Client {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
+		Announcer: sentset.NewAnnouncer(self, endpoint, directory, sentFile), rpc: endpoint, directory: directory, id: rand.Uint64(),
+		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
+	}
+	c.waiters.New = func() any { return new(Ops) }
+	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
+	endpoint.OnLost(func(peer string) {
+		if leader, _ := directory.Leader(); leader.Address == peer {
+			c.requeueAll()
+		}
+	})
+	go c.run(ctx)
+	return c
+}
+
+// Stop ends the client's work.
+func (c *Client) Stop() {
+	c.stop()
+	<-c.stopped
+}
+
+// Submit returns the operation's result. After an error it may have been placed.
+// It notices the end of ctx within reviewEvery.
+//
+// If unwanted is set, it is asked each time that the operation is about to be
+// sent, on another goroutine.
+func (c *Client) Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (Answer, error) {
+	w := c.waiters.Get().(*Ops)
+	defer c.waiters.Put(w)
+	defer w.Reset()
+	w.Add(op).unwanted = unwanted
+	err := c.await(ctx, w, false)
+	return w.Answer(0), err
+}
+
+// SubmitAll is Submit for a batch. One that has already waited for the node's tick is urgent, and is sent at once.
+func (c *Client) SubmitAll(ctx context.Context, ops *Ops, urgent bool) error {
+	return c.await(ctx, ops, urgent)
+}
+
+func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
+	wait.Before(ctx)
+	if w.ctx = ctx; w.done == nil {
+		w.done = make(chan struct{}, 1)
+	}
+	if !c.enqueue(w, urgent) {
+		w.finish(ErrFull)
+	}
+	<-w.done
+	return w.err
+}
+
+// Post submits an operation whose result nobody waits for. It is placed after
+// any that this client was given earlier, unless the node stops or is overrun.
+func (c *Client) Post(op *sequencer.Op) { c.enqueue(new(Ops).Add(op), false) }
+
+// Retract posts an operation which says that a fetch has failed, and accounts
+// for the fetch only when that is in the log.
+func (c *Client) Retract(op *sequencer.Op, fetch event.RequestID) {
+	c.enqueue((&Ops{failed: fetch}).Add(op), false)
+}
+
+// Barrier returns a position that covers every answer given before the call.
+func (c *Client) Barrier(ctx context.Context) (readgate.Position, error) {
+	answer, err := c.Submit(ctx, &sequencer.Op{}, nil)
+	return answer.Position, err
+}
+
+// SetTick tells the client how often its node would gather a batch. Other operations then
+// wait to go with the next one, and queries to share a packet. It returns the tick to
+// keep, which is longer if the leader has asked for that.
+func (c *Client) SetTick(tick time.Duration) time.Duration {
+	tick = max(tick, time.Duration(c.asked.Load()))
+	c.tick.Store(int64(tick))
+	c.rpc.Pace(min(tick, maxQueryPace))
+	return tick
+}
+
+// Tick returns what SetTick last did.
+func (c *Client) Tick() time.Duration { return time.Duration(c.tick.Load()) }
+
+// Expect says that this tick's requests will come as several urgent batches. They then share a message.
+//
+// It takes no lock. The poller calls it while holding its own, which is also taken under c.mu,
+// when a commit that is about to be sent looks whether its client has hung up.
+func (c *Client) Expect(batches int) { c.coming.Store(int64(batches)) }
+
+// Horizon returns the sequencer's horizon as last heard. A check from before it
+// is likely to be sent back.
+func (c *Client) Horizon() readgate.Position { return readgate.Position(c.horizon.Load()) }
+
+func (c *Client) enqueue(w *Ops, urgent bool) bool {
+	c.mu.Lock()
+	if len(c.queue) >= maxQueuedOps && w.failed == 0 || c.closed {
+		c.mu.Unlock()
+		return false
+	}
+	c.queue = append(c.queue, w)
+	now := c.schedule(urgent)
+	c.mu.Unlock()
+	if now {
+		c.send()
+	}
+	return true
+}
+
+// schedule sees to it that what has just been queued is sent, or reports that the caller
+// should send it. The aim is one message in a tick: the tick's last batch sends it, and
+// whatever else is queued waits for that. It requires c.mu.
+func (c *Client) schedule(urgent bool) (now bool) {
+	if urgent {
+		c.lastTick = time.Now()
+		last := c.coming.Add(-1) <= 0
+		if !last {
+			c.sendWithin(timing.BatchesWait)
+		}
+		return last
+	}
+	if len(c.queue) == 1 {
+		tick := c.Tick()
+		nextTickBy := min(timing.TickSlack+tick, 8*tick)
+		c.sendWithin(max(time.Until(c.lastSent.Add(tick)), time.Until(c.lastTick.Add(nextTickBy))))
+	}
+	return false
+}
+
+// sendWithin requires c.mu.
+func (c *Client) sendWithin(wait time.Duration) {
+	deadline := time.Now().Add(wait)
+	switch {
+	case wait < minPause:
+		signal(c.wake)
+	case c.timer == nil:
+		c.deadline, c.timer = deadline, time.AfterFunc(wait, c.send)
+	case c.deadline.IsZero() || deadline.Before(c.deadline):
+		c.deadline = deadline
+		c.timer.Reset(wait)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) run(ctx context.Context) {
+	defer close(c.stopped)
+	review := time.NewTicker(reviewEvery)
+	defer review.Stop()
+	for changed := c.directory.Changed(); ; {
+		select {
+		case <-ctx.Done():
+			c.shut()
+			return
+		case <-changed:
+			changed = c.directory.Changed()
+		case <-c.wake:
+		case <-review.C:
+			c.expire(context.Context.Err)
+			if c.Retell(); c.scheduled() {
+				continue
+			}
+		}
+		c.send()
+	}
+}
+
+// scheduled reports whether the timer is going to send the queue.
+func (c *Client) scheduled() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.deadline.IsZero()
+}
+
+// send submits what is queued, if there is a leader.
+func (c *Client) send() {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	leader, alive := c.directory.Leader()
+	c.Greet(leader)
+	if !c.fill(&c.submission, leader, alive) || c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refusedTerm = leader.Term
+	c.requeue(len(c.sent))
+}
+
+// expire finishes the waiters whose contexts have ended, as the function tells.
+func (c *Client) expire(ended func(context.Context) error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	expired := func(w *Ops) bool {
+		if w == nil || w.ctx == nil {
+			return false
+		}
+		err := ended(w.ctx)
+		if err != nil {
+			w.finish(err)
+		}
+		return err != nil
+	}
+	c.queue = slices.DeleteFunc(c.queue, expired)
+	for _, s := range c.sent {
+		for i, w := range s.waiters {
+			if expired(w) {
+				s.waiters[i] = nil
+			}
+		}
+	}
+}
+
+func (c *Client) shut() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.expire(func(context.Context) error { return context.Canceled })
+}
+
+// fill moves queued operations into s, and reports whether there were any.
+func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.deadline.IsZero() {
+		c.deadline = time.Time{}
+		c.timer.Stop()
+	}
+	if len(c.sent) > 0 && (c.sent[0].Term != leader.Term || time.Since(c.sent[0].at) > timing.ResendAfter) {
+		c.requeue(len(c.sent))
+	}
+	if !alive || c.closed || len(c.queue) == 0 {
+		return false
+	}
+	if rest := timing.RaftTick - time.Since(c.lastSent); c.refusedTerm == leader.Term && rest >= minPause {
+		c.sendWithin(rest)
+		return false
+	}
+	ops, taken := s.Ops[:0], 0
+	waiters, counts := make([]*Ops, 0, len(c.queue)), make([]int, 0, len(c.queue))
+	for ; taken < len(c.queue) && len(ops) < maxSubmissionBytes; taken++ {
+		if w := c.queue[taken]; w.unwanted != nil && w.unwanted() {
+			w.finish(ErrUnwanted)
+		} else {
+			ops = append(ops, w.encoded.Buffer()...)
+			waiters, counts = append(waiters, w), append(counts, w.count)
+		}
+	}
+	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
+		signal(c.wake)
+	}
+	if len(waiters) == 0 {
+		return false
+	}
+	c.number++
+	c.lastSent, c.refusedTerm = time.Now(), 0
+	c.coming.Store(0)
+	s.Stream, s.Ops = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}, ops
+	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
+	c.sent = append(c.sent, sent{s.Stream, c.lastSent, waiters, counts})
+	return true
+}
+
+func (c *Client) requeueAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.requeue(len(c.sent))
+}
+
+// requeue gives up on the oldest n submissions, and puts their operations first in the queue.
+func (c *Client) requeue(n int) {
+	if n == 0 {
+		return
+	}
+	var again []*Ops
+	for _, s := range c.sent[:n] {
+		again = append(again, slices.DeleteFunc(s.waiters, func(w *Ops) bool { return w == nil })...)
+	}
+	for _, w := range again {
+		w.resent = true
+	}
+	c.queue, c.sent = append(again, c.queue...), slices.Delete(c.sent, 0, n)
+	signal(c.wake)
+}
+
+func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
+	c.asked.Store(int64(v.Tick))
+	c.directory.Learn(v.Stamp, nil)
+	c.horizon.Store(uint64(v.Horizon))
+	c.noteInheritance(v.Inherited)
+	c.sessionHorizon.Store(uint64(v.SessionHorizon))
+	c.mu.Lock()
+	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.Stream == v.Stream })
+	if i < 0 || len(v.Results) != c.sent[i].ops() {
+		c.mu.Unlock()
+		return
+	}
+	c.requeue(i) // the leader answers in order, so these were lost
+	answered := c.sent[0]
+	c.sent = slices.Delete(c.sent, 0, 1)
+	c.mu.Unlock()
+	for j, w := range answered.waiters {
+		results := v.Results[:answered.counts[j]]
+		if v.Results = v.Results[len(results):]; w == nil {
+			continue
+		}
+		if w.results, w.barrier = results, v.Barrier; w.failed != 0 {
+			c.Account(w.failed)
+		}
+		c.tellWatcher(w, v)
+		w.finish(nil)
+	}
+}
+
+func (s *sent) ops() (n int) {
+	for _, count := range s.counts {
+		n += count
+	}
+	return n
+}

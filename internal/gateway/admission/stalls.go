@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"container/list"
+	"io"
+	"sync"
+)
+
+// stalls holds the requests that are waiting for their clients, to send a byte or to take one.
+//
+// A client can make that wait last for a minute at no cost to itself, under any number of sessions.
+// So these requests may have only half of the room for requests. Refusing the next one would shut
+// out every client whose body follows its headers by a moment. Instead the one that has been
+// silent for longest is cut off.
+type stalls struct {
+	mu       sync.Mutex
+	requests list.List // of *Stall, the latest last
+	bytes    int64
+}
+
+// A Stall is one connection's wait for its client. The zero value is not waiting. One goroutine at a time may use it.
+type Stall struct {
+	stalls *stalls // nil unless it has begun
+
+	// stalls.mu guards these. place is nil once it has been cut off.
+	place      *list.Element
+	bytes      int64
+	connection io.Closer
+}
+
+// BeginStall notes that a request has to wait for its client. Its connection may be closed until End.
+// The pass is a zero one if the request's headers have yet to come.
+func (c *Controller) BeginStall(s *Stall, p *Pass, connection io.Closer) {
+	s.End()
+	all := &c.stalls
+	all.mu.Lock()
+	// A commit that arrives slowly keeps a copy of its session's reads.
+	s.bytes = max(requestBytes, p.present.node) + int64(p.Reads())*ReadBytes
+	s.stalls, s.connection, s.place = all, connection, all.requests.PushBack(s)
+	var cut []io.Closer
+	for all.bytes += s.bytes; all.bytes > c.present.node.limit/2 && all.requests.Len() > 1; {
+		oldest := all.requests.Front().Value.(*Stall)
+		cut = append(cut, oldest.connection)
+		all.remove(oldest)
+	}
+	all.mu.Unlock()
+	for _, connection := range cut {
+		_ = connection.Close() // its request fails, and gives back what it holds
+	}
+}
+
+// End ends the wait, if there is one.
+func (s *Stall) End() {
+	all := s.stalls
+	if all == nil {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if s.stalls = nil; s.place != nil {
+		all.remove(s)
+	}
+}
+
+func (all *stalls) remove(s *Stall) {
+	all.requests.Remove(s.place)
+	all.bytes, s.place = all.bytes-s.bytes, nil
+}

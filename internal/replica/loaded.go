@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"readgate"
+	"readgate/internal/core/session"
+)
+
+// Most of what a replica holds between two checkpoints grows with the events that it applies, and
+// a round of checkpoints ends before those take too much. A session that is read from the disk is
+// the exception: one small event or question can load megabytes. So such sessions share a budget
+// for the whole node. One that fits stays until its replica's next checkpoint. One that does not
+// is reduced to its summary as soon as it has been used, and is loaded again for its next use.
+//
+// Evicting the least recently used instead would need other replicas' mutexes. It would also keep
+// none of a thousand sessions that commit in turn, where this keeps as many as fit.
+
+// tinySessionBytes is the memory of a session that is not worth unloading.
+const tinySessionBytes = 4 << 10
+
+// keepOrUnload is called when a session that may have been loaded for an event or a question has been used.
+func (r *replica) keepOrUnload(id readgate.ID, s *cachedSession) {
+	if s.charged || s.storedBytes == 0 || !s.loaded() || r.cachedSession(id) != s {
+		return
+	}
+	bytes, all := int64(s.MemoryBytes()), &r.store.loadedBytes
+	if all.Add(bytes) <= r.store.MemoryBytes/loadedShare || bytes <= tinySessionBytes {
+		s.charged, r.loadedBytes = true, r.loadedBytes+bytes
+		return
+	}
+	all.Add(-bytes)
+	if !s.inParts() {
+		s.unloading = true
+		r.saveSession(id, s)
+		s.unloading = false
+		r.store.appliedBytes.Add(s.storedBytes / memoryPerEventByte) // it is in memory until the checkpoint
+	}
+	if s.inParts() {
+		s.State, s.parts.summary = session.Summary(s.Active()), true
+	}
+}
+
+// releaseLoaded gives back the replica's part of the budget, once its sessions have been evicted.
+func (r *replica) releaseLoaded() {
+	r.store.loadedBytes.Add(-r.loadedBytes)
+	r.loadedBytes = 0
+}

@@ -1,0 +1,64 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// Why a replica did not answer.
+const (
+	ErrNotHere rpc.Error = "this node has no replica of the partition"
+	ErrBehind  rpc.Error = "this replica is behind"
+	// ErrGone means that the version, or the view, is too old to be given.
+	ErrGone rpc.Error = "that is no longer kept"
+)
+
+// Ask asks a partition's other replicas: the next as soon as the last has failed
+// or is slow. While any has yet to reply, those that were behind or out of reach are asked again,
+// as are the addresses in again.
+func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
+	wait.Before(ctx)
+	sources := r.Sources(partition, true)
+	replies, calls := make(chan rpc.Reply, len(sources)+len(again)), make([]uint64, 0, len(sources))
+	defer func() { r.RPC.Forget(calls...) }()
+	began, hedgeAfter := time.Now(), r.HedgeAfter()
+	timer := time.NewTimer(hedgeAfter)
+	defer timer.Stop()
+	failure, asked := error(ErrNotHere), time.Time{}
+	for unasked, failed := sources, 0; len(unasked) > 0 || failed < len(calls); {
+		if len(unasked) > 0 {
+			calls, unasked, asked = append(calls, r.RPC.Go(unasked[0], kind, q, replies)), unasked[1:], time.Now()
+		}
+		timer.Reset(hedgeAfter)
+		select {
+		case reply := <-replies:
+			err := reply.Into(answer)
+			if err == nil {
+				r.answered(sources[0], reply.From, time.Since(began))
+				return nil
+			}
+			if errors.Is(err, ErrBehind) || errors.Is(err, rpc.ErrUnreachable) {
+				again = append(again, reply.From)
+			}
+			if failed++; !errors.Is(failure, ErrGone) {
+				failure = err
+			}
+		case <-timer.C:
+			if len(unasked) == 0 && (time.Since(asked) >= timing.AskTimeout || len(r.Sources(partition, true)) != len(sources)) {
+				return failure // a call may have been lost, or a peer has fallen silent or come back
+			}
+			for ; len(again) > 0; again = again[1:] {
+				calls = append(calls, r.RPC.Go(again[0], kind, q, replies))
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return failure
+}

@@ -1,0 +1,87 @@
+// Package route chooses which nodes to ask about a partition, and asks them.
+//
+// Any replica's answer is right as of the position that it names, so the choice here affects
+// only time. A node that is slow, behind or dead costs one short wait, and is then asked last.
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+)
+
+// penaltyFor is how long a peer is asked last after it has been slow or behind.
+const penaltyFor = time.Second
+
+// A Router asks other nodes' replicas on behalf of one node. Set its exported fields before use.
+type Router struct {
+	Self      cluster.Node
+	RPC       *rpc.Endpoint
+	Directory *cluster.Directory
+	// Silent returns the nodes from which the leader has not heard lately.
+	Silent func() []cluster.NodeID
+	// Local reports whether this node has an up-to-date replica of a partition.
+	Local func(partition int) bool
+
+	// These are what it has lately seen of the others' answers.
+	callNanos atomic.Int64 // a moving average
+	penalty   atomic.Pointer[penalty]
+}
+
+type penalty struct {
+	address string
+	since   time.Time
+}
+
+// answered notes who answered a query, and who was asked first.
+func (r *Router) answered(first, from string, took time.Duration) {
+	if from != first {
+		r.Failed(first)
+		return
+	}
+	r.callNanos.Add((int64(min(took, timing.MaxHedge)) - r.callNanos.Load()) / 64)
+}
+
+// Failed has a node asked last for a while.
+func (r *Router) Failed(address string) { r.penalty.Store(&penalty{address, time.Now()}) }
+
+// HedgeAfter is how long one replica has before the next is asked too. It grows when all peers are slow,
+// because of this node or the network. Asking twice would then only add to the load.
+func (r *Router) HedgeAfter() time.Duration {
+	return min(max(3*time.Duration(r.callNanos.Load()), timing.MinHedge), timing.MaxHedge)
+}
+
+// Sources returns the addresses of a partition's other replicas that the leader is
+// hearing from. Last come the leader, which every request waits for, and a peer that
+// has just failed to answer.
+//
+// The rest are in random order, or, if steady, nearest first. Each node then asks few
+// others, and its calls share packets.
+func (r *Router) Sources(partition int, steady bool) []string {
+	m := r.Directory.Map()
+	leader, _ := r.Directory.Leader()
+	replicas := m.NearestFirst(&r.Self, m.Partitions[partition].Replicas)
+	if !steady {
+		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	}
+	if i := slices.Index(replicas, leader.Node); i >= 0 {
+		replicas = append(slices.Delete(replicas, i, i+1), leader.Node)
+	}
+	addresses := make([]string, 0, len(replicas))
+	for _, id := range replicas {
+		if id != r.Self.ID && !slices.Contains(r.Silent(), id) {
+			addresses = append(addresses, m.Node(id).Address)
+		}
+	}
+	if g := r.penalty.Load(); g != nil && time.Since(g.since) < penaltyFor {
+		if i := slices.Index(addresses, g.address); i >= 0 {
+			addresses = append(slices.Delete(addresses, i, i+1), g.address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+func FuzzEscape(f *testing.F) {
+	for r := range rune(0x100) {
+		f.Add(strings.Repeat("plain é"+string(r), 9)) // which puts it at each place in a word
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		text = strings.ToValidUTF8(text, "?")
+		quoted := append(AppendEscaped([]byte{'"'}, []byte(text)), '"')
+		if got, err := jsontext.AppendUnquote(nil, quoted); err != nil || string(got) != text {
+			t.Errorf("%q became %s: %v", text, quoted, err)
+		}
+	})
+}
+
+func BenchmarkEscape(b *testing.B) {
+	text := []byte(strings.Repeat("A line of a plan, about as long as those that agents write, \"quoted\".\n", 210))
+	var out []byte
+	b.Run("ours", func(b *testing.B) {
+		for b.Loop() {
+			out = AppendEscaped(out[:0], text)
+		}
+	})
+	b.Run("library", func(b *testing.B) {
+		for b.Loop() {
+			out, _ = jsontext.AppendQuote(out[:0], text)
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package schedule
+
+import (
+	"sync"
+	"time"
+)
+
+// A Lobby gathers requests that are in no batch. When the first has waited for Delay,
+// it hands them all to Open, on another goroutine.
+type Lobby[T any] struct {
+	Delay time.Duration
+	Open  func(waiting []T)
+
+	mu      sync.Mutex
+	waiting []T
+}
+
+// Enter does not wait. The caller may not touch the request again.
+func (l *Lobby[T]) Enter(request T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.waiting) == 0 {
+		time.AfterFunc(l.Delay, l.open)
+	}
+	l.waiting = append(l.waiting, request)
+}
+
+func (l *Lobby[T]) open() {
+	l.mu.Lock()
+	waiting := l.waiting
+	l.waiting = nil
+	l.mu.Unlock()
+	l.Open(waiting)
+}

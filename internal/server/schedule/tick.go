@@ -1,0 +1,80 @@
+// Package schedule decides when, and on which goroutine, a server's requests run. It knows nothing
+// of what they ask. Each part lets many requests share what would otherwise cost each of them:
+// the Ticker a wake-up, the Clock a timer, Workers a grown stack, and a Lobby a batch.
+package schedule
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/timing"
+)
+
+// A request waits for one timer, the tick, and only where it enters: in the kernel, until the
+// poller next looks. A wake-up, a message to the leader and a round of Raft cost the same for
+// one request as for a hundred, so a longer tick saves CPU. It also delays every agent by a
+// tick for each request that it makes.
+//
+// So the tick is the longest that costs the average agent no more than tickShare of its time.
+// Agents that make 16 requests a second get timing.MaxTick. Agents that do nothing but wait for
+// answers get none, since waiting would gather no more of them.
+const (
+	tickShare = 0.12
+	// Ticks come in steps, so that nodes with about the same load keep the same beat.
+	tickStep = 250 * time.Microsecond
+	// A tick that gathers fewer requests is not worth a timer.
+	minGathered = 3
+	// tickWindow spans an agent's cycle of reading and thinking.
+	tickWindow = time.Second
+)
+
+// A Ticker sets the tick from the load of the last window.
+type Ticker struct {
+	// Agree is told each new tick, and returns the one to keep.
+	Agree func(time.Duration) time.Duration
+
+	window          atomic.Uint32 // counts them
+	requests, conns atomic.Int64  // in this window
+
+	mu    sync.Mutex // each listener has a poller of its own, which reviews once for each poll
+	began time.Time
+	tick  time.Duration
+}
+
+// A Window is a connection's memory of when it was last counted.
+type Window uint32
+
+// CountRequests notes that some requests have come.
+func (t *Ticker) CountRequests(n int) { t.requests.Add(int64(n)) }
+
+// CountConn notes a connection that has a request, once in each window.
+func (t *Ticker) CountConn(last *Window) {
+	if window := Window(t.window.Load() + 1); *last != window {
+		*last = window
+		t.conns.Add(1)
+	}
+}
+
+// Tick returns how long requests may wait to be read together.
+func (t *Ticker) Tick() time.Duration {
+	now := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	elapsed := now.Sub(t.began)
+	if elapsed < tickWindow {
+		return t.tick
+	}
+	t.window.Add(1)
+	t.began, t.tick = now, t.Agree(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed))
+	return t.tick
+}
+
+func tickFor(requests, conns int64, elapsed time.Duration) time.Duration {
+	between := float64(elapsed) / float64(max(1, requests)) // two requests to the node
+	tick := min(timing.MaxTick, time.Duration(tickShare*between*float64(conns))).Round(tickStep)
+	if float64(tick) < minGathered*between {
+		return 0
+	}
+	return tick
+}

@@ -1,0 +1,27 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"readgate/internal/base/timing"
+)
+
+func TestTickFollowsTheLoad(t *testing.T) {
+	for name, load := range map[string]struct {
+		requests, conns int64
+		want            time.Duration
+	}{
+		"no requests":                        {0, 0, 0},
+		"agents that think":                  {27_000, 1700, timing.MaxTick},
+		"a tenth as many":                    {2700, 170, timing.MaxTick},
+		"agents that think a fifth as long":  {102_000, 1700, 2 * time.Millisecond},
+		"a node with a few more of those":    {106_000, 1700, 2 * time.Millisecond},
+		"agents that never think":            {60_000, 60, 0},
+		"one agent with a connection a time": {500, 500, 0},
+	} {
+		if got := tickFor(load.requests, load.conns, time.Second); got != load.want {
+			t.Errorf("%s: got %v, want %v", name, got, load.want)
+		}
+	}
+}
