@@ -43,6 +43,8 @@ func indexOf(kind httpapi.Kind) int {
 type counters struct {
 	stripes []stripe
 	mine    sync.Pool // of *stripe
+	// byCode is not striped, so that only the first answer with a code allocates, on whichever core.
+	byCode [len(kinds)]codeCounters
 }
 
 type stripe struct {
@@ -58,6 +60,9 @@ type kindCounters struct {
 	// Answers that are no problem have no count of their own, which saves each of them
 	// an atomic operation: they are the sum of okWaits.
 	okWaits, problemWaits [waitBuckets]atomic.Int64
+}
+
+type codeCounters struct {
 	// problems is copied to add a code. Codes are constants, so that soon stops.
 	problems atomic.Pointer[map[readgate.Code]*atomic.Int64]
 }
@@ -66,10 +71,8 @@ func (c *counters) init() {
 	c.stripes = make([]stripe, runtime.GOMAXPROCS(0))
 	var next atomic.Uint64
 	c.mine.New = func() any { return &c.stripes[next.Add(1)%uint64(len(c.stripes))] }
-	for i := range c.stripes {
-		for kind := range kinds {
-			c.stripes[i].byKind[kind].problems.Store(&map[readgate.Code]*atomic.Int64{})
-		}
+	for kind := range kinds {
+		c.byCode[kind].problems.Store(&map[readgate.Code]*atomic.Int64{})
 	}
 }
 
@@ -77,6 +80,9 @@ func (c *counters) count(e *httpapi.Event) {
 	s := c.mine.Get().(*stripe)
 	s.count(e)
 	c.mine.Put(s)
+	if e.Code != "" {
+		c.byCode[indexOf(e.Kind)].problem(e.Code).Add(1)
+	}
 }
 
 func (s *stripe) count(e *httpapi.Event) {
@@ -85,7 +91,6 @@ func (s *stripe) count(e *httpapi.Event) {
 		k.okWaits[bucketOf(e.Duration)].Add(1)
 	} else {
 		k.problemWaits[bucketOf(e.Duration)].Add(1)
-		k.problem(e.Code).Add(1)
 	}
 	k.waitMicros.Add(e.Duration.Microseconds())
 	k.sentBytes.Add(int64(e.SentBytes))
@@ -102,7 +107,7 @@ func (s *stripe) count(e *httpapi.Event) {
 	}
 }
 
-func (k *kindCounters) problem(code readgate.Code) *atomic.Int64 {
+func (k *codeCounters) problem(code readgate.Code) *atomic.Int64 {
 	for {
 		known := k.problems.Load()
 		if n := (*known)[code]; n != nil {
@@ -134,9 +139,12 @@ type Requests struct {
 // that end meanwhile.
 func (m *Monitor) Totals() Totals {
 	t := Totals{Kinds: map[httpapi.Kind]*Requests{}, Verdicts: map[readgate.Code]int64{}, Observed: map[readgate.Code]int64{}}
-	for _, kind := range kinds {
+	for i, kind := range kinds {
 		// Alerts rest on these, and cannot see the first rise of a counter that was absent.
 		t.Kinds[kind] = &Requests{Codes: map[readgate.Code]int64{readgate.Unavailable: 0, readgate.Overloaded: 0, readgate.SessionPruned: 0}}
+		for code, n := range *m.counters.byCode[i].problems.Load() {
+			t.Kinds[kind].Codes[code] = n.Load()
+		}
 	}
 	for i := range m.counters.stripes {
 		m.counters.stripes[i].addTo(&t)
@@ -158,9 +166,6 @@ func (s *stripe) addTo(t *Totals) {
 }
 
 func (k *kindCounters) addTo(r *Requests) {
-	for code, n := range *k.problems.Load() {
-		r.Codes[code] += n.Load()
-	}
 	for i := range waitBuckets {
 		ok := k.okWaits[i].Load()
 		r.Codes[OK] += ok
