@@ -23,7 +23,7 @@ import (
 // from oldestFormat on opens as it is, because those formats only added to what can be stored.
 // Its label is raised first, so that an earlier build refuses it from then on.
 const (
-	diskFormat   = 5
+	diskFormat   = 6
 	oldestFormat = 4
 )
 

@@ -48,7 +48,7 @@ func (s *stage) hasSetAside(node int) bool {
 	return err == nil
 }
 
-// The archives have the disks of three nodes, at commits 5c1d777 (format 4) and 6b01f96 (format 1), which lost power after this:
+// The archives have the disks of three nodes, at commits 6f358d0 (format 5), 5c1d777 (format 4) and 6b01f96 (format 1), which lost power after this:
 //
 //	owner put plan LONG + put notes 1 key=k
 //	owner append plan .2
@@ -61,7 +61,7 @@ func (s *stage) hasSetAside(node int) bool {
 // The disks in format 1 were then migrated by 3862369, where "fresh" got the plan again.
 // Such a directory is in format 4, but still holds records as format 1 wrote them.
 func TestDisksInEveryFormatOpenWhole(t *testing.T) {
-	for _, archive := range []string{"format4.zip", "format4-from-1.zip"} {
+	for _, archive := range []string{"format5.zip", "format4.zip", "format4-from-1.zip"} {
 		t.Run(archive, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 				s.Crash(s.all()...)
