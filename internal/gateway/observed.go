@@ -141,11 +141,12 @@ func (c *commit) waiveChecks(checks []sequencer.Check) {
 }
 
 // endObserved leaves any queue, and counts the commit if this request had it applied in observe mode.
+// A proxy's repeat is no replay to its client, but it finds the outcome without being judged.
 func (c *commit) endObserved(outcome *readgate.Outcome) {
 	if c.leaveQueue != nil {
 		c.leaveQueue()
 	}
-	if outcome.Observed != 0 && !outcome.Replayed {
+	if outcome.Observed != 0 && !outcome.Replayed && c.findings != nil {
 		c.observed.Count(c.judgedBy.Version, c.CommitRequest.Session, c.findings)
 	}
 }

@@ -1,0 +1,59 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway/observe"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
+)
+
+func (s *site) choose(name, value string) {
+	s.t.Helper()
+	s.do("PATCH", operator.SettingsPath, fmt.Sprintf("{%q: %q}", name, value)).ok()
+}
+
+func TestProxysRepeatOfAnObservedCommitIsAnsweredAndCountedOnce(t *testing.T) {
+	s := serveUnchecked(t, httpapi.Config{})
+	s.choose(cluster.Observe, "true")
+	put := func(headers ...string) string { return s.do("PUT", "/s/a/v1/shards/a", "x", headers...).ok().body }
+	first := put("Proxy-Idempotency-Key: 1")
+	equal(t, "a repeat", put("Proxy-Idempotency-Key: 1"), first)
+	equal(t, "with the agent's key too", put("Proxy-Idempotency-Key: 2", "Idempotency-Key: k"), put("Proxy-Idempotency-Key: 2", "Idempotency-Key: k"))
+	equal(t, "commits counted", decode[observe.Report](s.do("GET", operator.ObservedPath, "").ok()).ScopeSession.Commits, 2)
+	s.choose(cluster.Observe, "false")
+	equal(t, "a repeat once the cluster enforces", put("Proxy-Idempotency-Key: 1"), first)
+}
+
+// A repeat finds its outcome before it is judged, and so skips steps that later ones may count on.
+func TestEveryKindOfCommitCanBeRepeatedUnderEveryRule(t *testing.T) {
+	s := serveUnchecked(t, httpapi.Config{})
+	mcp := `{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "commit", "arguments": {"writes": [{"shard": "a", "append": "x"}]}}}`
+	requests := [][3]string{
+		{"PUT", "/v1/shards/a", "x"},
+		{"DELETE", "/v1/shards/a", ""},
+		{"POST", "/v1/commits", `{"writes": [{"shard": "a", "append": "x"}, {"shard": "d/b", "content": ""}]}`},
+		{"POST", "/v1/commits", `{"writes": [{"shard": "a", "edits": [{"old": "absent", "new": ""}]}]}`},
+		{"POST", "/mcp", mcp},
+		{"DELETE", "/v1/session", ""},
+	}
+	sent := 0
+	for _, rule := range [][2]string{
+		{cluster.Observe, "true"}, {cluster.ReadScope, "commit"}, {cluster.Turns, "false"}, {cluster.Observe, "false"}, {cluster.Turns, "true"},
+	} {
+		s.choose(rule[0], rule[1])
+		for _, r := range requests {
+			for _, session := range []string{"/s/ann", "/s/bob"} { // so that some are rejected
+				sent++
+				headers := []string{fmt.Sprint("Proxy-Idempotency-Key: ", sent), fmt.Sprint("Idempotency-Key: ", sent)}[:1+sent/2%2]
+				first, again := s.do(r[0], session+r[1], r[2], headers...), s.do(r[0], session+r[1], r[2], headers...)
+				if first.status >= http.StatusInternalServerError || again.status != first.status || again.body != first.body {
+					t.Errorf("after %v, %v got %d %s and then %d %s", rule, r, first.status, first.body, again.status, again.body)
+				}
+			}
+		}
+	}
+}
