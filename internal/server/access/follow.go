@@ -20,7 +20,7 @@ func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*G
 		return s.Authenticate(ctx, secret, now)
 	}
 	if now.Sub(s.cache.Load().asOf) >= refreshAge {
-		ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
+		ctx, cancel := briefly(ctx, 2*refreshTimeout)
 		defer cancel()
 		_ = s.refresh(ctx, now)
 	}

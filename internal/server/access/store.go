@@ -138,10 +138,19 @@ func (s *Store) tryRefresh(ctx context.Context) {
 		return
 	}
 	if time.Since(s.fetched) >= minFetchGap {
-		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		ctx, cancel := briefly(ctx, refreshTimeout)
 		defer cancel()
 		_ = s.fetch(ctx) // the old copy serves until MaxTableAge
 	}
+}
+
+// briefly returns a context that lasts for d, or until ctx's deadline. It is no child of ctx: a request's
+// context is used again for the next, and a timer that has fired looks at its parent whenever it gets to run.
+func briefly(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		d = min(d, time.Until(deadline))
+	}
+	return context.WithTimeout(context.Background(), d)
 }
 
 // refresh returns once the cache is as of since or later. All who wait share a fetch.
