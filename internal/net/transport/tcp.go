@@ -160,6 +160,10 @@ func (t *TCP) accept() {
 			wait.For(t.ctx, redialInterval) // out of descriptors, or closing
 			continue
 		}
+		if socket.ScarcityAt(conn) == socket.OnlyForFiles {
+			_ = conn.Close()
+			continue
+		}
 		t.running.Go(func() { t.serve(conn) })
 	}
 }

@@ -163,6 +163,9 @@ func (s *Server) Serve(ln net.Listener) error {
 	defer s.serving.Done()
 	s.mu.Unlock()
 	socket.Reserve(s.cfg.MaxConnections)
+	if room := socket.Plentiful(); room < s.cfg.MaxConnections {
+		s.cfg.Logger.Warn("the limit on open files allows fewer connections than --max-connections; raise ulimit -n", "connections_and_files", room)
+	}
 	addr, ok := ln.Addr().(*net.TCPAddr)
 	loopback := ok && addr.IP.IsLoopback()
 	if s.cfg.Tokens.requiresToken(loopback) {
@@ -187,14 +190,15 @@ func (s *Server) Serve(ln net.Listener) error {
 }
 
 func (s *Server) admit(c *conn) bool {
+	scarcity := socket.ScarcityAt(c.socket)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Some connections past the limit are kept, just long enough to be told so.
-	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections {
+	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections || scarcity >= socket.OnlyForPeers {
 		_ = c.socket.Close()
 		return false
 	}
-	c.surplus = len(s.conns) >= s.cfg.MaxConnections
+	c.surplus = len(s.conns) >= s.cfg.MaxConnections || scarcity == socket.Scarce
 	s.conns[c] = struct{}{}
 	s.serving.Add(1)
 	return true
