@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"readgate"
@@ -284,7 +285,10 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 		return Page{}, Receipt{}, refusal(err)
 	}
 	// The record comes first, and the names are those at its position.
-	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, request.After == "")
+	g.begin(&r, request.Session, readgate.Subject{Name: request.Prefix, Listing: true}, true)
+	if request.Shallow {
+		r.read.Reach = &event.Reach{Shallow: true}
+	}
 	r.record(ctx, nil)
 	r.resolveDoubt(ctx)
 	if err = r.err; err == nil {
@@ -294,5 +298,24 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return Page{}, Receipt{}, refusal(err)
 	}
+	r.read.Reach = request.reach(page)
 	return page, r.Receipt, nil
 }
+
+// reach returns the names that a page covers, or nil if that is all of them.
+func (l *ListRequest) reach(page Page) *event.Reach {
+	reach := event.Reach{After: l.After, Shallow: l.Shallow}
+	if page.More && len(page.Shards) > 0 {
+		reach.Through = page.Shards[len(page.Shards)-1]
+		if subfolder, _, within := strings.Cut(reach.Through[len(l.Prefix):], "/"); within && l.Shallow {
+			reach.Through = Beyond(l.Prefix + subfolder + "/")
+		}
+	}
+	if reach == (event.Reach{}) {
+		return nil
+	}
+	return &reach
+}
+
+// Beyond returns a text that follows every name in a folder, and precedes all later names.
+func Beyond(folder string) string { return folder + "\xff" } // UTF-8 has no such byte

@@ -66,7 +66,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.retract(receipt, event.KindBroken)
-	case receipt.replaceable && !g.alone(&receipt):
+	case receipt.read.Reach != nil, receipt.replaceable && !g.alone(&receipt):
 		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
 }

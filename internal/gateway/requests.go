@@ -25,6 +25,8 @@ type ListRequest struct {
 	Prefix  string
 	After   string // the last name of the page before; empty for the first page
 	Limit   int
+	// Shallow is set if the session will be shown each subfolder as one name, and go on after all that is in it.
+	Shallow bool
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 }

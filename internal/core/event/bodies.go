@@ -16,20 +16,50 @@ func (t *RequestID) Fields(c *wire.Codec) { wire.Int(c, t) }
 type Receipt struct {
 	Subject   readgate.Subject
 	RequestID RequestID
+	// Reach is set for a listing that shows less than all the names beneath its prefix.
+	Reach *Reach
 }
 
 // Fields implements wire.Message.
 func (r *Receipt) Fields(c *wire.Codec) {
+	r.nameFields(c)
+	r.reachFields(c)
+}
+
+func (r *Receipt) nameFields(c *wire.Codec) {
 	Subject(c, &r.Subject)
 	r.RequestID.Fields(c)
+}
+
+func (r *Receipt) reachFields(c *wire.Codec) {
+	if c.Reading() {
+		r.Reach = nil
+	}
+	if c.Added(2, r.Reach != nil) { // in a Read it follows group 1
+		wire.Optional(c, &r.Reach)
+	}
+}
+
+// A Reach is the names that a page of a listing covers. The zero value is all of them.
+type Reach struct {
+	// The names follow After, and go up to and including Through, or to the end if that is empty.
+	After, Through string
+	// Shallow is set if each subfolder is shown as one name.
+	Shallow bool
+}
+
+// Fields implements wire.Message.
+func (r *Reach) Fields(c *wire.Codec) {
+	c.String(&r.After)
+	c.String(&r.Through)
+	c.Bool(&r.Shallow)
 }
 
 // A Read says that a session is about to be shown a subject. A gateway that
 // retries may record it twice; the first counts.
 type Read struct {
 	Receipt
-	// Fetch is set for a GET or a listing's first page, and not for a HEAD or a
-	// later page.
+	// Fetch is set for a GET or a listing, and not for a HEAD.
 	Fetch bool
 	// Call is set if the client can cancel the read.
 	Call Call
@@ -37,9 +67,10 @@ type Read struct {
 
 // Fields implements wire.Message.
 func (r *Read) Fields(c *wire.Codec) {
-	r.Receipt.Fields(c)
+	r.nameFields(c)
 	c.Bool(&r.Fetch)
 	r.Call.added(c, 1)
+	r.reachFields(c)
 }
 
 // An Effect is what a decision does to its session's reads.

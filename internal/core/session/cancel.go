@@ -138,7 +138,7 @@ func (r *record) keepReplaced(records []record) {
 	}
 	var replaced []record
 	for _, old := range records {
-		if !r.replaces(&old) {
+		if replaced, _ := r.against(&old); !replaced {
 			continue
 		}
 		if old.undo != nil {
@@ -155,13 +155,14 @@ func summary(replaced []record) []record {
 	if len(replaced) == 0 {
 		return nil
 	}
-	sum := record{Subject: replaced[0].Subject, version: replaced[0].version, first: replaced[0].first}
+	sum := record{Subject: replaced[0].Subject, version: replaced[0].version, first: replaced[0].first, reach: replaced[0].reach}
 	var add func([]record)
 	add = func(records []record) {
 		for _, r := range records {
 			if r.first < sum.first {
 				sum.version, sum.first = r.version, r.first
 			}
+			sum.widen(&r)
 			sum.last, sum.decided = max(sum.last, r.last), max(sum.decided, r.decided)
 			if r.undo != nil {
 				add(r.undo.replaced)

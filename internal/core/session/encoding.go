@@ -17,6 +17,7 @@ func (s *State) Fields(c *wire.Codec) {
 	wire.Int(c, &s.accepted)
 	s.pages.Fields(c)
 	s.cancelFields(c)
+	s.reachFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.active.Position
 	}

@@ -42,6 +42,8 @@ type record struct {
 	began     readgate.Position
 	// undo is set for a fetch that its client can cancel.
 	undo *undo
+	// reach is set for a listing of less than all its names. Copies of a record share it, so it is never changed.
+	reach *event.Reach
 	// id is the subject's, once a view of a large session has needed it. It is not stored.
 	id readgate.ID
 }
@@ -68,7 +70,7 @@ type ended struct {
 // shortens reports whether r, once delivered, replaces a record that something else has ended
 // since r was answered. That matters to a commit which arrived in between.
 func (r *record) shortens(old *ended) bool {
-	return r.answered() < old.until && r.Subject == old.Subject && r.replaces(&old.record)
+	return r.answered() < old.until && r.Subject == old.Subject && r.replacesWhole(&old.record)
 }
 
 // A State is one session's read log. The zero value is a new session.
@@ -118,7 +120,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	}
 	s.insert(s.cancellable(record{
 		Subject: read.Subject, version: version, first: at, last: at,
-		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier,
+		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
 	}, read.Call))
 	if s.subjects > h.MaxReads {
 		s.prune()
@@ -149,14 +151,17 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.fetched = read.fetched && kind == event.KindDelivered
+		read.reach = cmp.Or(receipt.Reach, read.reach)
 		read.keepReplaced(records)
-		records = s.end(records, read.answered(), read.replaces)
+		records = s.end(records, read.answered(), read.replacesWhole)
+		s.cutReaches(records, &read)
 		for i := range s.ended {
 			if old := &s.ended[i]; read.shortens(old) {
 				old.until = read.answered()
 			}
 		}
 		read.requestID, read.began = 0, 0
+		read.reachFromStart()
 		return absorb(records, read)
 	})
 }
@@ -407,6 +412,7 @@ func mergeOldest(records []record) []record {
 	}
 	a, b := &records[i], &records[i+1]
 	a.merge(b)
+	a.widen(b)
 	if a.decided == 0 || b.decided == 0 {
 		a.decided = 0
 	} else {

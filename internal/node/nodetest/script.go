@@ -34,7 +34,7 @@ import (
 //	within=DURATION  the deadline, if not 4s
 //	answer=broken    of a read whose answer is cut short; "stalled" if it is never
 //	                 completed; "lost" if it is, but its gateway never says so
-//	after=N limit=N  of a listing
+//	after=N limit=N  of a listing; shallow=yes if only one level of it is to be shown
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
@@ -174,6 +174,7 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 func (r *request) list(ctx context.Context) ([]string, error) {
 	page, receipt, err := r.gateway.List(ctx, gateway.ListRequest{
 		Session: r.session, Prefix: strings.Join(r.words[1:], ""), After: r.options["after"], Limit: must(strconv.Atoi(r.options["limit"])),
+		Shallow: r.options["shallow"] != "",
 	})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/gateway"
 )
 
 // maxLevelPages bounds the pages of names that one page of a level is made from.
@@ -16,7 +17,7 @@ const maxLevelPages = 8
 func (c *Caller) ListLevel(ctx context.Context, prefix, cursor string) (Listing, *Problem) {
 	var level Listing
 	for range maxLevelPages {
-		page, p := c.List(ctx, prefix, cursor, DefaultPageNames)
+		page, p := c.list(ctx, prefix, cursor, DefaultPageNames, true)
 		if p != nil && level.Next == nil {
 			return Listing{}, p
 		}
@@ -56,7 +57,7 @@ func resumeAfter(prefix, cursor string) (after string, ok bool) {
 	case err != nil || name == prefix || !strings.HasPrefix(name, prefix):
 		return "", false
 	case readgate.ValidPrefix(name):
-		return name + "\xff", true // UTF-8 has no such byte
+		return gateway.Beyond(name), true
 	}
 	return name, readgate.ValidShard(name)
 }

@@ -97,6 +97,10 @@ func (l Listing) AppendJSON(out []byte) []byte {
 // The token must cover the whole prefix. Filtering a wider listing would not
 // do: it would go stale whenever a hidden shard was created, and so reveal it.
 func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Listing, *Problem) {
+	return c.list(ctx, prefix, cursor, limit, false)
+}
+
+func (c *Caller) list(ctx context.Context, prefix, cursor string, limit int, shallow bool) (Listing, *Problem) {
 	if p := c.HasSession(); p != nil {
 		return Listing{}, p
 	}
@@ -109,7 +113,7 @@ func (c *Caller) List(ctx context.Context, prefix, cursor string, limit int) (Li
 	case !ok:
 		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
 	}
-	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: after, Limit: limit, Call: c.Call})
+	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{Session: c.Session, Prefix: prefix, After: after, Limit: limit, Shallow: shallow, Call: c.Call})
 	if err != nil {
 		return Listing{}, ProblemOf(err)
 	}

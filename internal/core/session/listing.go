@@ -1,0 +1,105 @@
+package session
+
+// A listing comes in pages, and each page is a record of its whole prefix. A new listing replaces
+// an old one only as far as its pages have come (rule 10). So a record has a reach: the names that
+// the session has yet to be shown again. It starts at the first name, and ends where the record's page did.
+//
+// A delivered page that begins no later than an old record's reach replaces the record, and leaves
+// in its place a copy with the rest of that reach, if any is left. So a commit in flight and a
+// cancellation find the old record where they would for a shard.
+//
+// Only a page's receipt says where it ended. Without one the record reaches to the last name.
+
+import (
+	"slices"
+
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// names returns the record's reach. That of a shard's record is everything.
+func (r *record) names() event.Reach {
+	if r.reach == nil {
+		return event.Reach{}
+	}
+	return *r.reach
+}
+
+func (r *record) setNames(reach event.Reach) {
+	if r.reach = nil; reach != (event.Reach{}) {
+		r.reach = new(reach)
+	}
+}
+
+// against says what r, with the reach of its page, makes of an old record once it is delivered.
+func (r *record) against(old *record) (replaced, whole bool) {
+	page, rest := r.names(), old.names()
+	if !r.replaces(old) || page.Shallow && !rest.Shallow || page.After > rest.After {
+		return false, false
+	}
+	whole = page.Through == "" || rest.Through != "" && page.Through >= rest.Through
+	return whole || page.Through > rest.After, whole
+}
+
+func (r *record) replacesWhole(old *record) bool {
+	_, whole := r.against(old)
+	return whole
+}
+
+// cutReaches replaces each record that a page covers in part by the rest of it.
+func (s *State) cutReaches(records []record, page *record) {
+	for i := range records {
+		old := &records[i]
+		if replaced, whole := page.against(old); replaced && !whole {
+			s.ended = append(s.ended, ended{*old, page.answered(), s.active.Time})
+			rest := old.names()
+			rest.After = page.names().Through
+			old.setNames(rest)
+		}
+	}
+}
+
+// reachFromStart turns the reach of a page into that of its record.
+func (r *record) reachFromStart() {
+	reach := r.names()
+	reach.After = ""
+	r.setNames(reach)
+}
+
+// widen has a record reach all that another does too.
+func (r *record) widen(other *record) {
+	a, b := r.names(), other.names()
+	both := event.Reach{After: min(a.After, b.After), Shallow: a.Shallow && b.Shallow}
+	if a.Through != "" && b.Through != "" {
+		both.Through = max(a.Through, b.Through)
+	}
+	r.setNames(both)
+}
+
+// reachFields codes the records' reaches. They are left out if there are none.
+func (s *State) reachFields(c *wire.Codec) {
+	present := false
+	for p := range s.pages.all() {
+		present = present || hasReach(p.records)
+	}
+	if c.Added(2, present) {
+		for p := range s.pages.all() {
+			codeReaches(c, p.records)
+		}
+	}
+}
+
+func hasReach(records []record) bool {
+	return slices.ContainsFunc(records, func(r record) bool { return r.reach != nil || r.undo != nil && hasReach(r.undo.replaced) })
+}
+
+func codeReaches(c *wire.Codec, records []record) {
+	for i := range records {
+		if r := &records[i]; r.Listing {
+			wire.Optional(c, &r.reach)
+			if r.undo != nil {
+				codeReaches(c, r.undo.replaced)
+			}
+		}
+	}
+}
