@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/recovery"
@@ -40,6 +41,19 @@ func (s *Store) confirmedMap() *cluster.Map {
 	return nil
 }
 
+// A tenure is the time for which the map has given a node a partition. Blobs staged in it
+// were staged on the node too, or on a majority without it. Earlier ones it has to fetch.
+type tenure struct {
+	move  uint64            // the partition's Since
+	since readgate.Position // one that is not before the map which had that move
+}
+
+// answers reports whether t stands for the partition's present place. A node does not see every map,
+// so a move may have been called off and begun again unseen, and blobs staged without it in between.
+func (t *tenure) answers(p *cluster.Partition, self cluster.NodeID) bool {
+	return t != nil && (p.Incoming != self || p.Since == t.move)
+}
+
 // place makes the node's replicas those that the map gives it, until ctx ends.
 func (s *Store) place(ctx context.Context) {
 	// A partition with no live replica may still have keys: an unfinished copy, or
@@ -52,13 +66,15 @@ func (s *Store) place(ctx context.Context) {
 		if m == nil {
 			continue
 		}
-		since := uint64(s.Directory.Stamp().Position) + 1
+		since := s.Directory.Stamp().Position
 		var lacking []int
 		for number, r := range s.live.Load()[:len(m.Partitions)] {
 			holds := m.Partitions[number].Holds(s.Self.ID)
 			switch {
 			case holds && r != nil:
-				r.heldSince.CompareAndSwap(0, since)
+				if p := &m.Partitions[number]; !r.tenure.Load().answers(p, s.Self.ID) {
+					r.tenure.Store(&tenure{p.Since, since})
+				}
 			case holds:
 				lacking = append(lacking, number)
 			case r != nil:

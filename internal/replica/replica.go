@@ -55,9 +55,8 @@ type replica struct {
 	backlog backlog
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
-	// heldSince is one past a position at which the map gave it to this node, in
-	// this incarnation. It is 0 until the node has seen such a map.
-	heldSince atomic.Uint64
+	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
+	tenure atomic.Pointer[tenure]
 	// earliestMissing is no later than any version in missing, or 0 if that is empty.
 	earliestMissing atomic.Uint64
 
@@ -95,7 +94,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 			return false
 		}
 		if h.staged && !s.blobs.Has(h.blob) {
-			r.miss(missingBlob{id: h.blob, version: h.version, bytes: h.bytes})
+			r.miss(missingBlob{id: h.blob, version: h.links[0].version, bytes: h.bytes})
 		}
 		if r.headBytes() < room {
 			*r.heads.put(readgate.ID(key[2:])), r.linkBytes = h, r.linkBytes+h.linkBytes()

@@ -286,7 +286,7 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	_ = r.with(func() { // if the replica has gone, so has the blob
 		if h := r.head(id.Shard); h.staged && h.blob == id {
 			if _, known := r.missing[id.Shard]; !known {
-				r.miss(missingBlob{id: id, version: h.version, bytes: h.bytes})
+				r.miss(missingBlob{id: id, version: h.links[0].version, bytes: h.bytes})
 			}
 			err = route.ErrBehind
 		}

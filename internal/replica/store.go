@@ -292,8 +292,10 @@ func (s *Store) HoldsAll() bool {
 	return int(s.held.Load()) == len(s.Directory.Map().Partitions) && !s.lagging()
 }
 
-// Holdings fills in what a report says about partitions.
+// Holdings fills in what a report says about partitions. It answers to the node's
+// present map, which is no earlier than the one whose epoch is in the report.
 func (s *Store) Holdings(report *cluster.Report) {
+	m := s.Directory.Map()
 	for _, r := range s.replicas() {
 		saved := r.saved.Load()
 		if saved == 0 {
@@ -302,8 +304,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
 			report.Durable = saved
 		}
-		// Blobs staged since then were staged here too, or on a majority without this node.
-		if since := r.heldSince.Load(); since != 0 && r.whole(readgate.Position(since-1)) {
+		if t := r.tenure.Load(); m != nil && t.answers(&m.Partitions[r.number], s.Self.ID) && r.whole(t.since) {
 			report.Whole.Add(r.number)
 		}
 	}
