@@ -5,7 +5,7 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine runs all of that, in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, rejoin.go, vouch.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, hosts.go, rejoin.go, founder.go, vouch.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
 //	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go; controller.go for the map
 //
@@ -90,17 +90,20 @@ type Peer struct {
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	offer       cluster.MemberID
-	rejoin      *rejoin.State
-	search      search
-	member      *member // set while it runs Raft
-	addresses   map[cluster.NodeID]sighting
-	twins       rate.Sometimes   // for the log
-	followed    raftlog.Landmark // the latest that a leader has named
-	divergences rate.Sometimes   // for the log
-	heard       event.SentSets   // since it last led
-	retiring    bool             // it is shutting down and will not stand for election
-	ticks       int
+	offer     cluster.MemberID
+	rejoin    *rejoin.State
+	search    search
+	member    *member // set while it runs Raft
+	addresses map[cluster.NodeID]sighting
+	roster    cluster.Roster
+	rosterOf  *cluster.Map // the last map that has gone into it
+	started   time.Time
+	followed  raftlog.Landmark // the latest that a leader has named
+	heard     event.SentSets   // since it last led
+	retiring  bool             // it is shutting down and will not stand for election
+	ticks     int
+
+	twins, refusals, obstacles, divergences rate.Sometimes // for the log
 }
 
 // Found writes the log with which a founding member of a cluster starts.
@@ -135,6 +138,7 @@ func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages),
 		addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
+		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
 		divergences: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -144,6 +148,7 @@ func NewPeer(cfg Config) *Peer {
 	})
 	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.post(func() { p.onHeartbeat(m) }) })
 	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.post(func() { p.onHeartbeatReply(from, m) }) })
+	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
 	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *nodeRequest, answer func(wire.Message, error)) {

@@ -42,6 +42,14 @@ func (o *leaderState) hear(r *cluster.Report) {
 	if !o.posthumous(r) && placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
+	if o.current.Node(r.Node.ID) != nil {
+		return
+	}
+	if obstacle := placement.Obstacle(o.current, o.health(), r); obstacle != "" {
+		o.obstacles.Do(func() {
+			o.Logger.Warn("a node cannot join, because "+obstacle, "peer", r.Node.ID, "at", r.Node.Address)
+		})
+	}
 }
 
 // posthumous reports whether r may be a delayed report of an earlier incarnation, whose
@@ -88,7 +96,9 @@ func (o *leaderState) tick() {
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
-	if !o.reconfigure() {
+	if tenures, news := o.current.Tenures.Merged(o.roster.Tenures); news {
+		o.amend().Tenures = tenures // before any change of the voters; see hosts.go
+	} else if !o.reconfigure() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
 	}
 	for _, n := range o.next.AllNodes() {

@@ -2,9 +2,7 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
-	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -16,7 +14,7 @@ import (
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()},
-		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
+		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(), tenure: p.rejoin.Tenure(),
 	}
 	if p.member != nil {
 		m.report.Node.MemberID = p.member.memberID
@@ -36,7 +34,8 @@ func (p *Peer) sendHeartbeats() {
 			}
 		}
 	}
-	targets := slices.Clone(members)
+	// A leader learns that it leads, and gets its own report, from itself. The map may have another address for it.
+	targets := append(slices.Clone(members), p.Self.Address)
 	if leader, alive := p.Directory.Leader(); alive {
 		p.Log.SetContacts(members)
 		targets = append(targets, leader.Address)
@@ -62,24 +61,32 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		p.RPC.Notify(from.Address, rpc.HeartbeatReply, &heartbeatReply{Reply: rejoin.Reply{From: p.Self.ID}, asker: from.Incarnation, differs: true, serving: p.serving()})
 		return
 	}
-	p.checkSoleVoter(m.committed)
-	if !p.sight(from.ID, from.Address, from.MemberID) {
+	p.checkSoleVoter(max(m.committed.Index, m.report.Durable))
+	if !p.admit(speaker{from.ID, from.Address, m.tenure, from.MemberID}) {
+		p.refuse(&from)
 		return
 	}
+	p.search.uncalled = p.search.uncalled && from.ID == p.Self.ID
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}
 	if o := p.leaderState(); o != nil {
 		o.hear(&m.report)
 	}
-	p.sendHeartbeatReply(&from, m.report.Epoch, m.round)
+	p.sendHeartbeatReply(&from, m.report.Epoch, m)
 }
 
 // sendHeartbeatReply tells a node, whose map is of the given epoch, what this one knows.
-// The round is that of the heartbeat which it answers, or 0.
-func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch, round uint64) {
+// It answers a heartbeat, unless that is nil.
+func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbeat) {
+	var round uint64 // which counts toward no proof
+	//sim:plant unfenced-twin true 2
+	//sim:plant swap-beside-a-twin true 2
+	if asked != nil && p.Log.Granted(to.ID) == asked.tenure {
+		round = asked.round
+	}
 	own := p.Log.Standing()
-	e := &heartbeatReply{asker: to.Incarnation, yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+	e := &heartbeatReply{asker: to.Incarnation, tenure: p.rejoin.Tenure(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
@@ -95,7 +102,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch, round uint64) {
 		e.leads, e.silent = o.term, o.silent()
 	}
 	haste := transport.Whenever
-	if round == 0 || e.cluster != nil {
+	if asked == nil || e.cluster != nil {
 		haste = transport.Gathered // it has news of a leader or a map
 	}
 	p.RPC.NotifyWith(haste, to.Address, rpc.HeartbeatReply, e)
@@ -109,8 +116,8 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		p.diverged(e.From, e.serving)
 		return
 	}
-	p.checkSoleVoter(e.committed)
-	if !p.sight(e.From, from, e.member) {
+	p.checkSoleVoter(e.committed.Index)
+	if !p.admit(speaker{e.From, from, e.tenure, e.member}) {
 		return
 	}
 	p.Directory.Learn(e.stamp, e.cluster)
@@ -127,43 +134,4 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {
 		p.hear(from, e)
 	}
-}
-
-// A sighting is where, when and under which member ID a node was last heard from.
-type sighting struct {
-	address  string
-	memberID cluster.MemberID // 0 if it was not running Raft
-	at       time.Time
-}
-
-// sight notes a node's address, unless the node is alive at another. A second host
-// that was given its ID would otherwise draw off the messages meant for it.
-func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberID) bool {
-	if last := p.addresses[id]; last.address != address && time.Since(last.at) < timing.LiveWithin {
-		p.twins.Do(func() {
-			p.Logger.Warn("ignoring a second host with a live node's number", "node", id, "at", address, "live", last.address)
-		})
-		return false
-	}
-	p.addresses[id] = sighting{address, memberID, time.Now()}
-	return true
-}
-
-// running reports whether a member ID has been heard from lately.
-func (p *Peer) running(memberID cluster.MemberID) bool {
-	last := p.addresses[memberID.Node()]
-	return last.memberID == memberID && time.Since(last.at) < timing.SilentAfter
-}
-
-// address returns where a node was last heard from, or else where the map puts it.
-func (p *Peer) address(id cluster.NodeID) string {
-	if last, ok := p.addresses[id]; ok {
-		return last.address
-	}
-	for _, n := range p.Directory.Map().AllNodes() {
-		if n.ID == id {
-			return n.Address
-		}
-	}
-	return ""
 }

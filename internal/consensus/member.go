@@ -20,6 +20,7 @@ import (
 type member struct {
 	*Peer
 	memberID    cluster.MemberID
+	tenure      cluster.Tenure
 	raft        *raft.RawNode
 	storage     budgetedLog
 	applied     *applied
@@ -41,7 +42,7 @@ type member struct {
 func newMember(p *Peer) (*member, error) {
 	m := &member{
 		Peer: p, memberID: p.Log.Standing().MemberID, storage: budgetedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(timing.RetrySpreadTicks),
+		tenure: p.rejoin.Tenure(), chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(timing.RetrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -83,7 +84,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.MemberID) bool {
 func (p *Peer) onRaft(from string, e *envelope) {
 	msg := e.message
 	sender := cluster.MemberID(msg.GetFrom()).Node()
-	if p.Log.Contradicts(e.committed) || !p.sight(sender, from, cluster.MemberID(msg.GetFrom())) {
+	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, from, e.tenure, cluster.MemberID(msg.GetFrom())}) {
 		return
 	}
 	p.Log.Remember(sender, e.generation)
@@ -297,10 +298,11 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 	}
 }
 
-// transmit may be called from any goroutine.
-func (p *Peer) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
-	own := p.Log.Standing()
-	return address != "" && p.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{own.Generation, own.Committed, msg})
+// transmit may be called from any goroutine. It names the tenure in which the member began to
+// run, since an acknowledgement that has waited for the disk may outlast that.
+func (m *member) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
+	own := m.Log.Standing()
+	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, own.Generation, own.Committed, msg})
 }
 
 // reviewLeaderState opens the leader state once a new leader has applied an entry of its
@@ -323,7 +325,7 @@ func (m *member) reviewLeaderState() {
 		m.Logger.Info("leading", "term", status.GetTerm())
 		m.leaderState = openLeaderState(m)
 		for _, n := range m.applied.cluster.Nodes {
-			m.sendHeartbeatReply(&n, m.applied.cluster.Epoch-1, 0)
+			m.sendHeartbeatReply(&n, m.applied.cluster.Epoch-1, nil)
 		}
 	}
 }

@@ -15,12 +15,14 @@ import (
 
 // An envelope carries a Raft message, and the sender's disk generation for the receiver to remember.
 type envelope struct {
+	tenure     cluster.Tenure
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	message    *pb.Message
 }
 
 func (e *envelope) Fields(c *wire.Codec) {
+	wire.Int(c, &e.tenure)
 	e.generation.Fields(c)
 	e.committed.Fields(c)
 	var encoded []byte
@@ -42,6 +44,7 @@ func (e *envelope) Fields(c *wire.Codec) {
 // A heartbeat is a node's regular word to the members.
 type heartbeat struct {
 	report     cluster.Report
+	tenure     cluster.Tenure
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	round      uint64 // for the reply to repeat
@@ -49,6 +52,7 @@ type heartbeat struct {
 
 func (p *heartbeat) Fields(c *wire.Codec) {
 	p.report.Fields(c)
+	wire.Int(c, &p.tenure)
 	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.round)
@@ -57,6 +61,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 // A heartbeatReply answers a heartbeat.
 type heartbeatReply struct {
 	rejoin.Reply
+	tenure  cluster.Tenure
 	asker   uint64             // the asker's incarnation
 	member  cluster.MemberID   // under which it is running Raft, or 0
 	leads   uint64             // the term in which it is ordering operations, or 0
@@ -78,6 +83,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.Progress.Fields(c)
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)
+	wire.Int(c, &e.tenure)
 	wire.Int(c, &e.asker)
 	wire.Int(c, &e.member)
 	wire.Int(c, &e.leads)
@@ -89,6 +95,19 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
+}
+
+// A refusal answers a heartbeat whose sender may not speak for its node.
+type refusal struct {
+	asker   uint64         // the asker's incarnation
+	granted cluster.Tenure // the latest of that node
+	live    string         // another address at which the node is alive, if any
+}
+
+func (r *refusal) Fields(c *wire.Codec) {
+	wire.Int(c, &r.asker)
+	wire.Int(c, &r.granted)
+	c.String(&r.live)
 }
 
 // A nodeRequest names the node that an operator's command is about.

@@ -35,6 +35,7 @@ type search struct {
 	leaderless time.Time                // when the node started, or last heard of a leader
 	led        time.Time                // when it started, or a leader was last ordering operations
 	waited     int                      // heartbeats for which the reason for waiting has stayed the same
+	uncalled   bool                     // it is to found the cluster, and no other node has called; see founder.go
 }
 
 type heard struct {
@@ -58,11 +59,19 @@ func (p *Peer) beginSearch() {
 	}
 	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk)
 	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
+	p.beginTenure(note != nil)
 	p.Log.Claim(p.rejoin.Claim())
+	p.extendRoster(cluster.Roster{})
+	if err := p.awaitCallers(); err != nil {
+		p.Fatal(err)
+	}
 }
 
 // hear takes in a peer's answer to this incarnation of the node.
 func (p *Peer) hear(from string, e *heartbeatReply) {
+	if p.rejoin.Learn(e.Voters); p.stray(from, e) {
+		return
+	}
 	p.search.replies[e.From] = heard{e, from, time.Now()}
 	if e.follows {
 		p.search.leaderless = time.Now()
@@ -78,20 +87,6 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 	if m := p.member; m != nil && m.leader() != 0 && p.Voting() && m.applied.stamp.Time >= e.stamp.Time {
 		p.Log.Overtake(e.yours)
 	}
-}
-
-// checkSoleVoter notices a disk from when its node was the only voter. Such a node has had nobody
-// to hear from, and may already lead itself; but no peer can have committed more than a sole voter.
-// It has served nobody yet, since a cluster does not until it has all its voters.
-func (p *Peer) checkSoleVoter(peer raftlog.Landmark) {
-	own := p.rejoin.Voters()
-	if len(own.Members) != 1 || len(own.Outgoing) > 0 || own.Of(p.Self.ID) == 0 || peer.Index <= p.Log.Standing().LastIndex {
-		return
-	}
-	if p.member != nil {
-		p.vacate("other voters have joined since this disk was last used")
-	}
-	p.outdate()
 }
 
 func (p *Peer) outdate() {
@@ -132,7 +127,7 @@ func (p *Peer) needed(voter cluster.MemberID) bool {
 	}
 	majority, waited := len(voters)/2+1, time.Since(p.search.leaderless)
 	switch {
-	case present < majority:
+	case present < majority, p.search.uncalled:
 		return false
 	case running >= majority, p.rejoin.Forgetful():
 		return waited > timing.ElectionWait
@@ -155,6 +150,7 @@ func (p *Peer) seedsAnswered() bool {
 
 // reviewMemberID starts or stops Raft on this node, as the map and the peers require.
 func (p *Peer) reviewMemberID() {
+	p.reviewRoster()
 	for id, e := range p.search.replies {
 		if time.Since(e.at) > timing.SilentAfter {
 			delete(p.search.replies, id)

@@ -8,6 +8,6 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(Stamp), new(Map), new(Node), new(Partition), new(Report), new(Choices),
+		new(Stamp), new(Map), new(Node), new(Partition), new(Report), new(Choices), new(Roster),
 	)
 }

@@ -49,6 +49,8 @@ type Node struct {
 	// PreferMember is set on a machine that an operator wants as a member. Fields leaves
 	// it out, since format 4 had none; the map and a report each code it after their nodes.
 	PreferMember bool
+	// Host is the one that has the node's number. It is coded like PreferMember.
+	Host HostID
 }
 
 // A Partition says where one share of the sessions and shards is kept.
@@ -115,6 +117,10 @@ type Map struct {
 	Partitions []Partition
 	// Removed lists the nodes that have left. Their IDs are not used again.
 	Removed []NodeID
+	// Replaced lists the hosts whose number has gone to another. They are not admitted again.
+	Replaced []HostID
+	// Tenures are those that the leader had granted when it last changed the voters, or later ones.
+	Tenures Tenures
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -182,10 +188,11 @@ func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
 	return 2*up > others
 }
 
-// Clone returns a copy that shares nothing with m.
+// Clone returns a copy that shares nothing with m that can be changed.
 func (m *Map) Clone() *Map {
 	c := *m
 	c.Nodes, c.Partitions, c.Removed = slices.Clone(m.Nodes), slices.Clone(m.Partitions), slices.Clone(m.Removed)
+	c.Replaced = slices.Clone(m.Replaced)
 	for i := range c.Partitions {
 		c.Partitions[i].Replicas = slices.Clone(c.Partitions[i].Replicas)
 	}
@@ -230,6 +237,15 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 		for i := range m.Nodes {
 			c.Bool(&m.Nodes[i].PreferMember)
 		}
+	}
+	if c.Added(3, len(m.Tenures) > 0) {
+		m.Tenures.Fields(c)
+	}
+	if c.Added(4, len(m.Replaced) > 0 || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Host != 0 })) {
+		for i := range m.Nodes {
+			wire.Int(c, &m.Nodes[i].Host)
+		}
+		wire.Ints(c, &m.Replaced)
 	}
 }
 

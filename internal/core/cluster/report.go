@@ -38,6 +38,7 @@ type Report struct {
 func (r *Report) Fields(c *wire.Codec) {
 	r.Node.Fields(c)
 	c.Bool(&r.Node.PreferMember)
+	wire.Int(c, &r.Node.Host)
 	wire.Int(c, &r.Offer)
 	wire.Ints(c, &r.Kept)
 	wire.Int(c, &r.Epoch)

@@ -117,11 +117,11 @@ func (p *plan) tallyMove(i int) {
 }
 
 // mend starts a move if partition i lacks a replica, has one on a node that will
-// not stay, or has two in one zone for no need. Without a live majority a copy
-// might miss what was acknowledged, so then the partition waits for its nodes.
+// not stay, or has two in one zone for no need. If a majority is not live, a copy
+// might miss what was acknowledged, so then the partition waits for its nodes. Half is enough.
 func (p *plan) mend(i int) {
 	holders := p.holders[i]
-	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && count(holders, isLive) <= len(holders)/2 {
+	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && 2*count(holders, isLive) < len(holders) {
 		return
 	}
 	if len(holders) < p.Settings.Replicas {

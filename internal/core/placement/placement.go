@@ -160,8 +160,25 @@ func (p *plan) member(id cluster.NodeID) *member {
 	return p.members[i]
 }
 
-// join adds the nodes that report and are not yet in the map. One whose address
-// is another's must wait for that one's removal, or it would answer for both.
+// Obstacle says why a node that reports, and is not in the map, cannot join it yet.
+// It returns "" if it can.
+func Obstacle(m *cluster.Map, health map[cluster.NodeID]cluster.Health, r *cluster.Report) string {
+	answersThere := func(n cluster.Node) bool {
+		return n.Address == r.Node.Address && health[n.ID].Silent < timing.LiveWithin
+	}
+	switch {
+	case slices.Contains(m.Removed, r.Node.ID):
+		return "its number has been removed from the cluster"
+	case slices.ContainsFunc(m.Nodes, answersThere):
+		return "a live node has its address"
+	case !m.Formed && r.Stored != cluster.PartitionSet{}:
+		return "it holds partitions, and this cluster has not formed, so the leader's disk must be an old copy"
+	}
+	return ""
+}
+
+// join adds the nodes that report and are not yet in the map. One may have the address of a node
+// that is lost. It then gets that one's calls too, and answers them under its own name.
 func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 	for _, id := range slices.Sorted(maps.Keys(health)) {
 		h := health[id]
@@ -169,7 +186,7 @@ func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 			continue
 		}
 		n := h.Report.Node
-		if slices.Contains(p.Removed, id) || slices.ContainsFunc(p.Nodes, func(o cluster.Node) bool { return o.Address == n.Address }) {
+		if Obstacle(p.Map, health, h.Report) != "" {
 			continue
 		}
 		n.ID, n.MemberID, n.Leaving = id, 0, false
@@ -184,7 +201,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		n, h := &p.Nodes[i], health[p.Nodes[i].ID]
 		m := &member{Node: n, gone: h.Silent >= goneAfter}
 		p.members = append(p.members, m)
-		if m.live = Live(h) && !m.gone; !m.live {
+		if m.live = Live(h) && !m.gone && !slices.Contains(p.Replaced, h.Report.Node.Host); !m.live {
 			continue
 		}
 		r := h.Report
@@ -193,7 +210,10 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 			m.whole = r.Whole
 		}
 		now := r.Node
-		now.ID, now.MemberID, now.Leaving = n.ID, n.MemberID, n.Leaving
+		now.ID, now.MemberID, now.Leaving, now.Host = n.ID, n.MemberID, n.Leaving, cmp.Or(now.Host, n.Host)
+		if n.Host != 0 && n.Host != now.Host {
+			p.Replaced = append(p.Replaced, n.Host)
+		}
 		if now != *n {
 			*n, p.changed = now, true
 		}

@@ -13,6 +13,8 @@
 //     log ends before its bound's entry. So it keeps even the promises that its disk has lost.
 //  3. A bound comes from a [Note] that the node's last process left in the host's memory,
 //     from a reply of every other voter, or from an operator. It never comes from the passing of time.
+//  4. A bound holds for one tenure of the node's number. A voter's reply counts only if it has stored
+//     that it refuses earlier tenures, so no other process can go on making promises under the ID.
 //
 // Together they give Raft's own guarantees, one leader in a term and no committed entry
 // lost, as long as only a minority of the disks (or one of two) is old at a time.
@@ -73,7 +75,10 @@ type State struct {
 	resumed bool
 	// moved is set if the node may be a replacement for a host that still runs elsewhere.
 	moved bool
+	// trusted is set while an operator's word for the disk holds, which is until the node runs Raft.
+	trusted bool
 
+	tenure cluster.Tenure
 	// covered lists the IDs that the node may run under. All that they promised is
 	// either on the disk or within bound.
 	covered []cluster.MemberID
@@ -89,6 +94,7 @@ func Start(self cluster.NodeID, disk Disk, note *Note, trustDisk bool) *State {
 	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1}
 	if note != nil {
 		s.covered, s.bound, s.forgot = note.Covered, note.Bound, note.Forgot
+		s.tenure = note.Tenure
 		if disk.Lacks(note.Written) {
 			//sim:probe old disk noticed by a note
 			s.forgot = true
@@ -97,10 +103,29 @@ func Start(self cluster.NodeID, disk Disk, note *Note, trustDisk bool) *State {
 	}
 	//sim:plant trusted-old-disk true
 	if trustDisk && !s.forgot {
+		s.trusted = true
 		s.cover(disk.Members)
 	}
 	s.prove()
 	return s
+}
+
+// Tenure returns the one that the node's messages must name. It is 0 until Hold, unless the note had one.
+func (s *State) Tenure() cluster.Tenure { return s.tenure }
+
+// Hold gives a node that has just started the tenure that its note lacked.
+func (s *State) Hold(tenure cluster.Tenure) { s.tenure = tenure }
+
+// Supersede takes in that another process has been granted a later tenure, and gives this one a
+// tenure beyond that. The other may have made promises under any of the node's member IDs, so no
+// proof holds any more. The node must not be running Raft.
+func (s *State) Supersede(tenure cluster.Tenure) {
+	s.tenure, s.resumed, s.replies = tenure, false, nil
+	s.round++
+	if !s.trusted {
+		s.covered = nil
+	}
+	s.prove()
 }
 
 // Voters returns the latest voter set that is known to have committed.
@@ -162,6 +187,7 @@ func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
 		return !slices.Contains(former, id) && !s.voters.has(id)
 	})
 	s.onDisk, s.forgot, s.outdated, s.resumed = append(slices.Clone(former), member), false, false, false
+	s.trusted = false
 	s.cover(s.onDisk[len(former):])
 	return former
 }
@@ -178,7 +204,7 @@ func (s *State) Resumable() cluster.MemberID {
 // which the node must not vote.
 func (s *State) Resume() (term uint64) {
 	assert.That(s.Resumable() != 0, "a node resumes only a member ID for which it has a bound")
-	s.forgot = s.Forgetful()
+	s.forgot, s.trusted = s.Forgetful(), false
 	s.onDisk, s.outdated, s.resumed = union(s.onDisk, s.Resumable()), false, true
 	return s.bound.Term
 }
@@ -207,7 +233,7 @@ func (s *State) Stored(last Entry) {
 func (s *State) Discard() { s.onDisk, s.covered, s.bound.Last = nil, nil, Entry{} }
 
 // Claim returns what the note must say from now on.
-func (s *State) Claim() Claim { return Claim{s.covered, s.bound, s.forgot} }
+func (s *State) Claim() Claim { return Claim{s.covered, s.bound, s.forgot, s.tenure} }
 
 func (s *State) cover(members []cluster.MemberID) { s.covered = union(s.covered, members...) }
 

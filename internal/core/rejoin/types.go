@@ -58,6 +58,8 @@ type Claim struct {
 	Covered []cluster.MemberID
 	Bound   Bound
 	Forgot  bool
+	// Tenure is the one under which they are covered. It is 0 in a note of format 5.
+	Tenure cluster.Tenure
 }
 
 // A Note is what a process leaves for the next one. It is kept outside the node's directory,
@@ -75,6 +77,9 @@ func (n *Note) Fields(c *wire.Codec) {
 	(*Progress)(&n.Bound).Fields(c)
 	c.Bool(&n.Forgot)
 	n.Written.Fields(c)
+	if c.Added(1, n.Tenure != 0) {
+		wire.Int(c, &n.Tenure)
+	}
 }
 
 // A VoterSet lists the voters as of a committed entry.

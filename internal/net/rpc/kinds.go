@@ -56,6 +56,8 @@ const (
 	NodeNames // the part of a listing that is in several of a node's partitions
 	Versions  // many shards' current versions
 
+	Refusal // the answer to a heartbeat from a process that may not speak for its node
+
 	kinds
 )
 
@@ -70,7 +72,7 @@ func (k Kind) IsReply() bool { return k&reply != 0 }
 
 func (k Kind) lane() transport.Lane {
 	switch k {
-	case Raft, Heartbeat, HeartbeatReply, Submission, Verdicts:
+	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts:
 		return transport.Control
 	case Stage, Staged, Blob, Copy:
 		return transport.Bulk

@@ -20,6 +20,7 @@ var kindNames = map[Kind]string{
 	Raft:           "raft",
 	Heartbeat:      "pulse",
 	HeartbeatReply: "echo",
+	Refusal:        "refusal",
 	Submission:     "submission",
 	Verdicts:       "verdicts",
 	Feed:           "feed",

@@ -17,6 +17,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
@@ -45,6 +46,7 @@ type Log struct {
 	meta     meta
 	synced   Generation      // as far as the disk is known to be
 	durable  rejoin.Progress // likewise
+	granted  cluster.Tenures // likewise
 	note     note
 	written  uint64 // entries up to here are on disk
 	evicted  uint64 // entries up to here are not in memory
@@ -70,7 +72,7 @@ func Open(env pebbledb.Env, cacheBytes int) (l *Log, err error) {
 		l.bytes += int64(s.bytes)
 	}
 	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.generation, l.last(), l.last()
-	l.durable, l.note.record = l.progress(), l.records.last
+	l.durable, l.granted, l.note.record = l.progress(), l.meta.roster.Tenures, l.records.last
 	go l.writeLoop()
 	return l, nil
 }

@@ -132,3 +132,25 @@ func (l *Log) Contacts() []string {
 	defer l.mu.Unlock()
 	return l.meta.contacts
 }
+
+// SetRoster stores who may no longer speak for a node.
+func (l *Log) SetRoster(roster cluster.Roster) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.meta.roster = roster
+	l.enqueue(write{unmarked: true})
+}
+
+// Roster returns what SetRoster was last given.
+func (l *Log) Roster() cluster.Roster {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meta.roster
+}
+
+// Granted returns a node's tenure in the roster that is known to be on the disk.
+func (l *Log) Granted(node cluster.NodeID) cluster.Tenure {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.granted[node]
+}

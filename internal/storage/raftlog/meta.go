@@ -51,6 +51,7 @@ type meta struct {
 	peers              map[cluster.NodeID]Generation
 	contacts           []string
 	successors         rejoin.VoterSet // the voters when the log was last discarded
+	roster             cluster.Roster
 }
 
 func newMeta() meta { return meta{peers: map[cluster.NodeID]Generation{}} }
@@ -73,5 +74,8 @@ func (m *meta) Fields(c *wire.Codec) {
 	}
 	if c.Added(1, m.successors.At.Index != 0) {
 		m.successors.Fields(c)
+	}
+	if c.Added(2, !m.roster.IsZero()) {
+		m.roster.Fields(c)
 	}
 }

@@ -3,6 +3,7 @@ package raftlog
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/wire"
 )
@@ -18,19 +19,25 @@ type write struct {
 	done     func()
 	// A lazy write has nothing that must be stored, and only keeps its place in line.
 	lazy bool
+	// An unmarked write leaves the generation as it is. A disk that is old must not catch up
+	// with what its peers remember by writes that any start makes.
+	unmarked bool
 
 	// These are as they stand after it.
 	meta               []byte
 	generation         Generation
 	progress           rejoin.Progress
+	tenures            cluster.Tenures
 	base, last, commit uint64
 }
 
 // enqueue requires l.mu.
 func (l *Log) enqueue(w write) {
 	if !w.lazy {
-		l.meta.generation.Syncs++
-		l.meta.last = l.last()
+		if !w.unmarked {
+			l.meta.generation.Syncs++
+		}
+		l.meta.last, w.tenures = l.last(), l.meta.roster.Tenures
 		w.meta, w.generation, w.progress = wire.Marshal(&l.meta), l.meta.generation, l.progress()
 	}
 	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
@@ -97,6 +104,7 @@ func (l *Log) store(writes []write) (err error) {
 	defer l.mu.Unlock()
 	if last != nil {
 		l.synced, l.durable, l.note.record = last.generation, last.progress, number
+		l.granted = last.tenures
 		l.writeNote()
 	}
 	for _, e := range record.Entries {

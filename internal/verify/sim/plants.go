@@ -44,7 +44,8 @@ var plants = map[string]int{
 	"early-verdict":        1, // a commit is answered before its batch has committed
 	"early-cut":            1, // the log is cut behind what has been applied, saved or not
 	"vote-below-the-bound": 2, // a node votes for a log that lacks what its disk may have lost
-	"swap-beside-a-twin":   1, // a member ID is swapped in one entry, though it may be running on another host
+	"unfenced-twin":        3, // a process is heard though another has been granted a later tenure
+	"swap-beside-a-twin":   4, // and a member ID is swapped in one entry, though it may be running on another host
 	"trusted-old-disk":     2, // a node votes with a disk that has forgotten something
 
 	// Storage.

@@ -42,6 +42,7 @@ var probes = []string{
 	"old disk noticed by a note",
 	"bound taken from every voter",
 	"disk vouched for",
+	"tenure superseded",
 	"absent voter excused",
 	"logs found to differ",
 	"damaged files set aside",

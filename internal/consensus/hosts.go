@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+)
+
+// Which process speaks for a node. Two may have its number: a host that was given up for dead and
+// its replacement, or a directory and its copy. Each can come to run the same member ID.
+//
+// So every heartbeat, reply and Raft message names its sender's tenure. A voter stores the latest that
+// it has granted for each other voter, and refuses earlier ones. Its reply counts toward a proof only
+// once that is on its disk, so whoever resumes a member ID by proof has shut every other process
+// out of every majority. The leader puts the tenures in the map before it changes the voters, so
+// a later voter refuses the same processes. A process that is refused may take a later tenure, but
+// has to prove its disk again.
+//
+// That is safe whichever tenures a voter grants. To keep a working host in its place, it grants a later
+// one only to the address that it expects, or once the node has been silent.
+
+// A sighting is where, when and under which member ID a node was last heard from.
+type sighting struct {
+	address  string
+	memberID cluster.MemberID // 0 if it was not running Raft
+	at       time.Time
+}
+
+// A speaker is the sender of a message.
+type speaker struct {
+	node     cluster.NodeID
+	address  string
+	tenure   cluster.Tenure
+	memberID cluster.MemberID
+}
+
+// tenureAfter returns a tenure that no other process has. The clock only saves asking: with it a
+// process is usually beyond its host's earlier ones from its start, even on an empty disk.
+func tenureAfter(known cluster.Tenure) cluster.Tenure {
+	return max(known, cluster.Tenure(max(0, time.Now().UnixNano()))) + leastTenure()
+}
+
+func leastTenure() cluster.Tenure { return 1 + cluster.Tenure(rand.Uint32N(1<<24)) }
+
+// beginTenure gives the process a tenure, unless its note has passed one on.
+func (p *Peer) beginTenure(noted bool) {
+	p.started, p.roster = time.Now(), p.Log.Roster()
+	switch {
+	case p.rejoin.Tenure() != 0:
+	case noted && len(p.rejoin.Claim().Covered) > 0:
+		// The note is of format 5. Its proof must not outrank one that another host has had since.
+		p.rejoin.Hold(leastTenure())
+	default:
+		p.rejoin.Hold(tenureAfter(p.roster.Tenures[p.Self.ID]))
+	}
+}
+
+// reviewRoster takes in what the latest map says.
+func (p *Peer) reviewRoster() {
+	if known := p.Directory.Map(); known != p.rosterOf {
+		p.rosterOf = known
+		p.extendRoster(known.Roster())
+	}
+}
+
+// extendRoster stores what is news, and acts on what concerns this process.
+func (p *Peer) extendRoster(more cluster.Roster) {
+	roster, news := p.roster.Merged(more)
+	if news {
+		p.roster = roster
+		p.Log.SetRoster(roster)
+	}
+	//sim:plant unfenced-twin false
+	//sim:plant swap-beside-a-twin false
+	if latest := p.roster.Tenures[p.Self.ID]; latest > p.rejoin.Tenure() {
+		//sim:probe tenure superseded
+		if p.member != nil {
+			p.vacate("another process has had this node's number")
+		}
+		p.rejoin.Supersede(tenureAfter(latest))
+		p.Log.Claim(p.rejoin.Claim())
+		clear(p.search.replies)
+	}
+}
+
+// admit reports whether to take a message, and if so notes where its sender is.
+func (p *Peer) admit(s speaker) bool {
+	p.reviewRoster()
+	granted := p.roster.Tenures[s.node]
+	//sim:plant unfenced-twin insert granted = 0
+	//sim:plant swap-beside-a-twin insert granted = 0
+	switch {
+	case s.node == p.Self.ID:
+		if s.address != p.Self.Address || s.tenure != p.rejoin.Tenure() {
+			return false
+		}
+	case s.tenure < granted:
+		return false
+	case s.tenure != granted && p.occupied(s):
+		p.twins.Do(func() {
+			p.Logger.Warn("ignoring a second host with a live node's number", "node", s.node, "at", s.address, "live", p.address(s.node))
+		})
+		return false
+	}
+	p.sight(s.node, s.address, s.memberID)
+	if voters := p.rejoin.Voters(); s.tenure > granted && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {
+		p.extendRoster(cluster.Roster{Tenures: cluster.Tenures{s.node: s.tenure}})
+	}
+	return true
+}
+
+func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberID) {
+	p.addresses[id] = sighting{address, memberID, time.Now()}
+}
+
+// occupied reports whether a speaker's node may be alive at another address. One that this
+// process has not heard from has as long to be heard as one that falls silent.
+func (p *Peer) occupied(s speaker) bool {
+	last, sighted := p.addresses[s.node]
+	if last.address == s.address {
+		return false
+	}
+	expected, recorded := p.expects(s.node, s.address)
+	if sighted {
+		return !expected && time.Since(last.at) < timing.LiveWithin
+	}
+	return recorded && !expected && time.Since(p.started) < timing.LiveWithin
+}
+
+// expects reports whether the cluster has recorded a node at an address, and whether at any.
+// Until it has a map, a node knows the members' addresses from its disk.
+func (p *Peer) expects(id cluster.NodeID, address string) (expected, recorded bool) {
+	if known := p.Directory.Map(); known != nil {
+		n := known.Node(id)
+		return n != nil && n.Address == address, n != nil
+	}
+	contacts := p.Log.Contacts()
+	return slices.Contains(contacts, address), len(contacts) > 0 && p.rejoin.Voters().Of(id) != 0
+}
+
+// stray reports whether a reply comes from a host that has lost its place to another: it has a
+// log, but not its node's voter, and is not where the cluster has that node. The voter's own
+// disk may be sound, so this must not pass for the one that is lost.
+func (p *Peer) stray(from string, e *heartbeatReply) bool {
+	voter := p.rejoin.Voters().Of(e.From)
+	expected, recorded := p.expects(e.From, from)
+	return voter != 0 && !slices.Contains(e.Kept, voter) && e.Last.Index > 0 && recorded && !expected
+}
+
+// refuse tells the sender of a heartbeat why it was not admitted.
+func (p *Peer) refuse(to *cluster.Node) {
+	r := &refusal{asker: to.Incarnation, granted: p.roster.Tenures[to.ID]}
+	if last := p.addresses[to.ID]; last.address != to.Address && time.Since(last.at) < timing.LiveWithin {
+		r.live = last.address
+	}
+	p.RPC.Notify(to.Address, rpc.Refusal, r)
+}
+
+func (p *Peer) onRefusal(r *refusal) {
+	if r.asker != p.Self.Incarnation {
+		return
+	}
+	p.extendRoster(cluster.Roster{Tenures: cluster.Tenures{p.Self.ID: r.granted}})
+	if r.live != "" {
+		p.refusals.Do(func() {
+			p.Logger.Warn("another host has this node's number, so this one waits until that is silent", "live", r.live)
+		})
+	}
+}
+
+// running reports whether a member ID has been heard from lately.
+func (p *Peer) running(memberID cluster.MemberID) bool {
+	last := p.addresses[memberID.Node()]
+	return last.memberID == memberID && time.Since(last.at) < timing.SilentAfter
+}
+
+// address returns where a node was last heard from, or else where the map puts it.
+func (p *Peer) address(id cluster.NodeID) string {
+	if last, ok := p.addresses[id]; ok {
+		return last.address
+	}
+	for _, n := range p.Directory.Map().AllNodes() {
+		if n.ID == id {
+			return n.Address
+		}
+	}
+	return ""
+}
