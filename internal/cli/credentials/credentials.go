@@ -12,9 +12,11 @@ package credentials
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -108,8 +110,20 @@ func block(kind string, der []byte) []byte {
 type Identity struct {
 	ClusterID string
 	Node      cluster.NodeID
+	Host      cluster.HostID
 	// TLS serves for both ends of a connection between nodes, and verifies both.
 	TLS *tls.Config
+}
+
+// Holder returns the node that a certificate names, or cluster.NoNode, and the host that has its key.
+func Holder(certificate *x509.Certificate) (cluster.NodeID, cluster.HostID) {
+	sum := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
+	host := cluster.HostID(binary.BigEndian.Uint64(sum[:]) | 1)
+	node, err := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 16)
+	if err != nil {
+		return cluster.NoNode, host
+	}
+	return cluster.NodeID(node), host
 }
 
 // ParseIdentity reads what Issue made.
@@ -118,8 +132,8 @@ func ParseIdentity(data []byte) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("not a node's identity: %w", err)
 	}
-	node, err := strconv.ParseUint(pair.Leaf.Subject.SerialNumber, 10, 16)
-	if err != nil || len(pair.Certificate) != 2 {
+	node, host := Holder(pair.Leaf)
+	if node == cluster.NoNode || len(pair.Certificate) != 2 {
 		return nil, errors.New("not a node's identity: it must hold a node's certificate and its authority's")
 	}
 	authority, err := x509.ParseCertificate(pair.Certificate[1])
@@ -130,7 +144,8 @@ func ParseIdentity(data []byte) (*Identity, error) {
 	trusted.AddCert(authority)
 	return &Identity{
 		ClusterID: authority.Subject.SerialNumber,
-		Node:      cluster.NodeID(node),
+		Node:      node,
+		Host:      host,
 		TLS: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
 			Certificates:                []tls.Certificate{pair},

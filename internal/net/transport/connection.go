@@ -31,6 +31,9 @@ type connection struct {
 	theirs hello
 	r      *bufio.Reader
 
+	process uint64 // of the peer's introduction
+	key     Key    // of its certificate, or zero
+
 	writing sync.Mutex
 	w       *bufio.Writer
 	traffic *Traffic
@@ -42,18 +45,32 @@ type connection struct {
 	receiving  atomic.Bool  // a frame is arriving, or being handled
 }
 
-// greet trades hellos over raw, and closes it if that fails. secure is tls.Client or tls.Server.
-func (t *TCP) greet(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, lane Lane) (*connection, error) {
+// greet trades hellos and introductions over raw, and closes it if that fails.
+func (t *TCP) greet(raw net.Conn, as role, lane Lane) (*connection, error) {
 	// Only Close interrupts a greeting: the peer would take that for a loss.
 	defer context.AfterFunc(t.ctx, func() { _ = raw.Close() })()
 	c := &connection{framing: t.framing, raw: raw, traffic: &t.traffic}
 	c.socket = &bufferedConn{Conn: socket.Quick(raw), heard: func() { c.unanswered.Store(0) }}
 	var stream net.Conn = c.socket
-	if t.config.TLS != nil {
-		stream = secure(stream, t.config.TLS)
+	switch {
+	case t.config.TLS == nil:
+	case as == accepting:
+		stream = tls.Server(stream, t.config.TLS)
+	default:
+		stream = tls.Client(stream, t.config.TLS)
 	}
 	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
-	if err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}); err != nil {
+	err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane})
+	if err == nil {
+		if secured, ok := stream.(*tls.Conn); ok {
+			t.identify(c, secured)
+		}
+		err = t.introduce(c, as)
+	}
+	if err == nil && as != probing {
+		err = raw.SetDeadline(time.Time{})
+	}
+	if err != nil {
 		c.close()
 		return nil, err
 	}
@@ -68,17 +85,18 @@ func (c *connection) tradeHellos(ours hello) error {
 	if err := c.write(c.w, wire.Marshal(&ours)); err != nil {
 		return err
 	}
+	if err := c.readGreeting(&c.theirs); err != nil {
+		return err
+	}
+	return ours.check(&c.theirs)
+}
+
+func (c *connection) readGreeting(m wire.Message) error {
 	frame, err := c.read(c.r, maxHelloBytes)
 	if err != nil {
 		return err
 	}
-	if err := wire.Unmarshal(frame, &c.theirs); err != nil {
-		return err
-	}
-	if err := ours.check(&c.theirs); err != nil {
-		return err
-	}
-	return c.raw.SetDeadline(time.Time{})
+	return wire.Unmarshal(frame, m)
 }
 
 // send writes frames. If that fails the connection is closed.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"time"
@@ -62,11 +61,11 @@ func (l *link) try(ctx context.Context, timeout time.Duration, ended chan<- atte
 
 // adopt greets the peer over a connection that this node has opened, and takes it into use.
 func (l *link) adopt(raw net.Conn) error {
-	c, err := l.net.greet(raw, tls.Client, l.to.lane)
+	c, err := l.net.greet(raw, dialling, l.to.lane)
 	if err != nil {
 		return err
 	}
-	l.attach(&l.dialled, c)
+	l.net.take(l, &l.dialled, c)
 	l.net.running.Go(func() { l.net.converse(l, c) })
 	return nil
 }
@@ -88,14 +87,18 @@ func (t *TCP) patrol() {
 	}
 }
 
-// patrol gives up a connection that is silent, sends a beat where one is due, and looks
+// patrol gives up a connection that is silent or barred, sends a beat where one is due, and looks
 // for a way round a connection on which TCP is waiting to retransmit.
 func (l *link) patrol() {
 	l.mu.Lock()
 	both, c := [...]*connection{l.dialled, l.accepted}, l.preferred()
 	l.mu.Unlock()
 	for _, each := range both {
-		if each != nil && each.review() {
+		switch {
+		case each == nil:
+		case l.net.bars(each) != "":
+			each.reset()
+		case each.review():
 			l.net.running.Go(each.beat)
 		}
 	}

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"readgate/internal/base/wait"
 	"readgate/internal/net/socket"
@@ -26,6 +30,8 @@ type Config struct {
 	Address string
 	// TLS, if set, is used at both ends and must verify both.
 	TLS *tls.Config
+	// Identify, if set, says whose a peer's certificate is, for the Guard.
+	Identify func(*x509.Certificate) Key
 	// Logger is told when a peer becomes unreachable or reachable. It may be nil.
 	Logger *slog.Logger
 	// Dial opens a connection to a peer. The default is TCP.
@@ -42,7 +48,10 @@ type TCP struct {
 	framing  framing
 	listener net.Listener
 	receiver Receiver
-	gap      atomic.Int64 // see Pace
+	guard    Guard
+	process  uint64         // see introduction
+	twins    rate.Sometimes // for the log
+	gap      atomic.Int64   // see Pace
 	traffic  Traffic
 
 	ctx     context.Context // ends at Close, and every connection with it
@@ -72,6 +81,8 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		config:   config,
 		framing:  framing{checksums: config.TLS == nil},
 		listener: listener,
+		process:  rand.Uint64(),
+		twins:    rate.Sometimes{Interval: time.Minute},
 		links:    map[route]*link{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -170,7 +181,7 @@ func (t *TCP) accept() {
 
 // serve takes an accepted connection into use, until it breaks.
 func (t *TCP) serve(raw net.Conn) {
-	c, err := t.greet(raw, tls.Server, Control)
+	c, err := t.greet(raw, accepting, Control)
 	if err != nil {
 		// The node that dialled logs the reason, once.
 		t.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
@@ -181,7 +192,7 @@ func (t *TCP) serve(raw net.Conn) {
 		c.close()
 		return
 	}
-	l.attach(&l.accepted, c)
+	t.take(l, &l.accepted, c)
 	t.revive(c.theirs.address)
 	t.converse(l, c)
 }
