@@ -12,10 +12,16 @@ import (
 // is UTF-8, so content in another charset is converted first.
 func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	content := t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content)))
-	if !charset.Foreign(t.base.ContentType) {
-		return content, nil
+	text, ok := content, false
+	if charset.Foreign(t.base.ContentType) {
+		text, ok = charset.Decode(t.base.ContentType, content)
+	} else {
+		added := [][]byte{t.Content}
+		for _, e := range t.Edits {
+			added = append(added, []byte(e.New))
+		}
+		ok = !charset.Garbles(t.base.ContentType, content, added...)
 	}
-	text, ok := charset.Decode(t.base.ContentType, content)
 	if !ok {
 		return nil, &readgate.Refusal{
 			Code:   readgate.EditMismatch,

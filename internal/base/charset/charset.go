@@ -6,11 +6,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"mime"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
+	"golang.org/x/text/encoding/unicode"
 )
 
 const utf8Parameter = "; charset=utf-8"
@@ -33,28 +36,75 @@ func Foreign(contentType string) bool {
 	return name != "" && name != "utf-8" && name != "utf8"
 }
 
-// Decode returns content as UTF-8 text, and reports false if it is not text. Content that
-// is not in the charset that its type names is taken for UTF-8. The result may be content itself.
+// Decode returns content as UTF-8 text, and reports false if it is not text, or if its charset
+// is in doubt. The result may be content itself.
+//
+// Content that cannot be read in the charset that its type names is taken for UTF-8 only if it has
+// a character that shows this. Much UTF-16, UTF-32, UTF-7 and ISO-2022 is valid as ASCII.
 func Decode(contentType string, content []byte) (text []byte, ok bool) {
-	if Foreign(contentType) {
-		if text, ok := decodeFrom(of(contentType), content); ok {
-			return text, true
-		}
+	if !Foreign(contentType) || bytes.HasPrefix(content, []byte("\ufeff")) {
+		return content, utf8.Valid(content)
 	}
-	return content, utf8.Valid(content)
+	if text, ok := decodeFrom(of(contentType), content); ok {
+		return text, true
+	}
+	return content, utf8.Valid(content) && !isASCII(content) && bytes.IndexByte(content, 0) < 0
 }
 
 func decodeFrom(name string, content []byte) (text []byte, ok bool) {
-	encoding, _ := ianaindex.IANA.Encoding(name)
-	if encoding == nil {
-		encoding, _ = htmlindex.Get(name) // it knows the unregistered names, such as cp1252
+	from, _ := ianaindex.IANA.Encoding(name)
+	if from == nil {
+		from, _ = htmlindex.Get(name) // it knows the unregistered names, such as cp1252
 	}
-	if encoding == nil {
-		return nil, false
+	switch marked := Marked(content); {
+	case marked == "utf-16":
+		from = unicode.UTF16(unicode.BigEndian, unicode.ExpectBOM)
+	case marked != "", from == nil, len(content) > 0 && isUTF16(from) && !strings.HasSuffix(name, "16le") && !strings.HasSuffix(name, "16be"):
+		return nil, false // the standards disagree on the order of bytes where neither the name nor a mark gives it
 	}
 	// A decoder puts U+FFFD in the place of what it cannot read.
-	text, err := encoding.NewDecoder().Bytes(content)
+	text, err := from.NewDecoder().Bytes(content)
 	return text, err == nil && !bytes.Contains(text, []byte("\ufffd"))
+}
+
+func isUTF16(e encoding.Encoding) bool {
+	name, _ := ianaindex.IANA.Name(e)
+	webName, _ := htmlindex.Name(e)
+	return strings.HasPrefix(name, "UTF-16") || strings.HasPrefix(webName, "utf-16")
+}
+
+// Marked returns the charset that content's byte-order mark gives, if that is UTF-16 or UTF-32.
+func Marked(content []byte) string {
+	begins := func(mark string) bool { return bytes.HasPrefix(content, []byte(mark)) }
+	switch {
+	case begins("\xff\xfe\x00\x00"), begins("\x00\x00\xfe\xff"):
+		return "utf-32"
+	case begins("\xff\xfe"), begins("\xfe\xff"):
+		return "utf-16"
+	}
+	return ""
+}
+
+// Garbles reports whether content whose type is not Foreign would be in no one charset once some
+// UTF-8 is added to it. Bytes that are declared to be nothing but bytes take anything.
+func Garbles(contentType string, content []byte, added ...[]byte) bool {
+	if contentType == "application/octet-stream" {
+		return false
+	}
+	return Marked(content) != "" || slices.ContainsFunc(added, func(text []byte) bool { return !isASCII(text) }) && !utf8.Valid(content)
+}
+
+// Guess returns a type that was made from a file's name or first bytes, with the charset that its
+// content has, or with none if that cannot be told.
+func Guess(contentType string, content []byte) string {
+	if of(contentType) != "utf-8" || utf8.Valid(content) {
+		return contentType
+	}
+	mediaType, _, _ := strings.Cut(contentType, ";")
+	if marked := Marked(content); marked != "" {
+		return mediaType + "; charset=" + marked
+	}
+	return mediaType
 }
 
 // Label returns the type under which clients read UTF-8 content as it was meant. Many take

@@ -188,3 +188,14 @@ func TestNoNameLeadsOutOfAnExport(t *testing.T) {
 		}
 	}
 }
+
+func TestImportClaimsNoCharsetThatAFileLacks(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	writeTree(t, dir, map[string]string{"wide.md": "\xff\xfe\xe9\x00", "excel.md": "caf\xe9", "plain.md": "café", "log": "caf\xe9"})
+	s.importDir(dir, "")
+	for name, want := range map[string]string{
+		"wide.md": "text/markdown; charset=utf-16", "excel.md": "text/markdown", "plain.md": "text/markdown; charset=utf-8", "log": "text/plain",
+	} {
+		equal(t, name, s.want("", "a", "GET", name, "").contentType, want)
+	}
+}

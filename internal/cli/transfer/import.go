@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
@@ -145,7 +146,7 @@ func (t *Tree) read(root *os.Root, files []file) (*batch, error) {
 		if len(content) > readgate.MaxShardBytes {
 			return nil, fmt.Errorf("%q has grown past the limit for a shard", f.name)
 		}
-		b.records = append(b.records, &archive.Shard{Name: t.prefix + f.name, ContentType: ContentType(f.name, content), Content: content})
+		b.records = append(b.records, &archive.Shard{Name: t.prefix + f.name, ContentType: charset.Guess(ContentType(f.name, content), content), Content: content})
 		b.bytes += int64(len(content))
 	}
 	return b, nil

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"unicode/utf8"
 
 	"github.com/aymanbagabas/go-udiff"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/gateway/admission"
 )
 
@@ -106,7 +106,11 @@ func commonLines(a, b []byte) (head, tail []byte) {
 func wholeLines(text []byte) []byte { return text[:bytes.LastIndexByte(text, '\n')+1] }
 
 func diffable(d readgate.Document) bool {
-	return len(d.Content) <= maxDiffedBytes && bytes.Count(d.Content, newline) <= maxDiffedLines && utf8.Valid(d.Content)
+	if len(d.Content) > maxDiffedBytes || bytes.Count(d.Content, newline) > maxDiffedLines {
+		return false
+	}
+	text, isText := charset.Decode(d.ContentType, d.Content)
+	return isText && bytes.Equal(text, d.Content) // a diff is of the stored bytes, and is shown as UTF-8
 }
 
 // heldVersion returns a version of a shard if the session was sent it, that read

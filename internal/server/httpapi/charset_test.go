@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"readgate"
@@ -21,6 +22,9 @@ var textCases = []struct{ oldType, old, write, wantType, want string }{
 	{"text/plain; charset=iso-8859-1", "th\xe9", `"append": " 3 €"`, "text/plain; charset=utf-8", "thé 3 €"},
 	{"text/plain; charset=cp1252", "th\xe9 \x80", `"edits": [{"old": "thé", "new": "café"}]`, "text/plain; charset=utf-8", "café €"},
 	{"text/plain; charset=utf-16", "\xff\xfea\x00", `"append": "b"`, "text/plain; charset=utf-8", "ab"},
+	{"text/plain; charset=utf-16le", "\xfe\xff\x00a", `"append": "b"`, "text/plain; charset=utf-8", "ab"},
+	{"text/plain; charset=latin1", "\xef\xbb\xbfthé", `"append": "!"`, "text/plain; charset=utf-8", "\xef\xbb\xbfthé!"},
+	{"text/csv", "th\xe9", `"append": " 3"`, "text/csv", "th\xe9 3"},
 	{"text/plain; charset=us-ascii", "thé", `"append": "!"`, "text/plain; charset=utf-8", "thé!"},
 	{"application/octet-stream", "\xff", `"append": "é"`, "application/octet-stream", "\xffé"},
 }
@@ -47,4 +51,41 @@ func TestTextSentAsJSONIsServedWithItsCharset(t *testing.T) {
 
 	s.do("PUT", "/s/a/v1/shards/odd", "\xe9", "Content-Type: text/plain; charset=unheard-of").ok()
 	s.do("POST", "/s/a/v1/commits", `{"writes": [{"shard": "odd", "append": "é"}]}`).want(422, readgate.EditMismatch)
+}
+
+func TestAnAppendGarblesNoText(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	for i, c := range []struct{ contentType, content, added string }{
+		{"text/plain; charset=utf-32le", "\x11\x04\x00\x00", "more"},
+		{"text/plain; charset=utf-7", "+BBEETgQ0BDYENQRC", "more"},
+		{"text/plain; charset=iso-2022-kr", "\x1b$)C\x0e,\"\x0f", "more"},
+		{"text/plain; charset=utf16le", "a\x00", "more"},
+		{"text/plain; charset=utf-16le", "a\x00b", "more"},
+		{"text/plain; charset=utf-16", "a\x00b\x00", "more"},
+		{"text/plain; charset=unicode", "\x00a\x00b", "more"},
+		{"text/plain; charset=utf-16", "\xff\xfe\x00\x00a\x00\x00\x00", "more"},
+		{"text/plain; charset=utf-8", "\xff\xfea\x00", "more"},
+		{"text/plain; charset=utf-8", "caf\xe9", "crème"},
+		{"text/csv", "caf\xe9", "crème"},
+	} {
+		shard := strconv.Itoa(i)
+		s.do("PUT", "/s/bob/v1/shards/"+shard, c.content, "Content-Type: "+c.contentType).ok()
+		for _, write := range []string{`"append": "` + c.added + `"`, `"edits": [{"old": "a", "new": "` + c.added + `"}]`} {
+			if a := s.do("POST", "/s/bob/v1/commits", `{"writes": [{"shard": "`+shard+`", `+write+`}]}`); a.problem.Code != readgate.EditMismatch {
+				t.Errorf("%s onto %q as %s: got %s", write, c.content, c.contentType, a.body)
+			}
+		}
+		if shown := s.call(1, "read", `{"shard": "`+shard+`"}`, ""); !strings.Contains(shown, `"encoding":"base64"`) {
+			t.Errorf("%q as %s is shown as %q", c.content, c.contentType, shown)
+		}
+	}
+}
+
+func TestADiffIsOnlyOfTextThatIsStoredAsItIsShown(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	first := s.do("PUT", annsShards+"wide", "a\x00\n\x00", "Content-Type: text/plain; charset=utf-16le").ok().version()
+	s.call(1, "read", `{"shard": "wide"}`, "")
+	s.do("PUT", annsShards+"wide", "b\x00\n\x00").ok()
+	_, shown, _ := strings.Cut(s.call(2, "read", `{"shard": "wide", "since": `+first+`}`, ""), "\n")
+	equal(t, "what is shown", shown, "b\n")
 }
