@@ -73,7 +73,7 @@ func applyEdits(ctx context.Context, shard string, d draft, edits []readgate.Rep
 		switch places := d.find([]byte(e.Old)); len(places) {
 		case 0:
 			refusal := mismatch(i, "does not occur")
-			if near := describeNearMatch(d.bytes(), []byte(e.Old)); near != "" {
+			if near := describeNearMatch(ctx, d.bytes(), []byte(e.Old)); near != "" {
 				refusal.Detail = fmt.Sprintf("The old text of edit %d does not occur in %q, %s; quote the passage exactly as the shard has it.", i+1, shard, near)
 			}
 			return nil, refusal

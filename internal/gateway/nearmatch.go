@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"iter"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -41,19 +43,28 @@ var differenceNames = [...]string{
 const maxQuotedBytes = 240
 
 // describeNearMatch says where content nearly has old, and how the two differ. It returns
-// nothing if there is no such place. The closer kinds of match are looked for first.
-func describeNearMatch(content, old []byte) string {
+// nothing if there is no such place, or if finding it takes half the time that the request
+// has left. The closer kinds of match are looked for first.
+func describeNearMatch(ctx context.Context, content, old []byte) string {
+	f := new(folder)
+	if deadline, ok := ctx.Deadline(); ok {
+		f.until = deadline.Add(-time.Until(deadline) / 2)
+	}
 	for _, ignored := range []differences{lineEndings, lineEndings | whiteSpace, allDifferences} {
-		wanted := fold(old, ignored)
-		at := bytes.Index(fold(content, ignored), wanted)
-		if at < 0 || len(wanted) == 0 {
+		wanted := f.fold(old, ignored)
+		at := bytes.Index(f.fold(content, ignored), wanted)
+		if at < 0 || len(wanted) == 0 || f.late {
 			continue
 		}
-		start, end := unfold(content, ignored, at, at+len(wanted))
+		start, end := f.unfold(content, ignored, at, at+len(wanted))
 		start, end = withSpaceAround(content, start, end, old)
 		passage := content[start:end]
+		names := f.nameDifferences(passage, old)
+		if f.late {
+			break
+		}
 		return fmt.Sprintf("but the text at line %d differs from it only in %s: %s",
-			1+bytes.Count(content[:start], []byte("\n")), nameDifferences(passage, old), quoteDifference(passage, old))
+			1+bytes.Count(content[:start], []byte("\n")), names, quoteDifference(passage, old))
 	}
 	return ""
 }
@@ -61,11 +72,25 @@ func describeNearMatch(content, old []byte) string {
 // A span is the place of one character in a text.
 type span struct{ start, end int }
 
+// A folder folds texts until a time, if it has one. Once it is late its results are cut short, and mean nothing.
+type folder struct {
+	until time.Time
+	bytes int // folded since it looked at the clock
+	late  bool
+}
+
+func (f *folder) spend(bytes int) {
+	const bytesPerLook = 64 << 10
+	if f.bytes += bytes; f.bytes >= bytesPerLook && !f.until.IsZero() {
+		f.bytes, f.late = 0, !time.Now().Before(f.until)
+	}
+}
+
 // folded yields each character of text with what it folds to, which may be nothing.
-func folded(text []byte, ignored differences) iter.Seq2[span, []byte] {
+func (f *folder) folded(text []byte, ignored differences) iter.Seq2[span, []byte] {
 	return func(yield func(span, []byte) bool) {
 		var decomposed, out []byte
-		for start := 0; start < len(text); {
+		for start := 0; start < len(text) && !f.late; {
 			first, size := utf8.DecodeRune(text[start:])
 			character := text[start : start+size]
 			if size > 1 && ignored&unicodeForms != 0 && !unicode.IsSpace(first) {
@@ -83,6 +108,7 @@ func folded(text []byte, ignored differences) iter.Seq2[span, []byte] {
 				return
 			}
 			start += size
+			f.spend(size)
 		}
 	}
 }
@@ -116,18 +142,18 @@ func appendFolded(out []byte, r rune, ignored differences) []byte {
 	return utf8.AppendRune(out, r)
 }
 
-func fold(text []byte, ignored differences) []byte {
+func (f *folder) fold(text []byte, ignored differences) []byte {
 	all := make([]byte, 0, len(text))
-	for _, piece := range folded(text, ignored) {
+	for _, piece := range f.folded(text, ignored) {
 		all = append(all, piece...)
 	}
 	return all
 }
 
 // unfold returns the part of text that became the bytes from..to of its folded form.
-func unfold(text []byte, ignored differences, from, to int) (start, end int) {
+func (f *folder) unfold(text []byte, ignored differences, from, to int) (start, end int) {
 	length := 0
-	for character, piece := range folded(text, ignored) {
+	for character, piece := range f.folded(text, ignored) {
 		if length <= from {
 			start = character.start
 		}
@@ -167,11 +193,11 @@ func withSpaceAround(content []byte, start, end int, old []byte) (int, int) {
 }
 
 // nameDifferences names each kind without whose folding the two texts would still differ.
-func nameDifferences(passage, old []byte) string {
+func (f *folder) nameDifferences(passage, old []byte) string {
 	var names []string
 	for i, name := range differenceNames {
 		others := allDifferences &^ (1 << i)
-		if !bytes.Equal(fold(passage, others), fold(old, others)) {
+		if !bytes.Equal(f.fold(passage, others), f.fold(old, others)) {
 			names = append(names, name)
 		}
 	}

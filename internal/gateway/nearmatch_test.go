@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"readgate"
 )
@@ -47,6 +48,20 @@ func TestNearMatchInTheLargestShard(t *testing.T) {
 	content := strings.Repeat("a\r\n", readgate.MaxShardBytes/3-1) + "B"
 	if got := refusalOfEdit(content, strings.Repeat("a\n", 500_000)+"b"); !strings.Contains(got, "letter case") || len(got) > 1000 {
 		t.Errorf("got %.1000s", got)
+	}
+}
+
+// nearlyDue is a request that has no time to spare, but has not been ended yet.
+type nearlyDue struct{ context.Context }
+
+func (nearlyDue) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestExplainingANearMatchLeavesTimeForTheAnswer(t *testing.T) {
+	text := strings.Repeat("ж", 1<<18)
+	_, err := edit(nearlyDue{t.Context()}, "a", []byte("Ж"+text), []readgate.Replacement{{Old: "ж" + text}})
+	refusal, ok := errors.AsType[*readgate.Refusal](err)
+	if !ok || refusal.Code != readgate.EditMismatch || strings.Contains(refusal.Detail, "letter case") {
+		t.Errorf("want a mismatch with no explanation, got %.500v", err)
 	}
 }
 
