@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -91,6 +92,25 @@ func TestProxyAnswersOnlyForNamedHosts(t *testing.T) {
 		equal(t, "challenge", strings.HasPrefix(a.header.Get("Proxy-Authenticate"), "Basic "), true)
 	}
 	equal(t, "requests that got through", len(g.reads), 0)
+}
+
+// Some clients send the proxy's credentials only after a 407, and their own login at once.
+func TestAProxiedAgentsOwnLoginNamesNoSession(t *testing.T) {
+	for tokens, want := range map[httpapi.TokenPolicy]struct {
+		code    readgate.Code
+		session string
+	}{httpapi.TokensOptional: {api.NoSession, "task-17"}, httpapi.TokensRequired: {api.Unauthorized, "admin/task-17"}} {
+		g := newStub()
+		s := serve(t, httpapi.Config{Gateway: g, Tokens: tokens, AdminToken: "root", ShardMounts: mounts(t, "docs.test=docs/")})
+		agentsOwn, password := basic("fleet", "for the old service"), "none"
+		if tokens == httpapi.TokensRequired {
+			password = "root"
+		}
+		a := s.dial(head("GET http://docs.test/a", agentsOwn)).answer().want(407, want.code)
+		equal(t, "challenge", strings.HasPrefix(a.header.Get("Proxy-Authenticate"), "Basic "), true)
+		s.dial(head("GET http://docs.test/a", agentsOwn, "Proxy-"+basic("task-17", password))).answer().ok()
+		equal(t, "session", (<-g.reads).Session, want.session)
+	}
 }
 
 // The scripts of TestRealClients name their sessions. These agents know only a URL.

@@ -38,7 +38,7 @@ func (x *exchange) identify() *api.Problem {
 	}
 	grant, p := x.authenticate(&secret, required)
 	if p != nil {
-		return x.challenge(p)
+		return p
 	}
 	session.add("the token", grant.Session)
 	if session.value == "" && cfg.SessionFrom != SessionFromRequest {
@@ -107,25 +107,26 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 // readCredentials takes the token from a password, and the session from a user name.
 //
 // Agents send keys and passwords that are meant for other services, or for none. Only
-// what looks like ours, or has to be, is judged. Likewise, where the proxy's credentials
-// or the connection name the session, the agent's own user name is the one that its whole
-// fleet had for the service that was here before.
+// what looks like ours, or has to be, is judged. Likewise, where this node is the agent's proxy
+// or the connection names the session, the agent's own user name is the one that its whole
+// fleet had for the service that was here before. That holds also before the proxy's
+// credentials have come, since some clients send those only when they are asked.
 func (x *exchange) readCredentials(secret, session *claim, tokenRequired bool) {
 	addSecret := func(source, password string, mustBeOurs bool) {
 		if password != "" && (mustBeOurs || x.server.tokens.Resembles(password)) {
 			secret.add(source, password)
 		}
 	}
-	var proxyUser, proxyPassword string
-	if x.target.authority != "" {
-		proxyUser, proxyPassword = parseAuthorization(x.proxyAuthorization())
+	proxied := x.target.authority != ""
+	if proxied {
+		proxyUser, proxyPassword := parseAuthorization(x.proxyAuthorization())
 		session.add("the proxy's user name", proxyUser)
 		addSecret("the proxy's credentials", proxyPassword, tokenRequired && secret.value == "")
 	}
-	mustBeOurs := tokenRequired && secret.value == ""
+	mustBeOurs := tokenRequired && secret.value == "" && !proxied
 	for _, value := range x.header.PeekAll("Authorization") {
 		user, password := parseAuthorization(value)
-		if proxyUser == "" && x.server.cfg.SessionFrom == SessionFromRequest {
+		if !proxied && x.server.cfg.SessionFrom == SessionFromRequest {
 			session.add("the Basic user name", user)
 		}
 		addSecret("the Authorization header", password, mustBeOurs)

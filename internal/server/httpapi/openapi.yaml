@@ -494,7 +494,7 @@ components:
       description: The session's reads (session_pruned) or the key's outcome (key_expired) are not known in full. Nothing was applied. Stop, and start again with empty memory.
       content: *problem
     ProxyRefusal:
-      description: The request used the node as its HTTP proxy, and had no token. Give the session and the token in Proxy-Authorization, as Basic credentials.
+      description: The request used the node as its HTTP proxy, and had no token or no session. Give the session and the token in Proxy-Authorization, as Basic credentials.
       headers:
         Proxy-Authenticate: {required: true, schema: {type: string}}
       content: *problem

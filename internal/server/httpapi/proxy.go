@@ -71,15 +71,20 @@ func (x *exchange) proxyAuthorization() []byte {
 	return value
 }
 
-// challenge answers 407 in place of a problem that proxy credentials would mend.
+// challenge makes a 407 of a problem that proxy credentials would mend.
 // Some clients, such as Java's, send theirs only when they are asked in this way.
-func (x *exchange) challenge(p *api.Problem) *api.Problem {
-	if p.Code != api.Unauthorized || x.target.authority == "" || x.conn.tunnel != nil || x.token.value != "" {
-		return p
+func (x *exchange) challenge(p *api.Problem) {
+	switch {
+	case x.target.authority == "" || x.conn.tunnel != nil:
+		return
+	case p.Code == api.Unauthorized && x.token.value == "":
+		p.Detail = "This proxy needs a token: give its URL as http://{session}:{token}@host:port."
+	case p.Code == api.NoSession && len(x.proxyAuthorization()) == 0:
+		p.Detail = "This proxy needs your session's name: give its URL as http://{session}:{token}@host:port, with any password if you have no token."
+	default:
+		return
 	}
 	p.Status, p.Title = http.StatusProxyAuthRequired, http.StatusText(http.StatusProxyAuthRequired)
-	p.Detail = "This proxy needs a token: give its URL as http://{session}:{token}@host:port."
-	return p
 }
 
 // openTunnel answers a CONNECT. Each request inside is identified and checked like any other.

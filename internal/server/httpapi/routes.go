@@ -20,10 +20,13 @@ func (x *exchange) route() *api.Problem {
 	if p == nil && x.event.Kind != KindPublic {
 		p = x.admit()
 	}
-	if p != nil {
-		return p
+	if p == nil {
+		p = handle(x)
 	}
-	return handle(x)
+	if p != nil {
+		x.challenge(p)
+	}
+	return p
 }
 
 // match takes the request's URL apart, and returns its handler.
