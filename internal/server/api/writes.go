@@ -15,7 +15,7 @@ const MaxEdits = 1000
 // DecodeWrites reads the JSON form of a commit.
 func DecodeWrites(body []byte) ([]readgate.Write, *Problem) {
 	var commit struct {
-		Writes WriteList `json:"writes"`
+		Writes WriteList[JSONWrite] `json:"writes"`
 	}
 	const advice = `The body is not a commit (%s): send UTF-8 JSON such as {"writes": [{"shard": name, "content": text}]}.`
 	if p := DecodeJSON(WithoutBOM(body), &commit, advice); p != nil {
@@ -24,13 +24,15 @@ func DecodeWrites(body []byte) ([]readgate.Write, *Problem) {
 	return commit.Writes, nil
 }
 
-// A WriteList decodes one write at a time, so that it can stop at the limit.
-type WriteList []readgate.Write
+// A WriteList decodes one write at a time, so that it can stop at the limit. W is the JSON form of each.
+type WriteList[W interface {
+	Write() (readgate.Write, *Problem)
+}] []readgate.Write
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
-func (l *WriteList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	return decodeArray(dec, readgate.MaxCommitWrites, "writes", func(w *JSONWrite) error {
-		write, p := w.Write()
+func (l *WriteList[W]) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	return decodeArray(dec, readgate.MaxCommitWrites, "writes", func(w *W) error {
+		write, p := (*w).Write()
 		if p != nil {
 			return p
 		}
@@ -108,7 +110,7 @@ type JSONWrite struct {
 }
 
 // Write returns the write that the members describe.
-func (j *JSONWrite) Write() (readgate.Write, *Problem) {
+func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	w := readgate.Write{Shard: j.Shard, ContentType: j.ContentType}
 	kinds := 0
 	if j.Content != nil {

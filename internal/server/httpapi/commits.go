@@ -2,7 +2,7 @@ package httpapi
 
 import (
 	"net/http"
-	"strconv"
+	"regexp"
 	"strings"
 
 	"readgate"
@@ -115,16 +115,25 @@ func (x *exchange) reset() *api.Problem {
 func (x *exchange) idempotencyKey() (string, *api.Problem) {
 	var key string
 	for i, value := range x.header.PeekAll("Idempotency-Key") {
-		this := string(value)
-		if strings.HasPrefix(this, `"`) {
-			if unquoted, err := strconv.Unquote(this); err == nil {
-				this = unquoted
-			}
-		}
+		this := unquote(string(value))
 		if this == "" || i > 0 && this != key {
 			return "", api.Problemf(api.BadRequest, "The Idempotency-Key is empty or given twice: send one key, such as a UUID.")
 		}
 		key = this
 	}
 	return key, nil
+}
+
+var (
+	quotedText = regexp.MustCompile(`^"(?:[^"\\]|\\["\\])*"$`)
+	unescaper  = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
+)
+
+// unquote undoes RFC 8941's quoting and keeps every other byte, also one that is not UTF-8.
+// Text that is not quoted in that way is returned as it is.
+func unquote(text string) string {
+	if !strings.HasPrefix(text, `"`) || !quotedText.MatchString(text) {
+		return text
+	}
+	return unescaper.Replace(text[1 : len(text)-1])
 }

@@ -30,8 +30,12 @@ func (x *exchange) serveMCP() *api.Problem {
 	if p != nil {
 		return p
 	}
+	key, p := x.idempotencyKey()
+	if p != nil {
+		return p
+	}
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
-		Caller: &x.caller, Body: body, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
+		Caller: &x.caller, Body: body, Key: key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
 		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
 	})
 	if !answer.Pending() {

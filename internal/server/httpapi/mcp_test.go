@@ -411,3 +411,9 @@ func TestMCPCallsAreObservedAsWhatTheyAre(t *testing.T) {
 		equal(t, "event", <-events, want)
 	}
 }
+
+func TestMCPCommitTakesANumberForAShard(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.call(1, "commit", `{"writes": [{"shard": 2027, "content": "x"}]}`, "")
+	equal(t, "content", s.do("GET", annsShards+"2027", "").body, "x")
+}

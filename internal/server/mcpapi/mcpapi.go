@@ -32,6 +32,8 @@ const (
 type Post struct {
 	Caller *api.Caller
 	Body   []byte
+	// Key is the Idempotency-Key, if any. It is that of a commit which has none among its arguments.
+	Key string
 	// Client is the Mcp-Session-Id, if any. It only tells one client's request IDs from another's.
 	Client []byte
 	// Arrive sets the Caller's Arrival. It is called if a commit may have to wait behind other messages.
@@ -102,6 +104,8 @@ type exchange struct {
 	Post
 	ctx    context.Context
 	answer *Answer
+	// severalCommits is set for a batch that has more than one.
+	severalCommits bool
 }
 
 // Serve answers a post, or leaves the answer Pending. Whoever calls it must have checked
@@ -153,6 +157,9 @@ func (x *exchange) serveBatch(messages []message) {
 	slices.SortStableFunc(messages, func(a, b message) int { return rank(&a) - rank(&b) })
 	if slices.ContainsFunc(messages[1:], func(m message) bool { return m.commits() }) {
 		x.Arrive()
+	}
+	if first := slices.IndexFunc(messages, func(m message) bool { return m.commits() }); first >= 0 {
+		x.severalCommits = slices.ContainsFunc(messages[first+1:], func(m message) bool { return m.commits() })
 	}
 	a, separator := x.answer, byte('[')
 	for i := range messages {

@@ -1,6 +1,7 @@
 package mcpapi
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 
@@ -185,19 +186,28 @@ func list(in *invocation) (output, *api.Problem) {
 	return output{about: listing}, p
 }
 
+// A write is one of /v1/commits, whose shard may come as a number.
+type write struct {
+	api.JSONWrite
+	Shard word `json:"shard"`
+}
+
+func (w write) Write() (readgate.Write, *api.Problem) {
+	w.JSONWrite.Shard = string(w.Shard)
+	return w.JSONWrite.Write()
+}
+
 // writeOne returns a tool whose arguments are one write of /v1/commits, of one kind. needs names the argument that it takes.
 func writeOne(kind readgate.WriteKind, needs string) func(*invocation) (output, *api.Problem) {
 	return func(in *invocation) (output, *api.Problem) {
 		var args struct {
-			api.JSONWrite
-			Shard word `json:"shard"`
-			Key   word `json:"idempotency_key"`
+			write
+			Key word `json:"idempotency_key"`
 		}
 		args.Delete = kind == readgate.Delete
 		if p := in.decode(&args); p != nil {
 			return output{}, p
 		}
-		args.JSONWrite.Shard = string(args.Shard)
 		w, p := args.Write()
 		if p != nil || w.Kind != kind {
 			return output{}, api.Problemf(api.BadRequest, `Nothing was written: this tool takes %s besides "shard" and "idempotency_key", so call it again that way.`, needs)
@@ -208,8 +218,8 @@ func writeOne(kind readgate.WriteKind, needs string) func(*invocation) (output, 
 
 func writeMany(in *invocation) (output, *api.Problem) {
 	var args struct {
-		Writes api.WriteList `json:"writes"`
-		Key    word          `json:"idempotency_key"`
+		Writes api.WriteList[write] `json:"writes"`
+		Key    word                 `json:"idempotency_key"`
 	}
 	if p := in.decode(&args); p != nil {
 		return output{}, p
@@ -221,8 +231,11 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 	if len(writes) > 0 {
 		in.call.Shard = writes[0].Shard
 	}
+	if key == "" && in.Key != "" && in.severalCommits {
+		return output{}, api.Problemf(api.BadRequest, `Nothing was written, because one Idempotency-Key header cannot name several commits: give each call its own "idempotency_key".`)
+	}
 	var p *api.Problem
-	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, string(key), writes); p == nil {
+	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, cmp.Or(string(key), in.Key), writes); p == nil {
 		in.rest = (*invocation).finishCommit
 	}
 	return output{}, p
