@@ -58,6 +58,7 @@ func (s *stage) hasSetAside(node int) bool {
 //	owner put notes 2
 //	late get notes
 //
+// In format 5, "wide" had also fetched the notes and 301 absent shards, so that it is stored in parts, and "lister" had listed all.
 // The disks in format 1 were then migrated by 3862369, where "fresh" got the plan again.
 // Such a directory is in format 4, but still holds records as format 1 wrote them.
 func TestDisksInEveryFormatOpenWhole(t *testing.T) {
@@ -79,6 +80,10 @@ func TestDisksInEveryFormatOpenWhole(t *testing.T) {
 					owner put other x key=k => key_reused
 					auditor get notes       => v3 2
 					fresh put other x       => accepted v4`)
+				if archive == "format5.zip" {
+					s.Run(`wide put wide x     => stale_read notes:v1>v3
+						lister put lister x => stale_read *>v4`)
+				}
 				s.Run("fresh append plan .3 => accepted v5")
 				s.Crash(s.all()...)
 				s.restart(s.all()...)

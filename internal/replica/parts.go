@@ -32,6 +32,7 @@ const (
 	maxParts      = 32
 	// partsGroup is the group of added fields that follows a summary. It is far above the state's own.
 	partsGroup = 128
+	floorGroup = keysGroup + 1
 )
 
 var errPartLost = errors.New("a part of a session is missing")
@@ -68,12 +69,14 @@ func (s *cachedSession) Fields(c *wire.Codec) {
 		return
 	}
 	if c.Reading() {
-		s.parts = &parts{summary: true}
+		s.parts = &parts{summary: true, floor: s.Active().Position} // format 5 stored no floor
 	}
 	wire.Int(c, &s.parts.count)
 	wire.Int(c, &s.parts.firstBytes)
 	wire.Int(c, &s.parts.laterBytes)
-	wire.Int(c, &s.parts.floor)
+	if c.Added(floorGroup, true) {
+		wire.Int(c, &s.parts.floor)
+	}
 }
 
 // bytes returns what the parts take on disk.
