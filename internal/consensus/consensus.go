@@ -87,6 +87,7 @@ type Peer struct {
 	voting     atomic.Bool
 	counted    atomic.Bool
 	waiting    atomic.Pointer[Waiting]
+	roster     atomic.Pointer[cluster.Roster]
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
@@ -95,8 +96,7 @@ type Peer struct {
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
-	roster    cluster.Roster
-	rosterOf  *cluster.Map // the last map that has gone into it
+	rosterOf  *cluster.Map // the last map that has gone into the roster
 	started   time.Time
 	followed  raftlog.Landmark // the latest that a leader has named
 	heard     event.SentSets   // since it last led
@@ -143,6 +143,7 @@ func NewPeer(cfg Config) *Peer {
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))
+	p.roster.Store(new(p.Log.Roster()))
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		p.post(func() { p.onRaft(from, e) })
 	})

@@ -96,9 +96,7 @@ func (o *leaderState) tick() {
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
-	if tenures, news := o.current.Tenures.Merged(o.roster.Tenures); news {
-		o.amend().Tenures = tenures // before any change of the voters; see hosts.go
-	} else if !o.reconfigure() {
+	if !o.reconfigure() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
 	}
 	for _, n := range o.next.AllNodes() {

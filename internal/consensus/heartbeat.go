@@ -82,11 +82,11 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	var round uint64 // which counts toward no proof
 	//sim:plant unfenced-twin true 2
 	//sim:plant swap-beside-a-twin true 2
-	if asked != nil && p.Log.Granted(to.ID) == asked.tenure {
+	if asked != nil && p.Log.Roster().Granted(to.ID) == asked.tenure {
 		round = asked.round
 	}
 	own := p.Log.Standing()
-	e := &heartbeatReply{asker: to.Incarnation, tenure: p.rejoin.Tenure(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+	e := &heartbeatReply{asker: to.Incarnation, tenure: p.rejoin.Tenure(), roster: *p.roster.Load(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
@@ -120,6 +120,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 	if !p.admit(speaker{e.From, from, e.tenure, e.member}) {
 		return
 	}
+	p.extendRoster(e.roster)
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})

@@ -16,9 +16,9 @@ import (
 // So every heartbeat, reply and Raft message names its sender's tenure. A voter stores the latest that
 // it has granted for each other voter, and refuses earlier ones. Its reply counts toward a proof only
 // once that is on its disk, so whoever resumes a member ID by proof has shut every other process
-// out of every majority. The leader puts the tenures in the map before it changes the voters, so
-// a later voter refuses the same processes. A process that is refused may take a later tenure, but
-// has to prove its disk again.
+// out of every majority. Replies and Raft messages pass the grants on, so whoever learns of a
+// commit from a voter refuses the same processes, and so does every later voter. A process that is
+// refused may take a later tenure, but has to prove its disk again.
 //
 // That is safe whichever tenures a voter grants. To keep a working host in its place, it grants a later
 // one only to the address that it expects, or once the node has been silent.
@@ -48,14 +48,14 @@ func leastTenure() cluster.Tenure { return 1 + cluster.Tenure(rand.Uint32N(1<<24
 
 // beginTenure gives the process a tenure, unless its note has passed one on.
 func (p *Peer) beginTenure(noted bool) {
-	p.started, p.roster = time.Now(), p.Log.Roster()
+	p.started = time.Now()
 	switch {
 	case p.rejoin.Tenure() != 0:
 	case noted && len(p.rejoin.Claim().Covered) > 0:
 		// The note is of format 5. Its proof must not outrank one that another host has had since.
 		p.rejoin.Hold(leastTenure())
 	default:
-		p.rejoin.Hold(tenureAfter(p.roster.Tenures[p.Self.ID]))
+		p.rejoin.Hold(tenureAfter(p.latestTenure(p.Self.ID)))
 	}
 }
 
@@ -69,14 +69,13 @@ func (p *Peer) reviewRoster() {
 
 // extendRoster stores what is news, and acts on what concerns this process.
 func (p *Peer) extendRoster(more cluster.Roster) {
-	roster, news := p.roster.Merged(more)
-	if news {
-		p.roster = roster
+	if roster, news := p.roster.Load().Merged(more); news {
+		p.roster.Store(new(roster))
 		p.Log.SetRoster(roster)
 	}
 	//sim:plant unfenced-twin false
 	//sim:plant swap-beside-a-twin false
-	if latest := p.roster.Tenures[p.Self.ID]; latest > p.rejoin.Tenure() {
+	if latest := p.latestTenure(p.Self.ID); latest > p.rejoin.Tenure() {
 		//sim:probe tenure superseded
 		if p.member != nil {
 			p.vacate("another process has had this node's number")
@@ -87,10 +86,17 @@ func (p *Peer) extendRoster(more cluster.Roster) {
 	}
 }
 
+// latestTenure returns the latest tenure that a node is known to have been granted.
+func (p *Peer) latestTenure(node cluster.NodeID) cluster.Tenure { return p.roster.Load().Granted(node) }
+
+func (p *Peer) grant(node cluster.NodeID, tenure cluster.Tenure) {
+	p.extendRoster(cluster.Roster{Grants: []cluster.Grant{{Node: node, Tenure: tenure}}})
+}
+
 // admit reports whether to take a message, and if so notes where its sender is.
 func (p *Peer) admit(s speaker) bool {
 	p.reviewRoster()
-	granted := p.roster.Tenures[s.node]
+	granted := p.latestTenure(s.node)
 	//sim:plant unfenced-twin insert granted = 0
 	//sim:plant swap-beside-a-twin insert granted = 0
 	switch {
@@ -107,8 +113,8 @@ func (p *Peer) admit(s speaker) bool {
 		return false
 	}
 	p.sight(s.node, s.address, s.memberID)
-	if voters := p.rejoin.Voters(); s.tenure > granted && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {
-		p.extendRoster(cluster.Roster{Tenures: cluster.Tenures{s.node: s.tenure}})
+	if voters := p.rejoin.Voters(); s.tenure > granted && s.node != p.Self.ID && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {
+		p.grant(s.node, s.tenure)
 	}
 	return true
 }
@@ -153,7 +159,7 @@ func (p *Peer) stray(from string, e *heartbeatReply) bool {
 
 // refuse tells the sender of a heartbeat why it was not admitted.
 func (p *Peer) refuse(to *cluster.Node) {
-	r := &refusal{asker: to.Incarnation, granted: p.roster.Tenures[to.ID]}
+	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID)}
 	if last := p.addresses[to.ID]; last.address != to.Address && time.Since(last.at) < timing.LiveWithin {
 		r.live = last.address
 	}
@@ -164,7 +170,7 @@ func (p *Peer) onRefusal(r *refusal) {
 	if r.asker != p.Self.Incarnation {
 		return
 	}
-	p.extendRoster(cluster.Roster{Tenures: cluster.Tenures{p.Self.ID: r.granted}})
+	p.grant(p.Self.ID, r.granted)
 	if r.live != "" {
 		p.refusals.Do(func() {
 			p.Logger.Warn("another host has this node's number, so this one waits until that is silent", "live", r.live)

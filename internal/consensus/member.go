@@ -87,6 +87,7 @@ func (p *Peer) onRaft(from string, e *envelope) {
 	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, from, e.tenure, cluster.MemberID(msg.GetFrom())}) {
 		return
 	}
+	p.extendRoster(cluster.Roster{Grants: e.grants})
 	p.Log.Remember(sender, e.generation)
 	m := p.member
 	if m == nil || cluster.MemberID(msg.GetTo()) != m.memberID {
@@ -302,7 +303,7 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 // run, since an acknowledgement that has waited for the disk may outlast that.
 func (m *member) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
 	own := m.Log.Standing()
-	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, own.Generation, own.Committed, msg})
+	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, m.roster.Load().Grants, own.Generation, own.Committed, msg})
 }
 
 // reviewLeaderState opens the leader state once a new leader has applied an entry of its

@@ -16,6 +16,7 @@ import (
 // An envelope carries a Raft message, and the sender's disk generation for the receiver to remember.
 type envelope struct {
 	tenure     cluster.Tenure
+	grants     []cluster.Grant
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	message    *pb.Message
@@ -23,6 +24,7 @@ type envelope struct {
 
 func (e *envelope) Fields(c *wire.Codec) {
 	wire.Int(c, &e.tenure)
+	wire.Slice(c, &e.grants)
 	e.generation.Fields(c)
 	e.committed.Fields(c)
 	var encoded []byte
@@ -62,6 +64,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 type heartbeatReply struct {
 	rejoin.Reply
 	tenure  cluster.Tenure
+	roster  cluster.Roster
 	asker   uint64             // the asker's incarnation
 	member  cluster.MemberID   // under which it is running Raft, or 0
 	leads   uint64             // the term in which it is ordering operations, or 0
@@ -84,6 +87,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)
 	wire.Int(c, &e.tenure)
+	e.roster.Fields(c)
 	wire.Int(c, &e.asker)
 	wire.Int(c, &e.member)
 	wire.Int(c, &e.leads)

@@ -96,6 +96,7 @@ func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.Mem
 func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
 	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
+	p.roster.Store(new(cluster.Roster))
 	p.beginSearch()
 	p.sit()
 	p.member.advance()
@@ -124,6 +125,7 @@ func testForgotten(t *testing.T) {
 		"one is silent":     {reply(3, true, 9, voters), false},
 	} {
 		p := &Peer{Config: Config{Self: cluster.Node{ID: 2}, Log: swapLog(t, nil, 0), Directory: cluster.NewDirectory(time.Now)}}
+		p.roster.Store(new(cluster.Roster))
 		p.beginSearch()
 		p.hear("peer", reply(0, true, 9, voters))
 		p.hear("peer", c.second)

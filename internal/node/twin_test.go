@@ -35,7 +35,7 @@ func (n swapCut) Send(to string, lane transport.Lane, frame []byte) bool {
 }
 
 func hasSwap(frame []byte) bool {
-	for i := range min(32, len(frame)) {
+	for i := range min(128, len(frame)) {
 		m := new(pb.Message)
 		if proto.Unmarshal(frame[i:], m) != nil || m.GetType() != pb.MsgApp {
 			continue

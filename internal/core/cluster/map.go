@@ -119,8 +119,6 @@ type Map struct {
 	Removed []NodeID
 	// Replaced lists the hosts whose number has gone to another. They are not admitted again.
 	Replaced []HostID
-	// Tenures are those that the leader had granted when it last changed the voters, or later ones.
-	Tenures Tenures
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -188,7 +186,7 @@ func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
 	return 2*up > others
 }
 
-// Clone returns a copy that shares nothing with m that can be changed.
+// Clone returns a copy that shares nothing with m.
 func (m *Map) Clone() *Map {
 	c := *m
 	c.Nodes, c.Partitions, c.Removed = slices.Clone(m.Nodes), slices.Clone(m.Partitions), slices.Clone(m.Removed)
@@ -238,10 +236,7 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 			c.Bool(&m.Nodes[i].PreferMember)
 		}
 	}
-	if c.Added(3, len(m.Tenures) > 0) {
-		m.Tenures.Fields(c)
-	}
-	if c.Added(4, len(m.Replaced) > 0 || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Host != 0 })) {
+	if c.Added(3, len(m.Replaced) > 0 || slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Host != 0 })) {
 		for i := range m.Nodes {
 			wire.Int(c, &m.Nodes[i].Host)
 		}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 
 	"readgate/internal/net/wire"
@@ -15,66 +14,63 @@ type HostID uint64
 // process on its host. A peer that has granted a tenure refuses all earlier ones.
 type Tenure uint64
 
-// Tenures holds the latest tenure that has been granted for each of some nodes.
-// It is never changed, so it can be shared.
-type Tenures map[NodeID]Tenure
-
-// Merged returns the later of two tenures for each node, and whether any is other's.
-func (t Tenures) Merged(other Tenures) (merged Tenures, news bool) {
-	merged = t
-	for id, tenure := range other {
-		if tenure <= t[id] {
-			continue
-		}
-		if !news {
-			merged, news = make(Tenures, len(t)+1), true
-			maps.Copy(merged, t)
-		}
-		merged[id] = tenure
-	}
-	return merged, news
+// A Grant is the latest tenure that a node is known to have had.
+type Grant struct {
+	Node   NodeID
+	Tenure Tenure
 }
 
 // Fields implements wire.Message.
-func (t *Tenures) Fields(c *wire.Codec) {
-	ids := slices.Sorted(maps.Keys(*t))
-	wire.Ints(c, &ids)
-	if c.Reading() && len(ids) > 0 {
-		*t = Tenures{}
-	}
-	for _, id := range ids {
-		tenure := (*t)[id]
-		if wire.Int(c, &tenure); c.Reading() {
-			(*t)[id] = tenure
-		}
-	}
+func (g *Grant) Fields(c *wire.Codec) {
+	wire.Int(c, &g.Node)
+	wire.Int(c, &g.Tenure)
 }
 
 // A Roster says who may no longer speak for a node. It only grows, so any two can be merged.
 // It is never changed, so it can be shared.
 type Roster struct {
-	Tenures Tenures
+	// Grants has one for each node that has been a voter, and has not been removed.
+	Grants []Grant
 	// Replaced and Removed are those of a committed map.
 	Replaced []HostID
 	Removed  []NodeID
 }
 
 // Roster returns the map's.
-func (m *Map) Roster() Roster { return Roster{m.Tenures, m.Replaced, m.Removed} }
+func (m *Map) Roster() Roster { return Roster{Replaced: m.Replaced, Removed: m.Removed} }
+
+// Granted returns a node's latest tenure, or 0.
+func (r Roster) Granted(node NodeID) Tenure {
+	for _, g := range r.Grants {
+		if g.Node == node {
+			return g.Tenure
+		}
+	}
+	return 0
+}
 
 // Merged returns all that two rosters say, and whether any of it is only in other.
 func (r Roster) Merged(other Roster) (merged Roster, news bool) {
-	merged = Roster{Replaced: union(r.Replaced, other.Replaced), Removed: union(r.Removed, other.Removed)}
-	merged.Tenures, news = r.Tenures.Merged(other.Tenures)
-	return merged, news || len(merged.Replaced) > len(r.Replaced) || len(merged.Removed) > len(r.Removed)
+	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed)}
+	removed := func(g Grant) bool { return slices.Contains(merged.Removed, g.Node) }
+	for _, g := range other.Grants {
+		if g.Tenure > merged.Granted(g.Node) && !removed(g) {
+			earlier := func(e Grant) bool { return e.Node == g.Node }
+			merged.Grants, news = append(slices.DeleteFunc(slices.Clone(merged.Grants), earlier), g), true
+		}
+	}
+	if len(merged.Removed) > len(r.Removed) {
+		merged.Grants, news = slices.DeleteFunc(slices.Clone(merged.Grants), removed), true
+	}
+	return merged, news || len(merged.Replaced) > len(r.Replaced)
 }
 
 // IsZero reports whether the roster says nothing.
-func (r Roster) IsZero() bool { return len(r.Tenures)+len(r.Replaced)+len(r.Removed) == 0 }
+func (r Roster) IsZero() bool { return len(r.Grants)+len(r.Replaced)+len(r.Removed) == 0 }
 
 // Fields implements wire.Message.
 func (r *Roster) Fields(c *wire.Codec) {
-	r.Tenures.Fields(c)
+	wire.Slice(c, &r.Grants)
 	wire.Ints(c, &r.Replaced)
 	wire.Ints(c, &r.Removed)
 }

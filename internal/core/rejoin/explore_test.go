@@ -16,12 +16,12 @@ var seed = maphash.MakeSeed()
 // there have been, and the replies of a node that needs none.
 func (w *world) hash() uint64 {
 	b := make([]byte, 0, 256)
-	b = append(b, byte(w.elections), byte(w.restarts), byte(w.appended), byte(w.changes), byte(w.led), byte(w.led>>8), byte(len(w.violation)))
+	b = append(b, byte(w.elections), byte(w.restarts), byte(w.appended), byte(w.changes), byte(w.comebacks), byte(w.led), byte(w.led>>8), byte(len(w.violation)))
 	b = appendDisk(appendLog(append(b, bits(w.hasCopy, w.putBack)), w.committed), w.copied)
-	for i := range w.nodes {
+	for _, i := range w.processes() {
 		n, s := &w.node[i], w.node[i].state
 		remembers := n.remembersTheOld && (w.hasCopy || w.putBack && !w.node[0].running)
-		b = append(appendDisk(b, n.modelDisk), n.synced, n.match[0], n.match[1], n.match[2], byte(s.voters.At.Index))
+		b = append(appendDisk(b, n.modelDisk), n.synced, n.match[0], n.match[1], n.match[2], byte(s.voters.At.Index), byte(s.tenure))
 		b = append(b, bits(n.running, n.leads, remembers, len(s.onDisk) > 0, len(s.covered) > 0, s.forgot, s.outdated, s.resumed && s.forgot))
 		b = appendProgress(b, Progress{max(s.bound.Term, uint64(n.term)), s.bound.Last})
 		if n.running && !s.Behind() {
@@ -29,7 +29,7 @@ func (w *world) hash() uint64 {
 		}
 		b = append(b, byte(len(s.replies)))
 		for _, r := range s.replies {
-			b = append(b, byte(r.From), bits(r.Round == s.round, r.Incarnation == 1+uint64(w.node[r.From].incarnation), len(r.Kept) > 0))
+			b = append(b, byte(r.From), bits(r.Round == s.round, r.Incarnation == 1+uint64(w.node[r.From].incarnation), w.twins && r.Incarnation == 1+uint64(w.node[twin].incarnation), len(r.Kept) > 0))
 			if r.Round == s.round {
 				b = appendProgress(b, r.Progress)
 			}
@@ -47,7 +47,7 @@ func appendLog(b []byte, l modelLog) []byte {
 }
 
 func appendDisk(b []byte, d modelDisk) []byte {
-	return append(appendLog(b, d.log), d.term, d.commit, bits(d.voted, d.empty))
+	return append(appendLog(b, d.log), d.term, d.commit, d.granted, bits(d.voted, d.empty))
 }
 
 func appendProgress(b []byte, p Progress) []byte {
@@ -70,7 +70,7 @@ func explore(s scope) (worlds int, failure string) {
 		parent uint64
 		step   int
 	}
-	steps, seen := stepsOf(s.nodes), map[uint64]origin{}
+	steps, seen := stepsOf(s), map[uint64]origin{}
 	history := func(at uint64, end string) string {
 		lines := []string{end}
 		for ; seen[at].step >= 0; at = seen[at].parent {

@@ -22,6 +22,10 @@ type rule struct {
 	ignoreLast bool // a node that has a bound votes by its own log
 	anyRound   bool // a reply counts whenever it was given
 	neverJoint bool // every change of the voter set is one entry
+
+	unfenced       bool // a process is heard whatever its tenure
+	forgetsTenures bool // a voter forgets at its restart which tenure it has granted
+	keepsTenures   bool // it does not pass that on
 }
 
 // A scope bounds the histories that are explored.
@@ -30,6 +34,8 @@ type scope struct {
 	pair                          bool // node 2 starts outside the voter set
 	elections, restarts, appended int8
 	changes                       int8 // of the voter set
+	twins                         bool // node 0 may get a twin
+	comebacks                     int8 // of a process whose tenure is refused
 	rule
 }
 
@@ -75,6 +81,7 @@ func (l modelLog) last() Entry {
 type modelDisk struct {
 	log          modelLog
 	term, commit uint8
+	granted      uint8 // node 0's tenure
 	voted, empty bool
 }
 
@@ -91,8 +98,9 @@ type modelNode struct {
 }
 
 type world struct {
-	scope     // what is left of it
-	node      [3]modelNode
+	scope                  // what is left of it
+	node      [4]modelNode // the last is the twin
+	tenures   uint8
 	copied    modelDisk
 	hasCopy   bool
 	putBack   bool
@@ -116,6 +124,7 @@ func newWorld(s scope, leader int) world {
 		n := &w.node[i]
 		n.modelDisk, n.synced = modelDisk{log: w.committed, term: 1, commit: 1, voted: true}, 1
 		n.state, n.running, n.leads = Start(cluster.NodeID(i), w.diskOf(i), nil, true), true, i == leader
+		n.state.trusted = false // it has run Raft
 	}
 	return w
 }
@@ -124,7 +133,7 @@ func (w *world) diskOf(i int) Disk {
 	if w.node[i].empty {
 		return Disk{}
 	}
-	return Disk{Members: members[i : i+1], Progress: w.node[i].progress(), Voters: w.votersOf(i)}
+	return Disk{Members: members[numberOf(i):][:1], Progress: w.node[i].progress(), Voters: w.votersOf(i)}
 }
 
 // votersOf returns the voter set that a node's own log has committed.
@@ -197,13 +206,15 @@ func (w *world) elect(c, v int) bool {
 		return false
 	}
 	set, electors := w.votersOf(c), []int{c, v}
-	if !isQuorum(set, func(i int) bool { return i == c || i == v }) {
-		electors = []int{0, 1, 2}
+	if !isQuorum(set, func(i int) bool { return i == numberOf(c) || i == numberOf(v) }) {
+		if electors = []int{0, 1, 2}; c == twin || v == twin {
+			electors[0] = twin
+		}
 	}
 	last, term := candidate.log.last(), candidate.term+1
 	for _, i := range electors {
 		voter := &w.node[i]
-		if set.Of(cluster.NodeID(i)) == 0 || !w.mayVote(i, last) || last.Before(voter.log.last()) {
+		if set.Of(cluster.NodeID(numberOf(i))) == 0 || !w.mayVote(i, last) || last.Before(voter.log.last()) || !w.connect(c, i) {
 			return false
 		}
 		if voter.term > term || voter.term == term && voter.voted {
@@ -234,7 +245,7 @@ func (w *world) elect(c, v int) bool {
 // whether an earlier leader can still commit something that the last one lacks.
 func (w *world) end() {
 	w.restarts, w.appended, w.changes, w.copied, w.hasCopy, w.putBack = 0, 0, 0, modelDisk{}, false, false
-	for i := range w.nodes {
+	for _, i := range w.processes() {
 		w.edit(i).replies = nil
 	}
 }
@@ -291,7 +302,7 @@ func (w *world) sync(l int) bool {
 // send gives a follower all of a leader's log, and the leader its acknowledgement.
 func (w *world) send(l, f int) bool {
 	leader, follower := &w.node[l], &w.node[f]
-	if !leader.leads || !follower.running {
+	if !leader.leads || !follower.running || !w.connect(l, f) {
 		return false
 	}
 	if follower.term > leader.term {
@@ -299,13 +310,13 @@ func (w *world) send(l, f int) bool {
 		w.settle(l)
 		return true
 	}
-	if leader.match[f] > follower.log.length {
+	if leader.match[numberOf(f)] > follower.log.length {
 		return false // Raft never sends again what was acknowledged
 	}
 	if follower.term < leader.term {
 		follower.term, follower.voted, follower.leads, follower.match = leader.term, false, false, [3]uint8{}
 	}
-	follower.log, follower.synced, leader.match[f] = leader.log, leader.log.length, leader.log.length
+	follower.log, follower.synced, leader.match[numberOf(f)] = leader.log, leader.log.length, leader.log.length
 	follower.commit = max(follower.commit, leader.commit)
 	w.settle(f)
 	w.meet(l, f)
@@ -316,7 +327,7 @@ func (w *world) send(l, f int) bool {
 func (w *world) commit(l int) {
 	n := &w.node[l]
 	for at := n.log.length; n.leads && at > n.commit && n.log.entries[at-1].term == n.term; at-- {
-		if isQuorum(w.votersOf(l), func(i int) bool { return i == l && n.synced >= at || n.match[i] >= at }) {
+		if isQuorum(w.votersOf(l), func(i int) bool { return i == numberOf(l) && n.synced >= at || n.match[i] >= at }) {
 			n.commit = at
 		}
 	}
@@ -332,7 +343,7 @@ func (w *world) commit(l int) {
 func (w *world) ask(i, j int) bool {
 	asker, peer := &w.node[i], &w.node[j]
 	news := peer.state.Voters().At.Index > asker.state.Voters().At.Index
-	if w.elections == 0 || asker.running && !asker.state.Behind() && !news {
+	if w.elections == 0 || asker.running && !asker.state.Behind() && !news || !w.connect(i, j) {
 		return false
 	}
 	s := w.edit(i)
@@ -340,7 +351,7 @@ func (w *world) ask(i, j int) bool {
 		s.Outdate()
 	}
 	s.Hear(Reply{
-		From: cluster.NodeID(j), Incarnation: 1 + uint64(peer.incarnation), Round: s.Round(),
+		From: cluster.NodeID(numberOf(j)), Incarnation: 1 + uint64(peer.incarnation), Round: w.roundOf(i, j),
 		Progress: peer.progress(), Kept: peer.state.Kept(), Voters: peer.state.Voters(),
 	})
 	if w.anyRound {
@@ -385,7 +396,7 @@ func (w *world) durable(i int) modelDisk {
 }
 
 func (w *world) copyDisk() bool {
-	if w.hasCopy || w.putBack || w.restarts == 0 {
+	if w.hasCopy || w.putBack || w.restarts == 0 || w.twins {
 		return false
 	}
 	w.copied, w.hasCopy = w.durable(0), true
@@ -395,7 +406,7 @@ func (w *world) copyDisk() bool {
 // restart ends a node's process or cuts its power, and starts it on one of three disks.
 func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	n := &w.node[i]
-	if w.restarts == 0 || disk != "its own" && (i != 0 || w.putBack) || disk == "the old" && !w.hasCopy || disk == "an empty" && w.hasCopy {
+	if w.restarts == 0 || disk != "its own" && (i != 0 || w.putBack || w.twins) || disk == "the old" && !w.hasCopy || disk == "an empty" && w.hasCopy {
 		return false
 	}
 	var note *Note
@@ -411,7 +422,13 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 		w.copied, w.hasCopy = modelDisk{}, false // it can no longer be used
 	}
 	*n = modelNode{modelDisk: found, synced: found.log.length, incarnation: n.incarnation + 1, remembersTheOld: n.remembersTheOld && keepsNote}
-	n.state = Start(cluster.NodeID(i), w.diskOf(i), note, w.trustDisks)
+	n.state = Start(cluster.NodeID(numberOf(i)), w.diskOf(i), note, w.trustDisks)
+	if w.twins && numberOf(i) == 0 && note == nil {
+		n.state.Hold(w.newTenure())
+	}
+	if w.forgetsTenures {
+		n.granted = 0
+	}
 	return true
 }
 
@@ -421,19 +438,30 @@ type step struct {
 	breaks bool // it is a fault
 }
 
-func stepsOf(nodes int) (steps []step) {
+func stepsOf(s scope) (steps []step) {
 	add := func(take func(*world) bool, format string, args ...any) {
-		steps = append(steps, step{name: fmt.Sprintf(format, args...), take: take})
+		started := func(w *world) bool {
+			return (w.node[twin].state != nil || !slices.Contains(args, any(twin))) && take(w)
+		}
+		steps = append(steps, step{name: fmt.Sprintf(format, args...), take: started})
 	}
 	add((*world).copyDisk, "0's disk is copied")
-	for i := range nodes {
+	processes := []int{0, 1, 2}[:s.nodes]
+	if s.twins {
+		processes = append(processes, twin)
+		add(func(w *world) bool { return w.startTwin(true) }, "0's twin starts as 3, on a copy of its disk")
+		add(func(w *world) bool { return w.startTwin(false) }, "0's twin starts as 3, on an empty disk")
+	}
+	for _, i := range processes {
 		add(func(w *world) bool { return w.propose(i) }, "%d proposes", i)
 		add(func(w *world) bool { return w.change(i) }, "%d proposes a voter set", i)
 		add(func(w *world) bool { return w.sync(i) }, "%d syncs", i)
 		add(func(w *world) bool { return w.resume(i) }, "%d resumes", i)
 		add(func(w *world) bool { return w.admit(i) }, "%d is admitted", i)
-		for j := range nodes {
-			if i != j {
+		for _, j := range processes {
+			if numberOf(i) != numberOf(j) {
+				add(func(w *world) bool { return w.supersede(i, j) }, "%d is refused by %d", i, j)
+				steps[len(steps)-1].breaks = true
 				add(func(w *world) bool { return w.elect(i, j) }, "%d is elected by %d", i, j)
 				add(func(w *world) bool { return w.send(i, j) }, "%d sends its log to %d", i, j)
 				add(func(w *world) bool { return w.ask(i, j) }, "%d hears from %d", i, j)
@@ -450,10 +478,17 @@ func stepsOf(nodes int) (steps []step) {
 }
 
 // heals reports whether a leader is elected, with no operator, once all nodes hear each other.
+// Of node 0 and its twin, either may be the one that is turned off.
 func (w world) heals() bool {
+	return w.healsWithout(twin) && (w.node[twin].state == nil || w.healsWithout(0))
+}
+
+func (w world) healsWithout(off int) bool {
+	w.node[off].running, w.comebacks = false, 1
+	left := slices.DeleteFunc(w.processes(), func(i int) bool { return i == off })
 	pairs := func(f func(i, j int) bool) bool {
-		for i := range w.nodes {
-			for j := range w.nodes {
+		for _, i := range left {
+			for _, j := range left {
 				if i != j && f(i, j) {
 					return true
 				}
@@ -461,13 +496,13 @@ func (w world) heals() bool {
 		}
 		return false
 	}
-	for i := range w.nodes {
+	for _, i := range left {
 		w.sync(i)
 		w.node[i].leads = false
 	}
 	w.elections = 1
 	for range 6 {
-		pairs(func(i, j int) bool { w.ask(i, j); w.resume(i); return false })
+		pairs(func(i, j int) bool { w.supersede(i, j); w.ask(i, j); w.resume(i); return false })
 		if pairs(w.elect) {
 			return w.violation == ""
 		}

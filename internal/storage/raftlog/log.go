@@ -46,7 +46,7 @@ type Log struct {
 	meta     meta
 	synced   Generation      // as far as the disk is known to be
 	durable  rejoin.Progress // likewise
-	granted  cluster.Tenures // likewise
+	roster   cluster.Roster  // likewise
 	note     note
 	written  uint64 // entries up to here are on disk
 	evicted  uint64 // entries up to here are not in memory
@@ -72,7 +72,7 @@ func Open(env pebbledb.Env, cacheBytes int) (l *Log, err error) {
 		l.bytes += int64(s.bytes)
 	}
 	l.writable.L, l.synced, l.written, l.evicted = &l.mu, l.meta.generation, l.last(), l.last()
-	l.durable, l.granted, l.note.record = l.progress(), l.meta.roster.Tenures, l.records.last
+	l.durable, l.roster, l.note.record = l.progress(), l.meta.roster, l.records.last
 	go l.writeLoop()
 	return l, nil
 }

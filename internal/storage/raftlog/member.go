@@ -141,16 +141,9 @@ func (l *Log) SetRoster(roster cluster.Roster) {
 	l.enqueue(write{unmarked: true})
 }
 
-// Roster returns what SetRoster was last given.
+// Roster returns the one that is known to be on the disk.
 func (l *Log) Roster() cluster.Roster {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.meta.roster
-}
-
-// Granted returns a node's tenure in the roster that is known to be on the disk.
-func (l *Log) Granted(node cluster.NodeID) cluster.Tenure {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.granted[node]
+	return l.roster
 }

@@ -27,7 +27,7 @@ type write struct {
 	meta               []byte
 	generation         Generation
 	progress           rejoin.Progress
-	tenures            cluster.Tenures
+	roster             cluster.Roster
 	base, last, commit uint64
 }
 
@@ -37,7 +37,7 @@ func (l *Log) enqueue(w write) {
 		if !w.unmarked {
 			l.meta.generation.Syncs++
 		}
-		l.meta.last, w.tenures = l.last(), l.meta.roster.Tenures
+		l.meta.last, w.roster = l.last(), l.meta.roster
 		w.meta, w.generation, w.progress = wire.Marshal(&l.meta), l.meta.generation, l.progress()
 	}
 	w.base, w.last, w.commit = l.first()-1, l.last(), l.meta.commit
@@ -104,7 +104,7 @@ func (l *Log) store(writes []write) (err error) {
 	defer l.mu.Unlock()
 	if last != nil {
 		l.synced, l.durable, l.note.record = last.generation, last.progress, number
-		l.granted = last.tenures
+		l.roster = last.roster
 		l.writeNote()
 	}
 	for _, e := range record.Entries {

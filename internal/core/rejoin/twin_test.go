@@ -1,0 +1,145 @@
+package rejoin
+
+import (
+	"strings"
+	"testing"
+
+	"readgate/internal/core/cluster"
+)
+
+// This file adds to the model a second process with node 0's number, which runs beside the first:
+// a replacement on an empty disk, or a copy of the directory. It stands for the one disk that may
+// be lost. The peers grant tenures whenever they may, so the waits that they keep play no part.
+
+// twin is that process's place among the model's nodes.
+const twin = 3
+
+// numberOf returns the number of the node that a process speaks for.
+func numberOf(process int) int { return process % twin }
+
+// processes returns those that have started.
+func (w *world) processes() []int {
+	started := []int{0, 1, 2}[:w.nodes:w.nodes]
+	if w.node[twin].state != nil {
+		started = append(started, twin)
+	}
+	return started
+}
+
+func (w *world) startTwin(copied bool) bool {
+	if !w.twins || w.node[twin].state != nil || w.elections == 0 {
+		return false
+	}
+	found := modelDisk{empty: true}
+	if copied {
+		found = w.durable(0)
+	}
+	w.node[twin] = modelNode{modelDisk: found, synced: found.log.length, incarnation: 100}
+	w.node[twin].state = Start(0, w.diskOf(twin), nil, false)
+	w.node[twin].state.Hold(w.newTenure())
+	return true
+}
+
+func (w *world) newTenure() cluster.Tenure {
+	w.tenures++
+	return cluster.Tenure(w.tenures)
+}
+
+// connect reports whether two processes take each other's messages, and has each grant the other's
+// tenure, and those that the other has granted.
+func (w *world) connect(i, j int) bool {
+	if i != j && (numberOf(i) == numberOf(j) || !w.admits(i, j) || !w.admits(j, i)) {
+		return false
+	}
+	if latest := max(w.node[i].granted, w.node[j].granted); !w.keepsTenures && !w.unfenced {
+		w.node[i].granted, w.node[j].granted = latest, latest
+	}
+	return true
+}
+
+func (w *world) admits(receiver, sender int) bool {
+	n, tenure := &w.node[receiver], uint8(w.node[sender].state.Tenure())
+	if numberOf(sender) != 0 || w.unfenced {
+		return true
+	}
+	if tenure < n.granted {
+		return false
+	}
+	if n.state.Voters().Of(cluster.NodeID(receiver)) != 0 {
+		n.granted = tenure
+	}
+	return true
+}
+
+// roundOf returns the round that a reply names: none, unless its sender has granted the asker's tenure.
+func (w *world) roundOf(asker, peer int) uint64 {
+	if s := w.node[asker].state; numberOf(asker) != 0 || w.unfenced || w.node[peer].granted == uint8(s.Tenure()) {
+		return s.Round()
+	}
+	return 0
+}
+
+// supersede has a process hear that a peer refuses it.
+func (w *world) supersede(i, peer int) bool {
+	n := &w.node[i]
+	if w.comebacks == 0 || w.elections == 0 || numberOf(i) != 0 || w.node[peer].granted <= uint8(n.state.Tenure()) {
+		return false
+	}
+	w.comebacks--
+	n.running, n.leads, n.match, n.synced = false, false, [3]uint8{}, n.log.length
+	w.edit(i).Supersede(w.newTenure())
+	return true
+}
+
+var (
+	twinOfThree = scope{nodes: 3, twins: true, elections: 2, comebacks: 1}
+	twinReboots = scope{nodes: 3, twins: true, elections: 1, restarts: 1, appended: 1}
+	twinOfAPair = scope{nodes: 3, pair: true, twins: true, elections: 2, changes: 1}
+)
+
+func TestNoSmallHistoryWithATwinIsUnsafe(t *testing.T) {
+	for name, s := range map[string]scope{
+		"one of two":               {nodes: 2, twins: true, elections: 2, restarts: 1, appended: 1, comebacks: 1},
+		"one of three":             twinOfThree,
+		"and a restart":            twinReboots,
+		"a pair that become three": twinOfAPair,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() {
+				t.Skip("it has half a million worlds")
+			}
+			t.Parallel()
+			s.restarts += int8(*deeper)
+			worlds, failure := explore(s)
+			t.Logf("%d worlds", worlds)
+			if failure != "" {
+				t.Fatal("\n" + failure)
+			}
+		})
+	}
+}
+
+func TestTheExplorationRefutesEverySimplerRuleForTwins(t *testing.T) {
+	for name, c := range map[string]struct {
+		scope scope
+		rule  rule
+	}{
+		"hear any process":             {twinOfThree, rule{unfenced: true}},
+		"hear any process, in a pair":  {twinOfAPair, rule{unfenced: true}},
+		"keep a tenure in memory only": {twinReboots, rule{forgetsTenures: true}},
+		"pass on no tenure":            {twinOfAPair, rule{keepsTenures: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && c.scope != twinOfThree {
+				t.Skip("it has half a million worlds")
+			}
+			t.Parallel()
+			c.scope.rule = c.rule
+			worlds, failure := explore(c.scope)
+			t.Logf("after %d worlds:\n%s", worlds, failure)
+			if !strings.Contains(failure, "twin starts") {
+				t.Fatal("the twin did no harm")
+			}
+		})
+	}
+}
