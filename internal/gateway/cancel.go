@@ -15,7 +15,7 @@ func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID)
 	if err := g.open(ctx, session); err != nil {
 		return refusal(err)
 	}
-	op := &sequencer.Op{Events: []event.Event{event.New(event.KindCancel, readgate.SessionID(session), &call)}}
+	op := noticeOp(readgate.SessionID(session), &event.Notice{Call: call})
 	answer, err := g.Sequencer.Submit(ctx, op, nil)
 	if err == nil && answer.Status == sequencer.Shed {
 		err = errShed
@@ -24,6 +24,10 @@ func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID)
 		g.Sequencer.Post(op) // no client sends a notice twice, so keep trying
 	}
 	return refusal(err)
+}
+
+func noticeOp(session readgate.ID, notice *event.Notice) *sequencer.Op {
+	return &sequencer.Op{Events: []event.Event{event.New(event.KindCancel, session, notice)}}
 }
 
 // call describes a request that has just arrived.
@@ -42,4 +46,16 @@ var errCancelled = &readgate.Refusal{
 // cancelled reports whether the client has called the commit off. One with a key goes
 // ahead, as it does after a hang-up, since its client can still learn the outcome.
 // The sequencer sends back a commit whose view misses a notice.
-func (c *commit) cancelled() bool { return c.Key == "" && c.view.Cancelled(c.asCall) }
+//
+// The commit spends the notice, so that a client which uses the ID again gets through. It does
+// not if a proxy may repeat it, since the repeat would pass for that new call.
+func (c *commit) cancelled() bool {
+	if c.Key != "" {
+		return false
+	}
+	cancelled, spend := c.view.Cancelled(c.asCall)
+	if spend != nil && c.ProxyKey == "" {
+		c.Sequencer.Post(noticeOp(c.session, spend))
+	}
+	return cancelled
+}

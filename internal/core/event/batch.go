@@ -58,7 +58,7 @@ const (
 	KindSpent                     // a Spent, of a partition
 	KindSentSet                   // a SentSet, of no partition; these come first in a batch
 	KindLate                      // a Receipt, of a session: the answer is completed only after this position
-	KindCancel                    // a CallID, of a session: its client will ignore the answer
+	KindCancel                    // a Notice, of a session: its client will ignore the answer
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

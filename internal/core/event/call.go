@@ -1,6 +1,8 @@
 package event
 
 import (
+	"time"
+
 	"readgate"
 	"readgate/internal/net/wire"
 )
@@ -28,5 +30,23 @@ func (call *Call) added(c *wire.Codec, group uint8) {
 	if c.Added(group, call.ID != 0) {
 		call.ID.Fields(c)
 		wire.Int(c, &call.After)
+	}
+}
+
+// A Notice is a client's word that it will ignore the answer to a call.
+type Notice struct {
+	Call CallID
+	// Spent, unless it is zero, makes this a gateway's word instead: the notices
+	// for the call from before that log time have now stopped a commit.
+	Spent time.Duration
+}
+
+// Fields implements wire.Message.
+func (n *Notice) Fields(c *wire.Codec) {
+	if n.Call.Fields(c); c.Reading() {
+		n.Spent = 0
+	}
+	if c.Added(1, n.Spent != 0) {
+		wire.Int(c, &n.Spent)
 	}
 }

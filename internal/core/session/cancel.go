@@ -13,6 +13,9 @@ package session
 //   - It comes afterwards. The record has kept the records that it replaced, and
 //     they count again.
 //
+// A client may use an ID again, so a record with it does not show that the call has come. A notice
+// therefore waits for a call in any case. The first that it stops spends it, for calls that arrive later.
+//
 // A record keeps exactly what it replaced, but only a summary of what those
 // replaced in their turn. The summary has the oldest version and permits no write,
 // so it can cause a needless rejection and never a wrong accept.
@@ -31,7 +34,7 @@ import (
 
 const (
 	maxNotices = 1024
-	// unmet is the end of a notice that has not yet met a read with its ID.
+	// unmet is the end of a notice that has not yet stopped a call.
 	unmet readgate.Position = math.MaxUint64
 )
 
@@ -44,16 +47,31 @@ type undo struct {
 // A Notice says that a client has cancelled a call.
 type Notice struct {
 	call event.CallID
-	// until is where the notice met a read. A call that arrives later is a new one with the same ID.
+	// until is where the notice stopped a call. A call that arrives later is a new one with the same ID.
 	until readgate.Position
 	time  time.Duration
 }
 
 func (n *Notice) cancels(call event.Call) bool { return n.call == call.ID && call.After < n.until }
 
-// Cancelled reports whether the session's client has cancelled a call.
-func (v *View) Cancelled(call event.Call) bool {
-	return slices.ContainsFunc(v.Notices, func(n Notice) bool { return n.cancels(call) })
+// Cancelled reports whether the session's client has cancelled a call. It also returns
+// what spends the notices that say so, or nil if they are spent.
+func (v *View) Cancelled(call event.Call) (cancelled bool, spend *event.Notice) {
+	for _, n := range v.Notices {
+		if cancelled = cancelled || n.cancels(call); n.cancels(call) && n.until == unmet {
+			spend = &event.Notice{Call: n.call, Spent: n.time + 1}
+		}
+	}
+	return cancelled, spend
+}
+
+func (s *State) spendNotices(h *event.Header, at readgate.Position, spent *event.Notice) {
+	s.advance(h, at)
+	for i := range s.notices {
+		if n := &s.notices[i]; n.call == spent.Call && n.time < spent.Spent {
+			n.until = min(n.until, at)
+		}
+	}
 }
 
 // Cancel records that the client will ignore the answer to a call.
@@ -62,7 +80,7 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 	notice := Notice{call: call, until: unmet, time: h.Time}
 	for p := range s.pages.all() {
 		if records, found := cancelAmong(p.records, call); found {
-			p.records, p.decided, notice.until = records, false, at
+			p.records, p.decided = records, false
 		}
 	}
 	for i := range len(s.ended) { // a commit in flight may still be judged by these

@@ -54,7 +54,13 @@ func TestCancelledReadReplacesNothingWheneverItsNoticeComes(t *testing.T) {
 		if oldest, fetched := a.standing(); oldest != 10 || !fetched {
 			t.Errorf("%s: the earlier read is lost: %+v", name, a.view())
 		}
-		a.deliver(a.call(2, 20)) // a client that has reconnected uses the ID again
+		// A client that has reconnected uses the ID again. A notice that came after its read may be for this call.
+		if a.deliver(a.call(2, 20)); name != "before the record" {
+			if oldest, _ := a.standing(); oldest != 10 {
+				t.Errorf("%s: the notice was spent on the earlier call: %+v", name, a.view())
+			}
+			a.deliver(a.call(2, 20))
+		}
 		if oldest, fetched := a.standing(); oldest != 20 || !fetched {
 			t.Errorf("%s: the next read replaces nothing: %+v", name, a.view())
 		}

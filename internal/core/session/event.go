@@ -12,6 +12,7 @@ type Event struct {
 	kind        event.Kind
 	at, version readgate.Position
 	read        event.Read
+	notice      event.Notice
 	// Decision is set if the event is one.
 	Decision event.Decision
 }
@@ -23,7 +24,7 @@ func (v *Event) Decode(e *event.Event) error {
 	case event.KindRead:
 		return wire.Unmarshal(e.Body, &v.read)
 	case event.KindCancel:
-		return wire.Unmarshal(e.Body, &v.read.Call.ID)
+		return wire.Unmarshal(e.Body, &v.notice)
 	case event.KindDecision:
 		return wire.Unmarshal(e.Body, &v.Decision)
 	default:
@@ -44,7 +45,11 @@ func (s *State) Apply(h *event.Header, e *Event) {
 	case event.KindLate:
 		s.Late(h, e.at, &e.read.Receipt)
 	case event.KindCancel:
-		s.Cancel(h, e.at, e.read.Call.ID)
+		if e.notice.Spent != 0 {
+			s.spendNotices(h, e.at, &e.notice)
+		} else {
+			s.Cancel(h, e.at, e.notice.Call)
+		}
 	case event.KindDecision:
 		s.Decide(h, e.at, &e.Decision)
 	default:

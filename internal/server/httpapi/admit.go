@@ -10,7 +10,7 @@ import (
 
 // admit finds out who sent the request, and starts its pass.
 func (x *exchange) admit() *api.Problem {
-	if x.conn.surplus {
+	if x.conn.surplus && !x.mayBeNotice() {
 		return overloaded
 	}
 	if p := x.checkOrigin(); p != nil {
@@ -21,7 +21,7 @@ func (x *exchange) admit() *api.Problem {
 	}
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
 	x.setDeadline(x.shared.Context)
-	if !entered {
+	if !entered || x.conn.surplus {
 		return overloaded
 	}
 	return nil

@@ -8,7 +8,11 @@ import (
 	"readgate/internal/server/mcpapi"
 )
 
-const mcpClientHeader = "Mcp-Session-Id"
+const (
+	mcpClientHeader = "Mcp-Session-Id"
+	// maxNoticeBytes is the longest post that a node reads before it refuses it for load.
+	maxNoticeBytes = 2 << 10
+)
 
 var kindOfAction = [...]Kind{
 	mcpapi.Protocol: KindMCP, mcpapi.Read: KindRead, mcpapi.Diff: KindDiff, mcpapi.List: KindList, mcpapi.Commit: KindCommit,
@@ -30,6 +34,28 @@ func (x *exchange) serveMCP() *api.Problem {
 	if p != nil {
 		return p
 	}
+	return x.servePost(body)
+}
+
+// mayBeNotice reports whether the request is a post that has yet to be read, and could be a cancellation.
+func (x *exchange) mayBeNotice() bool {
+	return x.event.Kind == KindMCP && x.header.IsPost() && x.unread && x.length <= maxNoticeBytes
+}
+
+// takeNotice serves a post that the node has no room for, if it only cancels calls. No client
+// sends a notice twice, and without it an answer that was ignored would count as read.
+func (x *exchange) takeNotice(refusal *api.Problem) *api.Problem {
+	x.dismiss() // so that nothing is charged
+	if x.caller.HasSession() != nil {
+		return refusal
+	}
+	if body, p := x.readBody(maxNoticeBytes); p == nil && mcpapi.OnlyCancels(body) {
+		return x.servePost(body)
+	}
+	return refusal
+}
+
+func (x *exchange) servePost(body []byte) *api.Problem {
 	key, p := x.idempotencyKey()
 	if p != nil {
 		return p

@@ -23,6 +23,9 @@ func (x *exchange) route() *api.Problem {
 	if p == nil {
 		p = handle(x)
 	}
+	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
+		p = x.takeNotice(p)
+	}
 	if p != nil {
 		x.challenge(p)
 	}

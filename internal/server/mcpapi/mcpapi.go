@@ -189,7 +189,7 @@ func (x *exchange) serve(m *message) {
 	call := &x.answer.Calls[len(x.answer.Calls)-1]
 	var failed *failure
 	switch {
-	case m.Method == "notifications/cancelled" && !m.isRequest():
+	case m.cancels():
 		wait.Before(x.ctx)
 		call.Problem = x.cancel(m)
 	case !m.isRequest(): // no other notification matters to a server without state
@@ -201,6 +201,14 @@ func (x *exchange) serve(m *message) {
 	if failed != nil {
 		x.answer.Body, call.Problem = appendError(x.answer.Body, m.ID, failed), failed.problem
 	}
+}
+
+func (m *message) cancels() bool { return m.Method == "notifications/cancelled" && !m.isRequest() }
+
+// OnlyCancels reports whether a post has nothing but notices that cancel calls.
+func OnlyCancels(body []byte) bool {
+	messages, _, failed := parse(body)
+	return failed == nil && !slices.ContainsFunc(messages, func(m message) bool { return !m.cancels() })
 }
 
 func (x *exchange) cancel(m *message) *api.Problem {

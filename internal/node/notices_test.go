@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
+)
+
+func TestACancellationThatGot503(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		t.Run(fmt.Sprint("its node dies: ", dies), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				leader, a, _ := s.roles()
+				s.Run(`ann put budget 900 => accepted v1
+					bob get budget        => v1 900
+					ann put budget 300    => accepted v2
+					bob put budget 850    => stale_read budget:v1>v2`)
+				g := s.Nodes[leader].Gateway()
+				_, receipt, err := g.Read(s.t.Context(), gateway.ReadRequest{Session: "bob", Shard: "budget", Call: 1})
+				if err != nil {
+					s.t.Fatal(err)
+				}
+				g.Announce(receipt)
+				g.Settle(receipt, true)
+
+				mend := s.lose(rpc.Submission, a, anyNode)
+				ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+				defer cancel()
+				if s.Nodes[a].Gateway().Cancel(ctx, "bob", 1) == nil {
+					s.t.Fatal("the notice got through")
+				}
+				if dies {
+					s.Kill(a)
+				}
+				mend()
+				time.Sleep(5 * time.Second)
+				got := s.Do("bob put budget 850")
+				if rejected := got == "stale_read budget:v1>v2"; dies {
+					knownbug.Open(s.t, "kb11-lost-cancellation", rejected, "the stale write got %s", got)
+				} else if !rejected {
+					s.t.Errorf("the stale write got %s", got)
+				}
+			})
+		})
+	}
+}
