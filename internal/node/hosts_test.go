@@ -125,6 +125,17 @@ func TestACopyThatResumesBesideItsOriginalElectsNoSecondLeader(t *testing.T) {
 	}
 }
 
+// awaitSwap returns once the leader has applied a swap of member IDs, and the peer that is cut only has the entry.
+func (s *stage) awaitSwap(cut swapCut) {
+	s.t.Helper()
+	for i := 0; !cut.sent.Load(); i++ {
+		if time.Sleep(hop); i > 60_000 {
+			s.t.Fatal("no swap")
+		}
+	}
+	time.Sleep(5 * hop)
+}
+
 // The copy's disk has run the old member ID, so one entry swaps that for the new one.
 func TestAnOriginalThatComesBackDuringItsCopysSwapElectsNoSecondLeader(t *testing.T) {
 	cut := swapCut{peer: new(atomic.Pointer[string]), sent: new(atomic.Bool)}
@@ -135,12 +146,7 @@ func TestAnOriginalThatComesBackDuringItsCopysSwapElectsNoSecondLeader(t *testin
 		time.Sleep(3 * time.Second)
 		cut.peer.Store(new(nodetest.Address(follower)))
 		twin := s.addHost(original, s.copyOfDisk(original))
-		for i := 0; !cut.sent.Load(); i++ {
-			if time.Sleep(hop); i > 60_000 {
-				s.t.Fatal("no swap")
-			}
-		}
-		time.Sleep(5 * hop)
+		s.awaitSwap(cut)
 		s.split(follower, original)
 		cut.peer.Store(nil)
 		time.Sleep(10 * time.Second)
@@ -148,6 +154,29 @@ func TestAnOriginalThatComesBackDuringItsCopysSwapElectsNoSecondLeader(t *testin
 		s.on(follower, "bob get plan => unavailable")
 		s.Net.Heal()
 		s.awaitReady(leader, follower, twin) // so the follower has committed nothing of its own
+	})
+}
+
+// The note on the first host says that its directory is as the last process there left it, which is true.
+func TestANoteOnAHostThatADirectoryHasLeftProvesNothing(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		knows, moves, misses := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Kill(s.all()...)
+		s.Net.Partition([]string{nodetest.Address(knows)}, []string{nodetest.Address(misses)}) // so its vote is needed
+		s.Restart(knows)
+		s.Restart(misses)
+		moved := s.addHost(moves, s.copyOfDisk(moves))
+		time.Sleep(10 * time.Second)
+		s.split(misses)
+		s.on(knows, "sleep 3s", "owner put plan 2 => accepted v2")
+		s.Stop(moved)
+		s.split(knows)
+		s.Restart(moves)
+		s.refuse(moves, misses)
+		s.Net.Heal()
+		s.AwaitReady()
+		s.on(moves, "auditor get plan => v2 2")
 	})
 }
 
