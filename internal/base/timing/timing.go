@@ -56,7 +56,7 @@ const (
 	TickingFor = 20 * time.Millisecond
 	// NewsWait is how long after the last batch a sent set gets one of its own.
 	NewsWait = 6 * time.Millisecond
-	// ResendAfter is how long a leader may take before a submission counts as lost.
+	// ResendAfter is how long a leader may take before a gateway sends another submission, whose answer shows whether the last was lost.
 	ResendAfter = 500 * time.Millisecond
 	// ForgetClientAfter is how long the leader remembers a gateway's last submission.
 	ForgetClientAfter = time.Hour

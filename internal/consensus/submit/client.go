@@ -311,6 +311,7 @@ func (c *Client) expire(ended func(context.Context) error) {
 			}
 		}
 	}
+	c.sent = slices.DeleteFunc(c.sent, func(s sent) bool { return !slices.ContainsFunc(s.waiters, func(w *Ops) bool { return w != nil }) })
 }
 
 func (c *Client) shut() {
@@ -320,6 +321,13 @@ func (c *Client) shut() {
 	c.expire(func(context.Context) error { return context.Canceled })
 }
 
+// unawaited has ended, so an operation with it is sent once and then forgotten.
+var unawaited = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 // fill moves queued operations into s, and reports whether there were any.
 func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool) bool {
 	c.mu.Lock()
@@ -328,8 +336,12 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 		c.deadline = time.Time{}
 		c.timer.Stop()
 	}
-	if len(c.sent) > 0 && (c.sent[0].Term != leader.Term || time.Since(c.sent[0].at) > timing.ResendAfter) {
+	if len(c.sent) > 0 && c.sent[0].Term != leader.Term {
 		c.requeue(len(c.sent))
+	}
+	// Overdue verdicts may be only late. The leader answers in order, so those of any later submission will tell.
+	if len(c.sent) > 0 && len(c.queue) == 0 && time.Since(c.lastSent) > timing.ResendAfter {
+		c.queue = append(c.queue, (&Ops{ctx: unawaited}).Add(&sequencer.Op{}))
 	}
 	if !alive || c.closed || len(c.queue) == 0 {
 		return false
@@ -392,12 +404,15 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.noteInheritance(v.Inherited)
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
 	c.mu.Lock()
-	i := slices.IndexFunc(c.sent, func(s sent) bool { return s.Stream == v.Stream })
-	if i < 0 || len(v.Results) != c.sent[i].ops() {
+	lost := 0
+	for lost < len(c.sent) && c.sent[lost].Term == v.Term && v.Client == c.id && c.sent[lost].Number < v.Number {
+		lost++
+	}
+	c.requeue(lost) // the leader answers in order
+	if len(c.sent) == 0 || c.sent[0].Stream != v.Stream || len(v.Results) != c.sent[0].ops() {
 		c.mu.Unlock()
 		return
 	}
-	c.requeue(i) // the leader answers in order, so these were lost
 	answered := c.sent[0]
 	c.sent = slices.Delete(c.sent, 0, 1)
 	c.mu.Unlock()
