@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +72,7 @@ readgate cluster set changes them.`,
 			if err := o.resolve(cmd.Flags().Changed("id")); err != nil {
 				return err
 			}
+			outliveReaders()
 			logger, flush := o.logger(cmd.ErrOrStderr())
 			defer flush()
 			return o.run(cmd.Context(), logger.With("node", o.id))
@@ -94,6 +97,9 @@ readgate cluster set changes them.`,
 	cmd.MarkFlagsMutuallyExclusive("identity", "cluster-id")
 	return configurable(cmd)
 }
+
+// outliveReaders has a write to standard output or error fail once its pipe has no reader. By default Go ends the process.
+func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
 
 // resolve works out who the node is, where it is, and how much memory it has.
 func (o *nodeOptions) resolve(hasID bool) error {
@@ -167,8 +173,12 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if nodeConfig.SentFile, err = openSentFile(nodeConfig.Dir); err != nil {
 		return err
 	}
-	if nodeConfig.Note, err = o.openNote(); err != nil {
-		logger.Warn("cannot keep a note for the next process, which will need word from every member; give --note-dir", "error", err)
+	nodeConfig.Note = func() []byte {
+		note, err := o.openNote()
+		if err != nil {
+			logger.Warn("cannot keep a note for the next process, which will need word from every member; give --note-dir", "error", err)
+		}
+		return note
 	}
 	n, err := node.Start(nodeConfig)
 	if err != nil {
@@ -290,5 +300,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		LogBytes:     int64(o.logBytes),
 		Rules:        o.rules,
 		ReplaceRules: o.replaceRules,
+
+		ExitsOnFailure: true,
 	}
 }

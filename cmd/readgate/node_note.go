@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -15,12 +16,13 @@ import (
 	"readgate/internal/storage/raftlog"
 )
 
+const noteFileBytes = sha256.Size + raftlog.NoteBytes
+
 // openNote maps the file in which a node tells its next process how far its disk had come.
 // It stays mapped until the process ends.
 //
-// The file starts with a hash of the host's boot and the node's directory, and is replaced
-// by a blank one if that differs. So a note never outlives a boot, even in a directory that
-// does, and never speaks for a copy of the data at another path.
+// The file starts with a hash of the host's boot and the node's directory. So a note never outlives
+// a boot, even in a directory that does, and never speaks for a copy of the data at another path.
 func (o *nodeOptions) openNote() ([]byte, error) {
 	boot, err := bootID()
 	if err != nil {
@@ -32,12 +34,7 @@ func (o *nodeOptions) openNote() ([]byte, error) {
 	}
 	name := sha256.Sum256(fmt.Appendln(nil, o.clusterID, o.id))
 	path, owner := filepath.Join(dir, fmt.Sprintf("%x", name[:16])), sha256.Sum256(fmt.Appendln(nil, boot, o.dir))
-	blank := append(owner[:], make([]byte, raftlog.NoteBytes)...)
-	found, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (len(found) != len(blank) || !bytes.HasPrefix(found, owner[:])) {
-		err = renameio.WriteFile(path, blank, 0o600, renameio.WithTempDir(dir))
-	}
-	if err != nil {
+	if err := bringOutNote(path, owner[:]); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -45,11 +42,36 @@ func (o *nodeOptions) openNote() ([]byte, error) {
 		return nil, err
 	}
 	defer f.Close()
-	memory, err := unix.Mmap(int(f.Fd()), 0, len(blank), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(int(f.Fd()), 0, noteFileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}
 	return memory[len(owner):], nil
+}
+
+// bringOutNote makes the file at path an owner's. Another's note is put by, under a name of its own. When
+// that owner returns, its note still shows how far its disk had come, but no longer that it is the latest.
+func bringOutNote(path string, owner []byte) error {
+	putBy := func(owner []byte) string { return fmt.Sprintf("%s-%x", path, owner[:16]) }
+	found, err := os.ReadFile(path)
+	if len(found) == noteFileBytes {
+		if bytes.HasPrefix(found, owner) {
+			return nil
+		}
+		err = os.Rename(path, putBy(found))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	own, err := os.ReadFile(putBy(owner))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(own) != noteFileBytes {
+		own = slices.Concat(owner, make([]byte, raftlog.NoteBytes))
+	}
+	raftlog.RevokeNote(own[len(owner):])
+	return renameio.WriteFile(path, own, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 func (o *nodeOptions) noteDirectory() string {

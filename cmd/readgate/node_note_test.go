@@ -20,8 +20,8 @@ func TestANoteSpeaksOnlyForItsOwnNodeAndDirectory(t *testing.T) {
 		found, note[0] = note[0], next
 		return found
 	}
-	got := []byte{swap(0, "/a", 1), swap(1, "/a", 2), swap(0, "/a", 3), swap(0, "/copy", 4), swap(0, "/a", 5)}
-	if want := "\x00\x00\x01\x00\x00"; string(got) != want {
+	got := []byte{swap(0, "/a", 1), swap(1, "/a", 2), swap(0, "/a", 3), swap(0, "/copy", 4), swap(0, "/a", 5), swap(0, "/copy", 6)}
+	if want := "\x00\x00\x01\x00\x03\x04"; string(got) != want {
 		t.Errorf("got %v, want %v", got, []byte(want))
 	}
 

@@ -28,8 +28,9 @@ func upCommand() *cobra.Command {
 Node i serves agents on loopback port P+i, with no token needed, and other nodes
 on P+100+i. Once all are ready, cluster.json in the directory gives each one's URL,
 process, data and command. A node that dies is not restarted. Run again on the
-same directory, it brings the same cluster back, with more nodes if asked. The
-cluster keeps its settings, such as --read-scope, except for any that are given.`,
+same directory, it brings the same cluster back, with more nodes if asked. Its
+number of replicas is fixed when it is founded. The cluster keeps its settings,
+such as --read-scope, except for any that are given.`,
 		Example: "  readgate up\n  readgate up --nodes 6 --dir /tmp/six --port 8400 --read-scope commit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -57,6 +58,7 @@ cluster keeps its settings, such as --read-scope, except for any that are given.
 			// The commands hold all that was meant for the nodes. The rest, such as
 			// a config file, was meant for up.
 			c.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, environmentPrefix) })
+			outliveReaders()
 			ctx, stop := untilTerminalCloses(cmd.Context())
 			defer stop()
 			return c.Run(ctx, cmd.OutOrStdout())

@@ -34,8 +34,9 @@ type Config struct {
 	FS       vfs.FS
 	Dir      string
 	SentFile []byte // memory for a sentset.File, or nil
-	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
-	Note    []byte
+	// Note, if set, returns raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
+	// A start that is refused does not call it.
+	Note    func() []byte
 	Network transport.Network
 	Logger  *slog.Logger
 
@@ -51,6 +52,9 @@ type Config struct {
 	ReplaceRules bool
 	// TrustDisk is the operator's word that the disk is never replaced by an older copy.
 	TrustDisk bool
+	// ExitsOnFailure is the caller's word that it ends the process after Failed. Whatever
+	// met the failure then stays blocked, and so cannot touch the files again, even in Close.
+	ExitsOnFailure bool
 
 	// Tests shrink these to reach the rare paths.
 	WindowSize      int

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,11 +29,7 @@ const (
 // What a node's directory holds, besides the stores.
 const (
 	labelFile = "node.json"
-	// damageFile is left by a node that stopped because its files were damaged.
-	damageFile = "DAMAGED"
-	// setAsideDir keeps the last damaged stores, in case they are the only copy.
-	setAsideDir = "damaged"
-	logDir      = "raft"
+	logDir    = "raft"
 )
 
 // A label says whose directory this is. In every format it is a JSON object with a number
@@ -88,7 +83,7 @@ func Format(files vfs.FS, dir, clusterID string, id cluster.NodeID, genesis *clu
 		return err
 	}
 	consensus.Found(log, id, genesis)
-	return errors.Join(log.Close(), replica.Found(env, id, genesis))
+	return errors.Join(log.Close(), replica.Found(env, id, genesis), markReplicated(files, dir, genesis))
 }
 
 // readLabel returns a directory's label. It fails with fs.ErrNotExist if there is none,
@@ -136,6 +131,8 @@ func claim(env pebbledb.Env, want label) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return want.write(files, dir)
+	case errors.Is(err, pebbledb.ErrDamaged):
+		return fmt.Errorf("%w (if the directory is that of node %d, deleting this file mends it)", err, want.Node)
 	case err != nil:
 		return err
 	case got.Cluster != want.Cluster || got.Node != want.Node:
@@ -152,10 +149,8 @@ func openLog(env pebbledb.Env, cacheBytes int) (*raftlog.Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	if damaged := env.In(setAsideDir).In(logDir); len(log.Remembered()) == 0 && exists(env.FS, damaged.Dir) {
-		if err := log.Salvage(damaged); err != nil {
-			env.Logger.Warn("cannot read the log that was set aside", "error", err)
-		}
+	if len(log.Remembered()) == 0 {
+		salvage(log, env)
 	}
 	return log, nil
 }
@@ -167,7 +162,7 @@ func exists(files vfs.FS, path string) bool {
 
 // writeFile makes a file durably, whole or not at all, and its directory if need be.
 func writeFile(files vfs.FS, dir, name string, content []byte) error {
-	if err := files.MkdirAll(dir, 0o700); err != nil {
+	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil {
 		return err
 	}
 	path := files.PathJoin(dir, name)
@@ -179,28 +174,10 @@ func writeFile(files vfs.FS, dir, name string, content []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return errors.Join(files.Rename(path+".new", path), syncNames(files, dir))
+	return errors.Join(files.Rename(path+".new", path), pebbledb.SyncDir(files, dir))
 }
 
 // syncNames makes a directory's own name durable, and the names in it.
 func syncNames(files vfs.FS, dir string) error {
 	return errors.Join(pebbledb.SyncDir(files, dir), pebbledb.SyncDir(files, files.PathDir(dir)))
-}
-
-// setAside moves the databases out of the way, so that the node starts as if on an
-// empty disk. Blobs stay: each has its own checksum, and is not trusted without it.
-// If it is cut short and runs again, it keeps what it has moved already.
-func setAside(files vfs.FS, dir string) error {
-	aside := files.PathJoin(dir, setAsideDir)
-	//sim:probe damaged files set aside
-	names, err := files.List(dir)
-	if err = errors.Join(err, files.MkdirAll(aside, 0o700)); err != nil {
-		return err
-	}
-	for _, name := range []string{logDir, replica.DatabaseDir, damageFile, labelFile} {
-		if to := files.PathJoin(aside, name); slices.Contains(names, name) {
-			err = errors.Join(err, files.RemoveAll(to), files.Rename(files.PathJoin(dir, name), to))
-		}
-	}
-	return errors.Join(err, pebbledb.SyncDir(files, aside), pebbledb.SyncDir(files, dir))
 }

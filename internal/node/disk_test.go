@@ -65,16 +65,24 @@ func TestAnEarlierFormatsLabelIsRaised(t *testing.T) {
 	}
 }
 
-func TestSettingAsideAgainKeepsWhatWasMovedBeforeACrash(t *testing.T) {
+func TestSettingAsideAgainKeepsAllThatWasMovedBefore(t *testing.T) {
 	disk := vfs.NewMem()
 	err := errors.Join(
 		writeFile(disk, "/data/damaged/raft", "moved", nil), writeFile(disk, "/data/damaged/partitions", "earlier", nil),
-		writeFile(disk, "/data/partitions", "next", nil), setAside(disk, "/data"),
+		writeFile(disk, "/data/partitions", "next", nil), setAside(disk, "/data", []string{logDir, "partitions"}),
 	)
-	for path, want := range map[string]bool{"raft/moved": true, "partitions/next": true, "partitions/earlier": false} {
-		if exists(disk, "/data/damaged/"+path) != want || err != nil {
-			t.Errorf("%s should be there: %v; error: %v", path, want, err)
+	for _, path := range []string{"raft/moved", "partitions/earlier", "partitions.2/next"} {
+		if !exists(disk, "/data/damaged/"+path) || err != nil {
+			t.Errorf("%s is not there; error: %v", path, err)
 		}
+	}
+}
+
+func TestADirectoryIsDurableWithAllItsNewParents(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	err := claim(pebbledb.Env{FS: disk, Dir: "/var/lib/data"}, labelOf("test", 0))
+	if err != nil || !exists(disk.CrashClone(vfs.CrashCloneCfg{}), "/var/lib/data/"+labelFile) {
+		t.Error("a loss of power took the directory; error:", err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,9 @@ type Node struct {
 	stopRules  func()
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
 
+	stopWatching context.CancelFunc
+	watchers     sync.WaitGroup
+
 	failOnce sync.Once
 	failing  atomic.Bool
 	failed   chan error
@@ -51,26 +53,26 @@ type Node struct {
 }
 
 // Start opens the node's directory and starts it. It does not wait for the
-// cluster; see Ready. If the directory's databases are damaged and there are
-// peers to copy from, they are set aside.
+// cluster; see Ready. If the directory's databases are damaged and peers
+// have their data, they are set aside.
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
-	n, err := open(cfg)
-	if errors.Is(err, pebbledb.ErrDamaged) && slices.ContainsFunc(cfg.Seeds, func(seed string) bool { return seed != cfg.Address }) {
-		cfg.Logger.Error("setting damaged files aside, to copy the data from peers", "error", err)
-		if err = setAside(cfg.FS, cfg.Dir); err == nil {
-			n, err = open(cfg)
-		}
-	}
+	n, err := openOrSetAside(cfg)
 	if err != nil {
 		return nil, err
 	}
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Observed, n.answerObserved)
+	if cfg.Note != nil {
+		n.peer.Note = cfg.Note()
+	}
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()
 	n.stopRules = n.startRules()
+	ctx, cancel := context.WithCancel(context.Background())
+	n.stopWatching = cancel
+	n.watchers.Go(func() { n.markOnceFormed(ctx) })
 	return n, nil
 }
 
@@ -102,11 +104,14 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	env := pebbledb.Env{FS: cfg.FS, Dir: cfg.Dir, Logger: cfg.Logger, Fatal: n.fail, Stopping: n.stopping, Stopped: n.stopped}
+	if cfg.ExitsOnFailure {
+		env.Stopped = nil
+	}
 	if err := claim(env, labelOf(cfg.ClusterID, cfg.ID)); err != nil {
 		return nil, err
 	}
-	if path := cfg.FS.PathJoin(cfg.Dir, damageFile); exists(cfg.FS, path) {
-		return nil, pebbledb.Damaged(fmt.Errorf("see %s", path))
+	if err := checkWhole(env); err != nil {
+		return nil, err
 	}
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
@@ -115,7 +120,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, SentFile: sentFile, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
-		Note: cfg.Note, TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+		TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
 	n.store, err = replica.Open(replica.Config{
@@ -128,7 +133,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	})
 	if err != nil {
 		n.sequencer.Stop()
-		return nil, errors.Join(err, n.log.Close())
+		return nil, errors.Join(fmt.Errorf("%w: %w", errInDatabase, err), n.log.Close())
 	}
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
@@ -241,6 +246,8 @@ func (n *Node) Close() error {
 
 func (n *Node) stop() error {
 	n.stopRules()
+	n.stopWatching()
+	n.watchers.Wait()
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()

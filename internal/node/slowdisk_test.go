@@ -15,8 +15,6 @@ import (
 // syncTimes holds how long each node's syncs take. One that is in progress follows a change.
 type syncTimes [5]atomic.Int64
 
-const forEver = 1000 * time.Hour
-
 func (d *syncTimes) set(takes time.Duration, nodes ...int) {
 	for _, i := range nodes {
 		d[i].Store(int64(takes))

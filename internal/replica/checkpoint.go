@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"readgate/internal/storage/pebbledb"
 )
 
 const (
@@ -39,6 +41,7 @@ func (s *Store) roundUsed() int64 {
 // keep checkpoints the replicas one at a time, evenly over a round, so that
 // none holds up the log for long. It runs until ctx ends.
 func (s *Store) keep(ctx context.Context) {
+	var flusher pebbledb.Flusher
 	for ctx.Err() == nil {
 		replicas, start := s.replicas(), time.Now()
 		s.round.Store(&round{s.applied.Get(), s.appliedBytes.Load()})
@@ -63,7 +66,11 @@ func (s *Store) keep(ctx context.Context) {
 			}
 			indexes[i] = s.checkpoint(r)
 		}
-		if !await(1) || !s.flush() {
+		if !await(1) {
+			return
+		}
+		if err := flusher.Flush(s.Env.In(DatabaseDir), s.db); err != nil {
+			s.Env.Fatal(err)
 			return
 		}
 		for i, r := range replicas {

@@ -14,14 +14,19 @@ import (
 	"path/filepath"
 
 	"github.com/BurntSushi/toml"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/access"
+	"readgate/internal/storage/pebbledb"
 )
 
 const secretVersion = 1
+
+// files makes and syncs directories. A test replaces it to watch.
+var files = vfs.Default
 
 // A Secret is all that a new host needs to join a cluster. Whoever has it can add
 // nodes and act as an admin. No running node needs it.
@@ -67,7 +72,7 @@ func NewHome(dir string) (*Home, error) {
 	if _, err := os.Stat(h.Config); err == nil {
 		return nil, fmt.Errorf("%s has a node already: run it with readgate node --config %s", dir, h.Config)
 	}
-	return h, os.MkdirAll(dir, 0o700)
+	return h, pebbledb.MakeDir(files, dir, 0o700)
 }
 
 // SaveSecret writes the cluster's secret, for the operator to take to other hosts.
@@ -101,6 +106,10 @@ func (h *Home) SaveConfig(settings map[string]any) error {
 	return writePrivate(h.Config, append([]byte("# Each key is a flag of readgate node.\n"), text...))
 }
 
+// writePrivate replaces a file atomically and durably.
 func writePrivate(path string, data []byte) error {
-	return renameio.WriteFile(path, data, 0o600, renameio.IgnoreUmask())
+	if err := renameio.WriteFile(path, data, 0o600, renameio.IgnoreUmask()); err != nil {
+		return err
+	}
+	return pebbledb.SyncDir(files, filepath.Dir(path))
 }

@@ -58,6 +58,8 @@ type record struct {
 	// Founded is set once every first node's directory has been made. Before
 	// that no node has run, so the directories hold nothing of value.
 	Founded bool `json:"founded"`
+	// ReplicasChosen is set once an operator has given their number.
+	ReplicasChosen bool `json:"replicas_chosen,omitempty"`
 }
 
 // A Cluster is the directory of a local cluster, locked until Close.
@@ -96,7 +98,7 @@ func Open(dir string, want Shape, found func(*Cluster) error) (*Cluster, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o750); err != nil {
+	if err := pebbledb.MakeDir(vfs.Default, dir, 0o750); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
@@ -122,11 +124,17 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 		return err
 	}
 	if !old.Founded {
-		old.ClusterID, old.Shape = credentials.NewClusterID(), Shape{}
+		old.ClusterID, old.Shape, old.ReplicasChosen = credentials.NewClusterID(), Shape{}, false
 	}
 	c.ID, c.hadNodes = old.ClusterID, old.Nodes
 	if c.Shape, err = want.resolve(old.Shape); err != nil {
 		return err
+	}
+	chosen := old.ReplicasChosen || want.Replicas != 0
+	if !chosen && c.Shape.Nodes > old.Nodes && c.Replicas < min(DefaultReplicas, c.Shape.Nodes) {
+		return fmt.Errorf("the cluster in this directory was founded with --replicas %d, and more nodes would add no copies of its data. "+
+			"To get more copies, make a backup and restore it into a new cluster (readgate backup, up --for-restore, restore). "+
+			"To add nodes all the same, give --replicas %[1]d", c.Replicas)
 	}
 	for i := range c.Shape.Nodes {
 		name, listen := filepath.Join(c.Dir, "node"+strconv.Itoa(i)), loopback(c.Port+i)
@@ -145,7 +153,7 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 			return err
 		}
 	}
-	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true})
+	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, chosen})
 }
 
 // found makes the nodes' directories. An attempt that was cut short may have left some.
@@ -159,7 +167,7 @@ func (c *Cluster) found(fill func(*Cluster) error, attempted bool) error {
 			return fmt.Errorf("%s is not empty, but there is no %s to say which cluster it is of: choose another directory", n.Dir, recordFile)
 		}
 	}
-	if err := c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, false}); err != nil {
+	if err := c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, false, false}); err != nil {
 		return err
 	}
 	return fill(c)

@@ -73,6 +73,21 @@ func TestAClusterIsFoundedOnce(t *testing.T) {
 	}
 }
 
+func TestAClusterGrowsWithFewCopiesOnlyIfThatIsAskedFor(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		dir := t.TempDir()
+		open(t, dir, Shape{Nodes: nodes})
+		if _, err := Open(dir, Shape{Nodes: 3}, fill); err == nil || !strings.Contains(err.Error(), "--for-restore") {
+			t.Fatalf("it grew from %d nodes, with the error %v", nodes, err)
+		}
+		if c := open(t, dir, Shape{}); len(c.Nodes) != nodes {
+			t.Errorf("after the refusal it has %d nodes", len(c.Nodes))
+		}
+		open(t, dir, Shape{Nodes: 3, Replicas: nodes})
+		open(t, dir, Shape{Nodes: 4})
+	}
+}
+
 func TestDataWithoutARecordIsLeftAlone(t *testing.T) {
 	c := open(t, t.TempDir(), Shape{})
 	if err := os.Remove(filepath.Join(c.Dir, recordFile)); err != nil {

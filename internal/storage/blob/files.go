@@ -74,23 +74,9 @@ func (d directory) file(n name, suffix string) string { return d.fs.PathJoin(d.p
 
 func (d directory) sync() error { return pebbledb.SyncDir(d.fs, d.path) }
 
-// ensure creates the directory and its missing parents, durably.
-func (d directory) ensure() error {
-	parent := directory{d.fs, d.fs.PathDir(d.path)}
-	if _, err := d.fs.Stat(parent.path); errors.Is(err, fs.ErrNotExist) && parent.path != d.path {
-		if err := parent.ensure(); err != nil {
-			return err
-		}
-	}
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return parent.sync()
-}
-
 // open returns the directory's segments, oldest first.
 func (d directory) open() (names []name, err error) {
-	if err := d.ensure(); err != nil {
+	if err := pebbledb.MakeDir(d.fs, d.path, 0o700); err != nil {
 		return nil, err
 	}
 	files, err := d.fs.List(d.path)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,11 @@ import (
 // Starting again from the same files would not help.
 var ErrDamaged = errors.New("damaged files")
 
-const retryAfter = time.Second
+const (
+	retryAfter = time.Second
+	// maxMemTableBytes is well below the 4 GiB at which Pebble refuses to open.
+	maxMemTableBytes = 1 << 30
+)
 
 // An Env is where a store lives and whom it tells of trouble.
 type Env struct {
@@ -30,6 +35,7 @@ type Env struct {
 	Logger *slog.Logger
 	// Fatal stops the node. Pebble cannot go on after a failed sync, so a
 	// goroutine that meets one calls Fatal and then blocks until Stopped closes.
+	// Pebble assumes that it never returns, so only tests may close Stopped.
 	Fatal   func(error)
 	Stopped <-chan struct{}
 	// Once Stopping closes, deletions no longer spare the disk.
@@ -51,20 +57,46 @@ func SyncDir(files vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Open opens the database in env.Dir, creating it if need be.
+// MakeDir makes a directory and its missing parents, and makes their names durable.
+func MakeDir(files vfs.FS, path string, permissions fs.FileMode) error {
+	parent := files.PathDir(path)
+	if _, err := files.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := MakeDir(files, parent, permissions); err != nil {
+			return err
+		}
+	}
+	if err := files.MkdirAll(path, permissions); err != nil {
+		return err
+	}
+	// A parent that this user cannot read has been prepared by another.
+	if err := SyncDir(files, parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+// Open opens the database in env.Dir, creating it if it has never been flushed by a Flusher.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.FS, options.Logger = markersLast{env.Gentle()}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			env.Fatal(Classify(err))
-			// Pebble would try again at once, and spin until the node has stopped.
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // which says nothing of the disk, and passes
+				env.Logger.Warn("the database cannot open a file, and will try again", "error", err)
+			} else {
+				env.Fatal(Classify(err))
+			}
+			// Pebble would try again at once, and spin.
 			select {
 			case <-time.After(retryAfter):
 			case <-env.Stopped:
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) { env.Fatal(Damaged(info.Details)) },
+	}
+	if err := checkFlushes(env, options); err != nil {
+		return nil, fmt.Errorf("open %s: %w", env.Dir, err)
 	}
 	db, err := pebble.Open(env.Dir, options)
 	if err != nil {
@@ -101,7 +133,7 @@ func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
 func Classify(err error) error {
 	// Pebble has nothing but its text to tell of a table that was cut short.
 	cutShort := err != nil && strings.Contains(err.Error(), "object size mismatch")
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || cutShort {
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) || cutShort {
 		return Damaged(err)
 	}
 	return err

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"readgate/internal/storage/pebbledb"
 )
@@ -42,5 +45,23 @@ func TestAManifestThatHasLostItsSequenceNumberIsDamage(t *testing.T) {
 
 	if _, err := open(); !errors.Is(err, pebbledb.ErrDamaged) {
 		t.Fatalf("got %v, want damage", err)
+	}
+}
+
+func TestAFlushOutlastsAWantOfDescriptors(t *testing.T) {
+	var refusals atomic.Int32
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && refusals.Add(1) <= 1 {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	env := pebbledb.Env{FS: files, Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error("it stopped the node:", err) }}
+	db, err := pebbledb.Open(env, &pebble.Options{DisableWAL: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(new(pebbledb.Flusher).Flush(env, db), db.Close()); err != nil || refusals.Load() <= 1 {
+		t.Errorf("after %d tries: %v", refusals.Load(), err)
 	}
 }

@@ -80,14 +80,30 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	found := readNote(memory)
 	record := l.note.record
 	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory}
-	// A kill can leave the log one record ahead. If it is further, it has run without this note.
-	if found.serial == 0 || record > found.record+1 {
+	if found.serial == 0 {
 		return nil
+	}
+	// A kill can leave the log one record ahead. If it is further, it has run without this note, or the
+	// note was last kept for another disk. The note then grants nothing, but still shows a disk to be old.
+	// The same holds if the right disk is back: it has all that the one before it was known to lack.
+	isBack := found.Forgot && found.Written.Last.Before(found.Bound.Last) && !l.durable.Last.Before(found.Bound.Last)
+	if record > found.record+1 || isBack {
+		found.Covered, found.Tenure = nil, 0
+		found.Forgot = l.synced.Epoch < found.generation.Epoch || l.durable.Last.Before(found.Bound.Last)
 	}
 	if l.note.generation.Before(found.generation) {
 		l.note.generation = found.generation
 	}
 	return &found.Note
+}
+
+// RevokeNote takes from a note the right to resume member IDs, since the node has run without it.
+func RevokeNote(memory []byte) {
+	if n := readNote(memory); n.serial != 0 {
+		n.Covered, n.Tenure, n.memory = nil, 0, memory
+		n.write()
+		n.write() // so that neither half has it
+	}
 }
 
 // Claim puts a claim in the note.

@@ -40,6 +40,7 @@ func TestAKillInTheMiddleOfANoteLeavesTheOneBefore(t *testing.T) {
 	l := mustOpen(t, disk)
 	defer l.Close()
 	l.KeepNote(memory)
+	l.Claim(rejoin.Claim{Covered: []cluster.MemberID{7}})
 	appendDurably(l, []*pb.Entry{entry(1, 1, 0)}, nil)
 	appendDurably(l, []*pb.Entry{entry(2, 1, 0)}, nil)
 	torn := slices.Clone(memory)
@@ -59,8 +60,15 @@ func TestAKillInTheMiddleOfANoteLeavesTheOneBefore(t *testing.T) {
 
 	appendDurably(l, []*pb.Entry{entry(4, 1, 0)}, nil)
 	appendDurably(l, []*pb.Entry{entry(5, 1, 0)}, nil)
-	if note := noteOn(t, disk, torn); note != nil {
+	if note := noteOn(t, disk, torn); len(note.Covered) > 0 || note.Forgot {
 		t.Errorf("a log that has run without its note believes it: %+v", note)
+	}
+	if note := noteOn(t, disk, memory); len(note.Covered) == 0 {
+		t.Fatalf("the current note says %+v", note)
+	}
+	RevokeNote(memory)
+	if note := noteOn(t, disk, memory); len(note.Covered) > 0 || note.Written.Last.Index != 5 {
+		t.Errorf("once revoked it says %+v", note)
 	}
 }
 

@@ -60,7 +60,7 @@ func (h *host) start() {
 	h.logf("%v starts", h)
 	cfg := h.config
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
-	cfg.Note = h.note[:]
+	cfg.Note = func() []byte { return h.note[:] }
 	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process}
 	for _, peer := range h.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.name)
