@@ -1,0 +1,32 @@
+package node_test
+
+import (
+	"testing"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
+)
+
+// Two agents under one name each fetch a counter, and each write it one higher.
+func TestAgentsThatShareANameLoseNoUpdate(t *testing.T) {
+	play(t, nodetest.Options{}, func(s *stage) {
+		s.Run(`owner put counter 0 => accepted v1
+			fleet get counter      => v1 0
+			fleet get counter      => v1 0
+			fleet put counter 1    => accepted v2`)
+		got := s.Do("fleet put counter 1")
+		knownbug.Open(s.t, "KB13", got == "stale_read counter:v1>v2", "the second write got %s", got)
+	})
+}
+
+func TestTheObservedCountsOutliveARestart(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.choose(0, cluster.Observe, "true")
+		s.Run("agent put plan x node=1 => accepted v1 would_be=accepted")
+		s.Stop(1)
+		s.restart(1)
+		counted := s.Nodes[0].Observed(s.t.Context()).ScopeSession.Commits
+		knownbug.Open(s.t, "KB17", counted == 1, "%d of 1 commits are counted", counted)
+	})
+}

@@ -1,0 +1,19 @@
+# KB13
+
+Status: open.
+
+**Found by** the authors of the read rules. [Several agents under one session name](../shared-names.md) has the trials and their figures.
+
+**How it shows.** Agents that send one session name are one session. Each one's write counts as seen by the others, so they overwrite each other with 200.
+
+**Why no fix is possible.** These two histories are the same requests, and may use the same connections, addresses and nodes:
+1. Two agents each fetch a counter. Each then writes it one higher.
+2. One agent fetches it twice, as parallel tool calls do, writes it, and then writes it again. Rule 5 promises this agent both accepts.
+
+The argument was checked again against the rules as they are now, and stands: no rule looks at anything but the session's name and the order of its requests.
+Five stricter rules were tried before. The only one that saved the updates, judging by connection, rejects any client with a pool.
+
+**What narrows it.** Rule 12 rejects whole writes that are in flight together. A name that looks shared is reported. Two ways of sharing a name without meaning to are closed:
+[http-proxy-uses-agents-own-login](http-proxy-uses-agents-own-login.md) and [join-advice-splits-sessions](join-advice-splits-sessions.md).
+
+**Test.** `TestAgentsThatShareANameLoseNoUpdate` in `internal/node`, expected to fail.
