@@ -31,6 +31,14 @@ type Replacement struct{ Old, New string }
 // A Condition is the If-Match and If-None-Match of a write.
 type Condition struct{ Match, NoneMatch *Versions }
 
+// Unchanged returns the condition that a shard is still at a version, or still does not exist.
+func Unchanged(version Position, exists bool) *Condition {
+	if !exists {
+		return &Condition{NoneMatch: &Versions{Any: true}}
+	}
+	return &Condition{Match: &Versions{List: []Position{version}}}
+}
+
 // Versions is a set of entity tags. Any stands for "*".
 type Versions struct {
 	Any  bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -45,10 +46,14 @@ func (c *cluster) Settle(gateway.Receipt, bool) {}
 func (c *cluster) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, nil }
 
 func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
+	time.Sleep(time.Millisecond) // so that updates overlap
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.read[r.Session] != c.doc.Version {
-		return readgate.Outcome{Verdict: readgate.StaleRead}, nil
+	if access.ValidSession(r.Session) || readgate.ValidShard(r.Writes[0].Shard) {
+		return readgate.Outcome{}, errors.New("an agent could spell this commit")
+	}
+	if !reflect.DeepEqual(r.Writes[0].Condition, readgate.Unchanged(c.doc.Version, c.doc.Exists)) {
+		return readgate.Outcome{}, &readgate.Refusal{Code: readgate.PreconditionFailed}
 	}
 	c.doc = readgate.Document{Version: c.doc.Version + 1, Exists: true, Content: r.Writes[0].Content}
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: c.doc.Version}, nil

@@ -2,11 +2,8 @@ package access
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,6 +55,8 @@ type Store struct {
 	adopting sync.Mutex               // held while replacing the cache
 	fetching chan struct{}            // a lock, held while fetching; it guards fetched
 	fetched  time.Time                // when the last fetch began, whatever came of it
+
+	changes changes
 }
 
 // A snapshot has every change to the table that was acknowledged before asOf.
@@ -212,79 +211,4 @@ func (s *Store) List(ctx context.Context) ([]Token, error) {
 		tokens[i] = e.Token
 	}
 	return tokens, nil
-}
-
-// Issue makes a token for a valid grant. The secret cannot be had again.
-func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
-	e, secret := newEntry(grant)
-	err = s.update(ctx, func(t *table) error {
-		longAgo := time.Now().Add(-expiredRetention)
-		t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
-		t.Entries = append(t.Entries, e)
-		return nil
-	})
-	if err != nil {
-		return Token{}, "", err
-	}
-	return e.Token, secret, nil
-}
-
-// Revoke withdraws a token: at once on this node, within MaxTableAge elsewhere.
-func (s *Store) Revoke(ctx context.Context, id string) error {
-	return s.update(ctx, func(t *table) error {
-		i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
-		if i < 0 {
-			return ErrUnknownToken
-		}
-		t.Entries = slices.Delete(t.Entries, i, i+1)
-		return nil
-	})
-}
-
-// update changes the table as an agent would: it reads, commits, and starts
-// again if another update came between. Each attempt has a session of its own,
-// so that no other attempt's read can vouch for it.
-//
-// The node adopts what it reads and writes here. To fetch the table afterwards
-// would not do: a node that is cut off just then would go on with the old one.
-func (s *Store) update(ctx context.Context, change func(*table) error) error {
-	for ctx.Err() == nil {
-		began, session := time.Now(), readgate.SystemSession("tokens "+rand.Text())
-		// A restored cluster trusts no session that it has not seen reset.
-		if _, err := s.shards.Reset(ctx, gateway.ResetRequest{Session: session}); err != nil {
-			return err
-		}
-		doc, receipt, err := s.shards.Read(ctx, gateway.ReadRequest{Session: session, Shard: s.shard})
-		if err != nil {
-			return err
-		}
-		s.shards.Announce(receipt)
-		s.shards.Settle(receipt, true)
-		if err := s.adopt(doc, began); err != nil {
-			return err
-		}
-		t, err := decodeTable(doc)
-		if err != nil {
-			return err
-		}
-		if err := change(t); err != nil {
-			return err
-		}
-		content, err := json.Marshal(t)
-		if err != nil {
-			return err
-		}
-		outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-			Session: session,
-			Scope:   readgate.ScopeCommit,
-			Writes:  []readgate.Write{{Shard: s.shard, ContentType: "application/json", Content: content}},
-		})
-		if err != nil {
-			return err
-		}
-		if outcome.Verdict == readgate.Accepted {
-			return s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, began)
-		}
-	}
-	return ctx.Err()
 }

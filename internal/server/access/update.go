@@ -1,0 +1,208 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/gateway"
+)
+
+// The table is written whole, as an operator writes a shard: on the condition that it is still at the
+// version that was changed. So no rule that is meant for agents applies to it.
+//
+// Two such writes cannot both succeed. A node therefore has one under way at a time, with all the
+// changes that have gathered meanwhile.
+
+// Issue makes a token for a valid grant. The secret cannot be had again.
+func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
+	e, secret := newEntry(grant)
+	if err := s.update(&change{ctx: ctx, issued: &e}); err != nil {
+		return Token{}, "", err
+	}
+	return e.Token, secret, nil
+}
+
+// Revoke withdraws a token: at once on this node, within MaxTableAge elsewhere.
+func (s *Store) Revoke(ctx context.Context, id string) error {
+	return s.update(&change{ctx: ctx, revoked: id})
+}
+
+// A change is a request's wish to issue a token or, if issued is nil, to revoke one.
+type change struct {
+	ctx     context.Context
+	issued  *entry
+	revoked string
+	lost    bool // its last write ended in errOutdated
+	done    chan error
+}
+
+func (c *change) revokes() bool           { return c.issued == nil }
+func (c *change) abandoned() bool         { return c.ctx.Err() != nil }
+func (c *change) hasLost() bool           { return c.lost }
+func (c *change) hasLostAndRevokes() bool { return c.lost && c.revokes() }
+
+// maxYield bounds the pause between a node's writes.
+const maxYield = 500 * time.Millisecond
+
+// changes are those that wait for a node's next write.
+type changes struct {
+	mu      sync.Mutex
+	waiting []*change
+	writing bool // a goroutine is seeing to them
+
+	// yieldUntil is that goroutine's own. A node that went from one write straight to the next would
+	// keep the others from ever landing one, so it pauses for a few times as long as the last took.
+	// Only a revocation that has lost a race does not wait for that.
+	yieldUntil time.Time
+}
+
+// add reports whether the caller must start that goroutine.
+func (q *changes) add(c *change) (start bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	start, q.writing, q.waiting = !q.writing, true, append(q.waiting, c)
+	return start
+}
+
+// take returns those that were left over and those that wait. If there are none, the goroutine must end.
+func (q *changes) take(left []*change) []*change {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	all := slices.DeleteFunc(append(left, q.waiting...), (*change).abandoned)
+	q.waiting, q.writing = nil, len(all) > 0
+	return all
+}
+
+func (s *Store) update(c *change) error {
+	c.done = make(chan error, 1)
+	if s.changes.add(c) {
+		go s.writeChanges()
+	}
+	select {
+	case err := <-c.done:
+		return err
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
+}
+
+// errOutdated says that a write has to be made again, on a newer copy of the table.
+var errOutdated = errors.New("the copy of the table may be out of date")
+
+func (s *Store) writeChanges() {
+	var left []*change
+	for all := s.changes.take(nil); len(all) > 0; all = s.changes.take(left) {
+		ctx := all[len(all)-1].ctx // the last to come has the latest deadline
+		if pause := time.Until(s.changes.yieldUntil); pause > 0 && !slices.ContainsFunc(all, (*change).hasLostAndRevokes) {
+			wait.For(ctx, pause)
+			left = all
+			continue
+		}
+		began := time.Now()
+		refusals, err := s.write(ctx, all, slices.ContainsFunc(all, (*change).hasLost))
+		s.changes.yieldUntil, left = time.Now().Add(rand.N(min(4*time.Since(began), maxYield)+1)), nil
+		for _, c := range all {
+			if c.lost = errors.Is(err, errOutdated); c.lost {
+				left = append(left, c)
+			} else {
+				c.done <- cmp.Or(err, refusals[c])
+			}
+		}
+	}
+}
+
+// write applies changes to the node's copy of the table, or with fetch to a new one, and commits that.
+//
+// The node adopts what it writes. To fetch the table afterwards would not do: a node
+// that is cut off just then would go on with the old one.
+func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals map[*change]error, err error) {
+	began := time.Now()
+	if fetch {
+		doc, err := s.shards.Peek(ctx, s.shard, 0)
+		if err == nil {
+			err = s.adopt(doc, began)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	base := s.cache.Load()
+	content, refusals, err := base.with(all)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(refusals) > 0 && !fetch:
+		return nil, errOutdated
+	case len(refusals) == len(all):
+		return refusals, nil
+	}
+	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
+		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true,
+		Writes: []readgate.Write{{
+			Shard: s.shard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
+		}},
+	})
+	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
+		return nil, errOutdated
+	} else if err != nil {
+		return nil, err
+	}
+	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, began)
+}
+
+var errTableFull = &readgate.Refusal{
+	Code:   readgate.TooLarge,
+	Detail: "The table of tokens is full, so none was issued: revoke some, or let one token serve many sessions.",
+}
+
+// with returns the table's content after some changes, and why it left out any of them.
+func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]error, err error) {
+	t, err := decodeTable(readgate.Document{Exists: s.content != nil, Content: s.content})
+	if err != nil {
+		return nil, nil, err
+	}
+	refusals = map[*change]error{}
+	for _, c := range all {
+		if c.revokes() {
+			refusals[c] = t.remove(c.revoked)
+		}
+	}
+	longAgo := time.Now().Add(-expiredRetention)
+	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
+	content, err = json.Marshal(t)
+	room := readgate.MaxShardBytes - len(content)
+	for _, c := range all {
+		if c.revokes() {
+			continue
+		}
+		encoded, _ := json.Marshal(c.issued) // the whole table is encoded below
+		if len(encoded) >= room {
+			refusals[c] = errTableFull
+			continue
+		}
+		t.Entries, room = append(t.Entries, *c.issued), room-len(encoded)-len(",")
+	}
+	if err == nil {
+		content, err = json.Marshal(t)
+	}
+	maps.DeleteFunc(refusals, func(_ *change, err error) bool { return err == nil })
+	return content, refusals, err
+}
+
+func (t *table) remove(id string) error {
+	i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
+	if i < 0 {
+		return ErrUnknownToken
+	}
+	t.Entries = slices.Delete(t.Entries, i, i+1)
+	return nil
+}
