@@ -52,7 +52,7 @@ can be run again.`,
 		Example: "  readgate up --dir new --for-restore monday.backup\n  readgate restore monday.backup    # once that is ready",
 		Args:    cobra.ExactArgs(1),
 	}
-	verifyOnly := cmd.Flags().Bool("verify", false, "only check that the file is whole; needs no cluster")
+	verifyOnly := cmd.Flags().Bool("verify", false, "only check that the file is whole and can be restored; needs no cluster")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		progress := newProgress(cmd.ErrOrStderr())
 		if *verifyOnly {

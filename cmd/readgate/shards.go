@@ -92,7 +92,7 @@ func putCommand() *cobra.Command {
 			return err
 		}
 		path := named(operator.ShardPath, args[0]) + condition()
-		answer, err := client.Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {*contentType}}, bytes.NewReader(content))
+		answer, err := client.Once().Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {*contentType}}, bytes.NewReader(content))
 		if err != nil {
 			return err
 		}

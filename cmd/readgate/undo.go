@@ -37,7 +37,7 @@ again before they can commit. readgate revert brings it back, while its history 
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, shards []string) (failed error) {
 		for _, shard := range shards {
 			var deleted operator.Written
-			if err := client.Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition(), nil, &deleted); err != nil {
+			if err := client.Once().Call(ctx, http.MethodDelete, named(operator.ShardPath, shard)+condition(), nil, &deleted); err != nil {
 				failed = errors.Join(failed, fmt.Errorf("%s: %w", plain(shard), err))
 				continue
 			}
@@ -65,7 +65,7 @@ deletion, the shard is deleted.`,
 			path += "&version=" + url.PathEscape(args[1])
 		}
 		var reverted operator.Reverted
-		if err := client.Call(ctx, http.MethodPost, path, nil, &reverted); err != nil {
+		if err := client.Once().Call(ctx, http.MethodPost, path, nil, &reverted); err != nil {
 			return err
 		}
 		format := "%s is at version %d, with the content of version %d.\n"

@@ -11,8 +11,8 @@ import (
 )
 
 // A RestoreStep ends one of the restrictions that a restored cluster is founded
-// with. None is ever put back, so a node whose map is out of date can only be
-// too strict.
+// with. None is ever put back. Each step is a new version of the rules, so a commit
+// that was judged before it is not placed after it.
 type RestoreStep uint8
 
 // The steps, in their order.
@@ -25,12 +25,16 @@ const (
 func (s *RestoreStep) Fields(c *wire.Codec) { wire.Int(c, s) }
 
 func (s RestoreStep) applyTo(settings cluster.Settings) cluster.Settings {
+	next := settings
 	if s == Open {
-		settings.Awaits = 0
+		next.Awaits = 0
 	} else {
-		settings.Restored = false
+		next.Restored = false
 	}
-	return settings
+	if next != settings {
+		next.Rules.Version++
+	}
+	return next
 }
 
 func (p *Peer) onRestoreStep(step RestoreStep) error {

@@ -4,7 +4,17 @@ import (
 	"context"
 
 	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 )
+
+// RestoreSession is the author of a restore's commits. Only it can write while the cluster
+// awaits its backup, and it cannot once the cluster has opened.
+var RestoreSession = readgate.SystemSession("restore")
+
+// ErrRestored refuses a restore of a cluster that has opened.
+var ErrRestored = &readgate.Refusal{Code: readgate.PreconditionFailed, Detail: "This cluster has been restored already, and serves agents."}
 
 var errRestoring = &readgate.Refusal{
 	Code:   readgate.Unavailable,
@@ -17,16 +27,44 @@ func (g *Gateway) isOpen() bool {
 	return m != nil && m.Formed && m.Settings.Awaits == 0
 }
 
-// open waits until the cluster has formed, and refuses agents while it has only
+// open waits until the cluster has formed, and refuses all but the restore while it has only
 // part of a backup.
 func (g *Gateway) open(ctx context.Context, session string) error {
 	if err := g.formed(ctx); err != nil {
 		return err
 	}
-	if !g.isOpen() && !readgate.IsSystemSession(session) {
+	if !g.isOpen() && session != RestoreSession {
 		return errRestoring
 	}
 	return nil
+}
+
+// judgeByRestore returns the refusal, if any, that the stage of a restore calls for. That comes before observe mode.
+//
+// The map may be newer than the rules that the commit is judged by, or out of date. But every
+// step of a restore changes the rules' version, so the sequencer then sends the commit back.
+func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
+	settings := &c.Directory.Map().Settings
+	switch {
+	case c.CommitRequest.Session == RestoreSession && settings.Awaits == 0:
+		return &judgement{refusal: ErrRestored}, nil
+	case settings.Restored && c.view.Pruned && !c.Blind && !c.reset:
+		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
+	}
+	return nil, nil
+}
+
+// keepPruned has a session that the quarantine refuses stay pruned once that is lifted. Replicas
+// store a session at its first event, and a receipt for no read is an event that changes nothing else.
+func (c *commit) keepPruned(ctx context.Context) error {
+	c.beforeWaiting()
+	wait.Before(ctx)
+	receipt := event.New(event.KindDelivered, c.session, &event.Receipt{RequestID: newRequestID()})
+	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{receipt}}, nil)
+	if err == nil && answer.Status == sequencer.Shed {
+		return errShed
+	}
+	return err
 }
 
 // shown returns a version as agents are told it. A shard that a restored cluster

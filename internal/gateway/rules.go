@@ -55,6 +55,9 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 		}
 		return &judgement{deferred: true}, ctx.Err()
 	}
+	if j, err := c.judgeByRestore(ctx); j != nil {
+		return j, err
+	}
 	return c.judge(ctx)
 }
 

@@ -31,6 +31,13 @@ func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	return text, nil
 }
 
+// labelOverflows reports whether the write would lengthen its type to more than a client may send.
+func (t *target) labelOverflows() bool {
+	const shortBytes = 32 // no label makes so few too many, and most types are spared a look at the content
+	given := cmp.Or(t.ContentType, t.base.ContentType)
+	return t.Kind != readgate.Delete && len(given) > shortBytes && len(t.contentType()) > max(len(given), readgate.MaxContentTypeBytes)
+}
+
 // contentType returns the type of the version that the write makes.
 func (t *target) contentType() string {
 	contentType := cmp.Or(t.ContentType, t.base.ContentType, defaultContentType)

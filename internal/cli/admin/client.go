@@ -4,6 +4,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -14,7 +15,6 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"readgate/internal/server/api"
 )
@@ -23,6 +23,7 @@ import (
 type Client struct {
 	base  string
 	token string
+	key   string // see Once
 	http  *http.Client
 }
 
@@ -34,7 +35,7 @@ func New(baseURL, token, caFile string) (*Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 256 // for commands that work in parallel
-	transport.ResponseHeaderTimeout = 2 * time.Minute
+	transport.DialContext = impatient(transport.DialContext)
 	if caFile != "" {
 		pem, err := os.ReadFile(caFile)
 		if err != nil {
@@ -46,6 +47,14 @@ func New(baseURL, token, caFile string) (*Client, error) {
 		}
 	}
 	return &Client{base: strings.TrimRight(baseURL, "/"), token: strings.TrimSpace(token), http: &http.Client{Transport: transport}}, nil
+}
+
+// Once returns a client for one write, which is applied once however often it or a proxy sends the request.
+// Its key is of the kind that proxies add, since a write with that is still called off by hanging up.
+func (c *Client) Once() *Client {
+	once := *c
+	once.key = rand.Text()
+	return &once
 }
 
 // Close ends the client's idle connections, for which a node that stops would wait.
@@ -85,6 +94,9 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.key != "" {
+		req.Header.Set("Proxy-Idempotency-Key", c.key)
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {

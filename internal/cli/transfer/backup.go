@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/admin"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 	"readgate/internal/storage/pebbledb"
@@ -33,8 +35,9 @@ type Contents struct {
 // Backup writes the cluster, as it stood at one position, to a file. If it fails,
 // any file of that name stays as it was.
 func Backup(ctx context.Context, client *admin.Client, file string, progress Progress) (Contents, error) {
-	if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {
-		return Contents{}, fmt.Errorf("%s is not a regular file: name a file for the backup", file)
+	file, err := destination(file)
+	if err != nil {
+		return Contents{}, err
 	}
 	dir := filepath.Dir(file)
 	pending, err := renameio.NewPendingFile(file, renameio.WithTempDir(dir), renameio.WithPermissions(0o600))
@@ -61,22 +64,66 @@ func Backup(ctx context.Context, client *admin.Client, file string, progress Pro
 	return contents, pebbledb.SyncDir(vfs.Default, dir)
 }
 
-// verify reads an archive to its end, and checks that it has what its header says.
+// destination returns the file that a backup is to replace: the one that is named, or that a link of that name leads to.
+func destination(name string) (file string, err error) {
+	if _, err := os.Lstat(name); errors.Is(err, fs.ErrNotExist) {
+		return name, nil
+	}
+	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file, or a link to one: name a file for the backup", name)
+	}
+	return filepath.EvalSymlinks(name)
+}
+
+// verify reads a backup to its end, and makes every check that a restore does.
 func verify(ctx context.Context, from io.Reader, stage string, progress Progress) (Contents, error) {
-	in, err := archive.NewReader(from)
+	in, err := newReader(from)
 	if err != nil {
 		return Contents{}, err
 	}
 	progress.Begin(stage, in.Header.Shards, in.Header.Bytes)
-	contents, seen := Contents{Header: in.Header}, new(batch)
-	err = in.Each(func(record archive.Record) error {
+	return eachRecord(in, func(record archive.Record) error {
+		progress.Add(measure(record))
+		return ctx.Err()
+	})
+}
+
+// newReader reads the header of an archive, which must be that of a backup for which a cluster can be founded.
+func newReader(from io.Reader) (*archive.Reader, error) {
+	in, err := archive.NewReader(from)
+	switch {
+	case err != nil:
+		return nil, err
+	case in.Header.ID == 0:
+		return nil, errors.New("it is an export")
+	case in.Header.Partitions < 1 || in.Header.Partitions > cluster.MaxPartitions:
+		return nil, fmt.Errorf("no cluster has its %d partitions", in.Header.Partitions)
+	}
+	_, err = cluster.Settings{}.With(in.Header.Settings)
+	return in, err
+}
+
+// eachRecord calls visit on the records of a backup, once each is known to be fit for a restore.
+// It succeeds only if the backup has what its header says.
+func eachRecord(in *archive.Reader, visit func(archive.Record) error) (Contents, error) {
+	contents, seen, names := Contents{Header: in.Header}, new(batch), map[readgate.ID]bool{}
+	err := in.Each(func(record archive.Record) error {
+		if err := operator.CheckRecord(in.Header, record); err != nil {
+			return err
+		}
+		switch r := record.(type) {
+		case *archive.Keys:
+			contents.Keys += len(r.Keys)
+		case *archive.Shard:
+			id := readgate.ShardID(r.Name)
+			if names[id] {
+				return fmt.Errorf("it has %.80q twice", r.Name)
+			}
+			names[id] = true
+		}
 		shards, bytes := measure(record)
 		seen.shards, seen.bytes = seen.shards+shards, seen.bytes+bytes
-		if keys, ok := record.(*archive.Keys); ok {
-			contents.Keys += len(keys.Keys)
-		}
-		progress.Add(shards, bytes)
-		return ctx.Err()
+		return visit(record)
 	})
 	if err == nil && (seen.shards != contents.Shards || seen.bytes != contents.Bytes) {
 		err = fmt.Errorf("%w: it has %d of %d shards", archive.ErrDamaged, seen.shards, contents.Shards)
@@ -120,14 +167,11 @@ func unreadable(file string, err error) error {
 // ReadHeader returns the header of a backup file, without checking the rest.
 func ReadHeader(file string) (header archive.Header, err error) {
 	err = unzip(file, func(from io.Reader) error {
-		in, err := archive.NewReader(from)
-		if err != nil {
-			return err
+		in, err := newReader(from)
+		if err == nil {
+			header = in.Header
 		}
-		if header = in.Header; header.ID == 0 {
-			return errors.New("it is an export")
-		}
-		return nil
+		return err
 	})
 	return header, unreadable(file, err)
 }
@@ -144,9 +188,7 @@ func Verify(ctx context.Context, file string, progress Progress) (contents Conte
 // Restore loads a backup file into the cluster that was founded for it, and then
 // opens that to agents. A cluster that has part of a backup stays closed.
 func Restore(ctx context.Context, client *admin.Client, file string, progress Progress) (contents Contents, err error) {
-	if contents.Header, err = ReadHeader(file); err != nil {
-		return contents, err
-	}
+	var header archive.Header
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	next, size := new(batch), 0
@@ -154,33 +196,35 @@ func Restore(ctx context.Context, client *admin.Client, file string, progress Pr
 		b := next
 		next, size = new(batch), 0
 		group.Go(func() error {
-			_, err := b.send(running, client, operator.RestorePath, contents.Header)
+			_, err := b.send(running, client, operator.RestorePath, header)
 			if err == nil {
 				progress.Add(b.shards, b.bytes)
 			}
 			return err
 		})
 	}
-	progress.Begin("Restoring", contents.Shards, contents.Bytes)
-	err = unzip(file, func(from io.Reader) error {
-		in, err := archive.NewReader(from)
+	err = unzip(file, func(from io.Reader) error { // only once, since it may be a pipe
+		in, err := newReader(from)
 		if err != nil {
 			return err
 		}
-		return in.Each(func(record archive.Record) error {
+		header = in.Header
+		progress.Begin("Restoring", header.Shards, header.Bytes)
+		contents, err = eachRecord(in, func(record archive.Record) error {
 			shards, bytes := measure(record)
 			next.records, next.shards, next.bytes = append(next.records, record), next.shards+shards, next.bytes+bytes
 			switch r := record.(type) {
 			case *archive.Shard:
 				size += len(r.Content)
 			case *archive.Keys:
-				size, contents.Keys = size+len(r.Keys)*len(readgate.ID{}), contents.Keys+len(r.Keys)
+				size += len(r.Keys) * len(readgate.ID{})
 			}
 			if size >= batchBytes || len(next.records) == batchShards {
 				flush()
 			}
 			return running.Err()
 		})
+		return err
 	})
 	if err == nil {
 		flush()
@@ -188,6 +232,6 @@ func Restore(ctx context.Context, client *admin.Client, file string, progress Pr
 	if err = cmp.Or(group.Wait(), ctx.Err(), unreadable(file, err)); err != nil {
 		return contents, err
 	}
-	_, err = new(batch).send(ctx, client, operator.OpenPath, contents.Header)
+	_, err = new(batch).send(ctx, client, operator.OpenPath, header)
 	return contents, err
 }

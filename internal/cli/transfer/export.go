@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -24,10 +25,14 @@ import (
 )
 
 // Export writes the shards under prefix, as they stood at one position, as files
-// in dir, which must be empty or absent. It returns those that cannot be files.
+// in dir, which must be empty or absent. It returns those that cannot be files,
+// once the rest are on disk.
 func Export(ctx context.Context, client *admin.Client, dir, prefix string, progress Progress) (archive.Header, []Skip, error) {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		return archive.Header{}, nil, fmt.Errorf("%s is not empty: export to a new directory", dir)
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.Name() != "lost+found" || !e.IsDir() { // a new volume has that
+			return archive.Header{}, nil, fmt.Errorf("%s is not empty, since it has %q: export to a new directory", dir, e.Name())
+		}
 	}
 	answer, err := client.Open(ctx, http.MethodGet, operator.ExportPath+"?"+url.Values{"prefix": {prefix}}.Encode(), nil, nil)
 	if err != nil {
@@ -46,7 +51,7 @@ func Export(ctx context.Context, client *admin.Client, dir, prefix string, progr
 }
 
 func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progress Progress) (skips []Skip, err error) {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := makeDir(dir); err != nil {
 		return nil, err
 	}
 	root, err := os.OpenRoot(dir) // refuses any path or link that leads out of dir
@@ -56,6 +61,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 	defer root.Close()
 	progress.Begin("Exporting", in.Header.Shards, in.Header.Bytes)
 	var mu sync.Mutex
+	folders := map[string]bool{} // that have new entries
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	err = in.Each(func(record archive.Record) error {
@@ -64,18 +70,28 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 			return errors.New("the node sent something that is no shard of the export")
 		}
 		group.Go(func() error {
-			err := create(root, shard.Name[len(prefix):], shard.Content)
+			name := shard.Name[len(prefix):]
+			err := create(root, name, shard.Content)
 			progress.Add(1, int64(len(shard.Content)))
+			mu.Lock()
+			defer mu.Unlock()
 			if reason := misfit(err); reason != "" {
-				mu.Lock()
-				defer mu.Unlock()
-				skips, err = append(skips, Skip{shard.Name, reason}), nil
+				skips = append(skips, Skip{shard.Name, reason})
+				return nil
+			}
+			for folder := path.Dir(name); !folders[folder]; folder = path.Dir(folder) {
+				folders[folder] = true
 			}
 			return err
 		})
 		return running.Err()
 	})
 	err = cmp.Or(group.Wait(), err)
+	for folder := range folders {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			err = syncOpened(root.Open(folder))
+		}
+	}
 	slices.SortFunc(skips, func(a, b Skip) int { return strings.Compare(a.Name, b.Name) })
 	return skips, err
 }
@@ -93,7 +109,34 @@ func create(root *os.Root, name string, content []byte) error {
 		return err
 	}
 	_, err = f.Write(content)
-	return errors.Join(err, f.Close())
+	return errors.Join(err, syncOpened(f, nil))
+}
+
+// syncFile is a variable so that a test can watch it.
+var syncFile = (*os.File).Sync
+
+// syncOpened syncs and closes a file, if it could be opened.
+func syncOpened(f *os.File, err error) error {
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(f), f.Close())
+}
+
+// makeDir is os.MkdirAll, and syncs the names that it makes.
+func makeDir(dir string) error {
+	dir = filepath.Clean(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o777); err != nil {
+		return err
+	}
+	return syncOpened(os.Open(parent))
 }
 
 // misfit returns why a name cannot be a file's, or nothing if err is of another kind.

@@ -55,6 +55,7 @@ func (b *batch) send(ctx context.Context, client *admin.Client, path string, hea
 		_ = out.Write(r) // a buffer does not fail
 	}
 	_ = out.End(nil)
+	client = client.Once()
 	for attempt := 1; ; attempt++ {
 		loaded, err = post(ctx, client, path, body.Bytes())
 		p, refused := errors.AsType[*api.Problem](err)

@@ -170,8 +170,11 @@ func (e *Endpoint) Forget(ids ...uint64) {
 	}
 }
 
-// Call makes one call and waits for its answer, for timeout at most.
+// Call makes one call and waits for its answer, for timeout at most. It sends nothing if ctx has ended.
 func (e *Endpoint) Call(ctx context.Context, timeout time.Duration, to string, kind Kind, request, answer wire.Message) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	wait.Before(ctx)
 	replies := make(chan Reply, 1)
 	defer e.Forget(e.Go(to, kind, request, replies))

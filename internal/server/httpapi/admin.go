@@ -74,7 +74,9 @@ func (s *Server) removeNode(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", r.PathValue("id"))
 	}
-	err = s.cfg.Remove(r.Context(), cluster.NodeID(id))
+	ctx, cancel := WhileWanted(r)
+	defer cancel()
+	err = s.cfg.Remove(ctx, cluster.NodeID(id))
 	switch {
 	case errors.Is(err, consensus.ErrNoSuchNode):
 		return nil, api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)

@@ -24,7 +24,8 @@ import (
 func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern, h) }
 
 func (x *exchange) serveAdmin() *api.Problem {
-	ctx, cancel := context.WithCancel(context.WithValue(x.server.streams, grantKey{}, x.caller.Grant))
+	ctx := context.WithValue(x.server.streams, grantKey{}, x.caller.Grant)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.conn.hungUp))
 	defer cancel()
 	r, p := x.standardRequest(ctx)
 	if p != nil {

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
@@ -36,6 +39,23 @@ type batch struct {
 	keys   []*archive.Keys
 }
 
+// CheckRecord says why no cluster can have stored a record of an archive, if that is so. A restore refuses
+// nothing else: what a cluster has stored need not be within the limits for new input.
+func CheckRecord(header archive.Header, record archive.Record) error {
+	switch r := record.(type) {
+	case *archive.Keys:
+		if r.Partition < 0 || r.Partition >= header.Partitions {
+			return errors.New("it has keys that do not belong")
+		}
+	case *archive.Shard:
+		named := readgate.ValidShard(r.Name) || readgate.IsSystemShard(r.Name)
+		if !named || len(r.Content) > readgate.MaxShardBytes || !httpguts.ValidHeaderFieldValue(r.ContentType) {
+			return fmt.Errorf("%.80q has a name, size or content type that no shard can have", r.Name)
+		}
+	}
+	return nil
+}
+
 // readBatch checks all of a batch before any of it is used.
 func readBatch(body io.Reader, restoring bool) (*batch, error) {
 	b, seen := new(batch), map[string]bool{}
@@ -43,9 +63,12 @@ func readBatch(body io.Reader, restoring bool) (*batch, error) {
 	if err == nil {
 		b.Header = in.Header
 		err = in.Each(func(record archive.Record) error {
+			if err := CheckRecord(b.Header, record); err != nil {
+				return err
+			}
 			switch r := record.(type) {
 			case *archive.Keys:
-				if b.keys = append(b.keys, r); !restoring || r.Partition < 0 || r.Partition >= b.Partitions {
+				if b.keys = append(b.keys, r); !restoring {
 					return errors.New("it has keys that do not belong")
 				}
 			case *archive.Shard:
@@ -54,7 +77,7 @@ func readBatch(body io.Reader, restoring bool) (*batch, error) {
 				}
 				seen[r.Name] = true
 				b.writes = append(b.writes, readgate.Write{Shard: r.Name, ContentType: r.ContentType, Content: r.Content})
-				if !restoring || !readgate.IsSystemShard(r.Name) {
+				if !restoring {
 					return cmp.Or(checkShard(r.Name), checkContentType(r.ContentType))
 				}
 			}
@@ -68,11 +91,19 @@ func readBatch(body io.Reader, restoring bool) (*batch, error) {
 }
 
 func (o *routes) importBatch(r *http.Request) (any, error) {
-	b, err := readBatch(r.Body, false)
+	sum := sha256.New()
+	b, err := readBatch(io.TeeReader(r.Body, sum), false)
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
 		return nil, err
 	}
-	return o.load(r.Context(), importer, b.writes, r.URL.Query().Get("overwrite") == "true")
+	by := authorOf(r, importer)
+	for _, key := range []*string{&by.key, &by.proxyKey} {
+		if *key != "" {
+			// A repeat finds less to write, so only this can tell it from another batch with the same key.
+			*key = string(sum.Sum([]byte(*key)))
+		}
+	}
+	return o.load(r.Context(), by, b.writes, r.URL.Query().Get("overwrite") == "true")
 }
 
 // importer is the author of what an import writes.
@@ -81,15 +112,17 @@ const importer = "import"
 // load writes, in one commit, the shards that differ from what is there. So a
 // batch can be sent again, and makes no read stale for nothing. Unless it is to
 // overwrite, it leaves each shard whose last change was not an import's.
-func (o *routes) load(ctx context.Context, by string, batch []readgate.Write, overwrite bool) (Loaded, error) {
+func (o *routes) load(ctx context.Context, by author, batch []readgate.Write, overwrite bool) (Loaded, error) {
 	for {
 		writes, left, err := o.compare(ctx, batch, overwrite)
 		if err == nil && len(writes) > 0 {
 			_, err = o.overwrite(ctx, by, writes)
 		}
-		// A failed condition means that someone has written a shard since it was compared.
-		refusal, refused := errors.AsType[*readgate.Refusal](err)
-		if !refused || refusal.Code != readgate.PreconditionFailed {
+		switch code := codeOf(err); {
+		case code == readgate.KeyReused: // an earlier copy of the request has done it
+			return Loaded{Left: left}, nil
+		case code == readgate.PreconditionFailed && !overwrite: // someone has written a shard since it was compared
+		default:
 			return Loaded{len(writes), left}, err
 		}
 	}
@@ -110,7 +143,7 @@ func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite 
 			}
 			var theirs *Change
 			if !overwrite {
-				w.Condition = unchanged(doc.Version, doc.Exists)
+				w.Condition = readgate.Unchanged(doc.Version, doc.Exists)
 				theirs, err = o.changeByAnother(ctx, w.Shard, doc.Version)
 			}
 			mu.Lock()

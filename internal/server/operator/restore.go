@@ -8,7 +8,9 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
@@ -16,20 +18,34 @@ import (
 // earlier agent could find that cluster empty, unguarded or at a low position.
 
 const (
+	// positionsPerMilli is faster than any cluster, and reaches 2^53 in 2095.
+	positionsPerMilli = 4000
+	// clockStartMillis is when 2024 began. Format 5 counted from 2025, and could
+	// add 51 days for each restore in a row. The year between covers seven of those.
+	clockStartMillis = 1_704_067_200_000
+	// clockSkewMillis is how far apart two clocks that are right may be.
+	clockSkewMillis = 60_000
 	// floorGap is the positions that the old cluster may have used after its
 	// backup: four years' worth at 140,000 a second.
 	floorGap = 1 << 44
-	// positionsPerMilli is faster than any cluster, and reaches 2^53 in 2096.
-	positionsPerMilli = 4000
-	clockStartMillis  = 1_735_689_600_000 // 2025 began
 )
 
 // Await makes settings those of a cluster that is to be loaded from a backup.
-// The floor also rises with the clock, so that a second restore of one backup
-// begins above all that the first has reached.
+//
+// Its positions begin at the time, on a clock that runs faster than any cluster. So they are above those of every
+// cluster before it, whichever backups those came from. To add anything would put this one ahead of the next.
+// Only if the backup shows that some clock was wrong does the floor go by the backup's position.
 func Await(settings *cluster.Settings, backup archive.Header, now time.Time) {
-	byClock := readgate.Position(max(0, now.UnixMilli()-clockStartMillis) * positionsPerMilli)
-	settings.Restored, settings.Awaits, settings.Floor = true, backup.ID, max(backup.Position+floorGap, byClock)
+	floor := clockPosition(now.UnixMilli())
+	if floor <= backup.Position || now.UnixMilli()+clockSkewMillis < backup.WallMillis {
+		sinceBackup := floor - min(floor, clockPosition(backup.WallMillis))
+		floor = max(floor, backup.Position+floorGap+sinceBackup)
+	}
+	settings.Restored, settings.Awaits, settings.Floor = true, backup.ID, floor
+}
+
+func clockPosition(wallMillis int64) readgate.Position {
+	return readgate.Position(max(0, wallMillis-clockStartMillis) * positionsPerMilli)
 }
 
 // settings returns the cluster's, or those of a moment ago.
@@ -53,6 +69,7 @@ func (o *routes) checkOpen(ctx context.Context) error {
 }
 
 // awaitedBatch returns the request's batch, if it is of the backup that the cluster awaits.
+// The cluster may have opened since this node last heard, and the sequencer then refuses the batch's commit.
 func (o *routes) awaitedBatch(r *http.Request) (*batch, error) {
 	b, err := readBatch(r.Body, true)
 	if err != nil {
@@ -62,7 +79,7 @@ func (o *routes) awaitedBatch(r *http.Request) (*batch, error) {
 	case err != nil:
 		return nil, err
 	case settings.Awaits == 0 && settings.Floor != 0:
-		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster has been restored already, and serves agents.")
+		return nil, gateway.ErrRestored
 	case settings.Awaits == 0:
 		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster was not founded for a restore: found a new one, with --for-restore FILE on readgate up or readgate cluster init.")
 	case settings.Awaits != b.ID || len(o.Directory.Map().Partitions) != b.Partitions:
@@ -81,7 +98,7 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	return o.load(r.Context(), "restore", b.writes, true)
+	return o.load(r.Context(), author{session: gateway.RestoreSession}, b.writes, true)
 }
 
 // open ends a restore, if the cluster has as much as the backup's header says.
@@ -107,5 +124,11 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 	if err := o.checkOpen(r.Context()); err != nil {
 		return nil, err
 	}
-	return nil, o.node.Advance(r.Context(), consensus.LiftQuarantine)
+	// What the leader has been sent cannot be called back, so first see that it can be reached.
+	if _, err := o.Settings(r.Context()); err != nil {
+		return nil, err
+	}
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	return nil, o.node.Advance(ctx, consensus.LiftQuarantine)
 }

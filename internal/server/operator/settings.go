@@ -6,6 +6,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
 )
 
 // Changed is the answer to a change of the cluster's settings.
@@ -26,7 +27,9 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	if _, err := before.With(choices); err != nil {
 		return nil, api.Problemf(api.BadRequest, "No setting was changed: %v.", err)
 	}
-	after, err := o.node.Choose(r.Context(), choices)
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	after, err := o.node.Choose(ctx, choices)
 	return Changed{before.Stored(), after.Stored()}, err
 }
 

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
 )
 
 func (o *routes) get(w http.ResponseWriter, r *http.Request) error {
@@ -59,7 +61,7 @@ func (o *routes) put(r *http.Request) (any, error) {
 	if write.Content, err = io.ReadAll(r.Body); err != nil {
 		return nil, err
 	}
-	position, err := o.overwrite(r.Context(), "put", []readgate.Write{write})
+	position, err := o.overwrite(r.Context(), authorOf(r, "put"), []readgate.Write{write})
 	return Written{position}, err
 }
 
@@ -69,21 +71,34 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 		return nil, nil
 	}
 	version, err := parseVersion(r.URL.Query().Get("if-version"))
-	return unchanged(version, version != 0), err
+	return readgate.Unchanged(version, version != 0), err
 }
 
-// unchanged returns the condition that a shard is still at a version, or still does not exist.
-func unchanged(version readgate.Position, exists bool) *readgate.Condition {
-	if !exists {
-		return &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}
+// An author is who an operator's write is from.
+type author struct {
+	session string // which history shows
+	// A repeat of the request is known by these, unless they are empty; see gateway.CommitRequest.
+	key, proxyKey string
+}
+
+// authorOf returns the author of what a request writes for a command.
+func authorOf(r *http.Request, command string) author {
+	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), r.Header.Get("Proxy-Idempotency-Key")}
+}
+
+// codeOf returns the code of the gateway's refusal, or nothing.
+func codeOf(err error) readgate.Code {
+	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
+		return refusal.Code
 	}
-	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}}}
+	return ""
 }
 
-// overwrite commits writes whatever their shards hold. History shows by as their author.
-func (o *routes) overwrite(ctx context.Context, by string, writes []readgate.Write) (readgate.Position, error) {
+// overwrite commits writes whatever their shards hold.
+func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession(by), Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
+		Session: by.session, Key: by.key, ProxyKey: by.proxyKey, HungUp: httpapi.HungUp(ctx),
+		Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {
 		err = fmt.Errorf("a blind commit got verdict %d", outcome.Verdict)

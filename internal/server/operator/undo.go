@@ -19,14 +19,15 @@ func (o *routes) remove(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc, err := o.Peek(r.Context(), name, 0)
-	if err != nil {
-		return nil, err
+	// The commit itself asks whether the shard exists, so that a repeat gets the first copy's outcome.
+	condition = cmp.Or(condition, new(readgate.Condition))
+	condition.Match = cmp.Or(condition.Match, &readgate.Versions{Any: true})
+	position, err := o.overwrite(r.Context(), authorOf(r, "rm"), []readgate.Write{{Shard: name, Kind: readgate.Delete, Condition: condition}})
+	if codeOf(err) == readgate.PreconditionFailed {
+		if doc, err := o.Peek(r.Context(), name, 0); err == nil && !doc.Exists {
+			return nil, errNoShard(name)
+		}
 	}
-	if !doc.Exists {
-		return nil, errNoShard(name)
-	}
-	position, err := o.overwrite(r.Context(), "rm", []readgate.Write{{Shard: name, Kind: readgate.Delete, Condition: condition}})
 	return Written{position}, err
 }
 
@@ -58,7 +59,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	}
 	// A write that lands meanwhile is one that the operator has not seen, so it is not undone.
 	last := history[0]
-	write := readgate.Write{Shard: name, Kind: readgate.Delete, Condition: cmp.Or(condition, unchanged(last.Version, !last.Deleted))}
+	write := readgate.Write{Shard: name, Kind: readgate.Delete, Condition: cmp.Or(condition, readgate.Unchanged(last.Version, !last.Deleted))}
 	if !to.Deleted {
 		doc, err := o.Peek(r.Context(), name, to.Version)
 		if err != nil {
@@ -66,7 +67,10 @@ func (o *routes) revert(r *http.Request) (any, error) {
 		}
 		write.Kind, write.ContentType, write.Content = readgate.Put, doc.ContentType, doc.Content
 	}
-	position, err := o.overwrite(r.Context(), "revert", []readgate.Write{write})
+	position, err := o.overwrite(r.Context(), authorOf(r, "revert"), []readgate.Write{write})
+	if codeOf(err) == readgate.KeyReused {
+		err = api.Problemf(readgate.KeyReused, "A revert with this request's key has been applied already, perhaps because a proxy sent it twice: see readgate history.")
+	}
 	return Reverted{Written{position}, to.Version, to.Deleted}, err
 }
 
