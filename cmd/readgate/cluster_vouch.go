@@ -17,9 +17,9 @@ func clusterVouchCommand() *cobra.Command {
 
 After a loss of power a node votes only once it has heard from every other member
 of the sequencer. If one of them cannot be started, run this for each node that
-readgate cluster status names. It holds until that node next stops. A node that is
-still named afterwards is waiting for a longer log than its own: vouch for it a
-second time, and it goes on without that.
+readgate cluster status names. It holds until that node next stops, and running it
+again changes nothing. A node that then waits for a longer log than its own says
+which node has it: vouch for that one, or start it.
 
 If the node's directory is an older copy, commits that were acknowledged can be
 lost for good, and a node that still has them will refuse to serve when it is back.`,
@@ -27,6 +27,7 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 		Args:    cobra.ExactArgs(1),
 	}
 	connect := clientFlags(cmd)
+	giveUp := cmd.Flags().Bool("give-up-longer-log", false, "also stop waiting for a longer log on another node, and lose any commit that only it has")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := parseNodeID(args[0])
 		if err != nil {
@@ -36,10 +37,10 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 		if err != nil {
 			return err
 		}
-		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id), nil, nil); err != nil {
+		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id, "&give_up=", *giveUp), nil, nil); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has your word for its disk. If readgate cluster status goes on naming this command, run it again.\n", id)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has your word for its disk. If there is still no leader, readgate cluster status says why.\n", id)
 		return err
 	}
 	return cmd

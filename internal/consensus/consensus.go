@@ -161,7 +161,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnCallAsync(p.RPC, rpc.Rules, func(r *ruleChange, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onRuleChange(r)) })
 	})
-	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *nodeRequest, answer func(wire.Message, error)) {
+	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
 	})
 	p.feeds = feed.NewSource(feed.Config{

@@ -10,12 +10,15 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 // Errors of Vouch.
 const (
 	// ErrNotWaiting means that the node is not withholding its vote.
 	ErrNotWaiting rpc.Error = "the node is not waiting for proof of its disk"
+	// ErrAwaitsLongerLog means that the node has all that a word for its disk can give it.
+	ErrAwaitsLongerLog rpc.Error = "the node is waiting for a longer log than its own"
 	// ErrNotHeard means that the node which was asked does not hear from the one that was named.
 	ErrNotHeard rpc.Error = "the node is not running, or cannot be reached"
 )
@@ -24,8 +27,10 @@ const (
 type Waiting struct {
 	// For lists the voters that the node does not hear from.
 	For []cluster.NodeID `json:"for"`
-	// Command, if set, is how an operator can vouch for the node's disk.
+	// Command, if set, is how an operator can vouch for the disk that the node waits for, which is usually its own.
 	Command string `json:"command,omitempty"`
+	// GiveUp is set if the node waits for a longer log than its own. It is how an operator can end that wait.
+	GiveUp string `json:"give_up,omitempty"`
 	// Reason says the same in sentences.
 	Reason string `json:"reason"`
 }
@@ -60,13 +65,19 @@ func explain(self cluster.NodeID, wait rejoin.Wait) *Waiting {
 	w := &Waiting{For: append([]cluster.NodeID{}, wait.For...)}
 	var sentences []string
 	if len(wait.For) > 0 {
-		var names []string
-		for _, id := range wait.For {
-			names = append(names, fmt.Sprint("node ", id))
-		}
-		sentences = append(sentences, fmt.Sprintf("Node %d is waiting for %s.", self, strings.Join(names, " and ")))
+		sentences = append(sentences, fmt.Sprintf("Node %d is waiting for %s.", self, nodesNamed(wait.For)))
 	}
-	if wait.Unproven {
+	if wait.Longer {
+		w.GiveUp = fmt.Sprint("readgate cluster vouch ", self, " --give-up-longer-log")
+		if len(wait.Holders) > 0 {
+			w.Command = fmt.Sprint("readgate cluster vouch ", wait.Holders[0])
+			sentences = append(sentences, fmt.Sprintf("Node %d votes only for a log as long as that of %s. If that disk is no older copy and its node asks for it, run: %s.",
+				self, nodesNamed(wait.Holders), w.Command))
+		} else {
+			sentences = append(sentences, fmt.Sprintf("Node %d knows of a longer log than any that it hears from. Start the node that has it.", self))
+		}
+		sentences = append(sentences, "To go on and lose any commit that only that log has, run: "+w.GiveUp)
+	} else if wait.Unproven {
 		w.Command = fmt.Sprint("readgate cluster vouch ", self)
 		if wait.Forgetful {
 			sentences = append(sentences, fmt.Sprintf("The disk of node %d is empty or an older copy. To go on and lose any commit that the running nodes lack, run: %s", self, w.Command))
@@ -78,9 +89,38 @@ func explain(self cluster.NodeID, wait rejoin.Wait) *Waiting {
 	return w
 }
 
+func nodesNamed(ids []cluster.NodeID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, fmt.Sprint("node ", id))
+	}
+	return strings.Join(names, " and ")
+}
+
+// A word is an operator's, for a node's disk.
+type word struct {
+	nodeRequest
+	giveUp bool
+}
+
+func (w *word) Fields(c *wire.Codec) {
+	w.nodeRequest.Fields(c)
+	c.Bool(&w.giveUp)
+}
+
 // Vouch gives an operator's word for a node's disk. The word holds for the node's present
 // incarnation only, and only if that has no leader.
 func (p *Peer) Vouch(ctx context.Context, id cluster.NodeID) error {
+	return p.giveWord(ctx, &word{nodeRequest{id}, false})
+}
+
+// GiveUpLongerLog is Vouch, and also ends the node's wait for a log that is longer than its own.
+func (p *Peer) GiveUpLongerLog(ctx context.Context, id cluster.NodeID) error {
+	return p.giveWord(ctx, &word{nodeRequest{id}, true})
+}
+
+func (p *Peer) giveWord(ctx context.Context, w *word) error {
+	id := w.node
 	found := make(chan string, 1)
 	p.post(func() {
 		if id == p.Self.ID {
@@ -94,23 +134,28 @@ func (p *Peer) Vouch(ctx context.Context, id cluster.NodeID) error {
 		if address == "" {
 			return ErrNotHeard
 		}
-		return p.RPC.Call(ctx, time.Second, address, rpc.Vouch, &nodeRequest{id}, &rpc.None{})
+		return p.RPC.Call(ctx, time.Second, address, rpc.Vouch, w, &rpc.None{})
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (p *Peer) onVouch(r *nodeRequest) error {
+func (p *Peer) onVouch(r *word) error {
 	if r.node != p.Self.ID {
 		return ErrNotHeard
 	}
 	if _, alive := p.Directory.Leader(); alive {
 		return ErrNotWaiting
 	}
-	needed := p.rejoin.Vouch()
-	if !needed {
+	switch {
+	case r.giveUp && p.rejoin.GiveUp():
+		p.Logger.Warn("an operator has vouched for this disk, and given up any longer log")
+	case p.rejoin.Vouch():
+		p.Logger.Warn("an operator has vouched for this disk")
+	case p.rejoin.Wait().Longer:
+		return ErrAwaitsLongerLog
+	default:
 		return ErrNotWaiting
 	}
-	p.Logger.Warn("an operator has vouched for this disk")
 	return nil
 }

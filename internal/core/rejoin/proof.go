@@ -139,22 +139,38 @@ func (s *State) countWhere(members []cluster.MemberID, test func(member cluster.
 	return count
 }
 
-// Vouch takes an operator's word that the voters which the node hears from have, between
-// them, every commit. It reports false if the node is no voter, or needs no such word.
-//
-// The longest of their logs may be on a node that nobody can vouch for, and which is therefore
-// never elected. So a disk that is vouched for while it is behind its bound needs no bound:
-// the operator knows it to be sound. That does not hold for one that is known to have forgotten.
+// Vouch takes an operator's word that the voters which the node hears from have, between them,
+// every commit. It reports false if the node is no voter, needs no such word, or has all that one gives.
 func (s *State) Vouch() bool {
-	if !s.unsettled() {
+	if !s.unsettled() || s.awaitsLongerLog() {
 		return false
 	}
 	//sim:probe disk vouched for
+	s.adopt(s.boundOfReplies())
+	s.vouched = true
+	return true
+}
+
+// awaitsLongerLog reports whether the node's vote is withheld only from logs that end before its bound.
+// The first word for a disk that has forgotten may still lower that to what the running voters have.
+func (s *State) awaitsLongerLog() bool {
+	return s.Resumable() != 0 && s.Behind() && (s.vouched || !s.Forgetful())
+}
+
+// GiveUp takes an operator's word that the log which the node waits for can be done without.
+//
+// That log may be on a node that is gone, or that nobody can vouch for and which is therefore never elected.
+// A sound disk then needs no bound. One that is known to have forgotten keeps that of the voters which it hears from.
+func (s *State) GiveUp() bool {
+	if !s.unsettled() {
+		return false
+	}
 	bound := s.boundOfReplies()
-	if s.Resumable() != 0 && !s.Forgetful() {
+	if !s.Forgetful() {
 		bound.Last = Entry{}
 	}
 	s.adopt(bound)
+	s.vouched = true
 	return true
 }
 
@@ -167,9 +183,19 @@ type Wait struct {
 	Unproven bool
 	// Forgetful is set if its disk is known to be old or empty.
 	Forgetful bool
+	// Longer is set if it waits for a log that is longer than its own, which no further Vouch changes.
+	// Holders lists the voters that it hears from and that have one.
+	Longer  bool
+	Holders []cluster.NodeID
 }
 
 // Wait returns what the node is waiting for, should the sequencer have no leader.
 func (s *State) Wait() Wait {
-	return Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful()}
+	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), Longer: s.awaitsLongerLog()}
+	for _, r := range s.replies {
+		if w.Longer && s.voters.Of(r.From) != 0 && !r.Last.Before(s.bound.Last) {
+			w.Holders = append(w.Holders, r.From)
+		}
+	}
+	return w
 }

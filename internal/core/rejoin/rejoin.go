@@ -75,6 +75,8 @@ type State struct {
 	resumed bool
 	// moved is set if the node may be a replacement for a host that still runs elsewhere.
 	moved bool
+	// vouched is set once an operator has given a word for this incarnation.
+	vouched bool
 	// trusted is set while an operator's word for the disk holds, which is until the node runs Raft.
 	trusted bool
 

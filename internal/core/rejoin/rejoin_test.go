@@ -18,7 +18,7 @@ func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(Note), new(VoterSet)) }
 //	start VOTERS PROGRESS [note] [trust]   "empty" in place of PROGRESS is an empty disk, and
 //	                                       "note" passes on what the last process left
 //	hear NODE PROGRESS [forgetful] [restarted] [late] [voters=N]
-//	miss NODE, outdate, moved, vouch, resume, admit, store PROGRESS
+//	miss NODE, outdate, moved, vouch, giveup, resume, admit, store PROGRESS
 func play(t *testing.T, script string) {
 	t.Helper()
 	var (
@@ -76,6 +76,8 @@ func play(t *testing.T, script string) {
 			s.SetMoved(true)
 		case "vouch":
 			s.Vouch()
+		case "giveup":
+			s.GiveUp()
 		case "resume":
 			written.Term = max(written.Term, s.Resume())
 		case "admit":
@@ -191,19 +193,24 @@ func TestScripts(t *testing.T) {
 			start 3 t2 2.5
 			hear 1 t2 2.7           => waits for [2]
 			vouch                   => may resume after t3, votes from 2.7`,
-		"a longer log that nobody vouches for does not hold up the sound disks": `
+		"a longer log that nobody vouches for is waited for until it is given up": `
 			start 5 t2 2.5
 			hear 1 t2 2.5
 			hear 2 t2 2.5
 			hear 3 t2 2.7           => waits for [4]
 			vouch                   => may resume after t3, votes from 2.7
 			resume
-			vouch                   => may resume after t3`,
+			vouch                   => may resume after t3, votes from 2.7
+			miss 3
+			vouch                   => may resume after t3, votes from 2.7
+			giveup                  => may resume after t3`,
 		"but a disk that has forgotten keeps its bound": `
 			start 3 empty
 			hear 1 t2 2.7
 			vouch                   => may resume after t3, votes from 2.7, forgetful
 			resume
+			giveup                  => may resume after t3, votes from 2.7, forgetful
+			miss 1
 			vouch                   => may resume after t3, votes from 2.7, forgetful`,
 		"a single node needs nobody, unless its note shows that it is old": `
 			start 1 t2 2.9          => may resume

@@ -197,7 +197,8 @@ paths:
                     properties:
                       for: {type: array, nullable: true, items: {type: integer}, description: The members that it does not hear from.}
                       reason: {type: string}
-                      command: {type: string, description: How an operator can vouch for its disk.}
+                      command: {type: string, description: How an operator can vouch for the disk that it waits for.}
+                      give_up: {type: string, description: How an operator can end its wait for a longer log.}
                   nodes:
                     type: array
                     nullable: true
@@ -385,7 +386,9 @@ paths:
       operationId: vouchForDisk
       tags: *operators
       summary: Give your word that a restarted node's disk is no older copy. If it is one, commits can be lost.
-      parameters: [{name: node, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      parameters:
+        - {name: node, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: give_up, in: query, schema: {type: boolean}, description: "Also stop waiting for a longer log, and lose any commit that only it has."}
       responses: *done
   /metrics:
     get:

@@ -11,7 +11,7 @@ import (
 	"readgate/internal/server/api"
 )
 
-// VouchPath takes a POST, with ?node=. Unlike the other routes it works while the cluster has no leader.
+// VouchPath takes a POST, with ?node= and perhaps &give_up=true. Unlike the other routes it works while the cluster has no leader.
 const VouchPath = "/v1/admin/vouch"
 
 func vouch(n *node.Node, r *http.Request) error {
@@ -20,8 +20,13 @@ func vouch(n *node.Node, r *http.Request) error {
 	if err != nil {
 		return api.Problemf(api.BadRequest, "%.40q is not a node's number: take one from /v1/cluster.", text)
 	}
-	err = n.Vouch(r.Context(), cluster.NodeID(id))
-	switch {
+	give := n.Vouch
+	if r.URL.Query().Get("give_up") == "true" {
+		give = n.GiveUpLongerLog
+	}
+	switch err = give(r.Context(), cluster.NodeID(id)); {
+	case errors.Is(err, consensus.ErrAwaitsLongerLog):
+		return api.Problemf(api.BadRequest, "Node %d needs no further word for its disk, so nothing was changed: it waits for a longer log, and its status says whose.", id)
 	case errors.Is(err, consensus.ErrNotHeard):
 		return api.Problemf(api.NotFound, "This node does not hear from a node %d: start it, or send the request to its own URL.", id)
 	case errors.Is(err, consensus.ErrNotWaiting):

@@ -48,8 +48,12 @@ func (w *world) vouchInPlaceOf(gone *host) {
 	for _, h := range w.hosts {
 		h.call(time.Second, func(ctx context.Context, n *node.Node) {
 			waiting := n.Status().Waiting
-			if waiting != nil && waiting.Command != "" && slices.Contains(waiting.For, gone.id) && !h.lost && !h.tainted {
-				_ = n.Vouch(ctx, h.id) // it is tried again
+			switch {
+			case waiting == nil || !slices.Contains(waiting.For, gone.id) || h.lost || h.tainted:
+			case waiting.GiveUp != "":
+				_ = n.GiveUpLongerLog(ctx, h.id) // it is tried again
+			case waiting.Command != "":
+				_ = n.Vouch(ctx, h.id) // likewise
 			}
 		})
 	}
