@@ -175,7 +175,10 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	existed := now.exists
 	r.linkBytes -= now.linkBytes()
 	if rev.form != event.Delta {
-		delete(r.missing, e.Owner)
+		if b, missing := r.missing[now.blob]; missing && now.staged {
+			b.ended = e.Position
+			r.missing[b.id] = b
+		}
 		if now.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
 			r.set(key, r.encode(&oldChain{now.chain, h.Time}))
@@ -186,7 +189,7 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	if rev.form == event.Staged {
 		now.staged, now.blob, now.bytes = true, rev.blob, int64(rev.bytes)
 		if r.store.stager.Orphans.Clear(rev.blob); !r.store.blobs.Has(rev.blob) {
-			r.miss(missingBlob{rev.blob, e.Position, time.Now(), int64(rev.bytes)})
+			r.miss(missingBlob{id: rev.blob, version: e.Position, bytes: int64(rev.bytes), due: time.Now().Add(repairAfter)})
 		}
 	}
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))

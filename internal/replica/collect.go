@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -91,7 +90,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 	var reached trimmed
 	held := s.holds.oldest()
 	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain) bool {
-		ended := readgate.Position(binary.BigEndian.Uint64(key[2:]))
+		ended := endOf(key)
 		if freed >= excess || now-chain.ended < timing.MinHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
 			return false
 		}
@@ -118,6 +117,7 @@ func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
 			r.set(r.key(horizon), wire.Marshal(&reached))
 		}
 		for _, id := range blobs {
+			delete(r.missing, id)
 			s.blobs.Delete(id)
 		}
 	})

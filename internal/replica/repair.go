@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -9,53 +13,89 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
+	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
 )
 
 const (
 	// repairAfter leaves a blob that is on its way from a gateway time to arrive.
-	repairAfter   = 100 * time.Millisecond
-	repairWorkers = 64
+	// It is also the pause after a first failure, which doubles up to maxRepairPause.
+	repairAfter, maxRepairPause = 100 * time.Millisecond, 2 * time.Second
+	repairWorkers               = 64
 	// repairBytes bounds the blobs on their way here, but for a single larger one.
 	// Commits' blobs, and the acknowledgements of them, wait behind those.
 	repairBytes = 1 << 20
 )
 
-// A missingBlob starts a shard's current chain, and is not on this node yet.
+// A missingBlob starts a chain that the replica keeps, and is not on this node.
 type missingBlob struct {
 	id      blob.ID
-	version readgate.Position
-	noticed time.Time
+	version readgate.Position // the one that names it
 	bytes   int64
+	// ended is the version that superseded the chain, or 0 while it is the shard's current one.
+	ended readgate.Position
+
+	due      time.Time     // for the next try
+	pause    time.Duration // before that
+	reported bool          // the log says that no replica has it
 }
 
 func (r *replica) miss(b missingBlob) {
-	r.missing[b.id.Shard] = b
+	r.missing[b.id] = b
 	r.store.bells.repair.ring()
 	if earliest := r.earliestMissing.Load(); earliest == 0 || uint64(b.version) < earliest {
 		r.earliestMissing.Store(uint64(b.version))
 	}
 }
 
-// stillMissing forgets the missing blobs that have arrived, and returns those to fetch.
-func (r *replica) stillMissing() (due []missingBlob) {
+// need notes that a chain's blob is missing, if it is.
+func (r *replica) need(ch *chain, ended readgate.Position) {
+	if ch.staged && !r.store.blobs.Has(ch.blob) {
+		r.miss(missingBlob{id: ch.blob, version: ch.links[0].version, bytes: ch.bytes, ended: ended})
+	}
+}
+
+// needHistory notes the missing blobs of the old versions that the database has.
+func (r *replica) needHistory() {
+	var old oldChain
+	r.scan(r.store.db, r.key(superseded), r.key(superseded+1), func(key, value []byte) bool {
+		if r.decode(value, &old) {
+			r.need(&old.chain, endOf(key))
+		}
+		return r.err == nil
+	})
+}
+
+// endOf returns the position in a superseded chain's key.
+func endOf(key []byte) readgate.Position { return readgate.Position(binary.BigEndian.Uint64(key[2:])) }
+
+// A repairJob is a missing blob and the replica that needs it.
+type repairJob struct {
+	*replica
+	missingBlob
+}
+
+// stillMissing forgets the missing blobs that have arrived, and adds those to fetch to jobs.
+func (r *replica) stillMissing(jobs []repairJob) []repairJob {
 	_ = r.with(func() { // a replica that has gone misses nothing
 		var earliest uint64
-		for shard, b := range r.missing {
-			if r.store.blobs.Has(b.id) {
-				delete(r.missing, shard)
+		now := time.Now()
+		for id, b := range r.missing {
+			if r.store.blobs.Has(id) {
+				delete(r.missing, id)
 				continue
 			}
 			if earliest == 0 || uint64(b.version) < earliest {
 				earliest = uint64(b.version)
 			}
-			if time.Since(b.noticed) > repairAfter {
-				due = append(due, b)
+			if now.After(b.due) {
+				jobs = append(jobs, repairJob{r, b})
 			}
 		}
 		r.earliestMissing.Store(earliest)
 	})
-	return due
+	return jobs
 }
 
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
@@ -64,18 +104,28 @@ func (s *Store) repair(ctx context.Context) {
 	for s.bells.repair.await(ctx) && wait.For(ctx, reviewEvery) {
 		if s.Directory.Map() == nil || s.lagging() {
 			s.bells.repair.ring()
-			continue // most of what it lacks may be superseded by the time it has caught up
+			continue // what it lacks may have been trimmed by the time it has caught up
 		}
+		var jobs []repairJob
+		for _, r := range s.replicas() {
+			if r.earliestMissing.Load() != 0 {
+				s.bells.repair.ring() // so that it looks again, until none is missing
+				jobs = r.stillMissing(jobs)
+			}
+		}
+		if s.LowDisk() {
+			wait.For(ctx, idleReviewEvery)
+			continue
+		}
+		// Current versions go first, and then those that will be kept the longest.
+		slices.SortFunc(jobs, func(a, b repairJob) int { return cmp.Compare(b.ended-1, a.ended-1) })
 		var fetches errgroup.Group
 		fetches.SetLimit(repairWorkers)
-		for _, r := range s.replicas() {
-			if r.earliestMissing.Load() == 0 {
-				continue
+		for _, job := range jobs {
+			if s.LowDisk() || ctx.Err() != nil {
+				break
 			}
-			s.bells.repair.ring() // so that it looks again, until none is missing
-			for _, b := range r.stillMissing() {
-				fetches.Go(func() error { return s.repairBlob(ctx, r.number, b, room) })
-			}
+			fetches.Go(func() error { return s.repairBlob(ctx, job, room) })
 		}
 		if err := fetches.Wait(); err != nil {
 			s.Env.Logger.Debug("a body is still missing", "error", err)
@@ -84,21 +134,60 @@ func (s *Store) repair(ctx context.Context) {
 }
 
 // repairBlob fetches a blob once there is room for it on the network, and stores it.
-func (s *Store) repairBlob(ctx context.Context, partition int, b missingBlob, room *semaphore.Weighted) error {
-	bytes := min(b.bytes, repairBytes)
+func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.Weighted) error {
+	bytes := min(job.bytes, repairBytes)
 	if err := room.Acquire(ctx, bytes); err != nil {
 		return err
 	}
-	fetched, err := s.stager.Fetch(ctx, s.router.Sources(partition, false), b.id, b.bytes)
-	if room.Release(bytes); err != nil {
-		return err
+	sources := s.router.Sources(job.number, false)
+	fetched, err := s.stager.Fetch(ctx, sources, job.id, job.bytes)
+	if room.Release(bytes); err == nil {
+		err = s.keepFetched(ctx, fetched)
 	}
+	if err == nil {
+		return nil
+	}
+	if _, err := s.blobs.Get(job.id); err == nil {
+		return nil // the disk reads it again
+	}
+	others := len(slices.DeleteFunc(slices.Clone(s.Directory.Map().Partitions[job.number].Replicas), func(id cluster.NodeID) bool { return id == s.Self.ID }))
+	denied := errors.Is(err, staging.ErrNoBlob)
+	job.failed(denied && (len(sources) > 0 || others == 0), denied && len(sources) == others)
+	return err
+}
+
+func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
 	stored := make(chan error, 1)
 	//sim:probe blob repaired
 	s.stager.Put(fetched, func(err error) { stored <- err })
 	select {
-	case err = <-stored:
+	case err := <-stored:
+		return err
 	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return err
+}
+
+// failed puts off the next try. It is told whether all the other replicas that are up have said that they lack
+// the blob, and whether none is down. Each trims history by itself, so an old version may be gone for good.
+func (job repairJob) failed(denied, byAll bool) {
+	r := job.replica
+	_ = r.with(func() { // a replica that has gone misses nothing
+		b, missing := r.missing[job.id]
+		if !missing {
+			return
+		}
+		if denied && job.ended != 0 {
+			delete(r.missing, b.id)
+			return
+		}
+		b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
+		var rev Revision
+		if byAll && b.ended == 0 && b.pause == maxRepairPause && !b.reported && r.revision(b.id.Shard, r.head(b.id.Shard), b.version, &rev) {
+			r.store.Env.Logger.Error("no replica has this shard's content; delete the shard with `readgate rm`, and then write it anew", "shard", rev.Shard)
+			b.reported = true
+		}
+		b.due = time.Now().Add(b.pause)
+		r.missing[b.id] = b
+	})
 }

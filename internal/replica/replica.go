@@ -14,6 +14,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
+	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -45,9 +46,9 @@ type replica struct {
 	checkpointed int           // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
-	folders      [16]*recentFolder           // by their IDs
-	missing      map[readgate.ID]missingBlob // by shard
-	loaded       byte                        // keeps the compiler from dropping the loads that only fill the cache
+	folders      [16]*recentFolder // by their IDs
+	missing      map[blob.ID]missingBlob
+	loaded       byte // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed bool // see usedkeys.go
 
@@ -74,7 +75,7 @@ type replica struct {
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
-	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[readgate.ID]missingBlob{}}
+	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[blob.ID]missingBlob{}}
 	r.backlog.buckets = new([backlogBuckets]bucket)
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err
@@ -93,14 +94,12 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		if !r.decode(value, &h) {
 			return false
 		}
-		if h.staged && !s.blobs.Has(h.blob) {
-			r.miss(missingBlob{id: h.blob, version: h.links[0].version, bytes: h.bytes})
-		}
-		if r.headBytes() < room {
+		if r.need(&h.chain, 0); r.headBytes() < room {
 			*r.heads.put(readgate.ID(key[2:])), r.linkBytes = h, r.linkBytes+h.linkBytes()
 		}
 		return true
 	})
+	r.needHistory()
 	return r, r.err
 }
 

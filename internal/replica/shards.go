@@ -271,8 +271,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	return t, err
 }
 
-// blob reads a blob. If one that a current version needs has been damaged, it
-// is fetched again.
+// blob reads a blob. It fails with route.ErrBehind if that is still to be fetched.
 func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	if buffer != nil {
 		data, err = r.store.blobs.GetCached(id, buffer)
@@ -284,10 +283,8 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	}
 	err = ErrGone
 	_ = r.with(func() { // if the replica has gone, so has the blob
-		if h := r.head(id.Shard); h.staged && h.blob == id {
-			if _, known := r.missing[id.Shard]; !known {
-				r.miss(missingBlob{id: id, version: h.links[0].version, bytes: h.bytes})
-			}
+		_, missing := r.missing[id]
+		if h := r.head(id.Shard); missing || h.staged && h.blob == id {
 			err = route.ErrBehind
 		}
 	})

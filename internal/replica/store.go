@@ -14,7 +14,7 @@
 //	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
-//	placing       copy.go, repair.go
+//	placing       copy.go, repair.go, scrub.go
 //	collecting    collect.go, prune.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
@@ -103,6 +103,7 @@ type Store struct {
 	stager *staging.Stager
 	copies recovery.Sender
 	holds  holds
+	losses losses
 
 	running context.Context // until Stop
 	stop    context.CancelFunc
@@ -173,7 +174,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.blobs, err = blob.Open(blob.Options{
-		FS: cfg.Env.FS, Dir: cfg.Env.In("blobs").Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, SegmentBytes: cfg.SegmentBytes,
+		FS: cfg.Env.FS, Dir: cfg.Env.In("blobs").Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, Lost: s.lost, SegmentBytes: cfg.SegmentBytes,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
@@ -199,7 +200,7 @@ func Open(cfg Config) (*Store, error) {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.place, s.repair, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.place, s.repair, s.scrub, s.countLosses, s.sweep} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }
@@ -285,6 +286,9 @@ func (s *Store) answersFor(partition int) bool {
 func (s *Store) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
 	return s.stager.Stage(ctx, id, data)
 }
+
+// LowDisk reports whether the disk is so full that the node takes no more bodies.
+func (s *Store) LowDisk() bool { return s.stager.LowDisk() }
 
 // HoldsAll reports whether this node has an up-to-date replica of every partition,
 // so that no query need wait for another.

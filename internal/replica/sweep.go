@@ -5,10 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/event"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
 )
@@ -39,9 +37,12 @@ func (s *Store) sweep(ctx context.Context) {
 			partition := m.PartitionOf(id.Shard)
 			named, err := s.isNamed(partition, id)
 			switch {
-			case err == nil && !named, errors.Is(err, route.ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
+			case err == nil && !named:
 				//sim:probe blob swept
 				s.blobs.Delete(id)
+			case errors.Is(err, route.ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
+				s.blobs.Delete(id)
+				s.lost(id) // a later map may have given the partition back meanwhile
 			case err != nil:
 				s.stager.Orphans.Suspect(id)
 			}
@@ -59,12 +60,6 @@ func (s *Store) isNamed(partition int, id blob.ID) (named bool, err error) {
 	if r.logTime() <= id.Born+timing.CommitLifetime {
 		return false, route.ErrBehind
 	}
-	err = r.with(func() {
-		if h := r.head(id.Shard); h.staged && h.blob == id {
-			named = true
-			return
-		}
-		r.eachRevision(id.Shard, func(_ readgate.Position, rev *Revision) { named = named || rev.Form == event.Staged && rev.Blob == id })
-	})
+	err = r.with(func() { _, named = r.naming(id) })
 	return named, err
 }

@@ -41,9 +41,11 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
-	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
 )
+
+// ErrNoBlob means that the nodes which were asked for a blob have all said that they lack it.
+const ErrNoBlob rpc.Error = "the blob is not here"
 
 const (
 	errLowDisk   rpc.Error = "the disk is nearly full"
@@ -104,6 +106,9 @@ func New(cfg Config) *Stager {
 	})
 	rpc.OnCall(s.RPC, rpc.Blob, func(_ context.Context, id *blob.ID) (*Blob, error) {
 		data, err := s.Blobs.Get(*id)
+		if errors.Is(err, blob.ErrNotFound) {
+			err = ErrNoBlob
+		}
 		return &Blob{*id, data}, err
 	})
 	return s
@@ -113,6 +118,9 @@ func New(cfg Config) *Stager {
 func (s *Stager) NoteDisk(disk vfs.DiskUsage) {
 	s.lowDisk.Store(disk.AvailBytes < min(reserveBytes, disk.TotalBytes/10))
 }
+
+// LowDisk reports whether blobs are being refused.
+func (s *Stager) LowDisk() bool { return s.lowDisk.Load() }
 
 // Put stores a blob on this node, as an orphan until a revision names it.
 func (s *Stager) Put(b *Blob, done func(error)) {
@@ -241,12 +249,15 @@ const fetchTimeout, fetchTimeoutPerByte = time.Second, time.Microsecond
 
 // Fetch returns a blob of about the given size from the first source that has it.
 func (s *Stager) Fetch(ctx context.Context, sources []string, id blob.ID, bytes int64) (*Blob, error) {
-	timeout, err := fetchTimeout+fetchTimeoutPerByte*time.Duration(bytes), error(route.ErrNotHere)
+	timeout, failure := fetchTimeout+fetchTimeoutPerByte*time.Duration(bytes), error(ErrNoBlob)
 	for _, address := range sources {
 		fetched := new(Blob)
-		if err = s.RPC.Call(ctx, timeout, address, rpc.Blob, &id, fetched); err == nil {
+		switch err := s.RPC.Call(ctx, timeout, address, rpc.Blob, &id, fetched); {
+		case err == nil:
 			return fetched, nil
+		case !errors.Is(err, ErrNoBlob):
+			failure = err
 		}
 	}
-	return nil, err
+	return nil, failure
 }

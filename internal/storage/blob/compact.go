@@ -56,7 +56,8 @@ func (s *Store) awaitSparsest() *segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for s.err == nil {
-		if seg := s.sparsest(); seg != nil && s.due(seg) {
+		// The garbage that makes one due may all be in segments that sparsest passes over.
+		if seg := s.sparsest(); seg != nil && s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes) {
 			return seg
 		}
 		s.compactable.Wait()
@@ -64,10 +65,10 @@ func (s *Store) awaitSparsest() *segment {
 	return nil
 }
 
-// sparsest returns nil if no segment is sealed. It requires s.mu.
+// sparsest returns nil if no segment can be compacted. It requires s.mu.
 func (s *Store) sparsest() (sparsest *segment) {
 	for _, seg := range s.segments {
-		if seg.sealed && (sparsest == nil || seg.density() < sparsest.density()) {
+		if seg.sealed && s.faulty[seg.number] == 0 && (sparsest == nil || seg.density() < sparsest.density()) {
 			sparsest = seg
 		}
 	}
@@ -81,9 +82,9 @@ type compactor struct {
 	buf       []byte
 }
 
-// evacuate returns once every live blob of seg has a synced copy elsewhere.
-func (c *compactor) evacuate(seg *segment) error {
-	entries, err := c.liveEntries(seg)
+// evacuate returns once every live blob of seg that can be read has a synced copy elsewhere.
+func (c *compactor) evacuate(seg *segment) (err error) {
+	entries := c.liveEntries(seg)
 	for err == nil && len(entries) > 0 {
 		putBefore := c.bytesPut()
 		entries, err = c.step(seg, entries)
@@ -115,11 +116,8 @@ func (s *Store) bytesPut() int64 {
 }
 
 // liveEntries lists the blobs that the map places in seg.
-func (s *Store) liveEntries(seg *segment) ([]entry, error) {
+func (s *Store) liveEntries(seg *segment) []entry {
 	entries, _, err := s.dir.readIndex(seg.name)
-	if err != nil && !errors.Is(err, errDamaged) {
-		return nil, err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -132,7 +130,7 @@ func (s *Store) liveEntries(seg *segment) ([]entry, error) {
 	}
 	return slices.DeleteFunc(entries, func(e entry) bool {
 		return s.blobs[e.id] != location{seg.number, e.extent}
-	}), nil
+	})
 }
 
 // copy has the writer append copies, and waits until they are synced.
@@ -157,10 +155,16 @@ func (s *Store) copy(copies []*write) error {
 	return <-synced
 }
 
-// retire disposes of an empty segment. Its file is kept for reuse if there is
+// retire disposes of a segment, if it is empty. Its file is kept for reuse if there is
 // room: overwriting needs no new blocks, so a sync need not commit the file
 // system's journal, which the Raft log shares.
 func (s *Store) retire(seg *segment) error {
+	s.mu.Lock()
+	empty := seg.liveBytes == 0
+	s.mu.Unlock()
+	if !empty {
+		return nil
+	}
 	seg.readers.Wait() // no location names seg, so no reader can join
 	if err := s.dir.removeIndex(seg.name); err != nil {
 		return err
@@ -168,8 +172,10 @@ func (s *Store) retire(seg *segment) error {
 	s.mu.Lock()
 	delete(s.segments, seg.number)
 	s.sealedBytes -= seg.fileBytes
+	_, faulty := s.faulty[seg.number]
+	delete(s.faulty, seg.number)
 	// An oversized file would make its next segment look sparse even when full.
-	reuse := len(s.spares) < maxSpares && seg.fileBytes <= s.opts.SegmentBytes*9/8
+	reuse := len(s.spares) < maxSpares && !faulty && seg.fileBytes <= s.opts.SegmentBytes*9/8
 	if reuse {
 		s.spares = append(s.spares, seg)
 	}

@@ -54,11 +54,15 @@ type Options struct {
 	// Fatal is called once if the disk fails, after which every Put fails. It
 	// runs on one of the store's goroutines, so it must not wait for Close.
 	Fatal func(error)
+	// Lost, if set, is told of each blob that turns out to be damaged or unreadable,
+	// whoever finds it. It must not block.
+	Lost func(ID)
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
 	// The store takes 1.5 times its live bytes and up to SlackSegments more.
 	SegmentBytes int64
 	// Sequential suits a log, whose one writer waits for each Put, and which deletes
-	// its oldest blobs first. A sync is then never put off, and a blob never moved.
+	// its oldest blobs first. A sync is then never put off, a blob is never moved,
+	// and Get returns the disk's errors as they are.
 	Sequential bool
 }
 
@@ -78,6 +82,10 @@ type Store struct {
 
 	mu    sync.Mutex      // guards what follows; never held across I/O or a callback
 	blobs map[ID]location // only what is synced
+	// unreadable marks those of them that the disk has refused to read; see damage.go.
+	unreadable map[ID]bool
+	// faulty has the segments that have had any, and the number that each has now.
+	faulty map[uint64]int
 	// segments holds every segment that a location may name.
 	segments map[uint64]*segment
 	spares   []*segment // emptied, for the writer to overwrite
@@ -101,11 +109,13 @@ func Open(opts Options) (*Store, error) {
 	opts.SegmentBytes = min(cmp.Or(opts.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		opts:     opts,
-		dir:      directory{opts.FS, opts.Dir},
-		blobs:    map[ID]location{},
-		segments: map[uint64]*segment{},
-		unsynced: map[ID]*write{},
+		opts:       opts,
+		dir:        directory{opts.FS, opts.Dir},
+		blobs:      map[ID]location{},
+		unreadable: map[ID]bool{},
+		faulty:     map[uint64]int{},
+		segments:   map[uint64]*segment{},
+		unsynced:   map[ID]*write{},
 	}
 	s.writable.L, s.compactable.L = &s.mu, &s.mu
 	last, err := s.load()
@@ -155,7 +165,7 @@ func (s *Store) Put(id ID, data []byte, done func(error)) {
 func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, stored := s.blobs[id]
+	stored := s.sound(id)
 	switch {
 	case s.err != nil:
 		return false, s.err
@@ -185,7 +195,7 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 // no such blob it reports false, and does not call done.
 func (s *Store) Await(id ID, done func(error)) bool {
 	s.mu.Lock()
-	_, stored := s.blobs[id]
+	stored := s.sound(id)
 	w, err := s.unsynced[id], s.err
 	waits := err == nil && !stored && w != nil && !w.deleted
 	if waits {
@@ -200,7 +210,7 @@ func (s *Store) Await(id ID, done func(error)) bool {
 }
 
 // Get returns a blob in memory that is the caller's. A blob that turns out to
-// be damaged is dropped and reported as ErrNotFound, so that it can be put again.
+// be damaged or unreadable is reported as ErrNotFound, and can be put again.
 func (s *Store) Get(id ID) ([]byte, error) { return s.get(id, new([]byte), false) }
 
 // GetCached is Get with the result inside *buf, which it replaces if that is too small.
@@ -214,7 +224,7 @@ func (s *Store) get(id ID, buf *[]byte, cachedOnly bool) ([]byte, error) {
 		s.mu.Unlock()
 		return nil, cmp.Or(err, ErrNotFound)
 	}
-	seg := s.segments[at.segment]
+	seg, marked := s.segments[at.segment], s.unreadable[id]
 	seg.readers.Add(1)
 	s.running.Add(1)
 	s.mu.Unlock()
@@ -223,30 +233,20 @@ func (s *Store) get(id ID, buf *[]byte, cachedOnly bool) ([]byte, error) {
 	if int64(cap(*buf)) < at.recordBytes() {
 		*buf = make([]byte, at.recordBytes())
 	}
-	return s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()], cachedOnly)
+	data, err := s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()], cachedOnly)
+	if err == nil && marked {
+		s.mu.Lock()
+		s.acquit(id)
+		s.mu.Unlock()
+	}
+	return data, err
 }
 
-// read reads a blob into buf, and drops it if it is damaged.
-func (s *Store) read(seg *segment, e entry, buf []byte, cachedOnly bool) ([]byte, error) {
-	data, err := seg.read(e, buf, cachedOnly)
-	if !errors.Is(err, errDamaged) {
-		return data, err
-	}
-	s.opts.Logger.Warn("dropping a damaged blob", "segment", seg.stem(), "offset", e.offset)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.blobs[e.id] == (location{seg.number, e.extent}) {
-		s.drop(e.id)
-	}
-	return nil, ErrNotFound
-}
-
-// Has reports whether the blob is stored and synced.
+// Has reports whether the blob is stored and synced, and has not turned out to be unreadable.
 func (s *Store) Has(id ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, ok := s.blobs[id]
-	return ok
+	return s.sound(id)
 }
 
 // Delete forgets a blob, even one whose Put has not been answered yet.
@@ -299,7 +299,7 @@ func (s *Store) Close() error {
 func (s *Store) closeFiles() (err error) {
 	s.mu.Lock()
 	open := slices.AppendSeq(s.spares, maps.Values(s.segments))
-	s.blobs, s.segments, s.spares = nil, nil, nil
+	s.blobs, s.unreadable, s.segments, s.spares = nil, nil, nil, nil
 	s.mu.Unlock()
 	for _, seg := range open {
 		err = errors.Join(err, seg.file.Close())
@@ -350,6 +350,7 @@ func (s *Store) vacate(id ID) {
 	if !ok {
 		return
 	}
+	s.acquit(id)
 	seg := s.segments[at.segment]
 	seg.liveBytes -= at.recordBytes()
 	if seg.sealed {

@@ -138,8 +138,8 @@ func (w *writer) append(group []*write) error {
 	defer w.mu.Unlock()
 	seg.fileBytes = max(seg.fileBytes, w.usedBytes)
 	for i, next := range group {
-		// A copy counts only if its original still stands.
-		if !next.deleted && w.blobs[next.id] == next.from {
+		// A copy counts only if its original still stands, and a put only in place of none or an unreadable one.
+		if !next.deleted && (w.blobs[next.id] == next.from || w.unreadable[next.id]) {
 			w.place(next.id, location{seg.number, w.entries[first+i].extent})
 		}
 		w.release(next)
