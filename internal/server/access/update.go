@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -45,13 +44,15 @@ type change struct {
 	done    chan error
 }
 
-func (c *change) revokes() bool           { return c.issued == nil }
-func (c *change) abandoned() bool         { return c.ctx.Err() != nil }
-func (c *change) hasLost() bool           { return c.lost }
-func (c *change) hasLostAndRevokes() bool { return c.lost && c.revokes() }
+func (c *change) revokes() bool   { return c.issued == nil }
+func (c *change) abandoned() bool { return c.ctx.Err() != nil }
+func (c *change) hasLost() bool   { return c.lost }
 
-// maxYield bounds the pause between a node's writes.
-const maxYield = 500 * time.Millisecond
+// The pause after a write is yieldWrites times as long as that took, up to maxYield.
+const (
+	yieldWrites = 8
+	maxYield    = time.Second
+)
 
 // changes are those that wait for a node's next write.
 type changes struct {
@@ -59,9 +60,9 @@ type changes struct {
 	waiting []*change
 	writing bool // a goroutine is seeing to them
 
-	// yieldUntil is that goroutine's own. A node that went from one write straight to the next would
-	// keep the others from ever landing one, so it pauses for a few times as long as the last took.
-	// Only a revocation that has lost a race does not wait for that.
+	// yieldUntil is that goroutine's own. A node that went from one write straight to the next would keep
+	// the others from ever landing one. So after a write that has landed it pauses, for long enough that
+	// a node which lost to it can fetch the table and write. One that has lost goes on at once.
 	yieldUntil time.Time
 }
 
@@ -102,14 +103,16 @@ func (s *Store) writeChanges() {
 	var left []*change
 	for all := s.changes.take(nil); len(all) > 0; all = s.changes.take(left) {
 		ctx := all[len(all)-1].ctx // the last to come has the latest deadline
-		if pause := time.Until(s.changes.yieldUntil); pause > 0 && !slices.ContainsFunc(all, (*change).hasLostAndRevokes) {
+		if pause := time.Until(s.changes.yieldUntil); pause > 0 {
 			wait.For(ctx, pause)
 			left = all
 			continue
 		}
 		began := time.Now()
 		refusals, err := s.write(ctx, all, slices.ContainsFunc(all, (*change).hasLost))
-		s.changes.yieldUntil, left = time.Now().Add(rand.N(min(4*time.Since(began), maxYield)+1)), nil
+		if left = nil; err == nil {
+			s.changes.yieldUntil = time.Now().Add(min(yieldWrites*time.Since(began), maxYield))
+		}
 		for _, c := range all {
 			if c.lost = errors.Is(err, errOutdated); c.lost {
 				left = append(left, c)
