@@ -153,7 +153,7 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 }
 
 func checkSwarmHistory(ctx context.Context, path string, report *swarm.Report, out io.Writer) error {
-	found, err := check.Files(ctx, []string{path}, check.Options{})
+	found, err := check.Files(ctx, []string{path}, check.Options{Doubt: check.LongestStall})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"readgate"
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
@@ -20,6 +21,7 @@ const (
 // An answer is the verdicts for one submission.
 type answer struct {
 	to       string
+	dated    readgate.Position // see protocol.Submission
 	verdicts protocol.Verdicts
 	memory   *decoded
 }

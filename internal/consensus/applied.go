@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -29,6 +30,7 @@ type applied struct {
 	conf        *pb.ConfState
 	confIndex   uint64 // from which conf is known to hold
 	cut         uint64
+	timeline    protocol.Timeline // in log time
 
 	// writes has seen every committed write. It is nil while the leaderState has it.
 	writes     *sequencer.Window
@@ -50,6 +52,7 @@ func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 		}
 	}
 	a.writes = sequencer.NewWindow(windowSize, a.stamp.Position)
+	a.timeline.Add(a.stamp)
 	return a, nil
 }
 
@@ -66,6 +69,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 	assert.That(batch.Header.Position >= a.stamp.Position, "no position is given out twice")
 	assert.That(batch.Header.Time >= a.stamp.Time, "log time never goes back")
 	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
+	a.timeline.Add(a.stamp)
 	if len(batch.Header.Map) > 0 {
 		a.cluster = new(cluster.Map)
 		if err := wire.Unmarshal(batch.Header.Map, a.cluster); err != nil {

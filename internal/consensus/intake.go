@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
@@ -28,8 +29,9 @@ type intake struct {
 // A submission is one that has reached this node.
 type submission struct {
 	protocol.Submission
-	from    string
-	decoded *decoded
+	from     string
+	received time.Time
+	decoded  *decoded
 }
 
 // decoded is a submission's operations, and room for their results. It is used again once those are sent.
@@ -42,7 +44,7 @@ var decodedOps = sync.Pool{New: func() any { return new(decoded) }}
 
 // addSubmission runs on the goroutine of the sender's connection, so decoding uses every core.
 func (in *intake) addSubmission(from string, s *submission) {
-	s.from, s.decoded = from, decodedOps.Get().(*decoded)
+	s.from, s.received, s.decoded = from, time.Now(), decodedOps.Get().(*decoded)
 	s.decoded.Decode(s.Ops) // if it is malformed, the client sees too few results
 	s.decoded.results = slices.Grow(s.decoded.results[:0], s.decoded.Len())[:s.decoded.Len()]
 	in.mu.Lock()

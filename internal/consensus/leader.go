@@ -39,7 +39,6 @@ type leaderState struct {
 	sequencer *sequencer.Sequencer
 	opened    time.Time
 	openedAt  time.Duration // in log time
-	inherited protocol.Reached
 
 	latest       map[uint64]admitted // by client
 	waiting      []*submission
@@ -72,10 +71,11 @@ func openLeaderState(m *member) *leaderState {
 		s.Hear(l)
 	}
 	m.heard = nil
+	a.timeline.Backdate(time.Since(m.appended)) // log time has stood still since then, at least
+	m.appended = time.Now()
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
-		inherited: protocol.Reached{Position: a.stamp.Position, By: m.appended},
 		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
@@ -93,6 +93,9 @@ func (o *leaderState) admit(s *submission) {
 	o.gathering.add(s, now)
 	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.Ops)
 }
+
+// logTime returns a time on the log's clock, as it runs in this term.
+func (o *leaderState) logTime(t time.Time) time.Duration { return o.openedAt + t.Sub(o.opened) }
 
 // flightLimit returns how many batches may be in Raft at a time.
 func (o *leaderState) flightLimit() int {
@@ -125,7 +128,7 @@ func (o *leaderState) propose() {
 	o.gathered.Stop()
 	o.gathering.end()
 	header := event.Header{
-		Stamp:      cluster.Stamp{Time: o.openedAt + time.Since(o.opened)},
+		Stamp:      cluster.Stamp{Time: o.logTime(time.Now())},
 		Barrier:    o.applied.stamp.Position,
 		WallMillis: time.Now().UnixMilli(),
 		Cut:        o.cut,
@@ -161,7 +164,7 @@ func (o *leaderState) order() (answers []answer) {
 		s := o.waiting[taken]
 		ops := &s.decoded.Decoded
 		o.sequencer.Expect(ops)
-		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Results: s.decoded.results}
+		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(s.received), Results: s.decoded.results}
 		for i := range ops.Len() {
 			if op := ops.Op(i); shed && (op.Read != nil || op.Commit != nil) {
 				v.Results[i] = sequencer.Result{Status: sequencer.Shed}
@@ -169,7 +172,7 @@ func (o *leaderState) order() (answers []answer) {
 				v.Results[i] = o.sequencer.Order(op)
 			}
 		}
-		answers = append(answers, answer{s.from, v, s.decoded})
+		answers = append(answers, answer{s.from, s.Dated, v, s.decoded})
 		o.waitingBytes, ordered = o.waitingBytes-len(s.Ops), ordered+ops.Len()
 	}
 	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
@@ -181,9 +184,10 @@ func (o *leaderState) release() {
 	//sim:plant early-verdict true 2
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
-		answers, inherited := o.flying[0].answers, protocol.Inheritance{Position: o.inherited.Position, Age: time.Since(o.inherited.By)}
+		answers, now := o.flying[0].answers, o.logTime(time.Now())
 		for i := range answers {
-			answers[i].verdicts.Inherited = inherited
+			v := &answers[i].verdicts
+			v.Released, v.Timeline = now, o.applied.timeline.After(answers[i].dated)
 		}
 		o.answerer.answer(answers)
 		o.flying = slices.Delete(o.flying, 0, 1)

@@ -2,96 +2,80 @@ package gateway
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"math"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
 // A commit is judged by the reads that its session had when its first byte arrived (rule 11).
 //
-// Most commits arrive whole and go straight to the sequencer, and their first round tells
-// where the order stood. That fails for a commit that has to wait for anything first: the
-// rest of its upload, a token, a leader, another node or a disk. Its session could fetch the
-// new version of a stale read meanwhile, and the stale plan would pass. So whoever is about
-// to make a commit wait first asks the sequencer for a barrier, and that is its Arrival.
+// Where the order stood at that time is known only as a span. The span begins at the last position
+// that had been given out by the earliest time at which the request may have arrived; see
+// submit.Client.ReachedBy. It ends at a barrier that was asked for after the request had arrived.
 //
-// A barrier says where the order stood when it reached the leader. If that took long, because
-// the node was cut off or there was no leader, the commit arrived at some unknown point between
-// the last position that its gateway knew and the barrier. It is then refused with 503, unless
-// its session's reads were the same all through that span.
+// The invariant is that a read counts for a commit if it did anywhere in the span, and permits a
+// write only if it did at the span's start. So doubt can reject a commit, but cannot let one pass.
+// The rejection is the key's outcome, like any other. A 503 would not do: its retry is a new arrival.
 //
-// The invariant is that a read counts for a commit if it did anywhere in the span in which the
-// commit may have arrived, and permits a write only if it did at the span's start. So doubt
-// can refuse a commit, but cannot let one pass.
-//
-// It would be simpler to stamp the first byte with the time, and compare that with the times of
-// reads. But the session's reads may be served by other nodes, which share no clock with this one.
-// Asking for a barrier before every commit would be simpler too, and cost each a second round.
+// Most sessions do nothing while their commits are in flight. Their latest reads are then those of the
+// whole span, the sequencer confirms that in the commit's own round, and no barrier is needed. But whoever
+// is about to make a commit wait asks for one first, and that is its Arrival. Otherwise all that the
+// session read during the wait would count against the commit.
 //
 // The other half of the rule is the fetch's: see Gateway.Late.
 
-// An Arrival is where the order stood when a request began to arrive.
+// An Arrival is the span in which a request began to arrive, on its way from the sequencer.
 type Arrival struct {
-	*barrier
-	// early is set if the request may have begun at any time since the barrier.
-	early bool
-	held  *heldReads
-}
-
-// A barrier is a position that is on its way from the sequencer.
-type barrier struct {
 	g      *Gateway
+	began  time.Time
 	ctx    context.Context // a request's own may be reused once it is over
 	cancel context.CancelFunc
-	done   chan struct{} // closed once the fields below are final
+	held   *heldReads
 
-	// The request arrived between from and at. They are equal if the barrier came promptly.
-	from, at readgate.Position
+	done     chan struct{} // closed once the fields below are final
+	from, to readgate.Position
+	vague    bool // see commit
 	err      error
 }
 
-// A moment is a time, and the last position that the gateway knew by then.
-type moment struct {
-	time  time.Time
-	known readgate.Position
-}
-
-func (g *Gateway) now() moment { return moment{time.Now(), g.Directory.Stamp().Position} }
-
-// earliestAt returns the earliest position at which the order may have stood at a moment,
-// given a position at which it has stood since.
-func (g *Gateway) earliestAt(m moment, since readgate.Position) readgate.Position {
-	if time.Since(m.time) <= timing.PromptBarrier {
-		return since
+// orNow returns a time, or the present if it is zero.
+func orNow(t time.Time) time.Time {
+	if t.IsZero() {
+		return time.Now()
 	}
-	return min(max(m.known, g.Sequencer.ReachedBy(m.time)), since)
+	return t
 }
 
-// Arrive notes that a request has begun to arrive. It does not wait. Close the result.
-func (g *Gateway) Arrive() *Arrival {
-	b := &barrier{g: g, done: make(chan struct{})}
-	b.ctx, b.cancel = context.WithCancel(context.Background())
-	asked := g.now()
+// Arrive notes that a request has begun to arrive, at a time that was no earlier
+// than began. It does not wait. Close the result.
+func (g *Gateway) Arrive(began time.Time) *Arrival {
+	a := &Arrival{g: g, began: began, from: g.Sequencer.ReachedBy(began), done: make(chan struct{})}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
 	go func() {
-		defer close(b.done)
-		answer, err := g.Sequencer.Submit(b.ctx, &sequencer.Op{}, nil)
-		b.from, b.at, b.err = g.earliestAt(asked, answer.Barrier), answer.Barrier, err
+		defer close(a.done)
+		answer, err := g.Sequencer.Submit(a.ctx, &sequencer.Op{}, nil)
+		a.end(answer.Barrier)
+		a.err = err
 	}()
-	return &Arrival{barrier: b}
+	return a
 }
 
-// arrivedAt returns an arrival whose barrier has just come back.
-func (g *Gateway) arrivedAt(asked moment, at readgate.Position) *Arrival {
-	b := &barrier{g: g, from: g.earliestAt(asked, at), at: at, done: closed}
-	b.ctx, b.cancel = context.WithCancel(context.Background())
-	return &Arrival{barrier: b}
+// arrivedBy returns an arrival whose barrier has just come back.
+func (g *Gateway) arrivedBy(began time.Time, barrier readgate.Position) *Arrival {
+	a := &Arrival{g: g, began: began, done: closed}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.end(barrier)
+	return a
+}
+
+func (a *Arrival) end(barrier readgate.Position) {
+	a.from, a.to = min(max(a.from, a.g.Sequencer.ReachedBy(a.began)), barrier), barrier
+	a.vague = time.Since(a.began) > timing.MaxBlindSpell
 }
 
 var closed = func() chan struct{} {
@@ -100,7 +84,7 @@ var closed = func() chan struct{} {
 	return c
 }()
 
-// known reports whether the arrival's position has come back. It may be called on nil.
+// known reports whether the span has come back. It may be called on nil.
 func (a *Arrival) known() bool {
 	if a == nil {
 		return false
@@ -113,23 +97,14 @@ func (a *Arrival) known() bool {
 	}
 }
 
-// Pipelined returns the arrival of a request that was sent behind others, and may have begun
-// at any time since a. It needs no Close. It may be called on nil.
-func (a *Arrival) Pipelined() *Arrival {
-	if a == nil {
-		return nil
-	}
-	return &Arrival{barrier: a.barrier, early: true}
-}
-
 // Close ends the arrival's work. It may be called on nil.
 func (a *Arrival) Close() {
-	if a != nil && !a.early {
+	if a != nil {
 		a.cancel()
 	}
 }
 
-// Await returns once the arrival's position is known, or why it is not. It may be called on nil.
+// Await returns once the span is known, or why it is not. It may be called on nil.
 func (a *Arrival) Await(ctx context.Context) error {
 	if a == nil || a.known() {
 		return nil
@@ -143,58 +118,10 @@ func (a *Arrival) Await(ctx context.Context) error {
 	}
 }
 
-// earliest returns a position, or the barrier if that has come back and is earlier.
-func (a *Arrival) earliest(at readgate.Position) readgate.Position {
-	if a.known() {
-		return min(at, a.at)
-	}
-	return at
-}
-
-// heldReads are a session's reads at an arrival, kept for longer than its replicas keep them.
-type heldReads struct {
-	done chan struct{} // closed once view is final
-	view *session.View // nil if it could not be taken
-}
-
-// Hold keeps a session's reads as they were at the arrival, if its upload goes on for long.
-// It may be called again, and on nil.
-func (a *Arrival) Hold(name string) {
-	if a == nil || a.held != nil || a.early || name == "" {
-		return
-	}
-	held := &heldReads{done: make(chan struct{})}
-	a.held = held
-	go func(b *barrier) {
-		defer close(held.done)
-		select {
-		case <-b.ctx.Done():
-		case <-time.After(timing.HoldReadsAfter):
-			if <-b.done; b.err == nil {
-				held.view, _ = b.g.settledView(b.ctx, readgate.SessionID(name), b.at) // without it the commit is refused
-			}
-		}
-	}(a.barrier)
-}
-
-// heldView returns the reads that Hold has kept, or nil.
-func (a *Arrival) heldView(ctx context.Context) *session.View {
-	if a == nil || a.held == nil {
-		return nil
-	}
-	wait.Before(ctx)
-	select {
-	case <-a.held.done:
-		return a.held.view
-	case <-ctx.Done():
-		return nil
-	}
-}
-
 // beforeWaiting fixes the commit's arrival, unless that is taken care of.
 func (c *commit) beforeWaiting() {
 	if !c.fenced && c.arrival == nil {
-		c.arrival = c.Arrive()
+		c.arrival = c.Arrive(c.Arrived)
 	}
 }
 
@@ -205,45 +132,52 @@ func (c *commit) beforeAsking() {
 	}
 }
 
-// confirmArrival is called once the commit's reads have been fixed. It fails if the commit may
-// have arrived earlier than that, and would then have had other reads.
-func (c *commit) confirmArrival(ctx context.Context) error {
-	from := c.earliestAt(c.received, c.view.At)
-	if c.arrival.known() {
-		from = c.arrival.from
+// dateArrival moves the start of the commit's span as late as is now known.
+func (c *commit) dateArrival() {
+	if c.earliest = max(c.earliest, c.Sequencer.ReachedBy(c.Arrived)); c.arrival.known() {
+		c.earliest = min(max(c.earliest, c.arrival.from), c.arrival.to)
 	}
-	if from >= c.view.At || c.early || c.reset || c.Blind || c.hasOutcome() {
-		return nil
-	}
-	span, err := c.Partitions.View(ctx, replica.ViewRequest{
-		Session: c.session, AtLeast: c.view.KeyAt, Fenced: true, At: c.view.At, Early: true, Earliest: from,
-	})
-	if err != nil {
-		return err
-	}
-	if !maps.Equal(c.gist(span.Reads), c.gist(c.view.Reads)) {
-		//sim:probe arrival in doubt
-		return errUnavailable
-	}
-	return nil
 }
 
-// A gistOfReads is all that a verdict depends on of the reads of one subject.
-type gistOfReads struct {
-	oldest   readgate.Position
-	mayWrite bool // it is set only for the commit's targets
+// forgettable reports whether the commit arrived so long ago that replicas may have
+// forgotten its session since. They would then take it for one that has never read.
+func (c *commit) forgettable() bool { return time.Since(c.Arrived) > timing.CommitLifetime }
+
+// fenceAt has the commit judged by the span that ends at a barrier, by a replica that has applied a position.
+func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
+	c.dateArrival()
+	c.fenced, c.fence, c.early = true, barrier, c.earliest < barrier && !c.Blind
+	if c.vague = time.Since(c.Arrived) > timing.MaxBlindSpell; c.arrival.known() {
+		c.vague = c.arrival.vague
+	}
+	//sim:plant arrival-when-looked-at insert c.early = false
+	return c.look(ctx, max(barrier, atLeast))
 }
 
-func (c *commit) gist(reads []session.Counted) map[readgate.Subject]gistOfReads {
-	targets := map[readgate.Subject]bool{}
-	for _, w := range c.Writes {
-		targets[readgate.Subject{Name: w.Shard}] = true
+// inDoubt reports whether the commit may have arrived after some of the decisions in its span. Usually
+// the span's start is exact, and those are its parallel commits, which must not cost it its right to write.
+func (c *commit) inDoubt() bool { return c.early && (c.vague || c.precedesReset()) }
+
+// precedesReset reports whether the commit may be from a memory that a reset has since ended.
+func (c *commit) precedesReset() bool { return c.arrived() < c.view.Reset }
+
+// asker returns on whose behalf to look up the subject of a read. What the session's name has written
+// counts as the commit's own only if both are sure to be from the same side of every reset (rule 7).
+func (c *commit) asker(read readgate.Read) replica.Asker {
+	if c.precedesReset() {
+		return stranger
 	}
-	gist := map[readgate.Subject]gistOfReads{}
-	for _, r := range slices.Backward(reads) {
-		gist[r.Subject] = gistOfReads{r.Version, gist[r.Subject].mayWrite || r.Fetched && targets[r.Subject]}
+	return askerOf(c.CommitRequest.Session, c.view.Inherited, read, c.arrived())
+}
+
+// stranger has written nothing.
+var stranger = replica.Asker{Arrival: math.MaxInt64}
+
+func askerOf(name string, inherited readgate.Position, read readgate.Read, arrival readgate.Position) replica.Asker {
+	if read.Listing && read.Version < inherited {
+		return stranger
 	}
-	return gist
+	return replica.Asker{Session: name, Arrival: max(arrival, inherited)}
 }
 
 // viewRequest asks for the reads at the commit's arrival, as far as that is known.
@@ -253,10 +187,10 @@ func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
 	}
 }
 
-// arrived returns the earliest position at which the commit may have arrived.
+// arrived returns the earliest position at which the commit may have arrived, as far as its session can tell.
 func (c *commit) arrived() readgate.Position {
 	if c.early {
-		return min(c.earliest, c.view.At)
+		return c.earliest
 	}
 	return c.view.At
 }

@@ -58,7 +58,10 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	c := g.newCommit(CommitRequest{Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey, HungUp: request.HungUp}, true)
+	c := g.newCommit(CommitRequest{
+		Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey,
+		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp,
+	}, true)
 	if c.retractable() {
 		c.beforeWaiting() // for the barrier; see retract.go
 	}
@@ -86,12 +89,15 @@ type commit struct {
 	requestID    event.RequestID
 	asCall       event.Call
 	began        time.Duration
-	received     moment
-	// arrival is set once the commit has had to wait. early is set if it was
-	// pipelined, and so may have arrived anywhere from earliest on.
+	// arrival is set once the commit has had to wait. It arrived no earlier than the
+	// position earliest, and early is set if that is before its fence.
 	arrival  *Arrival
 	early    bool
 	earliest readgate.Position
+	// vague is set if that span was not known soon after the request may have arrived.
+	vague bool
+	// readsUnknown is set if the view has the latest reads, since those at its arrival are gone.
+	readsUnknown bool
 
 	bill bill
 	// attempt is the one that has not been acted on yet, and err ends the commit.
@@ -126,11 +132,12 @@ type commit struct {
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	c := &commit{
 		Gateway: g, CommitRequest: request, reset: reset,
-		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call), received: g.now(),
+		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call),
 	}
+	c.Arrived = orNow(c.Arrived)
 	//sim:plant arrival-at-last-byte skip
-	if request.Arrival != nil && !request.Arrival.early {
-		c.arrival = request.Arrival
+	if request.Arrival != nil {
+		c.arrival, c.Arrived = request.Arrival, request.Arrival.began
 	}
 	if request.ProxyKey != "" {
 		// The copies are one request, so the client, who sent it once, is told of no replay.
@@ -208,6 +215,7 @@ func (c *commit) take(answer submit.Answer, err error) {
 
 // begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
 func (c *commit) begin(ctx context.Context) error {
+	c.dateArrival() // the node's knowledge of that time is best now
 	if err := c.admit(ctx); err != nil {
 		return err
 	}
@@ -221,15 +229,20 @@ func (c *commit) begin(ctx context.Context) error {
 	if err := c.Arrival.Await(ctx); err != nil {
 		return err
 	}
-	if c.Arrival != nil && c.Arrival.early {
-		c.early, c.earliest = true, c.Arrival.from
-	}
 	if err := c.open(ctx, c.CommitRequest.Session); err != nil {
 		return err
 	}
 	now := c.Directory.Stamp()
-	c.began = now.Time
-	return c.firstLook(ctx, now.Position)
+	if c.began = now.Time; c.reset {
+		c.began -= time.Since(c.Arrived) // see forgettable: it must be refused before then
+	}
+	if err := c.firstLook(ctx, now.Position); err != nil {
+		return err
+	}
+	if !c.hasOutcome() && c.HungUp != nil && c.HungUp() {
+		return errUnavailable // it may have been on its way for long, and its client have planned afresh
+	}
+	return nil
 }
 
 // catchUp refreshes whatever the sequencer could not confirm.
@@ -237,12 +250,11 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 	if !c.fenced {
 		c.fenced, c.fence = true, c.view.At
 		if answer.Status == sequencer.Behind {
-			_ = c.arrival.Await(ctx) // without it the answer's own barrier does
-			c.fence = max(c.fence, c.arrival.earliest(answer.Barrier))
-			if err := c.look(ctx, answer.Position); err != nil {
-				return err
+			barrier := answer.Barrier
+			if _ = c.arrival.Await(ctx); c.arrival.known() { // without it the answer's own barrier does
+				barrier = min(barrier, c.arrival.to)
 			}
-			return c.confirmArrival(ctx)
+			return c.fenceAt(ctx, barrier, answer.Position)
 		}
 	}
 	switch answer.Status {

@@ -34,7 +34,7 @@ type Config struct {
 	Turns      *turns.Client
 	// CacheBytes is the memory for shards' content.
 	CacheBytes int64
-	// ViewBytes is the memory for copies of sessions.
+	// ViewBytes is the memory for copies of sessions. Slow uploads may hold as much again.
 	ViewBytes int64
 	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
 	MaxCheckedReads int
@@ -48,6 +48,7 @@ type Gateway struct {
 	prefetcher     prefetcher
 	forecast       forecast
 	views          *views.Table
+	holding        *holding
 	held           atomic.Bool // see HoldCommits
 	observed       observe.Counter
 	observedQueues observe.Queues
@@ -56,6 +57,7 @@ type Gateway struct {
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g.holding = newHolding(cfg.ViewBytes)
 	g.prefetcher.bodies = g.bodies
 	cfg.Sequencer.Watch(g.views)
 	return g

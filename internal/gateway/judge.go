@@ -58,7 +58,6 @@ type judgement struct {
 
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.
 func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readgate.Position) error {
-	asker := replica.Asker{Session: c.CommitRequest.Session, Arrival: c.arrived()}
 	goroutines := maxParallel
 	if len(subjects) > maxParallel && c.Partitions.HoldsAll() {
 		goroutines = 1 // no answer waits for a peer, so more would only take the cores from other requests
@@ -67,7 +66,7 @@ func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readg
 		if err := ctx.Err(); err != nil { // a local replica would answer all the same
 			return err
 		}
-		head, err := c.Partitions.Head(ctx, s.Subject, asker, max(atLeast, s.head.AsOf))
+		head, err := c.Partitions.Head(ctx, s.Subject, c.asker(s.Read), max(atLeast, s.head.AsOf))
 		if err == nil {
 			s.head, s.known = *head, true
 		}
@@ -91,6 +90,8 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return c.judgeObserved(ctx)
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
+	case c.readsUnknown && !c.Blind:
+		return c.rejectUnproved(), nil
 	}
 	c.fetches = nil
 	stale, err := c.stale(ctx)
@@ -102,6 +103,17 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return c.judge(ctx)
 	}
 	return j, err
+}
+
+// rejectUnproved rejects a commit whose reads at its arrival are no longer known, so that none
+// of them can permit its writes. Judging it by later reads could accept a stale plan.
+func (c *commit) rejectUnproved() *judgement {
+	c.fetches = nil
+	j := &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget}}
+	for _, t := range c.targets {
+		j.outcome.Shards = append(j.outcome.Shards, t.Shard)
+	}
+	return j
 }
 
 // judgeWrites applies the tests that are left once no read is stale.

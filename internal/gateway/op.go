@@ -16,6 +16,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	decision := c.decision(j)
 	evidence.Seen = c.seen(evidence)
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
+	evidence.Divides = c.reset || c.precedesReset()
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
 }
 
@@ -43,7 +44,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 // seen describes the counted reads, so that the sequencer can reject the commit by itself.
 // It returns nil if a write since a read might not call for that.
 func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
-	if evidence.Checks == nil || evidence.ReadSet != nil || c.early || c.isObserved() {
+	if evidence.Checks == nil || evidence.ReadSet != nil || c.early || c.readsUnknown || c.isObserved() {
 		return nil
 	}
 	seen := make([]sequencer.Seen, 0, len(c.subjects))
@@ -62,13 +63,13 @@ func (c *commit) decision(j *judgement) event.Decision {
 	decision := event.Decision{View: c.arrived(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {
 	case c.reset:
-		decision.Effect = event.Reset
+		decision.Effect, decision.Dated = event.Reset, true
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
 		decision.Effect = event.AcceptedOnly
 	default:
-		decision.Effect = event.Accepted
+		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.Reset <= c.view.At
 		for _, t := range c.targets {
 			decision.Written = append(decision.Written, t.Shard)
 			if t.subject.writtenByOthersAfter(decision.View) {

@@ -46,7 +46,7 @@ type Reading struct {
 }
 
 // Read records that the session reads a shard, and returns the version recorded.
-// Call Announce before the last of the answer is written, and Settle after.
+// Once the answer has been written, call Announce and then Settle.
 func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Document, Receipt, error) {
 	var round Round
 	var r Reading
@@ -66,6 +66,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 // BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
+	r.arrived = orNow(request.Arrived)
 	r.call, r.shard, r.encoded = g.call(request.Call), readgate.ShardID(request.Shard), request.Encoded
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
@@ -95,9 +96,15 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document
 		g.retract(r.Receipt, event.KindWithdrawn)
 		return readgate.Document{}, delta.Body{}, refusal(err)
 	}
+	r.describe(r.result.Version)
 	shown := r.doc.Document
 	shown.Version = g.shown(shown.Version)
 	return shown, content, nil
+}
+
+// describe completes the receipt of a read that has been placed.
+func (r *Reading) describe(version readgate.Position) {
+	r.again = event.Again{First: r.result.Position, Version: version, Fetch: r.replaces, Call: r.call}
 }
 
 func (r *Reading) content(ctx context.Context) (delta.Body, error) {
@@ -210,14 +217,19 @@ func (r *Reading) hasVersion() bool { return r.doc != nil && r.doc.Version == r.
 
 // record puts a read in the log.
 func (r *Reading) record(ctx context.Context, guess *replica.Head) {
+	submitted := time.Now()
 	answer, err := r.g.Sequencer.Submit(ctx, new(readOp).of(r, guess), nil)
-	r.hear(answer, err, time.Now())
+	r.hear(answer, err, submitted)
 }
 
-func (r *Reading) hear(answer submit.Answer, err error, now time.Time) {
+func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 	r.recorded = r.recorded || !errors.Is(err, submit.ErrFull)
 	r.tried, r.result, r.err = true, answer.Result, err
-	r.replaceable, r.decided, r.recordedAt = answer.Replaceable, answer.Decided, now
+	r.replaceable, r.decided = answer.Replaceable, answer.Decided
+	if !r.doubtful { // or an earlier record may be the one that counts
+		r.submitted = submitted
+	}
+	r.round = time.Since(submitted)
 	if answer.Status == sequencer.Shed {
 		//sim:probe read shed
 		r.err = errShed
@@ -278,6 +290,7 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
 	r := Reading{call: g.call(request.Call)}
+	r.arrived = orNow(request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
@@ -299,6 +312,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 		return Page{}, Receipt{}, refusal(err)
 	}
 	r.read.Reach = request.reach(page)
+	r.describe(r.result.Position) // a listing's version is when it was read
 	return page, r.Receipt, nil
 }
 

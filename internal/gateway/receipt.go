@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -17,35 +18,44 @@ type Receipt struct {
 	// fetch is set if the read would let its session write, and recorded once the
 	// sequencer may have it.
 	fetch, recorded bool
+	again           event.Again // describes the record, once it has been placed
 	// These are from the sequencer's result.
 	replaceable bool
 	decided     readgate.Position
-	recordedAt  time.Time
+	// The request came no earlier than arrived, and was recorded no earlier than submitted. Its last round took round.
+	arrived, submitted time.Time
+	round              time.Duration
 }
 
-// promptAnswer is how soon after its record an answer must be complete to need no Late.
-const promptAnswer = 50 * time.Millisecond
-
 // Overdue reports whether the answer can no longer count as given when the read was recorded.
-func (r *Receipt) Overdue() bool { return time.Since(r.recordedAt) > promptAnswer }
+func (r *Receipt) Overdue() bool { return time.Since(r.submitted) > timing.PromptAnswer }
 
-// Late tells the log that the answers to some reads are still incomplete.
+// Late records some reads again, because their answers are still incomplete.
 //
 // A fetch usually counts as answered at its record's position, since its answer follows at
-// once. One that has waited for its client, or has a request pipelined behind it, must not:
-// a commit that arrived meanwhile was planned without it. Call Late before Announce. If it
-// fails, the reads must be settled as not delivered.
+// once. One that has waited, for the sequencer or for its client, must not: a commit that
+// arrived meanwhile was planned without it. Call Late just before the answer's last write.
+// If it fails, the answer must be withheld, and the reads settled as not delivered.
 func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 	var ops submit.Ops
 	for _, r := range receipts {
+		r.read.Again = &r.again
 		ops.Add(r.op(event.KindLate))
 	}
-	return g.Sequencer.SubmitAll(ctx, &ops, false)
+	// A fault may hold up this round too. But where all rounds are slow, another would be no better.
+	for usual := receipts[0].round; ; {
+		submitted := time.Now()
+		err := g.Sequencer.SubmitAll(ctx, &ops, false)
+		took := time.Since(submitted)
+		if err != nil || took <= timing.PromptAnswer+usual {
+			return err
+		}
+		usual = took
+	}
 }
 
-// Announce says that nothing but the network can now keep some reads' answers from their
-// clients. Only then does a fetch let its session write. It returns once the sequencer
-// would hear of that even if this node were killed, so the answers can be completed.
+// Announce says that some reads' answers have been written. Only then does a fetch let its
+// session write. It returns once the sequencer would hear of that even if this node were killed.
 func (g *Gateway) Announce(receipts ...Receipt) {
 	fetched := false
 	for i := range receipts {
@@ -67,6 +77,10 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	case !delivered:
 		g.retract(receipt, event.KindBroken)
 	case receipt.read.Reach != nil, receipt.replaceable && !g.alone(&receipt):
+		// It replaces only what was decided before the request came (rule 4), however long that then waited.
+		if began := g.Sequencer.ReachedBy(receipt.arrived); began < receipt.decided {
+			receipt.read.Overtaken, receipt.read.Began = true, began
+		}
 		g.Sequencer.Post(receipt.op(event.KindDelivered))
 	}
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
@@ -17,6 +19,8 @@ type ReadRequest struct {
 	Call event.CallID
 	// Encoded is set if the content will be encoded or compared. Large content is then charged for that, and comes in one piece.
 	Encoded bool
+	// Arrived is the earliest time at which the request's first byte may have come. Zero is now.
+	Arrived time.Time
 }
 
 // A ListRequest asks for one page of the names under a prefix.
@@ -29,6 +33,8 @@ type ListRequest struct {
 	Shallow bool
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
+	// Arrived is as in a ReadRequest.
+	Arrived time.Time
 }
 
 // A Page is part of a listing, in byte order.
@@ -54,17 +60,21 @@ type CommitRequest struct {
 	Blind bool
 	// Observe puts the commit in observe mode, even if the cluster is not.
 	Observe bool
+	// Arrived is as in a ReadRequest.
+	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.
 	HungUp func() bool
 }
 
-// A ResetRequest declares that a session's memory is gone.
+// A ResetRequest declares that a session's memory is gone. Its fields are as in a CommitRequest.
 type ResetRequest struct {
 	Session  string
 	Key      string
 	ProxyKey string
+	Arrived  time.Time
+	Arrival  *Arrival
 	HungUp   func() bool
 }
 
@@ -73,4 +83,6 @@ type SessionState struct {
 	// Reads has each version of a subject that counts, oldest first.
 	Reads  []session.Counted
 	Pruned bool
+
+	inherited readgate.Position // see session.View
 }

@@ -29,7 +29,7 @@ type roundBarrier commit
 func (c *commit) addBarrier(round *Round) { round.add(c.Gateway, (*roundBarrier)(c), &sequencer.Op{}) }
 
 func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
-	b.arrival, b.err = b.arrivedAt(b.received, answer.Barrier), err
+	b.arrival, b.err = b.arrivedBy(b.Arrived, answer.Barrier), err
 }
 
 // NeedsRound reports whether the commit's round has only cleared it to be sent. It may then

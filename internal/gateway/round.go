@@ -23,7 +23,7 @@ type Round struct {
 
 // A member is a read or a commit that awaits the answer to its operation.
 type member interface {
-	hear(answer submit.Answer, err error, now time.Time)
+	hear(answer submit.Answer, err error, submitted time.Time)
 }
 
 func (r *Round) add(g *Gateway, m member, op *sequencer.Op) {
@@ -41,14 +41,14 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 	if len(r.members) == 0 {
 		return
 	}
-	began := r.prefetch()
+	began, submitted := r.prefetch(), time.Now()
 	err := r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent)
 	now := time.Now()
 	if !began.IsZero() {
 		r.g.prefetcher.noteRound(now.Sub(began))
 	}
 	for i, m := range r.members {
-		m.hear(r.ops.Answer(i), err, now)
+		m.hear(r.ops.Answer(i), err, submitted)
 		reading, ok := m.(*Reading)
 		switch {
 		case !ok || !reading.placed():

@@ -50,7 +50,7 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 	if err != nil {
 		return Standing{}, err
 	}
-	moved, err := g.moved(ctx, name, state.Reads)
+	moved, err := g.moved(ctx, name, state)
 	if err == nil && len(moved) > 0 {
 		state, err = g.Session(ctx, name)
 	}
@@ -69,21 +69,21 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 
 // moved returns the heads of the subjects that have changed since they were read,
 // as of the latest position that this node knows.
-func (g *Gateway) moved(ctx context.Context, name string, reads []session.Counted) (map[readgate.Subject]replica.Head, error) {
+func (g *Gateway) moved(ctx context.Context, name string, state SessionState) (map[readgate.Subject]replica.Head, error) {
 	type doubt struct {
 		readgate.Read
 		head *replica.Head
 	}
 	at := g.Directory.Stamp().Position
 	var doubts []*doubt
-	for _, r := range reads {
+	for _, r := range state.Reads {
 		head, local := g.Partitions.LocalHead(r.ID())
 		if r.Listing || !local || head.AsOf < at || head.Version > r.Version {
 			doubts = append(doubts, &doubt{Read: r.Read})
 		}
 	}
 	err := forEach(ctx, doubts, func(d *doubt) (err error) {
-		d.head, err = g.Partitions.Head(ctx, d.Subject, replica.Asker{Session: name, Arrival: at}, at)
+		d.head, err = g.Partitions.Head(ctx, d.Subject, askerOf(name, state.inherited, d.Read, at), at)
 		return err
 	})
 	if err != nil {
@@ -126,7 +126,7 @@ func (g *Gateway) AwaitDoom(ctx context.Context, name string, hungUp func() bool
 		if err != nil {
 			continue
 		}
-		moved, err := g.moved(ctx, name, g.stateOf(view).Reads)
+		moved, err := g.moved(ctx, name, g.stateOf(view))
 		if view.Pruned || len(moved) > 0 {
 			return
 		}

@@ -16,7 +16,7 @@ import (
 // Where only a gateway's sent set can tell, it notes the claim for the sequencer to check.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
-		if !t.base.Exists || c.Blind || t.subject.createdInParallel() {
+		if !t.base.Exists || c.Blind || t.subject.createdInParallel() && !c.inDoubt() {
 			continue
 		}
 		switch settled, requestIDs := fetchesAmong(t.subject.reads, c.unheard); {
@@ -68,10 +68,10 @@ func (g *Gateway) announced(ctx context.Context, id readgate.ID, view *replica.V
 	}}, nil)
 }
 
-// settledView returns a session's reads at a position, with no doubt left about which
-// of them let it write. It stays true however long it is kept.
-func (g *Gateway) settledView(ctx context.Context, id readgate.ID, at readgate.Position) (*session.View, error) {
-	request := replica.ViewRequest{Session: id, AtLeast: at, Fenced: true, At: at}
+// settledView returns a session's reads in a span, with no doubt left about which
+// of them let it write. It stays true until the session cancels a call.
+func (g *Gateway) settledView(ctx context.Context, id readgate.ID, from, to readgate.Position) (*session.View, error) {
+	request := replica.ViewRequest{Session: id, AtLeast: to, Fenced: true, At: to, Early: true, Earliest: from}
 	for {
 		view, err := g.view(ctx, request, func() {})
 		if err != nil {

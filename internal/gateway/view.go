@@ -10,27 +10,25 @@ import (
 	"readgate/internal/replica"
 )
 
-// firstLook takes the session's latest reads, unless that was so slow that they
-// are known to be from after the commit's arrival.
+// firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.lookAtLatest(ctx, atLeast); err != nil {
+	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Blind {
 		return err
 	}
-	if at := c.arrival.earliest(c.view.At); at < c.view.At {
-		c.fenced, c.fence = true, at
-		if err := c.look(ctx, c.view.KeyAt); err != nil {
-			return err
-		}
+	if c.dateArrival(); c.view.Active <= c.earliest && !c.forgettable() {
+		return nil
 	}
-	return c.confirmArrival(ctx)
+	//sim:probe arrival in doubt
+	c.beforeWaiting()
+	if err := c.arrival.Await(ctx); err != nil {
+		return err
+	}
+	return c.fenceAt(ctx, c.arrival.to, c.view.KeyAt)
 }
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
 func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) error {
-	if !c.early {
-		c.view = c.views.View(c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon())
-	}
-	if c.view != nil {
+	if c.view = c.views.View(c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon()); c.view != nil {
 		//sim:probe commit judged by a kept view
 		return c.adoptView(ctx)
 	}
@@ -41,8 +39,9 @@ func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) er
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
+	c.readsUnknown = false
 	c.view, err = c.Gateway.view(ctx, c.viewRequest(atLeast), c.beforeWaiting)
-	if errors.Is(err, replica.ErrGone) {
+	if errors.Is(err, replica.ErrGone) || err == nil && c.fenced && c.forgettable() {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
 	if err != nil {
@@ -56,26 +55,17 @@ func (c *commit) adoptView(ctx context.Context) error {
 	if c.reset {
 		return nil
 	}
+	if c.inDoubt() {
+		for i := range c.view.Reads {
+			r := &c.view.Reads[i]
+			r.Fetched = r.Fetched && !r.Retired
+		}
+	}
 	if err := c.payForReads(ctx); err != nil {
 		return err
 	}
 	c.gather(ctx, 0)
 	return nil
-}
-
-// lookAtHeldReads is look when replicas no longer know the reads at the commit's arrival.
-func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
-	held := c.arrival.heldView(ctx)
-	if held == nil {
-		// Judging it by later reads could accept a stale plan, so its client has to send it again.
-		return nil, errUnavailable
-	}
-	view, err := c.Partitions.View(ctx, replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast})
-	if err != nil {
-		return nil, err
-	}
-	view.At, view.Reads, view.Pruned = c.arrival.at, held.Reads, view.Pruned || held.Pruned
-	return view, nil
 }
 
 // A timeout lasts until timing.SettleWait has passed on this node's clock, and in log time too.

@@ -111,18 +111,18 @@ func TestCommitIsJudgedByTheReadsAtItsArrival(t *testing.T) {
 	}
 }
 
-func TestCommitWhoseArrivalIsForgottenIsRefused(t *testing.T) {
+func TestCommitWhoseArrivalIsForgottenIsRejected(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		_, a, _ := s.roles()
 		s.Run("agent put plan 1 => accepted v1")
 		// A gateway that was behind would fix the commit's reads before it staged, and keep them.
 		s.eventually("the gateway applied it", func() bool { return s.usage(a).Applied > 0 })
 		mend := s.lose(rpc.Stage, a, anyNode)
-		commit := s.begin(a, "agent put plan LONG within=10s")
+		commit := s.begin(a, "agent put plan LONG key=k within=10s")
 		s.Run("agent put plan 2 => accepted v2 \n sleep 2s \n agent put plan 3 => accepted v3")
 		mend()
-		s.expect(commit, "unavailable")
-		s.Run("auditor get plan => v3 3")
+		s.expect(commit, "unread_target plan")
+		s.Run("agent put plan LONG key=k => unread_target plan replayed \n auditor get plan => v3 3")
 	})
 }
 
@@ -269,9 +269,10 @@ func TestCommitThatArrivesAtACutOffNodeIsNotSavedByALaterFetch(t *testing.T) {
 				s.Net.Resume(nodetest.Address(a))
 				if upload {
 					s.expect(answer, "")
-					answer = s.begin(a, "agent put plan old arrival=upload")
+					answer = s.begin(a, "agent put plan old key=k arrival=upload")
 				}
-				s.expect(answer, "unavailable")
+				s.expect(answer, "stale_read plan:v1>v2")
+				s.Run("agent put plan old key=k => stale_read plan:v1>v2 replayed")
 				s.Run("agent put plan new => accepted v3")
 			})
 		})

@@ -63,8 +63,12 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 			if got.Pruned && model[request.Session].Pruned() || !kept && !got.Pruned && h.Time-times[got.At+1] > timing.CommitLifetime {
 				return
 			}
-			if got.Progress == 0 && want.Progress <= cutoff { // an empty session may have been forgotten since
-				want.Progress = 0
+			for _, p := range [][2]*readgate.Position{
+				{&got.Progress, &want.Progress}, {&got.Active, &want.Active}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
+			} {
+				if *p[0] == 0 && *p[1] <= cutoff { // an empty session may have been forgotten since
+					*p[1] = 0
+				}
 			}
 			if !kept || !reflect.DeepEqual(got.View, want) {
 				t.Fatalf("it shows %+v, not %+v (%v)", got.View, want, kept)
@@ -89,6 +93,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 				d := &event.Decision{
 					Effect: rapid.SampledFrom([]event.Effect{event.Reset, event.Accepted, event.AcceptedOnly, event.Rejected}).Draw(t, "effect"),
 					View:   arrival(t), Key: readgate.KeyID(id, fmt.Sprint(h.Position)), Outcome: wire.Marshal(new(event.Outcome)), Written: []string{"a"},
+					Dated: rapid.Bool().Draw(t, "dated"), Straddles: rapid.Bool().Draw(t, "straddles"),
 				}
 				next()
 				state.Decide(&h, h.Position, d)

@@ -169,8 +169,8 @@ func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 // In scope commit an accepted commit retires the reads that it was validated against. If those
 // are all of the session's reads, what they were makes no difference afterwards, except to a view
 // from before the commit, and those need be given only for timing.KeepEnded. Replicas skip
-// different events, and must still agree. So this stops at whatever leaves another trace: a reset,
-// a cancelled call, a write in scope session, or enough reads to get the session pruned.
+// different events, and must still agree. So this stops at whatever leaves another trace: a reset or a
+// commit from before one, a cancelled call, a write in scope session, or enough reads to get the session pruned.
 func skipRetired(s *session.State, events []deferred) []deferred {
 	now, lastRead, reads, from := events[len(events)-1].time, s.Active().Position, 0, 0
 scan:
@@ -178,10 +178,10 @@ scan:
 		switch d := &events[i]; {
 		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel:
 			break scan
-		case d.Kind == event.KindRead:
+		case d.Kind == event.KindRead, d.Kind == event.KindLate:
 			lastRead, reads = d.Position, reads+1
 		case d.Kind != event.KindDecision, d.effect == event.Rejected:
-		case d.effect != event.AcceptedOnly:
+		case d.effect != event.AcceptedOnly, d.view < s.LastReset():
 			break scan
 		case lastRead <= d.view:
 			from, reads = i, 0

@@ -153,7 +153,8 @@ func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
 func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	if r.marked(id, s) {
 		//sim:probe fingerprint reset
-		s.State, s.unmarked = session.Lost(), true
+		s.Lose()
+		s.unmarked = true
 		key := r.key(prunedNames, id[:]...)
 		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.
 		if old, _ := r.lookUp(key); len(old) > 0 {

@@ -3,7 +3,7 @@
 // A timeout that depends on no other stays beside its code.
 //
 // A bad value makes the cluster slow, or has it refuse requests. Only two sorts can do more harm:
-// PromptBarrier is how exactly a commit's arrival is known, and those in log time are part of how
+// those in arrival.go are how exactly a commit's arrival is known, and those in log time are part of how
 // the log is applied, so all nodes of a cluster must have the same.
 package timing
 
@@ -25,8 +25,6 @@ const (
 	WorkMargin = time.Second
 	// MaxCommitHold is how long a commit waits for another session's turn to end.
 	MaxCommitHold = 3 * time.Second
-	// PromptBarrier is how soon after a commit's arrival a barrier must be back to stand for it exactly.
-	PromptBarrier = 100 * time.Millisecond
 	// HoldReadsAfter is how long an upload lasts before its gateway takes a view of the session, and keeps it.
 	HoldReadsAfter = KeepEnded / 4
 	// SettleWait is how long a commit waits to hear whether a fetch was delivered. It

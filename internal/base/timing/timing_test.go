@@ -27,7 +27,7 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{MaxCommitHold + FailoverWithin, CommitLifetime, "a commit expires because it waited for a turn"},
 		{RequestTimeout, KeepNotices, "a call that is held for its turn outlives the notice that cancels it"},
 		{RequestTimeout, KeepNameChanges, "a partition forgets the names that a listing in progress needs"},
-		{PromptBarrier + AskTimeout, KeepEnded, "one lost question leaves a commit without the reads at its arrival"},
+		{MaxBlindSpell + AskTimeout, KeepEnded, "one lost question leaves a commit without the reads at its arrival"},
 		{HoldReadsAfter + AskTimeout, KeepEnded, "one lost question leaves a slow upload without the reads at its arrival"},
 		{KeepEnded, IdleSessionAge, "a session leaves memory, and with it the ended reads that a commit in flight needs"},
 		{2 * RetellEvery, SettleWait, "one lost sent set makes a commit fail as unread"},

@@ -32,6 +32,8 @@ type Submission struct {
 	Ops []byte // encoded one after the other
 	// Ticking is set if its node gathers requests by the tick, and so will soon send another.
 	Ticking bool
+	// Dated is the position up to which its node has the order's Timeline.
+	Dated readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -39,20 +41,25 @@ func (s *Submission) Fields(c *wire.Codec) {
 	s.Stream.Fields(c)
 	c.Bytes(&s.Ops)
 	c.Bool(&s.Ticking)
+	wire.Int(c, &s.Dated)
 }
 
 // Verdicts answers a submission, once the batch that it went into has committed.
 type Verdicts struct {
 	Stream
-	Tick      time.Duration // the least that the client should leave between submissions
-	Stamp     cluster.Stamp
-	Barrier   readgate.Position
-	Horizon   readgate.Position
-	Inherited Inheritance
-	Results   []sequencer.Result
+	Tick    time.Duration // the least that the client should leave between submissions
+	Stamp   cluster.Stamp
+	Barrier readgate.Position
+	Horizon readgate.Position
+	Results []sequencer.Result
 
 	SessionHorizon readgate.Position
 	MaxReads       int // of the batch's header
+
+	// These are on the leader's clock: when the submission reached it, when this message was
+	// ready to leave, and when it gave out the positions after the submission's Dated.
+	Received, Released time.Duration
+	Timeline           Timeline
 }
 
 // Fields implements wire.Message.
@@ -62,31 +69,10 @@ func (v *Verdicts) Fields(c *wire.Codec) {
 	v.Stamp.Fields(c)
 	wire.Int(c, &v.Barrier)
 	wire.Int(c, &v.Horizon)
-	v.Inherited.Fields(c)
+	wire.Int(c, &v.Received)
+	wire.Int(c, &v.Released)
+	wire.Slice(c, (*[]cluster.Stamp)(&v.Timeline))
 	wire.Int(c, &v.SessionHorizon)
 	wire.Int(c, &v.MaxReads)
 	wire.Slice(c, &v.Results)
-}
-
-// A gateway that has lost its leader cannot tell which operations were ordered before a commit
-// arrived. The next leader can help. It holds every entry of the earlier terms, and knows how long
-// ago the last of them reached it: all were proposed at least that long ago. Only lengths of time
-// are compared, each from one node's monotonic clock.
-
-// An Inheritance is the part of the order that a leader took over from earlier terms.
-type Inheritance struct {
-	Position readgate.Position // its end
-	Age      time.Duration     // all of it was proposed at least this long before the message left
-}
-
-// Fields implements wire.Message.
-func (i *Inheritance) Fields(c *wire.Codec) {
-	wire.Int(c, &i.Position)
-	wire.Int(c, &i.Age)
-}
-
-// A Reached is a position that the order had reached by some time, on this node's clock.
-type Reached struct {
-	Position readgate.Position
-	By       time.Time
 }

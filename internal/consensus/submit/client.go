@@ -62,7 +62,7 @@ type Client struct {
 	asked     atomic.Int64 // the least tick that the leader has asked for
 	waiters   sync.Pool
 	horizon   atomic.Uint64
-	inherited atomic.Pointer[protocol.Reached]
+	dating    dating
 	tick      atomic.Int64 // see SetTick
 	coming    atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
 	stop      context.CancelFunc
@@ -100,7 +100,7 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		Announcer: sentset.NewAnnouncer(self, endpoint, directory, sentFile), rpc: endpoint, directory: directory, id: rand.Uint64(),
-		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}),
+		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
 	}
 	c.waiters.New = func() any { return new(Ops) }
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
@@ -370,6 +370,7 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	c.lastSent, c.refusedTerm = time.Now(), 0
 	c.coming.Store(0)
 	s.Stream, s.Ops = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}, ops
+	s.Dated = c.dating.end()
 	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
 	c.sent = append(c.sent, sent{s.Stream, c.lastSent, waiters, counts})
 	return true
@@ -401,7 +402,6 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.asked.Store(int64(v.Tick))
 	c.directory.Learn(v.Stamp, nil)
 	c.horizon.Store(uint64(v.Horizon))
-	c.noteInheritance(v.Inherited)
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
 	c.mu.Lock()
 	lost := 0
@@ -416,6 +416,7 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	answered := c.sent[0]
 	c.sent = slices.Delete(c.sent, 0, 1)
 	c.mu.Unlock()
+	c.dating.hear(v, answered.at)
 	for j, w := range answered.waiters {
 		results := v.Results[:answered.counts[j]]
 		if v.Results = v.Results[len(results):]; w == nil {

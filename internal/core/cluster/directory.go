@@ -42,6 +42,7 @@ type Directory struct {
 	logTime  atomic.Int64
 
 	mu      sync.Mutex
+	learned time.Time // when position last rose
 	leader  Leader
 	heard   time.Time     // from the leader
 	changed chan struct{} // closed and replaced when the map or the leader changes
@@ -58,6 +59,16 @@ func (d *Directory) Map() *Map { return d.current.Load() }
 // Stamp returns the latest point of the log that is known to be committed.
 func (d *Directory) Stamp() Stamp {
 	return Stamp{readgate.Position(d.position.Load()), time.Duration(d.logTime.Load())}
+}
+
+// KnownBy returns the latest committed position if that was known by some time, and otherwise 0.
+func (d *Directory) KnownBy(t time.Time) readgate.Position {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.learned.After(t) {
+		return 0
+	}
+	return readgate.Position(d.position.Load())
 }
 
 // Leader returns the latest leader, and whether it has been heard from lately.
@@ -95,7 +106,10 @@ func (d *Directory) Learn(stamp Stamp, m *Map) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// The stamp goes first: whoever sees a map then sees a position that is not before it.
-	d.position.Store(max(d.position.Load(), uint64(stamp.Position)))
+	if uint64(stamp.Position) > d.position.Load() {
+		d.position.Store(uint64(stamp.Position))
+		d.learned = d.now()
+	}
 	d.logTime.Store(max(d.logTime.Load(), int64(stamp.Time)))
 	if old := d.Map(); m != nil && (old == nil || m.Epoch > old.Epoch) {
 		d.current.Store(m)

@@ -18,12 +18,44 @@ type Receipt struct {
 	RequestID RequestID
 	// Reach is set for a listing that shows less than all the names beneath its prefix.
 	Reach *Reach
+	// Again is set in a KindLate. Format 5 lacked it.
+	Again *Again
+	// Overtaken is set in a KindDelivered if the session may have had a decision between the request's
+	// arrival and its record. The order had reached Began by that arrival.
+	Overtaken bool
+	Began     readgate.Position
+}
+
+// An Again is what it takes to record a read a second time.
+type Again struct {
+	// The first record was at position First, and read Version. The rest is as in a Read.
+	First, Version readgate.Position
+	Fetch          bool
+	Call           Call
+}
+
+// Fields implements wire.Message.
+func (a *Again) Fields(c *wire.Codec) {
+	wire.Int(c, &a.First)
+	wire.Int(c, &a.Version)
+	c.Bool(&a.Fetch)
+	a.Call.ID.Fields(c)
+	wire.Int(c, &a.Call.After)
 }
 
 // Fields implements wire.Message.
 func (r *Receipt) Fields(c *wire.Codec) {
 	r.nameFields(c)
 	r.reachFields(c)
+	if c.Reading() {
+		r.Again = nil
+	}
+	if c.Added(3, r.Again != nil) {
+		wire.Optional(c, &r.Again)
+	}
+	if r.Overtaken = c.Added(4, r.Overtaken); r.Overtaken {
+		wire.Int(c, &r.Began)
+	}
 }
 
 func (r *Receipt) nameFields(c *wire.Codec) {
@@ -81,7 +113,7 @@ const (
 	Rejected     Effect = iota // the validated reads may now be replaced
 	Accepted                   // so may they, and the written shards' are
 	AcceptedOnly               // in scope commit: the validated reads retire
-	Reset                      // all reads retire
+	Reset                      // all earlier reads retire
 )
 
 // A Decision is the end of a commit or a reset.
@@ -96,6 +128,10 @@ type Decision struct {
 	Outcome []byte
 	// Interrupted names those of Written that another session wrote after the commit had arrived.
 	Interrupted []string
+	// Dated is set in a Reset that spares the reads after View. Those of format 5 spared none.
+	Dated bool
+	// Straddles is set if the commit may have arrived on either side of a reset.
+	Straddles bool
 }
 
 // Fields implements wire.Message.
@@ -106,10 +142,14 @@ func (d *Decision) Fields(c *wire.Codec) {
 	c.Array(d.Key[:])
 	c.Bytes(&d.Outcome)
 	if c.Reading() {
-		d.Interrupted = nil
+		d.Interrupted, d.Dated, d.Straddles = nil, false, false
 	}
 	if c.Added(1, len(d.Interrupted) > 0) {
 		c.Strings(&d.Interrupted)
+	}
+	if c.Added(2, d.Dated || d.Straddles) {
+		c.Bool(&d.Dated)
+		c.Bool(&d.Straddles)
 	}
 }
 

@@ -56,6 +56,8 @@ type Commit struct {
 	Staged  []Staged
 	// Retires is set if the decision retires every read in the view.
 	Retires bool
+	// Divides is set if it changes what counts as the session's own: it is a reset, or came before one.
+	Divides bool
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
 }
@@ -64,7 +66,7 @@ type Commit struct {
 func Under(rules *cluster.Rules) uint64 { return rules.Version + 1 }
 
 // A Fetch claims that a gateway has accounted for at least one of a session's
-// fetches of a shard, none of which had failed as of Commit.Key.AsOf.
+// fetches of a shard, none of which had failed, or been recorded again, as of Commit.Key.AsOf.
 type Fetch struct{ RequestIDs []event.RequestID }
 
 // Staged says which nodes have acknowledged one blob.
@@ -138,6 +140,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	wire.Slice(c, &m.Fetches)
 	wire.Slice(c, &m.Staged)
 	c.Bool(&m.Retires)
+	c.Bool(&m.Divides)
 	wire.Int(c, &m.Rules)
 }
 

@@ -138,11 +138,11 @@ func (s *Sequencer) check(c *Commit) Result {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.
-	// It must also show every failed fetch, since sent sets account for those too.
+	// It must also show every failed fetch that it rests on, since sent sets account for those too.
 	//sim:plant unchecked-view true
 	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
 	//sim:plant unchecked-key false 3
-	if !complete || s.pastOf(c.Session.Subject).failed > c.Key.AsOf || !s.keys.proves(c.Key) {
+	if !complete || s.pastOf(c.Session.Subject).failed > c.Key.AsOf || !s.keys.proves(c.Key) || s.missesSetback(c) {
 		return Result{Status: Behind}
 	}
 	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
@@ -189,6 +189,9 @@ func (s *Sequencer) place(op *Op, r *Result) {
 		p := s.amend(c.Session.Subject)
 		// A decision since the commit's view may have marked reads that it does not retire.
 		p.emptied, p.decided = c.Retires && p.decided <= c.Session.AsOf, s.position
+		if c.Divides {
+			p.failed = s.position
+		}
 	}
 	for i := range op.Events {
 		e := &op.Events[i]
@@ -217,10 +220,13 @@ func (s *Sequencer) placeInSession(e *event.Event, r *Result) {
 	case event.KindDelivered:
 		// A view that misses this shows the read as unsettled, and the gateway
 		// waits for it where it matters.
-	case event.KindBroken, event.KindWithdrawn, event.KindCancel:
+	case event.KindWithdrawn, event.KindCancel:
 		p.failed = s.position
+	case event.KindBroken:
+		s.noteSetback(e)
 	case event.KindLate:
-		p.failed, p.active = s.position, s.position
+		p.active = s.position
+		s.noteSetback(e)
 	default:
 		p.active = s.position
 	}

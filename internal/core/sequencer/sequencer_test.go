@@ -118,6 +118,13 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 	fetched := func(requestIDs ...event.RequestID) func(*Commit) {
 		return func(c *Commit) { c.Fetches = []Fetch{{requestIDs}} }
 	}
+	befalls := func(kind event.Kind, fetch event.RequestID) []*Op {
+		return []*Op{{Events: []event.Event{event.New(kind, session, &event.Receipt{RequestID: fetch})}}}
+	}
+	reset := []*Op{{
+		Commit: &Commit{Session: Check{session, 100}, Key: Check{id(9), 100}, Divides: true},
+		Events: []event.Event{{Kind: event.KindDecision, Owner: session}},
+	}}
 	for name, c := range map[string]struct {
 		earlier []*Op // from position 101
 		barrier readgate.Position
@@ -130,8 +137,12 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		"or one still in flight":              {happens(event.KindRead, session), 100, nil, Placed},
 		"or one after its fence":              {happens(event.KindRead, session), 101, func(c *Commit) { c.Fenced = true }, Placed},
 		"or a delivery":                       {happens(event.KindDelivered, session), 101, nil, Placed},
-		"or a broken fetch":                   {happens(event.KindBroken, session), 100, nil, Behind},
-		"even after its fence":                {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"or a broken fetch that it rests on":  {befalls(event.KindBroken, 10), 100, fetched(10), Behind},
+		"or a late one":                       {befalls(event.KindLate, 10), 100, fetched(11, 10), Behind},
+		"or a broken one of no concern":       {befalls(event.KindBroken, 20), 100, fetched(10), Placed},
+		"or a late one of no concern":         {befalls(event.KindLate, 20), 100, fetched(10), Placed},
+		"or a reset, even after its fence":    {reset, 100, func(c *Commit) { c.Fenced = true }, Behind},
+		"or a withdrawal":                     {happens(event.KindWithdrawn, session), 100, func(c *Commit) { c.Fenced = true }, Behind},
 		"the view misses a prune":             {happens(event.KindPrune, readgate.ID{}), 101, nil, Behind},
 		"or one that is in flight":            {happens(event.KindPrune, readgate.ID{}), 100, nil, Placed},
 		"the view is from another term":       {nil, 100, func(c *Commit) { c.Session.AsOf = 99 }, Behind},

@@ -18,6 +18,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.pages.Fields(c)
 	s.cancelFields(c)
 	s.reachFields(c)
+	s.resetFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.active.Position
 	}

@@ -33,6 +33,8 @@ type record struct {
 	decided readgate.Position
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched bool
+	// retired is set once it has ended with the agent's memory, and nothing has taken its place.
+	retired bool
 	crowd   crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
@@ -81,7 +83,11 @@ type State struct {
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
 	accepted readgate.Position // of the last accepted commit
-	notices  []Notice          // of cancelled calls, oldest first
+	// inherited is the position of the last commit that was accepted after a reset, and may have arrived before it.
+	inherited readgate.Position
+	// dropped is that of the last read which a pruned session has lost.
+	dropped readgate.Position
+	notices []Notice // of cancelled calls, oldest first
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -116,6 +122,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	//sim:plant skipped-read-record insert if at%16 == 0 { return }
 	s.advance(h, at)
 	if s.pruned {
+		s.dropped = at
 		return
 	}
 	s.insert(s.cancellable(record{
@@ -151,6 +158,9 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.fetched = read.fetched && kind == event.KindDelivered
+		if receipt.Overtaken {
+			read.began = min(read.began, receipt.Began)
+		}
 		read.reach = cmp.Or(receipt.Reach, read.reach)
 		read.keepReplaced(records)
 		records = s.end(records, read.answered(), read.replacesWhole)
@@ -164,24 +174,6 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		read.reachFromStart()
 		return absorb(records, read)
 	})
-}
-
-// Late records that the answer to a read has yet to be completed. Commits that have
-// arrived by now were planned without it, under rule 11.
-func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
-	s.advance(h, at)
-	//sim:plant late-fetch-permits insert return
-	records := s.pages.of(receipt.Subject)
-	for i := range records {
-		if r := &records[i]; r.requestID == receipt.RequestID {
-			r.late = at
-		}
-	}
-	for i := range s.ended {
-		if r := &s.ended[i]; r.requestID == receipt.RequestID {
-			r.late = at
-		}
-	}
 }
 
 // Alone reports whether the session has no record of a read's subject, unless it
@@ -199,23 +191,18 @@ func (s *State) Alone(receipt *event.Receipt) bool {
 // Decide applies the end of a commit or a reset.
 func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision) {
 	s.advance(h, at)
-	if d.View < s.reset {
-		return // it was meant for the memory that a reset has since ended
-	}
 	// A read recorded while the commit was in flight was not validated, and stays as it is.
 	//sim:plant retirement-by-position true
 	validated := func(r *record) bool { return r.last <= d.View }
-	switch d.Effect {
-	case event.Reset:
-		if s.pruned {
-			s.pruned, s.floor = false, at
-		}
-		s.reset = at
-		s.endAll(at, func(*record) bool { return true })
-	case event.AcceptedOnly:
+	switch {
+	case d.View < s.reset:
+		s.decideLate(at, d)
+	case d.Effect == event.Reset:
+		s.divide(at, d)
+	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
-		s.endAll(at, validated)
-	case event.Accepted, event.Rejected:
+		s.retire(at, validated)
+	default:
 		for p := range s.pages.all() {
 			p.decide(at, validated)
 		}
@@ -307,8 +294,16 @@ func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > timing.CommitLifetime
 }
 
+// Lose makes the session a pruned one, whatever reads it has.
+func (s *State) Lose() { s.prune() }
+
 func (s *State) prune() {
 	//sim:probe session pruned
+	for p := range s.pages.all() {
+		for i := range p.records {
+			s.dropped = max(s.dropped, p.records[i].last)
+		}
+	}
 	//sim:plant silent-prune false
 	s.pages, s.subjects, s.ended, s.pruned = pages{}, 0, nil, true
 }
@@ -341,15 +336,21 @@ func (s *State) end(records []record, until readgate.Position, match func(*recor
 	return kept
 }
 
-func (s *State) endAll(until readgate.Position, match func(*record) bool) {
+// retire ends all records that match.
+func (s *State) retire(until readgate.Position, match func(*record) bool) {
+	s.forgetEnded()
+	earlier := len(s.ended)
 	for p := range s.pages.all() {
 		p.records = s.end(p.records, until, match)
+	}
+	for i := earlier; i < len(s.ended); i++ {
+		s.ended[i].retired = true
 	}
 	s.pages.dropEmpty()
 	s.subjects = s.pages.countSubjects()
 }
 
-// insert adds the newest record of its subject.
+// insert puts a record in its place among those of its subject, which is mostly the last.
 func (s *State) insert(r record) {
 	number := s.pages.find(r.Subject)
 	p := s.pages.at(number)
@@ -364,7 +365,11 @@ func (s *State) insert(r record) {
 	if p.records == nil {
 		p.records = make([]record, 0, usualRecords)
 	}
-	p.records, p.decided = slices.Insert(p.records, to, r), false
+	place := to
+	for place > from && p.records[place-1].first > r.first {
+		place--
+	}
+	p.records, p.decided = slices.Insert(p.records, place, r), false
 	if to-from >= maxPerSubject {
 		s.edit(r.Subject, mergeOldest)
 	}
@@ -420,7 +425,7 @@ func mergeOldest(records []record) []record {
 	}
 	a.undo = mergeUndos(a, b)
 	if !a.fetched || a.requestID != 0 {
-		a.fetched, a.late = b.fetched && b.requestID == 0, b.answered()
+		a.fetched, a.late = b.fetched && b.requestID == 0 && b.version == a.version, b.answered()
 	}
 	a.last, a.requestID, a.began = max(a.last, b.last), 0, 0
 	return slices.Delete(records, i+1, i+2)

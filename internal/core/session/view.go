@@ -21,6 +21,18 @@ type View struct {
 	// Progress is the position of the latest accepted commit or reset, whatever the
 	// view's own position. Operators are shown it, and no verdict depends on it.
 	Progress readgate.Position
+	// These are positions too, whatever the view's own: of the latest event, of the latest reset, and of the
+	// latest commit that was accepted after a reset though it may have arrived before it.
+	Active, Reset, Inherited readgate.Position
+}
+
+// HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
+func (v *View) HasNoticeSince(earlier *View) bool {
+	if len(v.Notices) == 0 {
+		return false
+	}
+	last := v.Notices[len(v.Notices)-1]
+	return !slices.ContainsFunc(earlier.Notices, func(n Notice) bool { return n.call == last.call && n.time == last.time })
 }
 
 // Counted is a read that counts.
@@ -31,6 +43,8 @@ type Counted struct {
 	// its gateway's sent set has the request ID.
 	RequestID event.RequestID
 	Fetched   bool // it entitles the session to write the shard
+	// Retired is set if a reset, or an accepted commit in scope commit, ended it within the view's span.
+	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
 	id    readgate.ID // unless it is zero
@@ -57,11 +71,16 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	if from < s.floor {
 		return View{}, false
 	}
-	v := View{Pruned: s.pruned, Progress: max(s.accepted, s.reset), Notices: slices.Clone(s.notices)}
+	v := View{
+		Pruned: s.pruned, Notices: slices.Clone(s.notices),
+		Progress: max(s.accepted, s.reset), Active: s.active.Position, Reset: s.reset, Inherited: s.inherited,
+	}
 	var since []Counted // those that have ended since
 	for i := range s.ended {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
-			since = append(since, s.counted(&r.record, from))
+			read := s.counted(&r.record, from)
+			read.Retired = r.retired && r.until <= to
+			since = append(since, read)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -128,6 +147,9 @@ func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Unsettled)
 	wire.Slice(c, &v.Notices)
 	wire.Int(c, &v.Progress)
+	wire.Int(c, &v.Active)
+	wire.Int(c, &v.Reset)
+	wire.Int(c, &v.Inherited)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)
@@ -135,6 +157,7 @@ func (v *View) Fields(c *wire.Codec) {
 		c.Bool(&r.Carried)
 		wire.Int(c, &r.AsOf)
 		c.Bool(&r.Fetched)
+		c.Bool(&r.Retired)
 		wire.Int(c, &r.Crowd)
 		r.RequestID.Fields(c)
 	}

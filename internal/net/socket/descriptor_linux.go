@@ -25,6 +25,7 @@ type descriptor struct {
 	fd int        // -1 once closed
 
 	in, out direction
+	unread  unread
 }
 
 // A direction is where a reader, or a writer, waits.
@@ -47,10 +48,14 @@ const (
 )
 
 // notify passes on events, and reports whether that has ended the descriptor's parking.
-func (d *descriptor) notify(events uint32) (unparked bool) {
+// They are from after the start of the last poll.
+func (d *descriptor) notify(events uint32, lastPoll int64) (unparked bool) {
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&ended != 0 {
 		d.hungUp.Store(true)
+	}
+	if events&unix.EPOLLIN != 0 {
+		d.unread.notified.CompareAndSwap(0, lastPoll)
 	}
 	if events&(unix.EPOLLOUT|ended) != 0 {
 		d.out.change()
@@ -134,7 +139,9 @@ func (d *descriptor) setTimer(w *direction) {
 func (d *descriptor) Park(owner any) {
 	if !d.in.exhausted { // the last read filled its buffer
 		_ = d.try(&d.in, func(fd int) syscall.Errno {
+			d.beforeTaking()
 			_, errno := receive(uintptr(fd), make([]byte, 1), unix.MSG_PEEK)
+			d.unread.left = errno != syscall.EAGAIN
 			return errno
 		})
 	}

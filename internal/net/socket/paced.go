@@ -29,6 +29,9 @@ type Conn interface {
 	Park(owner any)
 	// HasInput reports whether anything had come, at the last poll, that has not been read.
 	HasInput() bool
+	// Arrived returns when the bytes of the last read began to reach this host. If the
+	// process has stalled, it is the earliest time that cannot be ruled out.
+	Arrived() time.Time
 	// SetNonBlocking makes reads and writes fail with ErrWouldWait instead of waiting.
 	SetNonBlocking(bool)
 	// OnWait has f called, on the same goroutine, whenever a read or a write is about to wait.

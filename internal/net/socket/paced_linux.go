@@ -36,6 +36,7 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
+	askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
 	l := &pacedListener{addr: ln.Addr()}
 	return l, p.watch(&l.descriptor, fd)
 }
@@ -88,11 +89,14 @@ func (l *pacedListener) Close() error {
 }
 
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
+	l.beforeTaking()
 	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	l.unread.left = !errors.Is(err, unix.EAGAIN)
 	if err == nil {
 		// This fails only if the next read will too. A multipath listener would not pass it on.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-		c.in.exhausted = true // anything that has come already makes an event
+		askForStamps(fd)
+		c.unread.left, c.unread.since = true, l.unread.since
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
@@ -105,6 +109,7 @@ type pacedConn struct {
 	peer  unix.Sockaddr
 	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
 	unsentAtMost int
+	arrived      time.Time
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -112,7 +117,12 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		return 0, nil
 	}
 	err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
-		n, errno = receive(uintptr(fd), p, 0)
+		var stamp time.Time
+		c.beforeTaking()
+		if n, stamp, errno = receiveStamped(fd, p); n > 0 {
+			c.arrived = c.dateOf(stamp)
+		}
+		c.unread.left = n == len(p)
 		return errno
 	})
 	if err == nil && n == 0 {
@@ -122,6 +132,8 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 	c.in.exhausted = err == nil && n < len(p) && !c.hungUp.Load()
 	return n, err
 }
+
+func (c *pacedConn) Arrived() time.Time { return c.arrived }
 
 // WriteTo spares the kernel the copy of what is only to be discarded.
 func (c *pacedConn) WriteTo(w io.Writer) (total int64, err error) {

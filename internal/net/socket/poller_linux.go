@@ -25,6 +25,7 @@ type poller struct {
 	gate, alarm *os.File
 	Pacing
 
+	closed chan struct{}
 	began  time.Time
 	polled atomic.Int64 // the start of the last finished poll, since began
 
@@ -45,12 +46,14 @@ func newPoller(pacing Pacing) (*poller, error) {
 		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	p := &poller{
 		sockets: sockets, gate: os.NewFile(uintptr(gate), "gate"), alarm: os.NewFile(uintptr(alarm), "alarm"),
-		Pacing: pacing, began: time.Now(),
+		Pacing: pacing, began: time.Now(), closed: make(chan struct{}),
 	}
 	if err != nil {
 		p.close()
 		return nil, errors.Join(err, unix.Close(sockets))
 	}
+	p.polled.Store(1) // 0 stands for no poll
+	go p.keepPulse()
 	go p.run()
 	return p, nil
 }
@@ -61,6 +64,7 @@ func (p *poller) close() {
 
 func (p *poller) run() {
 	defer unix.Close(p.sockets)
+	defer close(p.closed)
 	// Each of these is called to start a wait, and again when that is over.
 	var pause time.Duration
 	waiting := false
@@ -137,7 +141,7 @@ func (p *poller) poll() (events int) {
 	for n := len(p.events); n == len(p.events) && p.watching > 0; events += n {
 		n = readyNow(p.sockets, p.events[:])
 		for _, e := range p.events[:n] {
-			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events) {
+			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events, p.polled.Load()) {
 				p.unparked = append(p.unparked, d.owner)
 			}
 		}

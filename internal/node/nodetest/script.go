@@ -36,6 +36,8 @@ import (
 //	                 completed; "lost" if it is, but its gateway never says so
 //	after=N limit=N  of a listing; shallow=yes if only one level of it is to be shown
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
+//	sent=NAME        of a commit or a reset whose first byte came at "SESSION send NAME",
+//	                 and that its node has not looked at until now
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -45,12 +47,16 @@ type Script struct {
 	versions  []readgate.Position             // v1, v2, ...
 	positions map[[2]string]readgate.Position // of each session's keys
 	arrivals  map[string]*gateway.Arrival
+	sent      map[string]time.Time
 	hungUp    map[string]bool // by session
 }
 
 // Script returns a script that has seen no version.
 func (c *Cluster) Script() *Script {
-	return &Script{cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{}, arrivals: map[string]*gateway.Arrival{}}
+	return &Script{
+		cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{},
+		arrivals: map[string]*gateway.Arrival{}, sent: map[string]time.Time{},
+	}
 }
 
 // Run plays lines in order, and ends the test at the first wrong answer.
@@ -110,6 +116,8 @@ func (s *Script) Do(line string) string {
 		do = r.reset
 	case "arrive":
 		do = r.arrive
+	case "send":
+		do = r.send
 	}
 	answer, err := do(ctx)
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
@@ -214,7 +222,7 @@ func (r *request) describe(read readgate.Read) string {
 }
 
 func (r *request) reset(ctx context.Context) ([]string, error) {
-	replayed, err := r.gateway.Reset(ctx, gateway.ResetRequest{Session: r.session, Key: r.options["key"], HungUp: r.connect()})
+	replayed, err := r.gateway.Reset(ctx, gateway.ResetRequest{Session: r.session, Key: r.options["key"], Arrived: r.sentAt(), HungUp: r.connect()})
 	if replayed {
 		return []string{"done", "replayed"}, err
 	}
@@ -222,13 +230,26 @@ func (r *request) reset(ctx context.Context) ([]string, error) {
 }
 
 func (r *request) arrive(ctx context.Context) ([]string, error) {
-	arrival := r.gateway.Arrive()
+	arrival := r.gateway.Arrive(time.Now())
 	arrival.Hold(r.session)
 	r.cluster.t.Cleanup(arrival.Close)
 	r.mu.Lock()
 	r.arrivals[r.words[1]] = arrival
 	r.mu.Unlock()
 	return nil, arrival.Await(ctx)
+}
+
+func (r *request) send(context.Context) ([]string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sent[r.words[1]] = time.Now()
+	return nil, nil
+}
+
+func (r *request) sentAt() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.sent[r.options["sent"]]
 }
 
 // connect returns the request's HungUp. A request that starts after HangUp has a
@@ -246,7 +267,7 @@ func (r *request) connect() func() bool {
 }
 
 func (r *request) commit(ctx context.Context) (answer []string, err error) {
-	commit := gateway.CommitRequest{Session: r.session, Scope: readgate.ScopeOfCluster, Key: r.options["key"], HungUp: r.connect()}
+	commit := gateway.CommitRequest{Session: r.session, Scope: readgate.ScopeOfCluster, Key: r.options["key"], Arrived: r.sentAt(), HungUp: r.connect()}
 	r.mu.Lock()
 	commit.Arrival = r.arrivals[r.options["arrival"]]
 	r.mu.Unlock()

@@ -26,7 +26,7 @@ type Gateway interface {
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
-	Arrive() *gateway.Arrival
+	Arrive(began time.Time) *gateway.Arrival
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
@@ -36,7 +36,7 @@ type Gateway interface {
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
-// announces its Receipts, completes the answer, and then calls Settle.
+// completes the answer, announces its Receipts, and then calls Settle.
 type Caller struct {
 	Gateway Gateway
 	Grant   *access.Grant
@@ -48,6 +48,8 @@ type Caller struct {
 	HungUp                func() bool
 	// ProxyKey, if set, is the same in every copy of the request that a proxy sends.
 	ProxyKey string
+	// Arrived is the earliest time at which the request's first byte may have come.
+	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
@@ -65,10 +67,10 @@ func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
 // Overdue reports whether the answer has taken so long that it needs Late.
 func (c *Caller) Overdue() bool { return c.Unsettled() && c.receipts[0].Overdue() }
 
-// Late tells the gateway that the answer was still incomplete just now. It comes before the announcement.
+// Late tells the gateway that the answer was still incomplete just now. It comes before the last write.
 func (c *Caller) Late(ctx context.Context) error { return c.Gateway.Late(ctx, c.receipts...) }
 
-// Receipts returns the reads to announce, just before the answer is completed. Only then
+// Receipts returns the reads to announce, once the answer has been written. Only then
 // may the agent write what it has fetched.
 func (c *Caller) Receipts() []gateway.Receipt { return c.receipts }
 

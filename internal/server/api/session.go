@@ -92,7 +92,9 @@ func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Probl
 	if p := checkKey(key); p != nil {
 		return false, p
 	}
-	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{Session: c.Session, Key: key, ProxyKey: c.nextProxyKey(), HungUp: c.HungUp})
+	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{
+		Session: c.Session, Key: key, ProxyKey: c.nextProxyKey(), Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp,
+	})
 	if err != nil {
 		return false, c.unanswered(err)
 	}

@@ -84,27 +84,18 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 	x.complete(x.head, body)
 }
 
-// complete writes the end of the answer. If that shows a read, it leaves the writing to the
-// batch, which first announces it.
+// complete writes the end of the answer. If that shows a read, it leaves that to the
+// batch, which then announces it.
 func (x *exchange) complete(head []byte, body delta.Body) {
-	if x.caller.Unsettled() {
-		x.conn.hungUp() // which polls, so that what has come behind the request is known
-	}
-	followed := x.lookBehind()
-	if x.caller.Unsettled() {
-		mayStall := !x.isHead && body.Len() > 0 && socket.MayStall(x.conn.socket, body.Len())
-		if mayStall { // so it is announced only when one byte is left
-			head, body = x.transmitAllButLastByte(head, body), delta.Body{}
-		}
-		if mayStall || followed || x.caller.Overdue() {
-			x.answerLate()
-		}
-	}
-	if x.caller.Unsettled() {
-		x.head, x.content = head, body
-	} else {
+	if !x.caller.Unsettled() {
+		x.lookBehind()
 		x.transmit(head, body)
+		return
 	}
+	if !x.isHead && body.Len() > 0 && socket.MayStall(x.conn.socket, body.Len()) {
+		head, body, x.begunToSend = x.transmitAllButLastByte(head, body), delta.Body{}, true
+	}
+	x.head, x.content = head, body
 }
 
 // transmit writes part of the answer, and notes if the client cannot have it.

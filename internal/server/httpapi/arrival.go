@@ -2,51 +2,76 @@ package httpapi
 
 import (
 	"bytes"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/server/api"
 )
 
-// This file keeps rule 11: a commit arrives with its first byte. The gateway takes a
-// request that it is handed to have arrived just then, so it has to be told of the two
-// cases in which that is not so. Part of the request was slow to come; or the request
-// lay behind others on its connection.
+// This file keeps rule 11: a commit arrives with its first byte. Every request is dated by the
+// earliest time at which that byte may have come, which can be long before the node looks at it.
+// It may have lain in the socket of a stalled process, behind other requests, or in a proxy.
+
+// dateRequest notes the arrival of the request whose first bytes have just been taken.
+func (c *conn) dateRequest() {
+	switch {
+	case c.followed: // it was sent before the last answer was complete, and perhaps with that request
+	case c.paced != nil:
+		c.arrived = c.paced.Arrived()
+	default:
+		c.arrived = time.Now()
+	}
+}
+
+const (
+	heldHeader = "Proxy-Held"
+	maxHeld    = 24 * time.Hour
+)
+
+// allowForProxy dates the request back by the time for which a proxy says that it has held it.
+func (x *exchange) allowForProxy() *api.Problem {
+	value := x.header.Peek(heldHeader)
+	if len(value) == 0 {
+		return nil
+	}
+	held, err := time.ParseDuration(string(value))
+	if err != nil || held < 0 || held > maxHeld {
+		return api.Problemf(api.BadRequest, "%s must be a length of time with its unit, such as 0.25s or 250ms: fix the proxy's configuration.", heldHeader)
+	}
+	// Proxies read their clocks only now and then, so a request that was not held at all may seem to have been.
+	x.caller.Arrived = x.caller.Arrived.Add(-max(0, held-timing.MaxDatingError))
+	return nil
+}
 
 // arrive fixes the request's arrival, because it is about to wait for something.
 func (x *exchange) arrive() {
 	if x.caller.Arrival == nil {
-		x.caller.Arrival = x.server.cfg.Gateway.Arrive()
+		x.caller.Arrival = x.server.cfg.Gateway.Arrive(x.caller.Arrived)
 	}
 	x.caller.Arrival.Hold(x.caller.Session)
 }
 
-// lookBehind reports whether another request has begun to arrive behind this one. If so it
-// fixes an arrival for all requests until one has nothing behind it.
-func (x *exchange) lookBehind() (followed bool) {
+// maxBlankLooks bounds the work that a stream of blank lines can cause.
+const maxBlankLooks = 4
+
+// lookBehind notes whether another request has begun to arrive behind this one.
+func (x *exchange) lookBehind() {
 	c := x.conn
 	if x.last {
-		return false
+		return
 	}
 	x.returnInput()
 	c.lookAhead(x.batch.ahead[:])
 	if x.unread {
-		followed = len(c.pending) > x.length
-	} else {
-		followed = len(bytes.Trim(c.pending, "\r\n")) > 0 || c.records.midRecord()
+		c.followed = len(c.pending) > x.length
+		return
 	}
-	if followed && c.pipeline == nil {
-		c.pipeline = x.server.cfg.Gateway.Arrive()
+	for range maxBlankLooks { // some clients send a blank line after a body
+		if len(c.pending) == 0 || len(bytes.TrimLeft(c.pending, "\r\n")) > 0 {
+			break
+		}
+		c.pending = nil
+		c.lookAhead(x.batch.ahead[:])
 	}
-	return followed
-}
-
-// endPipeline forgets the arrival of pipelined requests.
-func (c *conn) endPipeline() {
-	c.pipeline.Close()
-	c.pipeline = nil
-}
-
-// answerLate gives the answer's reads a new place in the order, because the answer has waited
-// or its client has not waited for it. If that fails they cannot count as delivered.
-func (x *exchange) answerLate() {
-	if x.broken || x.conn.pipeline.Await(x.ctx) != nil || x.caller.Late(x.ctx) != nil {
-		x.caller.Settle(false)
-	}
+	c.followed = len(c.pending) > 0 || c.records.midRecord()
 }

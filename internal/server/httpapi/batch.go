@@ -27,8 +27,8 @@ const maxBatch = 64
 //  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is being served.
 //  2. A batch that has other requests waits only for what they share: their round, the calls for
 //     their content, and their announcement. So one slow client holds up no other.
-//  3. Nothing that can wait comes between a read's announcement and the write of its answer. The
-//     announcement permits a write, and a node that dies in between has permitted one wrongly.
+//  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
+//     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
 	server *Server
 	parser parser
@@ -52,7 +52,7 @@ type work struct {
 	continued queue[*exchange] // the same, handed over by an earlier batch
 	fetching  queue[*exchange] // its content is on the way from another node
 	composed  queue[*exchange] // its answer is ready, and shows a read
-	announced queue[*exchange] // nothing is left but to write that
+	written   queue[*exchange] // that has been written, and is to be announced
 	answered  queue[*exchange]
 }
 
@@ -91,13 +91,13 @@ func (b *batch) Serve() {
 			b.finish(x) // build the answer
 		}
 		b.handOverCleared()
-		b.announce()
-		for x := range b.announced.drain() {
+		for x := range b.composed.drain() {
 			b.turnTo(x)
-			x.transmit(x.head, x.content)
-			b.answered.push(x)
+			x.deliver()
+			b.written.push(x)
 		}
-		// Settling may wait for a replica, and nothing may come between an announcement and its answer.
+		b.announce()
+		// Settling may wait for a replica, so it comes after the announcement.
 		for x := range b.answered.drain() {
 			b.turnTo(x)
 			x.conclude()
@@ -179,17 +179,14 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	}
 }
 
-// announce tells the sequencer, in one message, of the reads whose clients are still there.
+// announce tells the sequencer, in one message, of the reads whose answers have been written.
 // Only then do they let their sessions write.
 func (b *batch) announce() {
-	for x := range b.composed.drain() {
-		// A write to a client that has gone succeeds, so look first. Looking
-		// afterwards would mistake a client that read and left for one that did not.
-		x.broken = x.broken || x.conn.hungUp()
+	for x := range b.written.drain() {
 		if !x.broken {
 			b.receipts = append(b.receipts, x.caller.Receipts()...)
 		}
-		b.announced.push(x)
+		b.answered.push(x)
 	}
 	if len(b.receipts) > 0 {
 		b.server.cfg.Gateway.Announce(b.receipts...)
@@ -215,7 +212,7 @@ func (x *exchange) GoAlone() {
 
 func (w *work) idle() bool {
 	return w.ready.empty() && w.returning.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
-		w.fetching.empty() && w.composed.empty() && w.announced.empty() && w.answered.empty()
+		w.fetching.empty() && w.composed.empty() && w.written.empty() && w.answered.empty()
 }
 
 // A queue is first in, first out. It keeps its memory.

@@ -35,7 +35,7 @@ func (instant) Announce(...gateway.Receipt)              {}
 func (instant) Settle(gateway.Receipt, bool)             {}
 func (instant) SetTick(tick time.Duration) time.Duration { return tick }
 func (instant) Expect(int)                               {}
-func (instant) Arrive() *gateway.Arrival                 { return nil }
+func (instant) Arrive(time.Time) *gateway.Arrival        { return nil }
 
 func (instant) BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing {
 	return gateway.Committing{}

@@ -74,7 +74,6 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		return nil, p
 	}
 	x.unread = false
-	x.lookBehind()
 	x.restartClock()
 	return *x.body, x.confirmToken()
 }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/schedule"
@@ -49,10 +48,11 @@ type conn struct {
 	window   schedule.Window
 	hungUp   func() bool
 
-	exchange *exchange        // nil between requests
-	pipeline *gateway.Arrival // of requests that were sent behind others
-	pending  []byte           // has been taken from the stream, and not yet used
-	began    time.Time        // when the request's first bytes came
+	exchange *exchange // nil between requests
+	arrived  time.Time // the earliest that the latest request may have
+	followed bool      // another had begun to arrive before its answer was complete
+	pending  []byte    // has been taken from the stream, and not yet used
+	began    time.Time // when the request's first bytes were taken
 	stall    admission.Stall
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
@@ -101,9 +101,6 @@ func (c *conn) park() {
 	if len(c.pending) > 0 {
 		c.server.serveReady([]any{c})
 		return
-	}
-	if !c.records.midRecord() {
-		c.endPipeline()
 	}
 	switch {
 	case !c.rest():
@@ -163,6 +160,7 @@ func (c *conn) receive(in *bufio.Reader) bool {
 		c.end()
 	default:
 		c.server.ticker.CountConn(&c.window)
+		c.dateRequest()
 		return true
 	}
 	return false
@@ -213,7 +211,6 @@ func (c *conn) beforeWaiting() {
 }
 
 func (c *conn) end() {
-	c.endPipeline()
 	finish := func() {
 		_ = c.stream.Close()
 		c.server.forget(c)

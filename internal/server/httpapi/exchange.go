@@ -74,6 +74,7 @@ type exchange struct {
 	awaitsContinue   bool // and will not until it is told to
 	last             bool // the connection ends with this answer
 	broken           bool // part of the answer did not reach the client
+	begunToSend      bool // all but the last byte of the answer has been written
 	mayBeRepeat      bool // see warnOfRepeat
 }
 
@@ -82,7 +83,7 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 func newExchange(c *conn) *exchange {
 	x := exchanges.Get().(*exchange)
 	x.server, x.conn, c.exchange = c.server, c, x
-	x.caller.Arrival = c.pipeline.Pipelined()
+	x.caller.Arrived = c.arrived
 	return x
 }
 
@@ -135,10 +136,8 @@ func (x *exchange) readHeader() *api.Problem {
 	x.last = x.header.ConnectionClose() || x.conn.surplus
 	if x.unread {
 		x.awaitsContinue = x.isHTTP11 && bytes.EqualFold(x.header.Peek("Expect"), []byte("100-continue"))
-	} else {
-		x.lookBehind()
 	}
-	return nil
+	return x.allowForProxy()
 }
 
 // returnInput gives the connection back whatever the parser has taken from it and not used.

@@ -52,7 +52,7 @@ func (b *batch) queueForWork(x *exchange) {
 // BeforeSleep implements admission.Sleeper. A commit's wait must not change the reads that it is judged by.
 func (x *exchange) BeforeSleep() {
 	if x.event.Kind == KindCommit && x.caller.Arrival == nil {
-		x.caller.Arrival = x.server.cfg.Gateway.Arrive()
+		x.caller.Arrival = x.server.cfg.Gateway.Arrive(x.caller.Arrived)
 	}
 }
 

@@ -30,7 +30,7 @@ type fullNode struct {
 
 const fillerBytes = 48 << 10
 
-func (n *fullNode) Arrive() *gateway.Arrival {
+func (n *fullNode) Arrive(time.Time) *gateway.Arrival {
 	n.arrivals.Add(1)
 	return nil
 }

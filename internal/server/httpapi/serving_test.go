@@ -31,12 +31,13 @@ func TestReadIsSettledOnlyOnceItsAnswerIsWritten(t *testing.T) {
 			c := dial(head("GET /s/a/v1/shards/a"))
 			synctest.Wait()
 			equal(t, "settled before the write", len(g.settled), 0)
-			equal(t, "announced before the write", g.announced.Swap(0), 1)
+			equal(t, "announced before the write", g.announced.Load(), 0)
 			if listens {
 				answerOn(t, c).ok()
 			}
 			c.Close()
 			equal(t, "delivered", <-g.settled, listens)
+			equal(t, "announced", g.announced.Swap(0) == 1, listens)
 		}
 	})
 }
@@ -94,6 +95,7 @@ func TestLargeAnswerIsAnnouncedAndArrivesWhole(t *testing.T) {
 	g.content = bytes.Repeat([]byte("0123456789"), 100_000)
 	got := serve(t, httpapi.Config{Gateway: g}).do("GET", "/s/a/v1/shards/a", "").ok()
 	equal(t, "whole", got.body == string(g.content), true)
+	equal(t, "delivered", <-g.settled, true)
 	equal(t, "announced", g.announced.Load(), 1)
 }
 

@@ -68,7 +68,7 @@ func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Doc
 
 func (*stub) SetTick(tick time.Duration) time.Duration { return tick }
 func (*stub) Expect(int)                               {}
-func (*stub) Arrive() *gateway.Arrival                 { return nil }
+func (*stub) Arrive(time.Time) *gateway.Arrival        { return nil }
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }

@@ -17,6 +17,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"readgate/internal/verify/history"
 )
@@ -27,7 +28,14 @@ type Options struct {
 	// answer reached its agent must assume that it did not, which can cost a
 	// needless rejection. Strict makes such a rejection a violation.
 	Strict bool
+	// Doubt is how much too early a server may take a request to have arrived, as it must
+	// after a fault. A rejection may then rest on reads as they were that long before.
+	// It excuses no accept, and a Strict check allows none.
+	Doubt time.Duration
 }
+
+// LongestStall is the Doubt for a run whose faults are not known.
+const LongestStall = time.Minute
 
 // Ops checks a history that is held in memory, in any order.
 func Ops(h history.Header, ops []history.Op, options Options) *Report {
@@ -66,6 +74,9 @@ type checker struct {
 }
 
 func newChecker(options Options) *checker {
+	if options.Strict {
+		options.Doubt = 0
+	}
 	c := &checker{Options: options, table: newTable()}
 	c.findings.found, c.findings.kept = map[Kind]int{}, map[Kind][]finding{}
 	return c

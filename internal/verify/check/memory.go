@@ -149,17 +149,26 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 // unretired returns the span that a read of the subject must touch if it is to
 // count for cm. Those that ended earlier were surely reset or retired.
 func (m *memory) unretired(sub *subject, cm *commit) span {
-	s := span{dawn, cm.end}
-	if reset, ok := m.resets.lastBefore(cm.start, anything); ok {
+	s, arrival := span{dawn, cm.end}, cm.start-m.doubtOf(cm)
+	if reset, ok := m.resets.lastBefore(arrival, anything); ok {
 		s.start = reset.start
 	}
-	if d, ok := m.retiring.lastBefore(cm.start, anything); ok {
+	if d, ok := m.retiring.lastBefore(arrival, anything); ok {
 		s.start = max(s.start, d.start)
 	}
-	if w, ok := sub.writes.lastBefore(cm.start, func(w *read) bool { return w.sure }); ok {
+	if w, ok := sub.writes.lastBefore(arrival, func(w *read) bool { return w.sure }); ok {
 		s.start = max(s.start, w.start)
 	}
+	s.start -= m.doubtOf(cm) // they end only what came before their own arrivals
 	return s
+}
+
+// doubtOf returns the nanoseconds of Options.Doubt that can justify a commit's verdict.
+func (m *memory) doubtOf(cm *commit) int64 {
+	if cm.verdict == accepted {
+		return 0
+	}
+	return int64(m.Doubt)
 }
 
 // mayCount reports whether a read that passes the test may count for cm under

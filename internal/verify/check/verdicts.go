@@ -45,6 +45,7 @@ func (m *memory) checkStaleRead(sub *subject, r *read, moves []version) {
 		switch {
 		case cm.start <= r.end, cm.verdict == accepted && cm.position <= at, cm.verdict != accepted && cm.start <= stale.nanos:
 			// The read may have come too late for this commit, or been current.
+		case m.mayBeUnproved(cm):
 		case !m.mustCount(sub, r, stale, cm):
 			goneBy = min(goneBy, cm.start)
 		case cm.verdict == accepted:
@@ -205,8 +206,10 @@ func lastRead(sub *subject, cm *commit) opID {
 // checkUnreadList checks each name of an unread_target. It reports whether any of
 // them may have lacked a counted GET.
 func (m *memory) checkUnreadList(cm *commit) (needed bool) {
+	unproved := m.mayBeUnproved(cm)
 	for _, name := range cm.shards {
-		if _, ok := cm.write(name); !ok || m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent {
+		_, writes := cm.write(name)
+		if !writes || !unproved && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent {
 			m.violation(UnjustifiedRejection, ops(cm.op), "%q is no existing shard that the commit writes", m.name(name))
 			continue
 		}
@@ -215,11 +218,29 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 		switch {
 		case !ok || !m.mustCount(sub, r, step{nanos: never, position: beyond}, cm):
 			needed = true
-		case m.Strict || r.write != nil: // only a GET's arrival can be in doubt
+		case unproved:
+		case m.Strict || r.write != nil && r.end < cm.start-m.doubtOf(cm): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}
 	}
 	return needed
+}
+
+// mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads
+// at the commit's arrival. It then names every target as unread. The session must have been active since:
+// with a parallel commit, or within the Doubt.
+func (m *memory) mayBeUnproved(cm *commit) bool {
+	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
+		return false
+	}
+	since := span{cm.start - m.doubtOf(cm), cm.end}
+	if m.Doubt == 0 {
+		return m.deciding.has(since, func(d *commit) bool { return d != cm })
+	}
+	return slices.ContainsFunc(m.ops, func(id opID) bool {
+		other := m.spanOf(m.session, id)
+		return id != cm.op && other.start <= since.end && other.end >= since.start
+	})
 }
 
 // checkUnreadNamed checks that a verdict which does not outrank unread_target

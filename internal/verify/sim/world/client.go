@@ -32,6 +32,7 @@ type client struct {
 // An exchange is one request, as the server's side fills it in.
 type exchange struct {
 	history.Op
+	arrived           time.Time
 	content           []byte
 	hungUp, delivered bool
 	// answered ends the client's wait.
@@ -48,28 +49,23 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		timeout = spread(100*time.Microsecond, time.Second)
 	}
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
-	x := &exchange{Op: op, answered: make(chan struct{})}
+	x := &exchange{Op: op, arrived: time.Now(), answered: make(chan struct{})}
 	done, ended := h.serve(serverDeadline, func(ctx context.Context, n *node.Node) {
 		receipt, err := handle(ctx, n.Gateway(), x)
 		if err != nil {
 			c.refuse(x, err)
 		}
-		f, intact := fetch{x.Session, x.StartNanos}, !x.hungUp && !chance(c.flakiness)
-		if intact && err == nil && receipt != nil {
-			intact = c.dawdle(n.Gateway(), x, *receipt) && !x.hungUp
-		}
-		announces := intact && err == nil && receipt != nil
-		if announces {
-			c.announce(n.Gateway(), f, *receipt)
-			intact = !x.hungUp && !chance(c.flakiness/2)
+		intact, shows := !x.hungUp && !chance(c.flakiness), err == nil && receipt != nil
+		if intact && shows {
+			intact = c.dawdle(n.Gateway(), x, *receipt) == nil && !x.hungUp && !chance(c.flakiness/2)
 		}
 		x.delivered = intact
-		if close(x.answered); err == nil && receipt != nil {
+		if close(x.answered); shows {
 			time.Sleep(spread(time.Microsecond, time.Millisecond)) // the client may be quicker
-			n.Gateway().Settle(*receipt, x.delivered)
-		}
-		if announces && x.Kind == history.Get && !x.delivered {
-			c.awaitWord(n.Gateway(), f)
+			if intact {
+				n.Gateway().Announce(*receipt)
+			}
+			n.Gateway().Settle(*receipt, intact)
 		}
 	})
 	if done == nil {
@@ -87,6 +83,7 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		op = x.Op
 	}
 	op.PendingNanos, op.EndNanos = x.PendingNanos, c.clock.Nanos()
+	notePending(&op)
 	c.record(op, h)
 	return op, x.content
 }
@@ -121,7 +118,7 @@ func (c *client) askIfExists(shard string) {
 
 func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte) {
 	return c.send(op, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Head: x.Kind == history.Head || x.Unseen, Call: call})
+		doc, receipt, err := g.Read(ctx, gateway.ReadRequest{Session: x.Session, Shard: x.Shard, Head: x.Kind == history.Head || x.Unseen, Call: call, Arrived: x.arrived})
 		x.Version, x.Status = doc.Version, http.StatusOK
 		switch {
 		case !doc.Exists:
@@ -139,7 +136,7 @@ func (c *client) sendRead(op history.Op, call event.CallID) (history.Op, []byte)
 func (c *client) list(prefix string, limit int) bool {
 	for cursor := ""; ; {
 		op, _ := c.send(history.Op{Kind: history.List, Shard: prefix, Cursor: cursor}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (*gateway.Receipt, error) {
-			page, receipt, err := g.List(ctx, gateway.ListRequest{Session: x.Session, Prefix: prefix, After: x.Cursor, Limit: limit})
+			page, receipt, err := g.List(ctx, gateway.ListRequest{Session: x.Session, Prefix: prefix, After: x.Cursor, Limit: limit, Arrived: x.arrived})
 			x.Status, x.Shards, x.More = http.StatusOK, page.Shards, page.More
 			return &receipt, err
 		})
@@ -167,7 +164,7 @@ func (c client) commit(p plan) history.Op {
 		arrival := c.awaitUpload(ctx, g, x, p.upload)
 		defer arrival.Close()
 		outcome, err := g.Commit(ctx, gateway.CommitRequest{
-			Arrival: arrival,
+			Arrived: x.arrived, Arrival: arrival,
 			Session: p.session, Scope: c.scope, Key: p.key, Writes: p.writes, HungUp: func() bool { return x.hungUp },
 		})
 		if x.Replayed = outcome.Replayed; outcome.Verdict == readgate.Accepted {
@@ -193,7 +190,7 @@ func (c client) commit(p plan) history.Op {
 func (c *client) reset(key string) history.Op {
 	op, _ := c.send(history.Op{Kind: history.Reset, Key: key}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (_ *gateway.Receipt, err error) {
 		x.Status = http.StatusNoContent
-		x.Replayed, err = g.Reset(ctx, gateway.ResetRequest{Session: x.Session, Key: key, HungUp: func() bool { return x.hungUp }})
+		x.Replayed, err = g.Reset(ctx, gateway.ResetRequest{Session: x.Session, Key: key, Arrived: x.arrived, HungUp: func() bool { return x.hungUp }})
 		return nil, err
 	})
 	return op

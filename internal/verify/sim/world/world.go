@@ -47,14 +47,12 @@ type world struct {
 	clock    history.Clock
 	ops      []history.Op
 	contents contents
-	// announced has, for each announced fetch, a time by which the log knew of any failure.
-	announced map[fetch]int64
-	began     time.Time
-	trace     bool
-	logger    *slog.Logger
-	logged    chan struct{} // is told of each line that a node logs
-	swapped   chan struct{} // and of each change of voters
-	reached   map[string]int
+	began    time.Time
+	trace    bool
+	logger   *slog.Logger
+	logged   chan struct{} // is told of each line that a node logs
+	swapped  chan struct{} // and of each change of voters
+	reached  map[string]int
 }
 
 // run plays out a seed inside a synctest bubble, and ends the program with its verdict.
@@ -174,7 +172,7 @@ func (w *world) finish(failure string) {
 		os.Exit(1)
 	}
 	w.reached["writes predicted afterwards"] = w.contents.predict(w.ops)
-	report := check.Ops(history.Header{Scope: w.scope}, w.ops, check.Options{Strict: w.faults == nil})
+	report := check.Ops(history.Header{Scope: w.scope}, w.ops, w.checkOptions())
 	if w.logf("%v", report); !report.OK() {
 		w.failf("%s", report.Violations[0].Kind)
 	}

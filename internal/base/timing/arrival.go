@@ -1,0 +1,14 @@
+package timing
+
+import "time"
+
+// How exactly requests and answers are placed in the order. These bound the windows
+// in which a fetch can pass for one that was answered before a commit arrived.
+const (
+	// MaxDatingError is the most by which a request is taken to have arrived later than it did.
+	MaxDatingError = 20 * time.Millisecond
+	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
+	MaxBlindSpell = 100 * time.Millisecond
+	// PromptAnswer is how soon after its read was submitted an answer must be complete to need no second record.
+	PromptAnswer = 50 * time.Millisecond
+)

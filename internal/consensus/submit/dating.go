@@ -1,0 +1,73 @@
+package submit
+
+import (
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/consensus/protocol"
+)
+
+// A request must be placed in the order by when it arrived, and nodes share no clock. So with its
+// verdicts the leader says when it gave out each position, and the client translates those times to
+// its own monotonic clock.
+//
+// Each exchange bounds the difference between the two clocks from both sides, since a message arrives
+// after it is sent. By the lower bound no position seems earlier than it was, so a fetch that was sent
+// after a commit's first byte cannot pass for an earlier one. By the upper bound none seems later, so an
+// agent that has had an answer is never told that its next request came first. Mostly the bounds are closer
+// together than any agent is quick, and the client takes the lower. Otherwise it stays near the upper,
+// but never more than timing.MaxDatingError above the lower.
+
+const (
+	// driftShare is how much faster one clock may run than another: by one part in so many.
+	driftShare = 2000
+	// quickestTurn is less than it takes to store a position, answer an agent, and get its next request.
+	quickestTurn = 250 * time.Microsecond
+)
+
+// A dating is the order's timeline on this node's clock.
+type dating struct {
+	epoch time.Time // this node's times count from it
+
+	mu       sync.RWMutex
+	timeline protocol.Timeline
+	// The clock of term's leader was ahead of this one by between least and most, at the time measured.
+	term                  uint64
+	least, most, measured time.Duration
+}
+
+// hear takes the verdicts on a submission that was sent at a given time.
+func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
+	now := time.Since(d.epoch)
+	least, most := v.Released-now, v.Received-sent.Sub(d.epoch)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	drift := (now - d.measured).Abs() / driftShare
+	// Bounds that contradict each other mean that a clock has stood still, as in a suspended host.
+	if d.term == v.Term && d.least-drift <= most && least <= d.most+drift {
+		least, most = max(least, d.least-drift), min(most, d.most+drift)
+	}
+	d.term, d.least, d.most, d.measured = v.Term, least, most, now
+	ahead := min(max(least, most-quickestTurn), least+timing.MaxDatingError)
+	for _, mark := range v.Timeline {
+		mark.Time -= ahead
+		d.timeline.Add(mark)
+	}
+}
+
+func (d *dating) end() readgate.Position {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.timeline.End()
+}
+
+// ReachedBy returns a position that had been given out by some time, or 0. It is the last such
+// position once the client has had the answer to an operation that was submitted after that time.
+func (c *Client) ReachedBy(t time.Time) readgate.Position {
+	d := &c.dating
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return max(d.timeline.ReachedBy(t.Sub(d.epoch)), c.directory.KnownBy(t))
+}

@@ -1,0 +1,57 @@
+package session
+
+// A reset divides two memories (rule 7). It is ordered some time after it arrived, and so are the
+// earlier agent's last commits, so positions alone do not say to which memory something belongs.
+
+import (
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// LastReset returns the position of the last reset, or 0.
+func (s *State) LastReset() readgate.Position { return s.reset }
+
+// divide applies a reset. It ends the reads that were made before it can have arrived. The
+// others go on counting, but may be the earlier agent's, so they let the next one write nothing.
+func (s *State) divide(at readgate.Position, d *event.Decision) {
+	arrived := at
+	if d.Dated {
+		arrived = d.View
+	}
+	if s.pruned && s.dropped <= arrived {
+		s.pruned, s.dropped, s.floor = false, 0, at
+	}
+	s.reset = at
+	//sim:plant reset-ends-later-reads insert arrived = at
+	s.retire(at, func(r *record) bool { return r.last <= arrived })
+	for p := range s.pages.all() {
+		for i := range p.records {
+			p.records[i].fetched = false
+		}
+	}
+}
+
+// decideLate applies a decision that may have been meant for a memory which a reset has since ended.
+func (s *State) decideLate(at readgate.Position, d *event.Decision) {
+	if d.Effect != event.Accepted && d.Effect != event.AcceptedOnly {
+		return
+	}
+	s.inherited = at
+	if d.Straddles && !s.pruned { // its writes may be the next agent's, who would then rely on them
+		for _, shard := range d.Written {
+			s.insert(record{Subject: readgate.Subject{Name: shard}, version: at, first: at, last: at, decided: at})
+		}
+	}
+}
+
+// resetFields codes what only a late reset or a late commit needs. It is left out if there is none.
+func (s *State) resetFields(c *wire.Codec) {
+	if c.Reading() {
+		s.dropped, s.inherited = 0, 0
+	}
+	if c.Added(3, s.dropped != 0 || s.inherited != 0) {
+		wire.Int(c, &s.dropped)
+		wire.Int(c, &s.inherited)
+	}
+}

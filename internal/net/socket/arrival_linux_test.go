@@ -1,0 +1,95 @@
+package socket
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"readgate/internal/base/timing"
+)
+
+// pacedPair returns both ends of a connection whose server end is read only when the test says so.
+func pacedPair(t *testing.T) (client net.Conn, server *pacedConn, dial func() net.Conn, ln net.Listener) {
+	t.Helper()
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err == nil {
+		ln, err = Paced(plain, Pacing{Pause: func() time.Duration { return 0 }, Ready: func([]any) {}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = ln.Close() })
+	dial = func() net.Conn {
+		c, err := net.Dial("tcp", ln.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	client = dial()
+	return client, acceptPaced(t, ln), dial, ln
+}
+
+func acceptPaced(t *testing.T, ln net.Listener) *pacedConn {
+	t.Helper()
+	c, err := ln.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c.(*pacedConn)
+}
+
+func say(t *testing.T, c net.Conn) (sentBy time.Time) {
+	t.Helper()
+	if _, err := c.Write([]byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	return time.Now()
+}
+
+func arrivalOn(t *testing.T, c *pacedConn) time.Time {
+	t.Helper()
+	if _, err := c.Read(make([]byte, 100)); err != nil {
+		t.Fatal(err)
+	}
+	return c.Arrived()
+}
+
+// The sleeps make the stall. Longer ones would do as well.
+func TestBytesThatWaitInAStalledProcessAreDatedByTheFirstOfThem(t *testing.T) {
+	const stall = 3 * timing.MaxBlindSpell
+	client, server, dial, ln := pacedPair(t)
+	say(t, client)
+	lastSeen := arrivalOn(t, server)
+
+	server.poller.mu.Lock()
+	unaccepted := dial()
+	say(t, unaccepted)
+	first := say(t, client)
+	time.Sleep(stall)
+	say(t, unaccepted)
+	say(t, client)
+	server.poller.mu.Unlock()
+
+	for name, c := range map[string]*pacedConn{"an old connection": server, "a new one": acceptPaced(t, ln)} {
+		if arrived := arrivalOn(t, c); arrived.After(first) || lastSeen.Sub(arrived) > time.Minute {
+			t.Errorf("on %s they are dated %v after the first was sent", name, arrived.Sub(first))
+		}
+	}
+}
+
+func TestQuietSpellIsNoStall(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	say(t, client)
+	arrivalOn(t, server)
+	quietFrom := time.Now()
+	for server.poller.began.Add(time.Duration(server.poller.polled.Load())).Sub(quietFrom) < 2*timing.MaxBlindSpell {
+		time.Sleep(pulseEvery)
+	}
+	say(t, client)
+	if since := arrivalOn(t, server).Sub(quietFrom); since < 2*timing.MaxBlindSpell {
+		t.Errorf("it is dated %v into the quiet spell", since)
+	}
+}

@@ -1,0 +1,129 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/gateway"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+func TestCommitPipelinedDuringADownloadGainsNothingFromIt(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.leaveBobStale(strings.Repeat("x", readgate.MaxShardBytes))
+	w := s.stall("GET " + bobsBudget)
+	w.say(put(bobsPlan, "fly"))
+	w.answer().ok()
+	w.answer().want(http.StatusConflict, api.StaleRead)
+}
+
+func TestBlankLineHidesNoPipelinedCommit(t *testing.T) {
+	g := newStub()
+	g.hold = make(chan struct{})
+	w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET "+bobsBudget) + "\r\n")
+	read := <-g.reads
+	w.say(put(bobsPlan, "fly"))
+	close(g.hold)
+	w.answer().ok()
+	w.answer().ok()
+	equal(t, "how long after the fetch the commit is dated", (<-g.commits).Arrived.Sub(read.Arrived), 0)
+}
+
+func TestWritePipelinedBehindAResetIsARead(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	w := s.dial(head("DELETE /s/bob/v1/session") + put(bobsBudget, "900"))
+	w.answer().want(http.StatusNoContent, "")
+	w.answer().ok()
+	s.do("GET", "/s/ann/v1/shards/budget", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/budget", "300").ok()
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+}
+
+// The request and the end of its stream are both in the socket before the node is there to look.
+func TestKeyedCommitWhoseClientHasClosedItsSideIsNotBegun(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	w := s.dialEarly(head("PUT "+bobsPlan, "Idempotency-Key: k", "Content-Length: 0"), func(w *wire) { _ = w.CloseWrite() })
+	w.answer().want(http.StatusServiceUnavailable, readgate.Unavailable)
+	s.do("GET", bobsPlan, "").want(http.StatusNotFound, api.NotFound)
+}
+
+func TestCommitThatAProxyHasHeldGainsNothingFromAFetchMeanwhile(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.leaveBobStale("300")
+	taken := time.Now()
+	s.do("GET", bobsBudget, "").ok()
+	w := s.dial("")
+	s.do("GET", "/healthz", "").ok()
+	// However long the request then takes to be read, it is dated before the fetch.
+	w.say(head("PUT "+bobsPlan, fmt.Sprint("Proxy-Held: ", time.Since(taken)+10*time.Second), "Content-Length: 0"))
+	if a := w.answer(); a.status != http.StatusConflict {
+		t.Errorf("got %d %s", a.status, a.body)
+	}
+	s.do("PUT", bobsPlan, "take the train", "Proxy-Held: 0.000s").ok()
+	for _, malformed := range []string{"1", "-", "-1s", "100000h"} {
+		s.do("GET", bobsPlan, "", "Proxy-Held: "+malformed).want(http.StatusBadRequest, api.BadRequest)
+	}
+}
+
+func TestProxysTimeIsTakenOffTheArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newStub()
+		dial := servePipes(t, httpapi.Config{Gateway: g})
+		for held, want := range map[string]time.Duration{"3ms": 0, "2.500s": 2500*time.Millisecond - timing.MaxDatingError} {
+			answerOn(t, dial(head("DELETE "+bobsPlan, "Proxy-Held: "+held))).ok()
+			equal(t, "the age after "+held, time.Since((<-g.commits).Arrived), want)
+		}
+	})
+}
+
+// outage is a gateway that loses its majority between a read's record and its answer.
+type outage struct{ *stub }
+
+func (outage) Late(ctx context.Context, _ ...gateway.Receipt) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestOverdueAnswerGetsNoSecondTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := outage{newStub()}
+		g.hold = make(chan struct{})
+		time.AfterFunc(3*time.Second, func() { close(g.hold) })
+		began := time.Now()
+		answerOn(t, servePipes(t, httpapi.Config{Gateway: g})(head("GET "+bobsBudget))).want(http.StatusServiceUnavailable, readgate.Unavailable)
+		equal(t, "the time taken", time.Since(began), timing.RequestTimeout)
+		equal(t, "delivered", <-g.settled, false)
+		equal(t, "announced", g.announced.Load(), 0)
+	})
+}
+
+func TestDownloadThatCannotBeRecordedAgainIsBrokenOff(t *testing.T) {
+	g := outage{newStub()}
+	g.content = make([]byte, readgate.MaxShardBytes)
+	w := serve(t, httpapi.Config{Gateway: g, Timeout: 100 * time.Millisecond}).dial(head("GET " + bobsBudget))
+	resp, err := http.ReadResponse(w.in, nil)
+	equal(t, "the error before the body", err, nil)
+	n, _ := io.Copy(io.Discard, resp.Body)
+	equal(t, "bytes", n, readgate.MaxShardBytes-1)
+	equal(t, "delivered", <-g.settled, false)
+}
+
+// dialEarly sends a request, and does more, on a listener that the site serves only afterwards.
+func (s *site) dialEarly(request string, then func(*wire)) *wire {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	equal(s.t, "the error of listening", err, nil)
+	w := (&site{t: s.t, addr: ln.Addr().String()}).dial(request)
+	then(w)
+	go func() { _ = s.Serve(ln) }() // until the site's shutdown
+	return w
+}

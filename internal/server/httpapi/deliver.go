@@ -1,0 +1,44 @@
+package httpapi
+
+import (
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/server/api"
+	"readgate/internal/storage/delta"
+)
+
+// deliver writes the end of an answer that shows reads. Afterwards the exchange is broken,
+// or its reads are settled as failed, or they can be announced.
+//
+// Whatever may wait comes before the last look at the socket, and nothing between that and the write.
+func (x *exchange) deliver() {
+	if !x.broken && (x.begunToSend || x.caller.Overdue()) {
+		if err := x.caller.Late(x.ctx); err != nil {
+			x.abandon(err)
+			return
+		}
+	}
+	// A write to a client that has gone succeeds, so look first. Looking
+	// afterwards would mistake a client that read and left for one that did not.
+	looked := time.Now()
+	x.broken = x.broken || x.conn.hungUp()
+	x.lookBehind()
+	x.transmit(x.head, x.content)
+	if !x.broken && time.Since(looked) > timing.MaxBlindSpell { // the write had to wait, or the process stalled
+		x.broken = x.conn.hungUp()
+		x.lookBehind()
+		if x.caller.Late(x.ctx) != nil {
+			x.caller.Settle(false)
+		}
+	}
+}
+
+// abandon withholds an answer whose reads may no longer count, as they could not be recorded again.
+func (x *exchange) abandon(err error) {
+	x.caller.Settle(false)
+	if x.broken = x.begunToSend; !x.broken {
+		x.content, x.event.SentBytes = delta.Body{}, 0
+		x.refuse(api.ProblemOf(err))
+	}
+}
