@@ -12,9 +12,12 @@ import (
 // is UTF-8, so content in another charset is converted first.
 func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	content := t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content)))
-	text, ok := content, false
-	if charset.Foreign(t.base.ContentType) {
-		text, ok = charset.Decode(t.base.ContentType, content)
+	text, ok, declared := content, false, t.base.ContentType
+	if !charset.Foreign(declared) && charset.Foreign(t.ContentType) && !charset.LooksUTF8(content) {
+		declared = t.ContentType // the write says what the shard's own type did not
+	}
+	if charset.Foreign(declared) {
+		text, ok = charset.Decode(declared, content)
 	} else {
 		added := [][]byte{t.Content}
 		for _, e := range t.Edits {
@@ -25,7 +28,7 @@ func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	if !ok {
 		return nil, &readgate.Refusal{
 			Code:   readgate.EditMismatch,
-			Detail: fmt.Sprintf("%q cannot be read as %.100q, so text cannot be added to it; write its whole content instead.", t.Shard, t.base.ContentType),
+			Detail: fmt.Sprintf("%q cannot be read as %.100q, so text cannot be added to it; write its whole content instead.", t.Shard, declared),
 		}
 	}
 	return text, nil

@@ -48,8 +48,11 @@ func Decode(contentType string, content []byte) (text []byte, ok bool) {
 	if text, ok := decodeFrom(of(contentType), content); ok {
 		return text, true
 	}
-	return content, utf8.Valid(content) && !isASCII(content) && bytes.IndexByte(content, 0) < 0
+	return content, LooksUTF8(content) && !isASCII(content)
 }
+
+// LooksUTF8 reports whether content is valid UTF-8, without the zero bytes that would suggest a wider charset.
+func LooksUTF8(content []byte) bool { return utf8.Valid(content) && bytes.IndexByte(content, 0) < 0 }
 
 func decodeFrom(name string, content []byte) (text []byte, ok bool) {
 	from, _ := ianaindex.IANA.Encoding(name)
