@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"readgate/internal/base/cores"
 	"readgate/internal/base/memory"
+	"readgate/internal/base/wait"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
 	"readgate/internal/consensus"
@@ -35,6 +37,9 @@ import (
 // handOverTimeout bounds the wait for a successor, since all nodes may be stopping.
 const handOverTimeout = time.Second
 
+// leaveAfter is how long a node that has been removed still answers, since cluster remove may be asking it.
+const leaveAfter = 8 * removalPollInterval
+
 const replaceRulesFlag = "replace-settings"
 
 type nodeOptions struct {
@@ -42,6 +47,7 @@ type nodeOptions struct {
 	*tuning
 	dir, identityFile, seedsFile pathValue
 	id                           uint16
+	host                         cluster.HostID
 	clusterID                    string
 	insecurePeers                bool
 	certificateExpiry            func() time.Time // nil unless agents are served over TLS
@@ -113,6 +119,7 @@ func (o *nodeOptions) resolve(hasID bool) error {
 			return fmt.Errorf("%s: %w", o.identityFile, err)
 		}
 		o.id, o.clusterID, o.peerTLS = uint16(identity.Node), identity.ClusterID, identity.TLS
+		o.host = identity.Host
 	} else if !hasID || o.clusterID == "" {
 		return errors.New("give --identity, or --id and --cluster-id; readgate cluster init and join make an identity")
 	}
@@ -246,6 +253,8 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 		return fmt.Errorf("%w: %w", errNodeFailed, err)
 	case err := <-served:
 		return err
+	case <-n.Left():
+		wait.For(ctx, leaveAfter)
 	case <-ctx.Done():
 	}
 
@@ -277,7 +286,12 @@ func (o *nodeOptions) openNetwork(logger *slog.Logger) (*transport.TCP, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Logger: logger}), nil
+	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Identify: keyOf, Logger: logger}), nil
+}
+
+func keyOf(certificate *x509.Certificate) transport.Key {
+	id, host := credentials.Holder(certificate)
+	return transport.Key{Node: int32(id), Host: uint64(host)}
 }
 
 func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger) node.Config {
@@ -288,6 +302,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		URL:          o.url,
 		Zone:         o.zone,
 		Seeds:        o.seeds,
+		Host:         o.host,
 		PreferMember: o.preferMember,
 		FS:           vfs.Default,
 		Dir:          string(o.dir),

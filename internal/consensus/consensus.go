@@ -5,7 +5,7 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine runs all of that, in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, hosts.go, rejoin.go, founder.go, vouch.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, founder.go, vouch.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
 //	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go; controller.go for the map
 //
@@ -97,13 +97,16 @@ type Peer struct {
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
 	rosterOf  *cluster.Map // the last map that has gone into the roster
+	placed    bool         // a map has had this incarnation
+	left      chan struct{}
+	leave     sync.Once
 	started   time.Time
 	followed  raftlog.Landmark // the latest that a leader has named
 	heard     event.SentSets   // since it last led
 	retiring  bool             // it is shutting down and will not stand for election
 	ticks     int
 
-	twins, refusals, obstacles, divergences rate.Sometimes // for the log
+	twins, strays, refusals, obstacles, divergences rate.Sometimes // for the log
 }
 
 // Found writes the log with which a founding member of a cluster starts.
@@ -136,10 +139,10 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 // NewPeer registers the peer's handlers. Call Start once the endpoint has started.
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
-		Config: cfg, inbox: make(chan func(), inboxMessages),
+		Config: cfg, inbox: make(chan func(), inboxMessages), left: make(chan struct{}),
 		addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
-		divergences: rate.Sometimes{Interval: time.Minute},
+		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))

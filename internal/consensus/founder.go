@@ -3,7 +3,7 @@ package consensus
 // A cluster that spans hosts begins with one voter, which has nobody to hear from. A copy of its
 // directory from then, put back later, would lead a second cluster under the first one's name.
 // So until a cluster has formed, its only voter does not run Raft before another node has called,
-// and never if that node has more of the log than it has. It has nothing to serve meanwhile.
+// and never if that node knows more of the cluster than it does. It has nothing to serve meanwhile.
 
 // awaitCallers notes whether the node is the only voter of a cluster that has not formed.
 func (p *Peer) awaitCallers() error {
@@ -15,8 +15,9 @@ func (p *Peer) awaitCallers() error {
 	if err := start.decode(snapshot.GetData()); err != nil || start.cluster.Formed {
 		return err
 	}
-	p.search.uncalled = true
+	p.search.founding, p.search.uncalled = true, true
 	p.Directory.Learn(start.stamp, start.cluster)
+	p.checkSoleVoter(0, p.roster.Load().Formed)
 	return nil
 }
 
@@ -26,11 +27,13 @@ func (p *Peer) soleVoter() bool {
 }
 
 // checkSoleVoter takes in a log index that a peer knows to have committed, by its log or its
-// partitions. No peer can know of more than a sole voter has, unless that voter's disk is old.
-func (p *Peer) checkSoleVoter(committed uint64) {
-	if !p.soleVoter() || committed <= p.Log.Standing().LastIndex {
+// partitions, and whether it knows the cluster to have formed. No peer can know of more than a
+// sole voter does, unless that voter's disk is old.
+func (p *Peer) checkSoleVoter(committed uint64, formed bool) {
+	if !p.soleVoter() || committed <= p.Log.Standing().LastIndex && (!formed || !p.search.founding) {
 		return
 	}
+	//sim:probe founder's first disk noticed
 	if p.member != nil {
 		p.vacate("other voters have joined since this disk was last used")
 	}

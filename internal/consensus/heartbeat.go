@@ -13,7 +13,7 @@ import (
 // other address that it knows.
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
-		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept()},
+		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
 		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(), tenure: p.rejoin.Tenure(),
 	}
 	if p.member != nil {
@@ -61,8 +61,8 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		p.RPC.Notify(from.Address, rpc.HeartbeatReply, &heartbeatReply{Reply: rejoin.Reply{From: p.Self.ID}, asker: from.Incarnation, differs: true, serving: p.serving()})
 		return
 	}
-	p.checkSoleVoter(max(m.committed.Index, m.report.Durable))
-	if !p.admit(speaker{from.ID, from.Address, m.tenure, from.MemberID}) {
+	p.checkSoleVoter(max(m.committed.Index, m.report.Durable), m.report.Formed)
+	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID}) {
 		p.refuse(&from)
 		return
 	}
@@ -86,7 +86,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 		round = asked.round
 	}
 	own := p.Log.Standing()
-	e := &heartbeatReply{asker: to.Incarnation, tenure: p.rejoin.Tenure(), roster: *p.roster.Load(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
+	e := &heartbeatReply{asker: to.Incarnation, host: p.Self.Host, tenure: p.rejoin.Tenure(), roster: *p.roster.Load(), yours: p.Log.Remembered()[to.ID], Reply: rejoin.Reply{
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
@@ -116,8 +116,8 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		p.diverged(e.From, e.serving)
 		return
 	}
-	p.checkSoleVoter(e.committed.Index)
-	if !p.admit(speaker{e.From, from, e.tenure, e.member}) {
+	p.checkSoleVoter(e.committed.Index, e.roster.Formed)
+	if !p.admit(speaker{e.From, e.host, from, e.tenure, e.member}) {
 		return
 	}
 	p.extendRoster(e.roster)

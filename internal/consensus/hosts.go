@@ -33,6 +33,7 @@ type sighting struct {
 // A speaker is the sender of a message.
 type speaker struct {
 	node     cluster.NodeID
+	host     cluster.HostID // 0 if the message does not say
 	address  string
 	tenure   cluster.Tenure
 	memberID cluster.MemberID
@@ -47,11 +48,11 @@ func tenureAfter(known cluster.Tenure) cluster.Tenure {
 func leastTenure() cluster.Tenure { return 1 + cluster.Tenure(rand.Uint32N(1<<24)) }
 
 // beginTenure gives the process a tenure, unless its note has passed one on.
-func (p *Peer) beginTenure(noted bool) {
+func (p *Peer) beginTenure(provedByNote bool) {
 	p.started = time.Now()
 	switch {
 	case p.rejoin.Tenure() != 0:
-	case noted && len(p.rejoin.Claim().Covered) > 0:
+	case provedByNote:
 		// The note is of format 5. Its proof must not outrank one that another host has had since.
 		p.rejoin.Hold(leastTenure())
 	default:
@@ -63,6 +64,9 @@ func (p *Peer) beginTenure(noted bool) {
 func (p *Peer) reviewRoster() {
 	if known := p.Directory.Map(); known != p.rosterOf {
 		p.rosterOf = known
+		if n := known.Node(p.Self.ID); n != nil && n.Incarnation == p.Self.Incarnation {
+			p.placed = true
+		}
 		p.extendRoster(known.Roster())
 	}
 }
@@ -72,6 +76,7 @@ func (p *Peer) extendRoster(more cluster.Roster) {
 	if roster, news := p.roster.Load().Merged(more); news {
 		p.roster.Store(new(roster))
 		p.Log.SetRoster(roster)
+		p.enforceBars()
 	}
 	//sim:plant unfenced-twin false
 	//sim:plant swap-beside-a-twin false
@@ -104,7 +109,7 @@ func (p *Peer) admit(s speaker) bool {
 		if s.address != p.Self.Address || s.tenure != p.rejoin.Tenure() {
 			return false
 		}
-	case s.tenure < granted:
+	case s.tenure < granted, p.barring(s.node, s.host) != "":
 		return false
 	case s.tenure != granted && p.occupied(s):
 		p.twins.Do(func() {
@@ -159,7 +164,7 @@ func (p *Peer) stray(from string, e *heartbeatReply) bool {
 
 // refuse tells the sender of a heartbeat why it was not admitted.
 func (p *Peer) refuse(to *cluster.Node) {
-	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID)}
+	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID), barred: string(p.barring(to.ID, to.Host))}
 	if last := p.addresses[to.ID]; last.address != to.Address && time.Since(last.at) < timing.LiveWithin {
 		r.live = last.address
 	}
@@ -168,6 +173,10 @@ func (p *Peer) refuse(to *cluster.Node) {
 
 func (p *Peer) onRefusal(r *refusal) {
 	if r.asker != p.Self.Incarnation {
+		return
+	}
+	if r.barred != "" {
+		p.dismiss(rpc.Error(r.barred))
 		return
 	}
 	p.grant(p.Self.ID, r.granted)

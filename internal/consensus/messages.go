@@ -63,6 +63,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 // A heartbeatReply answers a heartbeat.
 type heartbeatReply struct {
 	rejoin.Reply
+	host    cluster.HostID
 	tenure  cluster.Tenure
 	roster  cluster.Roster
 	asker   uint64             // the asker's incarnation
@@ -87,6 +88,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)
 	wire.Int(c, &e.tenure)
+	wire.Int(c, &e.host)
 	e.roster.Fields(c)
 	wire.Int(c, &e.asker)
 	wire.Int(c, &e.member)
@@ -105,12 +107,14 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 type refusal struct {
 	asker   uint64         // the asker's incarnation
 	granted cluster.Tenure // the latest of that node
+	barred  string         // why the asker is, if it is
 	live    string         // another address at which the node is alive, if any
 }
 
 func (r *refusal) Fields(c *wire.Codec) {
 	wire.Int(c, &r.asker)
 	wire.Int(c, &r.granted)
+	c.String(&r.barred)
 	c.String(&r.live)
 }
 

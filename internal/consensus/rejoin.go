@@ -35,7 +35,8 @@ type search struct {
 	leaderless time.Time                // when the node started, or last heard of a leader
 	led        time.Time                // when it started, or a leader was last ordering operations
 	waited     int                      // heartbeats for which the reason for waiting has stayed the same
-	uncalled   bool                     // it is to found the cluster, and no other node has called; see founder.go
+	founding   bool                     // it started as the only voter of a cluster that had not formed; see founder.go
+	uncalled   bool                     // and no other node has called yet
 }
 
 type heard struct {
@@ -59,8 +60,9 @@ func (p *Peer) beginSearch() {
 	}
 	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk)
 	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
-	p.beginTenure(note != nil)
+	p.beginTenure(note != nil && len(note.Covered) > 0)
 	p.Log.Claim(p.rejoin.Claim())
+	p.enforceBars()
 	p.extendRoster(cluster.Roster{})
 	if err := p.awaitCallers(); err != nil {
 		p.Fatal(err)
@@ -69,9 +71,6 @@ func (p *Peer) beginSearch() {
 
 // hear takes in a peer's answer to this incarnation of the node.
 func (p *Peer) hear(from string, e *heartbeatReply) {
-	if p.rejoin.Learn(e.Voters); p.stray(from, e) {
-		return
-	}
 	p.search.replies[e.From] = heard{e, from, time.Now()}
 	if e.follows {
 		p.search.leaderless = time.Now()
@@ -81,6 +80,13 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 		p.outdate()
 	}
 	p.rejoin.SetMoved(p.mayHaveMoved())
+	if p.rejoin.Learn(e.Voters); p.stray(from, e) {
+		p.rejoin.Miss(e.From)
+		p.strays.Do(func() {
+			p.Logger.Warn("not counting a host that has a member's number, but neither its address nor its seat", "peer", e.From, "at", from)
+		})
+		return
+	}
 	p.rejoin.Hear(e.Reply)
 	// Another host may have had this node's number for a while. A voter that has caught
 	// up since must not pass for an old disk at its next start.

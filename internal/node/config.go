@@ -30,6 +30,8 @@ type Config struct {
 	Seeds     []string // addresses at which to look for the cluster
 	// PreferMember is as in cluster.Node.
 	PreferMember bool
+	// Host names the node's key, if it has one.
+	Host cluster.HostID
 
 	FS       vfs.FS
 	Dir      string

@@ -210,6 +210,23 @@ func TestAReplacedHostProvesNoOldDisk(t *testing.T) {
 	})
 }
 
+// The peer cannot tell this host from a replaced one, so it needs an operator's word, and no more.
+func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+		old := s.copyOfDisk(1)
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Crash(0, 1)
+		s.Restart(0)
+		moved := s.addHost(1, old)
+		s.refuse(0)
+		if err := s.vouch(0, 0); err != nil {
+			s.t.Fatal(err)
+		}
+		s.AwaitReady()
+		s.on(moved, "auditor get plan => v1 1")
+	})
+}
+
 func TestAMemberThatHearsAReplacedHostFirstStillCountsItsSuccessor(t *testing.T) {
 	for name, stop := range stops {
 		t.Run(name, func(t *testing.T) {

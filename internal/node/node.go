@@ -18,6 +18,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
 	"readgate/internal/replica"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
@@ -66,6 +67,9 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Note != nil {
 		n.peer.Note = cfg.Note()
 	}
+	if guarded, ok := cfg.Network.(transport.Guarded); ok {
+		guarded.SetGuard(n.peer)
+	}
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()
@@ -99,7 +103,7 @@ func open(cfg Config) (*Node, error) {
 func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n = &Node{
 		cfg:       cfg,
-		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Incarnation: rand.Uint64() | 1},
+		self:      cluster.Node{ID: cfg.ID, Address: cfg.Address, URL: cfg.URL, Zone: cfg.Zone, PreferMember: cfg.PreferMember, Host: cfg.Host, Incarnation: rand.Uint64() | 1},
 		directory: cluster.NewDirectory(time.Now), endpoint: rpc.New(cfg.Address, cfg.Network),
 		failed: make(chan error, 1), broken: broken, stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -165,6 +169,9 @@ func (n *Node) fail(err error) {
 // Failed yields the error after which the node cannot go on. Its process should
 // then exit, as in a crash.
 func (n *Node) Failed() <-chan error { return n.failed }
+
+// Left is closed if the node is removed from the cluster while it runs. It can then serve nobody.
+func (n *Node) Left() <-chan struct{} { return n.peer.Left() }
 
 // Gateway returns the node's gateway.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }

@@ -85,10 +85,22 @@ func (n *Node) Status() Status {
 		}
 	}
 	for _, peer := range m.Nodes {
+		if peer.ID == n.self.ID && n.hasLeft() { // it may be refused before it gets the map that says so
+			continue
+		}
 		s.Nodes = append(s.Nodes, Member{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
 		})
 	}
 	return s
+}
+
+func (n *Node) hasLeft() bool {
+	select {
+	case <-n.Left():
+		return true
+	default:
+		return false
+	}
 }

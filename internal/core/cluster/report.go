@@ -24,6 +24,8 @@ type Report struct {
 	Offer MemberID
 	// Kept lists the member IDs that have run on its disk, and so run nowhere else.
 	Kept []MemberID
+	// Formed is set if it has ever known the cluster to have formed.
+	Formed bool
 	// Epoch is that of the map which Whole answers to.
 	Epoch uint64
 	// Stored holds the partitions that it has on disk, up to the log index
@@ -41,6 +43,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Node.Host)
 	wire.Int(c, &r.Offer)
 	wire.Ints(c, &r.Kept)
+	c.Bool(&r.Formed)
 	wire.Int(c, &r.Epoch)
 	c.Array(r.Whole[:])
 	c.Array(r.Stored[:])

@@ -31,13 +31,16 @@ func (g *Grant) Fields(c *wire.Codec) {
 type Roster struct {
 	// Grants has one for each node that has been a voter, and has not been removed.
 	Grants []Grant
-	// Replaced and Removed are those of a committed map.
+	// The rest is from a committed map. Formed is kept for a founder whose disk is too old to know.
 	Replaced []HostID
 	Removed  []NodeID
+	Formed   bool
 }
 
 // Roster returns the map's.
-func (m *Map) Roster() Roster { return Roster{Replaced: m.Replaced, Removed: m.Removed} }
+func (m *Map) Roster() Roster {
+	return Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: m.Formed}
+}
 
 // Granted returns a node's latest tenure, or 0.
 func (r Roster) Granted(node NodeID) Tenure {
@@ -51,7 +54,7 @@ func (r Roster) Granted(node NodeID) Tenure {
 
 // Merged returns all that two rosters say, and whether any of it is only in other.
 func (r Roster) Merged(other Roster) (merged Roster, news bool) {
-	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed)}
+	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed), r.Formed || other.Formed}
 	removed := func(g Grant) bool { return slices.Contains(merged.Removed, g.Node) }
 	for _, g := range other.Grants {
 		if g.Tenure > merged.Granted(g.Node) && !removed(g) {
@@ -62,17 +65,18 @@ func (r Roster) Merged(other Roster) (merged Roster, news bool) {
 	if len(merged.Removed) > len(r.Removed) {
 		merged.Grants, news = slices.DeleteFunc(slices.Clone(merged.Grants), removed), true
 	}
-	return merged, news || len(merged.Replaced) > len(r.Replaced)
+	return merged, news || len(merged.Replaced) > len(r.Replaced) || merged.Formed != r.Formed
 }
 
 // IsZero reports whether the roster says nothing.
-func (r Roster) IsZero() bool { return len(r.Grants)+len(r.Replaced)+len(r.Removed) == 0 }
+func (r Roster) IsZero() bool { return len(r.Grants)+len(r.Replaced)+len(r.Removed) == 0 && !r.Formed }
 
 // Fields implements wire.Message.
 func (r *Roster) Fields(c *wire.Codec) {
 	wire.Slice(c, &r.Grants)
 	wire.Ints(c, &r.Replaced)
 	wire.Ints(c, &r.Removed)
+	c.Bool(&r.Formed)
 }
 
 func union[T comparable](set, more []T) []T {

@@ -171,8 +171,8 @@ func Obstacle(m *cluster.Map, health map[cluster.NodeID]cluster.Health, r *clust
 		return "its number has been removed from the cluster"
 	case slices.ContainsFunc(m.Nodes, answersThere):
 		return "a live node has its address"
-	case !m.Formed && r.Stored != cluster.PartitionSet{}:
-		return "it holds partitions, and this cluster has not formed, so the leader's disk must be an old copy"
+	case !m.Formed && (r.Formed || r.Stored != cluster.PartitionSet{}):
+		return "it has been in this cluster, which has not formed, so the leader's disk must be an old copy"
 	}
 	return ""
 }

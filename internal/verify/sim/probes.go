@@ -43,6 +43,8 @@ var probes = []string{
 	"bound taken from every voter",
 	"disk vouched for",
 	"tenure superseded",
+	"barred host dismissed",
+	"founder's first disk noticed",
 	"absent voter excused",
 	"logs found to differ",
 	"damaged files set aside",

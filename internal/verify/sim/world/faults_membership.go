@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"readgate/internal/consensus"
 	"readgate/internal/node"
 )
@@ -74,7 +72,7 @@ func (w *world) doesWithout(h *host) bool {
 }
 
 // replaceHost gives up a host that is only cut off, and starts a twin with its number,
-// on an empty disk or an old copy. The first comes back, often just as the twin gets
+// on an empty disk or a copy, old or not. The first comes back, often just as the twin gets
 // its vote, and each keeps some of the other hosts. In the end one of them is turned off.
 func (w *world) replaceHost() {
 	if w.spare() <= 0 || w.twinned || w.leaving {
@@ -84,12 +82,16 @@ func (w *world) replaceHost() {
 	w.missing++ // whichever has the number lacks what the other was given
 	h := pick(w.hosts...)
 	others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
-	twin := &host{world: w, id: h.id, name: w.unique(h.name + "-twin"), disk: disk{files: vfs.NewCrashableMem()}, images: h.images, joined: h.joined}
+	twin := w.twinOf(h)
+	twin.key = pick(twin.key, twin.key, h.key) // a clone of the machine has its key
 	w.logf("%v is cut off, and replaced by %v", h, twin)
 	w.hosts = append(w.hosts, twin)
 	w.separate([]*host{h}, append(slices.Clone(others), twin))
-	pick(twin.wipe, twin.rewind)()
+	pick(twin.wipe, twin.rewind, func() { twin.copyDisk(h) })()
 	twin.start()
+	if chance(0.4) { // with no leader, it may resume the member ID that the first still runs
+		w.outage(others, (*host).stopSomehow)
+	}
 
 	select {
 	case <-w.swapped:
@@ -109,6 +111,11 @@ func (w *world) replaceHost() {
 	w.logf("%v is turned off, and %v stays", pair[0], pair[1])
 	w.retire(pair[0])
 	w.reach("two hosts had one number")
+	go func() {
+		for ; !w.stopping && !pair[1].ready(); time.Sleep(200 * time.Millisecond) {
+			w.vouchInPlaceOf(pair[0])
+		}
+	}()
 	go func() {
 		time.Sleep(2 * maxStraggle) // until then the other's reports may yet take the number back
 		pair[1].lost, w.twinned = true, false
@@ -141,7 +148,7 @@ func (w *world) remove() {
 		return // too few might be left to take its place
 	}
 	w.logf("%v is to be removed", h)
-	w.leaving = true
+	w.leaving, h.removed = true, true
 	go func() {
 		for left := false; !left; time.Sleep(200 * time.Millisecond) {
 			pick(w.hosts...).call(time.Second, func(ctx context.Context, n *node.Node) {

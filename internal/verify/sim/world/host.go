@@ -20,7 +20,10 @@ type host struct {
 	joined bool
 	id     cluster.NodeID
 	name   string
+	key    cluster.HostID
 	disk   disk
+	// rivalled is set once another host has had its number, and removed once an operator has asked for that.
+	rivalled, removed bool
 	// note is memory that outlives a process, and not a loss of power.
 	note        [raftlog.NoteBytes]byte
 	incarnation *incarnation // nil while no process runs
@@ -59,6 +62,7 @@ func (h *host) start() {
 	h.incarnation = l
 	h.logf("%v starts", h)
 	cfg := h.config
+	cfg.Host = h.key
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }
 	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process}
@@ -71,6 +75,7 @@ func (h *host) start() {
 		if err == nil {
 			l.node = n
 			err = <-n.Failed()
+			l.excused = l.excused || h.barred(err)
 		} else if h.tainted && !l.excused {
 			h.wipe() // as an operator would, for a node that cannot start
 			l.excused = true
@@ -229,7 +234,7 @@ func lists(status node.Status, h *host) bool {
 }
 
 func (w *world) addHost() *host {
-	h := &host{world: w, id: w.nextID, name: fmt.Sprint("n", w.nextID), disk: disk{files: vfs.NewCrashableMem()}}
+	h := &host{world: w, id: w.nextID, key: w.newKey(), name: fmt.Sprint("n", w.nextID), disk: disk{files: vfs.NewCrashableMem()}}
 	w.hosts, w.nextID = append(w.hosts, h), w.nextID+1
 	return h
 }

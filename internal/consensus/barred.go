@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"slices"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/transport"
+)
+
+// A host that has been replaced, or a node that has been removed, has no way back. A committed map
+// says so, and every node stores that and passes it on. Its heartbeats are refused, and so are
+// connections with its key. It stops as soon as it is told.
+
+// The reasons for which a node is barred.
+const (
+	// ErrReplaced stops a host whose number has gone to one with another key.
+	ErrReplaced rpc.Error = "this host has been replaced: another has joined with its number, and its key is no longer admitted; " +
+		"to use it again, delete its node.toml and run readgate cluster join"
+	// ErrRemoved stops a node that an operator has removed.
+	ErrRemoved rpc.Error = "this node has been removed from the cluster, and its number and key are no longer admitted; " +
+		"to use its host again, empty its home and run readgate cluster join with a new number"
+)
+
+// Bars implements transport.Guard.
+func (p *Peer) Bars(key transport.Key) string {
+	return string(p.barring(cluster.NodeID(key.Node), cluster.HostID(key.Host)))
+}
+
+// Barred implements transport.Guard.
+func (p *Peer) Barred(reason string) { p.post(func() { p.dismiss(rpc.Error(reason)) }) }
+
+// barring returns why a host may not speak for a node, or "".
+func (p *Peer) barring(node cluster.NodeID, host cluster.HostID) rpc.Error {
+	switch roster := p.roster.Load(); {
+	case slices.Contains(roster.Removed, node):
+		return ErrRemoved
+	case slices.Contains(roster.Replaced, host):
+		return ErrReplaced
+	}
+	return ""
+}
+
+// enforceBars acts on a roster that has grown. What a barred host has said counts toward no proof.
+func (p *Peer) enforceBars() {
+	if reason := p.barring(p.Self.ID, p.Self.Host); reason != "" {
+		p.dismiss(reason)
+	}
+	for id, e := range p.search.replies {
+		if p.barring(id, e.host) != "" {
+			delete(p.search.replies, id)
+			p.rejoin.Miss(id)
+		}
+	}
+}
+
+// dismiss ends this process's part in the cluster. The removal of a node that was
+// running is what its operator has asked for, and so is no failure.
+func (p *Peer) dismiss(reason rpc.Error) {
+	//sim:probe barred host dismissed
+	if reason != ErrRemoved || !p.placed {
+		p.Fatal(reason)
+		return
+	}
+	p.leave.Do(func() {
+		p.Logger.Info("this node has been removed from the cluster")
+		close(p.left)
+	})
+}
+
+// Left returns a channel that is closed if the node is removed while it runs. Its peers then refuse it.
+func (p *Peer) Left() <-chan struct{} { return p.left }

@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+)
+
+// keyed gives each of a cluster's first hosts a key.
+func keyed(cfg *node.Config) { cfg.Host = 100 + cluster.HostID(cfg.ID) }
+
+func withKey(host cluster.HostID) func(*node.Config) {
+	return func(cfg *node.Config) { cfg.Host = host }
+}
+
+// stopsWith waits until a host has failed for a reason, and closes it.
+func (s *stage) stopsWith(host int, reason error) {
+	s.t.Helper()
+	select {
+	case err := <-s.Nodes[host].Failed():
+		if !errors.Is(err, reason) {
+			s.t.Fatalf("host %d stopped with: %v", host, err)
+		}
+	case <-time.After(5 * time.Second):
+		s.t.Fatalf("host %d goes on, though %v", host, reason)
+	}
+	s.Stop(host)
+}
+
+func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
+		a, replaced, b := s.roles()
+		s.Run("owner put plan LONG => accepted v1")
+		s.split(replaced)
+		successor := s.addHost(replaced, s.copyOfDisk(replaced), withKey(7))
+		s.awaitReady(a, b, successor)
+		s.Net.Heal()
+		s.stopsWith(replaced, consensus.ErrReplaced)
+
+		// It stays out with no leader to ask, and though its successor is silent.
+		s.Stop(successor)
+		s.Crash(a, b)
+		s.Restart(b)
+		time.Sleep(5 * time.Second)
+		s.Restart(replaced)
+		s.stopsWith(replaced, consensus.ErrReplaced)
+
+		s.Restart(a)
+		time.Sleep(5 * time.Second)
+		s.startHost(replaced, replaced, vfs.NewMem(), withKey(8)) // it has joined again
+		s.AwaitReady()
+		s.on(replaced, "auditor get plan => v1 LONG")
+	})
+}
+
+// At first the map has no keys, as after an upgrade from format 5.
+func TestAHostIsNotReplacedByItsFirstKey(t *testing.T) {
+	var upgraded bool
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
+		if upgraded {
+			keyed(cfg)
+		}
+	}}, func(s *stage) {
+		s.Run("owner put plan LONG => accepted v1")
+		for _, upgraded = range []bool{true, false, true} {
+			s.Kill(s.all()...)
+			s.restart(s.all()...)
+		}
+		s.replace(2, withKey(7))
+		s.Restart(2)
+		s.stopsWith(2, consensus.ErrReplaced)
+		s.Run("auditor get plan => v1 LONG")
+	})
+}
+
+func TestARemovedNodeLeavesAndStaysOut(t *testing.T) {
+	playOn(t, []int{4}, nil, func(s *stage) {
+		s.Run("owner put plan LONG => accepted v1")
+		removed := s.Leader()
+		if err := s.Nodes[removed].Remove(s.t.Context(), cluster.NodeID(removed)); err != nil {
+			s.t.Fatal(err)
+		}
+		select {
+		case <-s.Nodes[removed].Left():
+		case <-time.After(time.Minute):
+			s.t.Fatal("it has not left")
+		}
+		if nodes := s.Nodes[removed].Status().Nodes; len(nodes) != 3 {
+			s.t.Fatalf("it lists %+v", nodes)
+		}
+		s.Stop(removed)
+		s.Restart(removed)
+		s.stopsWith(removed, consensus.ErrRemoved)
+		s.Run("auditor get plan => v1 LONG")
+	})
+}

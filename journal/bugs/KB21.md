@@ -1,0 +1,24 @@
+# KB21
+
+Status: open.
+
+**Found by** the project's own work on [old disks](../old-disks.md), which chose these waits.
+
+**How it shows.** A majority of the members is up with sound disks, and answers 503. It says for which node it waits, and serves once that is back. No answer is wrong.
+
+| case | the history that looks the same, in which serving loses a commit |
+|---|---|
+| All lost power, and one member stays away. | A and B commit while C is cut off. A's disk is put back to before that, and A and C start. Both have the same disks, and hear the same, as if A had only lost power. |
+| One of a pair stops, and the third returns. | A and B are the pair, and C has no vote. To A, a B that has stopped looks like one that is cut off. If either could leave the pair on its own word and go on with C, the other, after a reboot, could not take a reply from an old copy of it as proof. |
+| With five replicas, a third reboots while two are down. | C, D and E commit while A and B are cut off. D and E stop, and C comes back on an older disk. |
+| A second member is lost while an emptied one is being swapped for its new ID. | The old ID is gone, and the lost member may have committed the change or not. Of the old voters, only one of three is left. |
+
+**Why it stays.** In the first case no rule can tell the two histories apart, and we keep the promise that a minority may come back with old disks.
+The third is the same until the first absent member has been left out. From then on a commit is on three of four voters, so the two that stayed up have it, and a proof from them alone may exist.
+We did not build that: the exploration has three nodes, and there is a race on paper if the absent voter's disk is old too.
+
+We looked at whether [tenures](../hosts.md) end the fourth case, since with them an empty disk could be swapped in one entry too. That would only move the window. Until the swap has committed the old voters decide, and two of those three are gone.
+
+**What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number. `--trust-disks` ends the first three cases, where no directory is ever put back.
+
+**Tests.** The four in `internal/node/waits_test.go`, which are marked as expected to fail.

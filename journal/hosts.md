@@ -1,0 +1,59 @@
+# Two processes with one node's number
+
+## The problem
+
+A node was known by its number and its address. An independent test by a model broke that in seven ways, each with its own file in [bugs](bugs/replaced-host-second-leader.md).
+In the worst, the documented way to replace a lost host ended in two leaders and a lost commit.
+
+There are two questions, and we had one weak answer for both: "the first host that I heard, until it has been silent for 2 s".
+
+1. **Who holds a member ID's vote?** A proof from every other voter bounds what the ID *has* promised. It did nothing about a process that goes on making promises under it.
+2. **Who answers for a node?** A host that had lost its place could pass for the member whose disk is lost, or draw off its messages.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Swap a resumed ID for a new one at once, before any voter is added | Not built. A node runs one ID at a time, and a pair needs the old one for every entry of the swap, so a pair could never do it. With three voters it leaves the time until the swap open, and makes every reboot a joint swap, [which stalls](restarts.md#one-way-to-swap-or-two). |
+| Know a host by its key | Kept, for the second question. It does not answer the first: a cloned machine has the same key, and `up`'s nodes have none. |
+| Know a host by a number in its directory | Not built. An emptied directory would be a new host, and an old copy then a replaced one, though both must simply start. |
+| **A fencing token, which voters store before they reply** | Kept. It is the promise of Paxos's first phase, made about a node's number. |
+
+## Tenures
+
+A process that has no note takes a **tenure** above all that it knows, and names it in every heartbeat, reply and Raft message. A voter stores the latest that it has granted for each other voter, and refuses
+earlier ones. Its reply counts toward a proof only once the grant is on its disk. A proof needs every other voter, so after it no other process with that number is in any majority.
+A process that finds itself refused stops Raft, takes a later tenure, and has to prove its disk again, like one that has rebooted.
+
+Safety does not depend on which tenures a voter grants, so that can go by the clock. A later tenure is granted to the address that the map or the disk has for the node, and to any other once the node has been silent for 2 s.
+A tenure starts from the wall clock only to save a refusal at each start.
+
+## Keys
+
+Each `join` makes a key, and the map records its hash with the node. When the map takes a report with another key, it lists the old one as replaced. Every node stores that list and the removed numbers, and passes them on in its replies.
+A directory of format 4 or 5 needs nothing: the key is in `node.pem`, and the map records it at the first report.
+
+Only a committed map bars a host. We first meant a voter to bar the old key as it granted the new one a tenure. But then a host that was joined by mistake, and a cut of 2 s to one peer, would have ended a sound member for good.
+
+## What we got wrong on the way
+
+- **The grants first travelled in the map**, which the leader wrote before any change of voters. The exploration lost a commit after 527,373 worlds: a third voter was already being added when the twin was granted its tenure,
+  and learned of the commit from a reply, without the map. The grants now go with every reply and Raft message, and the map has none.
+- **A grant is a write to the log, and such writes move the disk's generation.** A start makes up to one for each voter, so a slightly old disk would have caught up with what its peers remember. Those writes leave the generation alone.
+- **A host that was waiting for a live node's number granted itself its tenure**, and would have told the live one, had that ever called it. A node now learns of its own grant only from a peer.
+- **The swap in one entry was unsafe beside a copy**, as a review of the design had suspected. The copy's disk "has run the old ID", and so has the original's. A test showed both sides commit. The follower that has the entry now has the grant too.
+
+## The exploration
+
+The model in `internal/core/rejoin` has a second process with node 0's number, on a copy of its disk or an empty one, which may start at any moment. Voters grant whatever they may. After a restart or a refusal the cluster must heal with either of the two turned off.
+
+| scope | worlds |
+|---|---|
+| one of two: 2 elections, 1 restart, 1 refused process that comes back | 439,145 |
+| one of three: 2 elections, 1 that comes back | 182,126 |
+| the same with a further entry, run once | 2,613,635 |
+| one of three: 1 election, 1 restart | 576,056 |
+| a pair that become three: 2 elections | 633,512 |
+
+It has to refute three simpler rules: no tenures, grants in memory only, and grants that are not passed on. The twin counts as the one disk that may be lost, so no other is old in these scopes.
+The model has no keys, and no cluster that begins with one voter. The simulation has both.
