@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -316,5 +317,53 @@ func TestOneSessionsUploadsHoldABoundedNumberOfCopiesOfItsReads(t *testing.T) {
 			}
 			s.on(0, fmt.Sprintf("agent put out x arrival=%d => %s", i, want))
 		}
+	})
+}
+
+func TestCommitAtACutOffNodeBelongsWhereItArrived(t *testing.T) {
+	for name, c := range map[string]struct{ before, commit, meanwhile, want, then string }{
+		"before a reset": {
+			"agent put plan 1 => accepted v1", "agent put plan 2 key=k", "agent reset => done \n agent get plan => v1 1", "",
+			"agent put plan 3 => stale_read plan:v1>v2",
+		},
+		"before the next task's reads": {
+			"owner put plan 1 => accepted v1", "agent put out x key=k scope=commit", "agent get plan => v1 1", "accepted v2",
+			"owner put plan 2 => accepted v3 \n agent put more x scope=commit => stale_read plan:v1>v3",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				leader, a, _ := s.roles()
+				s.Run(c.before + "\n sleep 300ms")
+				s.Net.Pause(nodetest.Address(a))
+				commit := s.begin(a, c.commit)
+				s.Run("sleep 300ms")
+				s.on(leader, strings.Split(c.meanwhile, "\n")...)
+				s.Net.Resume(nodetest.Address(a))
+				if got := commit(); c.want == "" && got == "unread_target plan" {
+					return // the reset may have come first, for all that the node knows
+				} else if got != "accepted v2" {
+					s.t.Fatal(got)
+				}
+				s.Run(c.then)
+			})
+		})
+	}
+}
+
+// Its node has heard of a position that it cannot apply, so it waits before it asks for a barrier.
+func TestWideCommitIsDatedByItsArrivalAndNotByItsBarrier(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.MaxCheckedReads = 1 }}, func(s *stage) {
+		leader, a, b := s.roles()
+		s.Run(rejectedOnce + "\n agent get notes => v0 absent \n sleep 300ms")
+		mend := s.lose(rpc.Raft, leader, a)
+		s.on(a, "other head nothing => v0 absent")
+		s.Net.Pause(nodetest.Address(a))
+		commit := s.begin(a, "agent put plan old key=k")
+		s.Run("sleep 200ms")
+		s.on(b, "agent get plan => v2 2")
+		mend()
+		s.Net.Resume(nodetest.Address(a))
+		s.expect(commit, "stale_read plan:v1>v2")
 	})
 }

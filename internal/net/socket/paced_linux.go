@@ -98,6 +98,7 @@ func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 		askForStamps(fd)
 		c.unread.left, c.unread.since = true, l.unread.since
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
+		c.watched = time.Now()
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno
@@ -108,8 +109,8 @@ type pacedConn struct {
 	local net.Addr
 	peer  unix.Sockaddr
 	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
-	unsentAtMost int
-	arrived      time.Time
+	unsentAtMost     int
+	watched, arrived time.Time
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -170,7 +171,7 @@ func (c *pacedConn) send(parts [][]byte) error {
 const hangUpAge = 100 * time.Microsecond
 
 func (c *pacedConn) hasHungUp() bool {
-	c.poller.refresh(hangUpAge)
+	c.poller.refresh(min(hangUpAge, time.Since(c.watched)))
 	return c.hungUp.Load()
 }
 

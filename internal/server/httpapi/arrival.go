@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"io"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -51,27 +52,22 @@ func (x *exchange) arrive() {
 	x.caller.Arrival.Hold(x.caller.Session)
 }
 
-// maxBlankLooks bounds the work that a stream of blank lines can cause.
-const maxBlankLooks = 4
-
 // lookBehind notes whether another request has begun to arrive behind this one.
+// If this one's body is still to be skipped, it has to be called again after that.
 func (x *exchange) lookBehind() {
+	if x.last || x.unread {
+		return
+	}
 	c := x.conn
-	if x.last {
-		return
-	}
 	x.returnInput()
-	c.lookAhead(x.batch.ahead[:])
-	if x.unread {
-		c.followed = len(c.pending) > x.length
-		return
-	}
-	for range maxBlankLooks { // some clients send a blank line after a body
-		if len(c.pending) == 0 || len(bytes.TrimLeft(c.pending, "\r\n")) > 0 {
-			break
-		}
-		c.pending = nil
-		c.lookAhead(x.batch.ahead[:])
-	}
-	c.followed = len(c.pending) > 0 || c.records.midRecord()
+	c.lookAhead()
+	// Some clients send a blank line after a body.
+	c.followed = len(bytes.TrimLeft(c.pending, "\r\n")) > 0 || len(c.pending) >= lookAheadBytes || c.records.midRecord()
+}
+
+// skipBody disposes of a body that was not wanted, and reports whether all of it came.
+func (x *exchange) skipBody() bool {
+	_, err := io.CopyN(io.Discard, x.conn, int64(x.length))
+	x.unread = false
+	return err == nil
 }

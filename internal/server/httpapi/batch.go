@@ -33,7 +33,6 @@ type batch struct {
 	server *Server
 	parser parser
 	parts  [][]byte // of one write
-	ahead  [lookAheadBytes]byte
 
 	work
 	receipts []gateway.Receipt

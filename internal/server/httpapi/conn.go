@@ -46,12 +46,15 @@ type conn struct {
 	surplus  bool        // over the limit on connections
 	state    atomic.Int32
 	window   schedule.Window
-	hungUp   func() bool
+	hungUp   func() bool // for any goroutine
+	left     func() bool // hasLeft, bound once
 
 	exchange *exchange // nil between requests
 	arrived  time.Time // the earliest that the latest request may have
 	followed bool      // another had begun to arrive before its answer was complete
 	pending  []byte    // has been taken from the stream, and not yet used
+	ended    bool      // the stream has nothing after pending
+	ahead    [64]byte  // room for lookAhead
 	began    time.Time // when the request's first bytes were taken
 	stall    admission.Stall
 
@@ -68,6 +71,7 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *conn {
 	// would count as delivered. Usual answers are smaller, and never wait.
 	socket.LimitUnsent(accepted)
 	c := &conn{server: s, socket: accepted, stream: accepted, loopback: loopback, hungUp: socket.HangUpProbe(accepted)}
+	c.left = c.hasLeft
 	if paced, ok := accepted.(socket.Conn); ok {
 		c.paced = paced
 		paced.OnWait(c.beforeWaiting)
@@ -91,7 +95,7 @@ func (c *conn) start() {
 			c.end()
 			return
 		}
-		c.lookAhead(make([]byte, lookAheadBytes)) // a request may have come with the handshake's end
+		c.lookAhead() // a request may have come with the handshake's end
 		c.park()
 	}()
 }
@@ -145,7 +149,11 @@ func (c *conn) rest() bool {
 func (c *conn) receive(in *bufio.Reader) bool {
 	in.Reset(c)
 	first, err := in.Peek(1)
-	for ; err == nil && (first[0] == '\r' || first[0] == '\n'); first, err = in.Peek(1) {
+	for blank := 0; err == nil && (first[0] == '\r' || first[0] == '\n'); first, err = in.Peek(1) {
+		if blank++; blank > MaxHeaderBytes { // TLS may hold more of them, so the connection cannot be parked
+			err = io.ErrNoProgress
+			break
+		}
 		_, _ = in.Discard(1) // some clients send a blank line after a body
 		if in.Buffered() == 0 && len(c.pending) == 0 && c.records == nil {
 			err = socket.ErrWouldWait // a stream of them must not hold up the batch
@@ -169,13 +177,27 @@ func (c *conn) receive(in *bufio.Reader) bool {
 // lookAheadBytes is enough to tell a request from blank lines.
 const lookAheadBytes = 1024
 
-// lookAhead takes into pending whatever has come on the connection, and does not wait.
-func (c *conn) lookAhead(room []byte) {
-	nothingNew := c.paced != nil && !c.paced.HasInput() && c.records == nil // TLS may hold records of its own
-	if len(c.pending) == 0 && !nothingNew {
-		n, _ := c.readNow(room[:min(len(room), lookAheadBytes)]) // the next read will meet any error again
-		c.pending = append([]byte(nil), room[:n]...)
+// lookAhead takes into pending what has come on the connection, up to lookAheadBytes. It does not wait.
+func (c *conn) lookAhead() {
+	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.records != nil) { // TLS may hold records of its own
+		n, err := c.readNow(c.ahead[:]) // the next read will meet any error again
+		c.pending, c.ended = append(c.pending, c.ahead[:n]...), errors.Is(err, io.EOF)
+		if err != nil {
+			return
+		}
 	}
+}
+
+// hasLeft reports whether the client is seen to have hung up. Some end TLS, and keep the socket
+// open for a farewell. So it reads, and is for whoever serves the request or is being waited for by that.
+func (c *conn) hasLeft() bool {
+	if c.hungUp() {
+		return true
+	}
+	if c.records != nil {
+		c.lookAhead()
+	}
+	return c.ended
 }
 
 // readNow is a read of the stream that fails with socket.ErrWouldWait instead of waiting.

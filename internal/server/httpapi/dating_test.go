@@ -1,7 +1,10 @@
 package httpapi_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +36,7 @@ func TestBlankLineHidesNoPipelinedCommit(t *testing.T) {
 	w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET "+bobsBudget) + "\r\n")
 	read := <-g.reads
 	w.say(put(bobsPlan, "fly"))
+	outlastPoll()
 	close(g.hold)
 	w.answer().ok()
 	w.answer().ok()
@@ -127,3 +131,106 @@ func (s *site) dialEarly(request string, then func(*wire)) *wire {
 	go func() { _ = s.Serve(ln) }() // until the site's shutdown
 	return w
 }
+
+func TestBodyOfAFetchHidesNoPipelinedCommit(t *testing.T) {
+	for _, body := range []string{"{}", strings.Repeat("x", 20_000)} {
+		g := newStub()
+		g.hold = make(chan struct{})
+		w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET "+bobsBudget, fmt.Sprint("Content-Length: ", len(body))) + body)
+		read := <-g.reads
+		w.say(put(bobsPlan, "fly"))
+		outlastPoll()
+		close(g.hold)
+		w.answer().ok()
+		w.answer().ok()
+		equal(t, "how long after the fetch the commit is dated", (<-g.commits).Arrived.Sub(read.Arrived), 0)
+	}
+}
+
+func TestCommitBehindAHeldAnswerIsDatedByTheRequestAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newStub()
+		g.hold = make(chan struct{})
+		began := time.Now()
+		c := servePipes(t, httpapi.Config{Gateway: g})(put(bobsBudget, "") + put(bobsPlan, ""))
+		time.AfterFunc(time.Second, func() { close(g.hold) })
+		answerOn(t, c).ok()
+		answerOn(t, c).ok()
+		<-g.commits
+		equal(t, "how late it is dated", (<-g.commits).Arrived.Sub(began), 0)
+	})
+}
+
+// slowRecord is a gateway whose Late waits for the test.
+type slowRecord struct {
+	*stub
+	begun, ended chan struct{}
+}
+
+func (g slowRecord) Late(context.Context, ...gateway.Receipt) error {
+	select {
+	case g.begun <- struct{}{}:
+	case <-g.ended:
+	}
+	<-g.ended
+	return nil
+}
+
+func TestCommitPipelinedWhileAReadIsRecordedAgainIsDatedByThatRead(t *testing.T) {
+	g := slowRecord{newStub(), make(chan struct{}), make(chan struct{})}
+	w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET " + bobsBudget))
+	<-g.begun
+	w.say(put(bobsPlan, "fly"))
+	outlastPoll()
+	close(g.ended)
+	w.answer().ok()
+	w.answer().ok()
+	equal(t, "how long after the fetch the commit is dated", (<-g.commits).Arrived.Sub((<-g.reads).Arrived), 0)
+}
+
+func serveTLS(t *testing.T, g *stub) (s *site, dial func() *tls.Conn) {
+	cfg := httpapi.Config{Gateway: g}
+	var client *tls.Config
+	cfg.TLS, client = testTLS()
+	s = serve(t, cfg)
+	return s, func() *tls.Conn {
+		c, err := tls.Dial("tcp", s.addr, client)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+}
+
+// CloseWrite ends TLS, and leaves the socket open.
+func TestEndOfTLSIsAHangUp(t *testing.T) {
+	g := newStub()
+	g.hold = make(chan struct{})
+	_, dial := serveTLS(t, g)
+	reader, writer := dial(), dial()
+	fmt.Fprint(reader, head("GET "+bobsBudget))
+	fmt.Fprint(writer, head("DELETE "+bobsBudget))
+	<-g.reads
+	commit := <-g.commits
+	equal(t, "errors", errors.Join(reader.CloseWrite(), writer.CloseWrite()), nil)
+	outlastPoll()
+	hungUp := commit.HungUp()
+	close(g.hold)
+	equal(t, "the commit's client has hung up", hungUp, true)
+	equal(t, "delivered", <-g.settled, false)
+}
+
+func TestStreamOfBlankLinesUnderTLSEndsItsConnection(t *testing.T) {
+	_, dial := serveTLS(t, newStub())
+	c, blank := dial(), bytes.Repeat([]byte("\r\n"), 1<<19)
+	for range 1000 {
+		if _, err := c.Write(blank); err != nil {
+			return
+		}
+	}
+	t.Error("the node took a gigabyte of blank lines")
+}
+
+// outlastPoll returns once the node no longer trusts a look that it took at its sockets before the call.
+func outlastPoll() { time.Sleep(time.Millisecond) }

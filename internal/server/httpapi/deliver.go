@@ -13,6 +13,9 @@ import (
 //
 // Whatever may wait comes before the last look at the socket, and nothing between that and the write.
 func (x *exchange) deliver() {
+	if x.unread && !x.last && !x.skipBody() { // it would hide a request behind it
+		x.broken = true
+	}
 	if !x.broken && (x.begunToSend || x.caller.Overdue()) {
 		if err := x.caller.Late(x.ctx); err != nil {
 			x.abandon(err)
@@ -22,11 +25,11 @@ func (x *exchange) deliver() {
 	// A write to a client that has gone succeeds, so look first. Looking
 	// afterwards would mistake a client that read and left for one that did not.
 	looked := time.Now()
-	x.broken = x.broken || x.conn.hungUp()
+	x.broken = x.broken || x.conn.hasLeft()
 	x.lookBehind()
 	x.transmit(x.head, x.content)
 	if !x.broken && time.Since(looked) > timing.MaxBlindSpell { // the write had to wait, or the process stalled
-		x.broken = x.conn.hungUp()
+		x.broken = x.conn.hasLeft()
 		x.lookBehind()
 		if x.caller.Late(x.ctx) != nil {
 			x.caller.Settle(false)

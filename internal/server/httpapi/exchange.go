@@ -202,10 +202,9 @@ func (x *exchange) finish() bool {
 		}
 		x.conn.linger()
 	case x.unread:
-		_, err := io.CopyN(io.Discard, x.conn, int64(x.length))
-		x.unread = false
+		skipped := x.skipBody()
 		x.lookBehind()
-		return err == nil
+		return skipped
 	}
 	return !x.last
 }

@@ -56,7 +56,7 @@ func (x *exchange) identify() *api.Problem {
 		c.Session = grant.Qualify(session.value)
 	}
 	c.Gateway, c.Grant, c.Scope = cfg.Gateway, grant, grant.ScopeOr(readgate.ScopeOfCluster)
-	c.LinkPrefix, c.HungUp = x.target.base, x.conn.hungUp
+	c.LinkPrefix, c.HungUp = x.target.base, x.conn.left
 	c.ProxyKey = x.proxyKey()
 	return nil
 }
