@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,16 +12,29 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
-	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
 
-// collectAll collects each replica after each of its checkpoints, until ctx ends. That can
-// take long, and checkpoints must not wait for it: they are what frees memory.
+// reviewsPerRound is how often the node's budgets are looked at, at most, in the longest round of checkpoints.
+const reviewsPerRound = 10
+
+// collectAll collects each replica after each of its checkpoints, and keeps the node within its budgets, until ctx
+// ends. That can take long, and checkpoints must not wait for it: they are what frees memory.
 func (s *Store) collectAll(ctx context.Context) {
+	var reviewed time.Time
+	review := func() {
+		if time.Since(reviewed) < s.CheckpointEvery/reviewsPerRound {
+			return
+		}
+		if err := errors.Join(s.trimHistory(ctx), s.planPruning()); err != nil {
+			s.Env.Fatal(err)
+		}
+		reviewed = time.Now()
+	}
 	for s.bells.collect.await(ctx) {
 		for _, r := range s.live.Load() {
 			if r != nil && r.untidy.Load() && ctx.Err() == nil {
+				review()
 				s.collect(r)
 				_ = r.with(func() { r.untidy.Store(false) }) // so that only a later checkpoint sets it
 			}
@@ -29,17 +42,15 @@ func (s *Store) collectAll(ctx context.Context) {
 	}
 }
 
-// collect brings a replica back within its budgets. It reads the database without the
+// collect forgets what a replica no longer has to keep. It reads the database without the
 // replica's lock, and leaves its changes in the batch for the next checkpoint.
 func (s *Store) collect(r *replica) {
-	var historyBytes int64
-	if r.with(func() { historyBytes = r.at.historyBytes }) != nil {
+	if r.with(func() {}) != nil {
 		return
 	}
-	now := r.logTime()
-	err := cmp.Or(s.collectFilters(r), s.trimHistory(r, historyBytes-s.share(s.HistoryBytes), now), s.collectSessions(r))
+	err := cmp.Or(s.collectFilters(r), s.collectSessions(r))
 	if err == nil {
-		err = s.collectKeys(r, now)
+		err = s.collectKeys(r, r.logTime())
 	}
 	if err != nil {
 		s.Env.Fatal(err)
@@ -79,49 +90,6 @@ func each[M any, P interface {
 		return pebbledb.Damaged(bad)
 	}
 	return err
-}
-
-// trimHistory drops the longest superseded chains, whole, until excess bytes are gone.
-// Replicas need not agree on this: only operators, snapshots and diffs read history.
-func (s *Store) trimHistory(r *replica, excess int64, now time.Duration) error {
-	var keys [][]byte
-	var blobs []blob.ID
-	var freed int64
-	var reached trimmed
-	held := s.holds.oldest()
-	err := each(s, r.key(superseded), r.key(superseded+1), func(key []byte, chain *oldChain) bool {
-		ended := endOf(key)
-		if freed >= excess || now-chain.ended < timing.MinHistoryAge || ended > held && excess-freed <= heldBudgets*s.share(s.HistoryBytes) {
-			return false
-		}
-		reached.to = ended
-		shard := readgate.ID(key[len(key)-len(readgate.ID{}):])
-		keys, freed = append(keys, bytes.Clone(key)), freed+chain.bytes
-		//sim:probe history trimmed
-		for _, l := range chain.links {
-			keys = append(keys, r.revisionKey(shard, l.version))
-		}
-		if chain.staged {
-			blobs = append(blobs, chain.blob)
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	_ = r.with(func() { // if it has gone, the sweep finds its blobs
-		for _, key := range keys {
-			r.delete(key)
-		}
-		if r.at.historyBytes -= freed; reached.to != 0 {
-			r.set(r.key(horizon), wire.Marshal(&reached))
-		}
-		for _, id := range blobs {
-			delete(r.missing, id)
-			s.blobs.Delete(id)
-		}
-	})
-	return nil
 }
 
 // expireKeys shrinks the outcomes decided before a log time to tombstones.

@@ -53,6 +53,10 @@ func versionOf(key []byte) readgate.Position {
 	return readgate.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
 }
 
+// endOf and shardOf return the parts of a superseded chain's key.
+func endOf(key []byte) readgate.Position { return readgate.Position(binary.BigEndian.Uint64(key[2:])) }
+func shardOf(key []byte) readgate.ID     { return readgate.ID(key[2+8:]) }
+
 // bounds returns the range of keys that holds a whole partition.
 func bounds(partition int) (lower, upper []byte) {
 	return []byte{byte(partition)}, []byte{byte(partition), 0xff}

@@ -31,8 +31,8 @@ import (
 const (
 	// A cutoff leaves this much of the budget in use. Each costs a pass over the sessions.
 	prunedToPercent = 80
-	// sampleSessions is how many a cutoff is chosen from.
-	sampleSessions = 1024
+	// sampleSessions is how many a cutoff is chosen from, but minSampled for each partition.
+	sampleSessions, minSampled = 1024, 16
 	// maxShrunk bounds the records that one collection shrinks.
 	maxShrunk = 4096
 )
@@ -62,62 +62,81 @@ type shrinking struct {
 	PageEnd
 }
 
-// collectSessions goes on shrinking what has been pruned. If that is done and not enough, it has more pruned.
+// collectSessions goes on shrinking what has been pruned, or has a cutoff that is wanted put in the log.
+// That is left until just after a checkpoint, so that the cutoffs of a node's partitions do not all come at once.
 func (s *Store) collectSessions(r *replica) error {
 	var cutoff cluster.Stamp
-	var used int64
 	var checkpointed int
-	if r.with(func() { cutoff, used, checkpointed = r.cutoff, r.at.sessionBytes, r.checkpointed }) != nil {
+	if r.with(func() { cutoff, checkpointed = r.cutoff, r.checkpointed }) != nil {
 		return nil
 	}
 	if !r.shrinking.More && r.shrinking.cutoff != cutoff {
 		r.shrinking = shrinking{cutoff, PageEnd{More: true}}
 	}
-	switch budget := s.share(s.SessionBytes); {
+	switch {
 	case r.shrinking.More:
 		return s.shrink(r, cutoff, checkpointed)
-	case used > budget && s.prunes(r):
-		idle, err := s.chooseCutoff(r, 1-float64(budget*prunedToPercent/100)/float64(used))
-		if idle != 0 {
-			s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: idle}))
-		}
-		return err
+	case r.wantedCutoff > cutoff.Position:
+		s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: r.wantedCutoff}))
 	}
 	return nil
 }
 
-// prunes reports whether this node is the one to choose a partition's cutoff.
-func (s *Store) prunes(r *replica) bool {
-	m := s.Directory.Map()
-	if m == nil {
-		return false
+// planPruning chooses one cutoff for the node's partitions, if their sessions are over its budget. Every
+// node does that for its own budget; a partition obeys the latest cutoff that any of its replicas wants.
+//
+// A partition that is being pruned already is left out, since nobody knows yet how much of it will stay.
+func (s *Store) planPruning() error {
+	if s.lagging() {
+		return nil // the log may have a cutoff for it
 	}
-	for _, id := range m.Partitions[r.number].Replicas {
-		if !slices.Contains(s.Peer.Silent(), id) {
-			return id == s.Self.ID
-		}
+	var settled []*replica
+	var used int64
+	for _, r := range s.replicas() {
+		_ = r.with(func() { // a replica that has gone counts for nothing
+			if r.at.sessionBytes > 0 && !r.shrinking.More && r.shrinking.cutoff == r.cutoff && r.wantedCutoff <= r.cutoff.Position {
+				settled, used = append(settled, r), used+r.at.sessionBytes
+			}
+		})
 	}
-	return false
+	if used <= s.SessionBytes {
+		return nil
+	}
+	idle, err := s.chooseCutoff(settled, 1-float64(s.SessionBytes*prunedToPercent/100)/float64(used))
+	for _, r := range settled {
+		r.wantedCutoff = idle
+	}
+	return err
 }
 
-// chooseCutoff returns a position that prunes about a fraction of the sessions' bytes, or 0.
-// IDs are hashes, so the first few are a fair sample.
-func (s *Store) chooseCutoff(r *replica, fraction float64) (readgate.Position, error) {
+// chooseCutoff returns a position that prunes about a fraction of some replicas' sessions' bytes, or 0.
+// IDs are hashes, so the first few of each are a fair sample.
+func (s *Store) chooseCutoff(replicas []*replica, fraction float64) (readgate.Position, error) {
 	type sampled struct {
 		active readgate.Position
 		bytes  float64
 	}
 	var sample []sampled
 	var excess float64
-	err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
-		var stored cachedSession
-		_ = stored.read(value) // damage is reported by whatever needs the record
-		bytes := float64(stored.storedBytes)
-		sample, excess = append(sample, sampled{stored.Active().Position, bytes}), excess+fraction*bytes
-		return len(sample) < sampleSessions
-	})
-	if err != nil || sample == nil {
-		return 0, err
+	for _, r := range replicas {
+		left := max(minSampled, sampleSessions/len(replicas))
+		err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
+			if session.ActiveOf(value).Position <= r.shrinking.cutoff.Position {
+				return true // it has been shrunk, for the next checkpoint
+			}
+			var stored cachedSession
+			_ = stored.read(value) // damage is reported by whatever needs the record
+			bytes := float64(stored.storedBytes)
+			sample, excess = append(sample, sampled{stored.Active().Position, bytes}), excess+fraction*bytes
+			left--
+			return left > 0
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	if sample == nil {
+		return 0, nil
 	}
 	slices.SortFunc(sample, func(a, b sampled) int { return cmp.Compare(a.active, b.active) })
 	// One large session can outweigh the rest of a sample, so the fraction bounds their number too.

@@ -278,7 +278,7 @@ func TestALargeSessionInTheSampleCostsNoOthersTheirReads(t *testing.T) {
 		s.happen(&h, event.New(event.KindRead, large, readOf(fmt.Sprintf("services/billing/internal/invoices/%d.go", h.Position), h.Position)))
 	}
 	s.save()
-	idle, err := s.chooseCutoff(s.replica(), 0.2)
+	idle, err := s.chooseCutoff([]*replica{s.replica()}, 0.2)
 	if s.must(err); idle > small/2 {
 		t.Errorf("to free a fifth, it prunes %d of %d small sessions", min(idle, small), small)
 	}

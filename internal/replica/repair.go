@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -66,9 +65,6 @@ func (r *replica) needHistory() {
 		return r.err == nil
 	})
 }
-
-// endOf returns the position in a superseded chain's key.
-func endOf(key []byte) readgate.Position { return readgate.Position(binary.BigEndian.Uint64(key[2:])) }
 
 // A repairJob is a missing blob and the replica that needs it.
 type repairJob struct {

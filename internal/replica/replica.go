@@ -64,8 +64,10 @@ type replica struct {
 	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool
 	// Store.collectAll owns these. keySearch numbers the last search for old outcomes.
-	keySearch int64
-	shrinking shrinking
+	keySearch    int64
+	shrinking    shrinking
+	wantedCutoff readgate.Position // for the node's budget; see prune.go
+	lastTrimmed  []byte            // the key of the last chain that was dropped; see trim.go
 
 	// warmed is set once its revisions have been read into memory. Store.warmAll owns it.
 	warmed bool

@@ -196,7 +196,7 @@ func TestABackupUnderLoadIsOfOnePosition(t *testing.T) {
 func TestASnapshotHoldsItsHistoryOrFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
-			cfg.HistoryBytes, cfg.CheckpointEvery = 16*100, time.Second // 100 bytes for each partition
+			cfg.HistoryBytes, cfg.CheckpointEvery = 100, time.Second
 		}})
 		g := c.Nodes[0].Gateway()
 		put := func(content string) {

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/net/wire"
+	"readgate/internal/storage/blob"
+	"readgate/internal/storage/pebbledb"
+)
+
+// The budget for history is the node's. Past it, the longest superseded chains go, whole, whichever partitions they are in.
+// Replicas need not agree on this: only operators, snapshots and diffs read history.
+
+// maxTrimmed bounds the chains that are dropped in one step.
+const maxTrimmed = 16 << 10
+
+// A trimming is one replica's part in a step.
+type trimming struct {
+	*replica
+	next *pebble.Iterator // at its oldest chain that stays
+
+	keys  [][]byte // the last is a chain's
+	blobs []blob.ID
+	freed int64
+}
+
+// trimHistory brings the node's history back within its budget, as far as checkpoints have saved it.
+func (s *Store) trimHistory(ctx context.Context) error {
+	for more := true; more && ctx.Err() == nil; {
+		replicas, excess := s.replicas(), -s.HistoryBytes
+		for _, r := range replicas {
+			_ = r.with(func() { excess += r.at.historyBytes }) // a replica that has gone counts for nothing
+		}
+		if excess <= 0 {
+			return nil
+		}
+		var trimmings []*trimming
+		var err error
+		for _, r := range replicas {
+			// The database has the chains that were dropped before, until the next checkpoint.
+			from := r.key(superseded)
+			if r.lastTrimmed != nil {
+				from = append(bytes.Clone(r.lastTrimmed), 0)
+			}
+			next, openErr := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: r.key(superseded + 1)})
+			if err = errors.Join(err, openErr); openErr == nil {
+				next.First()
+				trimmings = append(trimmings, &trimming{replica: r, next: next})
+			}
+		}
+		if err == nil {
+			more, err = s.chooseOldest(trimmings, excess)
+		}
+		for _, t := range trimmings {
+			err = errors.Join(err, pebbledb.Classify(t.next.Close()))
+		}
+		if err != nil {
+			return err
+		}
+		for _, t := range trimmings {
+			t.drop()
+		}
+	}
+	return nil
+}
+
+// chooseOldest chooses chains of excess bytes, and reports whether it had to stop short at maxTrimmed.
+func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, err error) {
+	held := s.holds.oldest()
+	left := slices.DeleteFunc(slices.Clone(trimmings), func(t *trimming) bool { return !t.next.Valid() })
+	slices.SortFunc(left, byOldest)
+	var chain oldChain
+	for chosen := 0; excess > 0 && len(left) > 0; chosen++ {
+		if chosen == maxTrimmed {
+			return true, nil
+		}
+		t := left[0]
+		key := t.next.Key()
+		if err := wire.Unmarshal(t.next.Value(), &chain); err != nil {
+			return false, pebbledb.Damaged(err)
+		}
+		if t.logTime()-chain.ended < timing.MinHistoryAge || endOf(key) > held && excess <= heldBudgets*s.HistoryBytes {
+			break
+		}
+		//sim:probe history trimmed
+		for _, l := range chain.links {
+			t.keys = append(t.keys, t.revisionKey(shardOf(key), l.version))
+		}
+		if chain.staged {
+			t.blobs = append(t.blobs, chain.blob)
+		}
+		t.keys, t.freed, excess = append(t.keys, bytes.Clone(key)), t.freed+chain.bytes, excess-chain.bytes
+		if left = slices.Delete(left, 0, 1); t.next.Next() {
+			i, _ := slices.BinarySearchFunc(left, t, byOldest)
+			left = slices.Insert(left, i, t)
+		}
+	}
+	return false, nil
+}
+
+func byOldest(a, b *trimming) int { return cmp.Compare(endOf(a.next.Key()), endOf(b.next.Key())) }
+
+// drop deletes the chosen chains, in the batch for the next checkpoint.
+func (t *trimming) drop() {
+	if t.keys == nil {
+		return
+	}
+	t.lastTrimmed = t.keys[len(t.keys)-1]
+	_ = t.with(func() { // if it has gone, the sweep finds its blobs
+		for _, key := range t.keys {
+			t.delete(key)
+		}
+		t.at.historyBytes -= t.freed
+		t.set(t.key(horizon), wire.Marshal(&trimmed{endOf(t.lastTrimmed)}))
+		for _, id := range t.blobs {
+			delete(t.missing, id)
+			t.store.blobs.Delete(id)
+		}
+	})
+}
