@@ -54,6 +54,7 @@ type judgement struct {
 	deferred bool              // in place of either: fix the fence, and judge again
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
+	unseen   []*target // whose results the session does not know, in observe mode
 }
 
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.

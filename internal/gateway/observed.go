@@ -14,7 +14,8 @@ import (
 
 // In observe mode a commit is judged as ever, and then applied whatever its reads were.
 // Nothing else changes: reads are recorded and retired by the scope in force, so that
-// enforcement can begin at any moment on sessions whose reads are complete.
+// enforcement can begin at any moment on sessions whose reads are complete. Only rule 5
+// differs: an append or an edit to text that the session has not seen is no read of the result.
 //
 // Scope session keeps every read that scope commit would keep, and marks the others as
 // carried. So a commit in scope session also tells what scope commit would have made of
@@ -59,9 +60,14 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
-	var unread []string
-	if stale == nil && !c.view.Pruned {
-		unread = c.unread()
+	unread := c.unread()
+	for _, t := range c.targets {
+		if t.changesBase() && (t.subject.stale() || slices.Contains(unread, t.Shard)) {
+			j.unseen = append(j.unseen, t)
+		}
+	}
+	if stale != nil || c.view.Pruned {
+		unread = nil // those outrank it
 	}
 	found := c.finding(stale, unread)
 	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
@@ -129,13 +135,16 @@ func uncarried(reads []session.Counted) []session.Counted {
 	return reads
 }
 
-// waiveChecks drops an observed commit's claims on the stale reads that it does not write.
-// They stay stale, and a busy shard among them would send it back round after round.
-func (c *commit) waiveChecks(checks []sequencer.Check) {
-	for i := range checks {
-		s := &c.subjects[i]
-		if s.stale() && !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject == s }) {
-			checks[i].AsOf = math.MaxInt64
+// waiveChecks drops an observed commit's claims on all that it does not write, if a read is stale.
+// That one stays stale, and busy shards among the rest would send the commit back round after round.
+func (c *commit) waiveChecks(evidence *sequencer.Commit) {
+	if !slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() }) {
+		return
+	}
+	evidence.ReadSet = nil
+	for i := range evidence.Checks {
+		if !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject == &c.subjects[i] }) {
+			evidence.Checks[i].AsOf = math.MaxInt64
 		}
 	}
 }

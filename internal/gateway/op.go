@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -35,7 +37,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}
 		if c.checked && c.isObserved() {
-			c.waiveChecks(evidence.Checks)
+			c.waiveChecks(evidence)
 		}
 	}
 	return evidence
@@ -71,6 +73,9 @@ func (c *commit) decision(j *judgement) event.Decision {
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.Reset <= c.view.At
 		for _, t := range c.targets {
+			if slices.Contains(j.unseen, t) {
+				continue
+			}
 			decision.Written = append(decision.Written, t.Shard)
 			if t.subject.writtenByOthersAfter(decision.View) {
 				decision.Interrupted = append(decision.Interrupted, t.Shard)

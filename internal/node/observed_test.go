@@ -114,6 +114,30 @@ func TestAnObservedCommitGetsThroughThoughWhatItReadKeepsMoving(t *testing.T) {
 	})
 }
 
+func TestAnObservedCommitDoesNotChaseItsOtherReads(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const reads = 400
+		leader, a, _ := s.roles()
+		s.choose(leader, cluster.Observe, "true")
+		for i := range reads {
+			s.Do(fmt.Sprint("agent get shard", i))
+		}
+		s.Net.SetPath(nodetest.Address(a), nodetest.Address(leader), slow(20*hop))
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for i := range reads {
+				s.Do(fmt.Sprint("writer put shard", i, " x key=", i, " node=", leader))
+				time.Sleep(5 * hop)
+			}
+		})
+		time.Sleep(50 * hop)
+		if answer := s.Do(fmt.Sprint("agent put out x within=1s node=", a)); !strings.Contains(answer, "would_be=stale_read") {
+			s.t.Errorf("it got %s", answer)
+		}
+		writer.Wait()
+	})
+}
+
 func TestObservedWritersOfOneShardDoNotRace(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		const writers = 150
