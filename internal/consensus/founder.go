@@ -30,6 +30,7 @@ func (p *Peer) soleVoter() bool {
 // partitions, and whether it knows the cluster to have formed. No peer can know of more than a
 // sole voter does, unless that voter's disk is old.
 func (p *Peer) checkSoleVoter(committed uint64, formed bool) {
+	//sim:plant second-founding insert committed, formed = 0, false
 	if !p.soleVoter() || committed <= p.Log.Standing().LastIndex && (!formed || !p.search.founding) {
 		return
 	}

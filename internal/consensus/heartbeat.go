@@ -121,6 +121,9 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		return
 	}
 	p.extendRoster(e.roster)
+	if e.cluster != nil && !e.cluster.Formed && p.roster.Load().Formed {
+		e.cluster = nil // it is from a founder's first disk, and says less than this node's own
+	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})

@@ -308,6 +308,19 @@ func (s *stage) foundersFirstDisk() *vfs.MemFS {
 	return disk
 }
 
+// The first disk has a map with the founder's first address, which the others must not go by.
+func TestTheFoundersFirstDiskCatchesUpAtALaterAddress(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		moved := s.replace(0)
+		s.on(1, "owner put plan 1 => accepted v1", "sleep 30s") // the log is cut, so nobody can compare its start
+		s.Stop(moved)
+		s.Crash(1, 2)
+		s.startHost(moved, 0, s.foundersFirstDisk())
+		s.restart(1, 2)
+		s.on(moved, "auditor get plan => v1 1")
+	})
+}
+
 func TestTheFoundersFirstDiskFoundsNoSecondCluster(t *testing.T) {
 	for _, alone := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint("alone for ", alone), func(t *testing.T) {

@@ -166,6 +166,7 @@ func Obstacle(m *cluster.Map, health map[cluster.NodeID]cluster.Health, r *clust
 	answersThere := func(n cluster.Node) bool {
 		return n.Address == r.Node.Address && health[n.ID].Silent < timing.LiveWithin
 	}
+	//sim:plant second-founding insert r = &cluster.Report{Node: r.Node}
 	switch {
 	case slices.Contains(m.Removed, r.Node.ID):
 		return "its number has been removed from the cluster"

@@ -18,7 +18,7 @@ type fault struct {
 func (f fault) String() string { return f.name }
 
 func (f fault) losesAHost() bool {
-	return f.name == "gone for good" || f.name == "replaced host comes back"
+	return f.name == "gone for good" || f.name == "replaced host comes back" || f.name == "replaced host lingers"
 }
 
 var faults = []fault{
@@ -41,6 +41,8 @@ var faults = []fault{
 	{"old disk behind a partition", (*world).rewindUnseen},
 	{"gone for good", (*world).loseHost},
 	{"replaced host comes back", (*world).replaceHost},
+	{"replaced host lingers", (*world).lingerHost},
+	{"founder's first disk", (*world).rewindFounder},
 	{"join", (*world).join},
 	{"remove", (*world).remove},
 }
@@ -67,6 +69,7 @@ func (w *world) torment() {
 		}
 	}
 	w.await("the faults to end", func() bool { return running == 0 })
+	w.tormented = true
 }
 
 // bide waits for the next fault's moment. That may be just after a node has logged

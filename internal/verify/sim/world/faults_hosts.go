@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,4 +52,59 @@ func (h *host) copyDisk(of *host) {
 	h.logf("%v gets a copy of the disk of %v", h, of)
 	h.reach("directory copied to a twin")
 	h.disk.files, h.tainted = of.disk.image(), of.tainted
+}
+
+// lingerHost replaces a host that has lost power. Once the cluster is whole again, the old host
+// boots, and its supervisor keeps starting it while other faults go on. No agent uses it, and
+// it does not count as a lost disk.
+func (w *world) lingerHost() {
+	if !w.hasKeys || w.spare() <= 0 || w.twinned || w.leaving || w.settings.Replicas == 2 {
+		return
+	}
+	w.twinned = true
+	w.missing++
+	h := pick(w.hosts...)
+	successor := w.twinOf(h)
+	w.logf("%v is replaced by %v", h, successor)
+	known := h.ready() // or the map may never have had its key
+	w.retire(h)
+	w.hosts = append(w.hosts, successor)
+	successor.start()
+	go func() {
+		for ; !successor.ready() && slices.Contains(w.hosts, successor); time.Sleep(200 * time.Millisecond) {
+			w.vouchInPlaceOf(h)
+		}
+		w.twinned = false
+		w.missing--
+		if !known || w.stopping {
+			return
+		}
+		w.logf("%v comes back", h)
+		w.reach("replaced host lingered")
+		h.holds, h.removed = 0, true // its number may be removed meanwhile
+		h.start()
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && !w.tormented; {
+			time.Sleep(100 * time.Millisecond)
+		}
+		h.hold()
+		h.powerOff()
+	}()
+}
+
+// rewindFounder puts back the disk with which node 0 founded the cluster alone.
+func (w *world) rewindFounder() {
+	i := slices.IndexFunc(w.hosts, func(h *host) bool { return h.id == 0 })
+	// A host that has never joined would help it to found another, as it did the first time.
+	unjoined := slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.joined })
+	if w.firstDisk == nil || i < 0 || unjoined || w.twinned || !w.mayLose(w.hosts[i]) {
+		return
+	}
+	founder := w.hosts[i]
+	w.reach("founder's first disk put back")
+	w.outage(pick([]*host{founder}, w.hosts, w.hosts), func(h *host) {
+		if h.stopSomehow(); h == founder {
+			h.logf("%v gets its first disk", h)
+			h.disk.files, h.lost, h.tainted = w.firstDisk.CrashClone(vfs.CrashCloneCfg{}), true, false
+		}
+	})
 }

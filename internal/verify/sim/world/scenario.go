@@ -21,6 +21,7 @@ type scenario struct {
 	config            node.Config
 	network           memnet.Conditions
 	hasKeys           bool // as in a cluster that spans hosts
+	grown             bool // node 0 begins alone, as it does there
 
 	scope          readgate.Scope
 	agents, shards int
@@ -57,7 +58,7 @@ func newScenario() scenario {
 		},
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
-		hasKeys: chance(0.7),
+		hasKeys: chance(0.7), grown: chance(0.3),
 
 		scope:  pick(readgate.ScopeSession, readgate.ScopeCommit),
 		agents: 2 + rand.IntN(7), shards: pick(3, 10, 40), pace: spread(30*time.Millisecond, 300*time.Millisecond),
@@ -81,9 +82,9 @@ func newScenario() scenario {
 
 func (s *scenario) String() string {
 	c := &s.config
-	return fmt.Sprintf("%d nodes (keys %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
+	return fmt.Sprintf("%d nodes (keys %t, grown %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
 		"memory %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
-		s.nodes, s.hasKeys, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
+		s.nodes, s.hasKeys, s.grown, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults)
 }

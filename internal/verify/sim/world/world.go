@@ -18,6 +18,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/net/transport/memnet"
@@ -38,6 +40,9 @@ type world struct {
 	missing int
 	leaving bool // a removal is under way
 	twinned bool // two hosts have one number, or have had until lately
+	// firstDisk is node 0's from before it first ran, if the cluster began with it alone.
+	firstDisk *vfs.MemFS
+	tormented bool // no more faults will begin
 
 	stopping   bool // the agents are to finish
 	background sync.WaitGroup
@@ -104,9 +109,17 @@ func (w *world) found() {
 		h := w.addHost()
 		founders = append(founders, cluster.Node{ID: h.id, Address: h.name, MemberID: cluster.NewMemberID(h.id, 0)})
 	}
+	if w.grown {
+		founders = founders[:1]
+	}
 	genesis := placement.Genesis(founders, w.partitions, w.settings)
-	for _, h := range w.hosts {
+	for _, h := range w.hosts[:len(founders)] {
 		must(0, node.Format(h.disk.files, dataDir, w.config.ClusterID, h.id, genesis))
+	}
+	if !genesis.Formed {
+		w.firstDisk = w.hosts[0].disk.image()
+	}
+	for _, h := range w.hosts {
 		h.start()
 	}
 	w.heal()
