@@ -20,6 +20,9 @@ ends when none is left (`internal/core/session/listing.go`). The old record is e
 
 **Sibling.** MCP's `shallow` listing replaced a full one, though it shows nothing of what changed in a subfolder. It now replaces only shallow ones.
 
+**The checker** had the old rule too, and a simulated agent that gave up after its first page made it report a rejection with no grounds. It now lets a first page forgive only what later pages may have reached,
+and calls a rejection needless only after a listing that was followed to its end (`internal/verify/check/pages.go`).
+
 **Cost.** A page that is not the whole listing always logs its receipt. An agent that lists only the start of a folder must turn the page once if creates have pushed
 its old last name beyond it. If a page's receipt is lost, or its record is from format 5, the agent must list to the end once. The rejection says so.
 

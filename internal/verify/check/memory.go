@@ -137,7 +137,7 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 		return d.verdict == accepted && d.position <= stale.position || d.verdict == unknown && d.start <= stale.nanos
 	}
 	replaces := func(g *read) bool {
-		return g != r && g.whole && !m.tooLate(g, cm) &&
+		return g != r && g.whole && !m.tooLate(g, cm) && m.mayReach(sub, g, r, between.end) &&
 			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool { return d != cm })
 	}
 	return !m.retiring.has(between, validated) && // rule 8
@@ -175,7 +175,7 @@ func (m *memory) doubtOf(cm *commit) int64 {
 // all of the rules, rule 4 included.
 func (m *memory) mayCount(sub *subject, cm *commit, test func(*read) bool) bool {
 	s := m.unretired(sub, cm)
-	g, ok := sub.reads.lastBefore(cm.start, func(g *read) bool { return g.sure && g.whole })
+	g, ok := sub.reads.lastBefore(cm.start, func(g *read) bool { return g.sure && g.whole && m.finished(sub, g, cm) })
 	if !ok {
 		return sub.reads.has(s, test)
 	}

@@ -47,6 +47,7 @@ type change struct {
 type memory struct {
 	reads    []*record
 	outcomes map[string]history.Op
+	relisted map[string][]*record // by prefix: what the latest first page replaces, once the last has come
 }
 
 type record struct {
@@ -67,7 +68,7 @@ type arrival struct {
 
 func (m *model) memory(session string) *memory {
 	if m.memories[session] == nil {
-		m.memories[session] = &memory{outcomes: map[string]history.Op{}}
+		m.memories[session] = &memory{outcomes: map[string]history.Op{}, relisted: map[string][]*record{}}
 	}
 	return m.memories[session]
 }
@@ -111,8 +112,13 @@ func (m *model) read(op *history.Op, whenSent map[string]document) (written func
 	whole := op.Kind != history.Head && op.Cursor == "" && !op.Unseen ||
 		m.bug == "takes a HEAD for a GET" || op.Unseen && m.bug == "trusts a cancelled fetch"
 	return func() {
-		if whole && !m.strikes("never replaces") {
+		switch {
+		case whole && op.More:
+			mem.relisted[op.Shard] = replaced
+		case whole && !m.strikes("never replaces"):
 			mem.forget(replaced)
+		case op.Cursor != "" && !op.More:
+			mem.forget(mem.relisted[op.Shard])
 		}
 		r.entitles = whole
 	}

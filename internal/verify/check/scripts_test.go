@@ -46,6 +46,17 @@ func list(session, prefix string, names ...string) op {
 	return op{Op: history.Op{Kind: history.List, Session: session, Shard: prefix, Shards: names, Status: http.StatusOK}}
 }
 
+func (o op) more() op             { o.More = true; return o }
+func (o op) after(name string) op { o.Cursor = name; return o }
+
+// relisted has ann rejected for her listing, and then look at its first page, which is unchanged.
+func relisted(then ...op) []op {
+	return append([]op{
+		put("bob", 1, "d/a", "d/b"), list("ann", "d/", "d/a").more(), list("ann", "d/", "d/b").after("d/a"),
+		put("bob", 2, "d/c"), put("ann", 3, "y").stale("d/", 0, 2), list("ann", "d/", "d/a").more(),
+	}, then...)
+}
+
 func reset(session string) op {
 	return op{Op: history.Op{Kind: history.Reset, Session: session, Status: http.StatusNoContent}}
 }
@@ -224,6 +235,11 @@ var scripts = []struct {
 	{name: "rule 9: it can still read", want: check.Malformed, script: []op{get("ann", "x", 0).pruned()}},
 	{name: "rule 10: another's create", want: check.StaleAccepted, script: []op{list("ann", "d/"), put("bob", 1, "d/x"), put("ann", 2, "y")}},
 	{name: "rule 10: not one's own", want: check.UnjustifiedRejection, needless: 1, script: []op{list("ann", "d/"), put("ann", 1, "d/x"), put("ann", 2, "y").stale("d/", 0, 1)}},
+	{name: "rule 10: a first page forgives nothing beyond it", want: check.StaleAccepted, script: relisted(put("ann", 3, "y"))},
+	{name: "rule 10: so the old listing may be named", script: relisted(put("ann", 3, "y").stale("d/", 0, 2))},
+	{name: "rule 10: the last page forgives", script: relisted(list("ann", "d/", "d/b", "d/c").after("d/a"), put("ann", 3, "y"))},
+	{name: "rule 10: and then the old listing is gone", needless: 1,
+		script: relisted(list("ann", "d/", "d/b", "d/c").after("d/a"), put("ann", 3, "y").stale("d/", 0, 2))},
 	{name: "rule 10: nor an update", script: []op{put("bob", 1, "d/x"), list("ann", "d/", "d/x"), put("bob", 2, "d/x"), put("ann", 3, "y")}},
 	{name: "rule 10: a name is missing", want: check.WrongListing, script: []op{put("bob", 1, "d/x"), list("ann", "d/")}},
 	{name: "rule 10: a name is foreign", want: check.WrongListing, script: []op{list("ann", "d/", "e/x")}},
