@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,4 +55,37 @@ func TestRequestsAreAnsweredThoughEveryRoundIsSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+const stalled = 1000 * time.Hour
+
+// fillLog commits some hundreds of kilobytes that travel in the log, and returns how long that took.
+func (s *stage) fillLog(via int, session string) time.Duration {
+	s.t.Helper()
+	var writes []string
+	for i := range 200 {
+		writes = append(writes, fmt.Sprint("put ", session, "/", i, " ", strings.Repeat("x", 1000)))
+	}
+	began := time.Now()
+	s.mustAccept(fmt.Sprint(session, " ", strings.Join(writes, " + "), " node=", via))
+	return time.Since(began)
+}
+
+func TestANodeWhoseDiskStallsAppliesNoMoreThanItsMemoryHolds(t *testing.T) {
+	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+		leader, sick, _ := s.roles()
+		disks.set(stalled, sick)
+		for i := range 60 { // its checkpoints may take 4 rounds of 1.6 MB
+			s.fillLog(leader, fmt.Sprint("w", i))
+		}
+		time.Sleep(time.Second)
+		stopped := s.usage(sick).Applied
+		s.fillLog(leader, "last")
+		time.Sleep(time.Second)
+		if now := s.usage(sick).Applied; now != stopped {
+			s.t.Errorf("with 12 MB unsaved it went on from position %d to %d", stopped, now)
+		}
+		disks.set(0, sick)
+		s.AwaitReady()
+	})
 }

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"readgate/internal/storage/pebbledb"
+	"readgate/internal/base/wait"
 )
 
 const (
@@ -31,17 +31,27 @@ const wholeRound = 1 << 20
 
 // roundUsed returns how much the log has used up of what one round may take.
 func (s *Store) roundUsed() int64 {
-	began := s.round.Load()
-	return int64(wholeRound * max(
-		float64(s.applied.Get()-began.position)*logBytesPerPosition/float64(s.Peer.LogBytes),
-		float64(s.appliedBytes.Load()-began.bytes)*memoryPerEventByte/float64(s.MemoryBytes/batchShare),
-	))
+	byPositions := float64(s.applied.Get()-s.round.Load().position) * logBytesPerPosition / float64(s.Peer.LogBytes)
+	return int64(wholeRound * max(byPositions, s.roundsInMemory()))
+}
+
+// roundsInMemory returns the memory that the log has taken since the round began, in units of what one round may take.
+func (s *Store) roundsInMemory() float64 {
+	return float64(s.appliedBytes.Load()-s.round.Load().bytes) * memoryPerEventByte / float64(s.MemoryBytes/batchShare)
+}
+
+// awaitCheckpoints waits while they are so far behind that unsaved writes could take all of the store's
+// memory, as on a disk that has stalled. The node then lags, and asks its peers. It reports whether ctx goes on.
+func (s *Store) awaitCheckpoints(ctx context.Context) bool {
+	for s.roundsInMemory() > batchShare && ctx.Err() == nil {
+		wait.For(ctx, reviewEvery)
+	}
+	return ctx.Err() == nil
 }
 
 // keep checkpoints the replicas one at a time, evenly over a round, so that
 // none holds up the log for long. It runs until ctx ends.
 func (s *Store) keep(ctx context.Context) {
-	var flusher pebbledb.Flusher
 	for ctx.Err() == nil {
 		replicas, start := s.replicas(), time.Now()
 		s.round.Store(&round{s.applied.Get(), s.appliedBytes.Load()})
@@ -66,11 +76,7 @@ func (s *Store) keep(ctx context.Context) {
 			}
 			indexes[i] = s.checkpoint(r)
 		}
-		if !await(1) {
-			return
-		}
-		if err := flusher.Flush(s.Env.In(DatabaseDir), s.db); err != nil {
-			s.Env.Fatal(err)
+		if !await(1) || !s.flush() {
 			return
 		}
 		for i, r := range replicas {
@@ -91,7 +97,7 @@ func (s *Store) checkpoint(r *replica) uint64 {
 
 // flush makes all checkpoints so far durable.
 func (s *Store) flush() bool {
-	err := s.db.Flush()
+	err := s.flusher.Flush(s.Env.In(DatabaseDir), s.db)
 	if err != nil {
 		s.Env.Fatal(err)
 	}

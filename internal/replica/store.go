@@ -75,8 +75,9 @@ type Budgets struct {
 // A Store is all of one node's replicas.
 type Store struct {
 	Config
-	db    *pebble.DB
-	blobs *blob.Store
+	db      *pebble.DB
+	blobs   *blob.Store
+	flusher pebbledb.Flusher
 
 	// live holds the replicas that follow the log and answer queries. A set is
 	// never changed: membership is held while it is replaced.
@@ -158,7 +159,7 @@ func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
 			err = errors.Join(err, db.Set(r.key(allKeysListed), nil, pebble.NoSync))
 		}
 	}
-	return errors.Join(err, db.Flush(), db.Close())
+	return errors.Join(err, new(pebbledb.Flusher).Flush(env.In(DatabaseDir), db), db.Close())
 }
 
 // Open loads the replicas on disk and registers the store's handlers. Call Start
@@ -317,12 +318,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 // CaughtUp waits until the node has all that the map gives it, as of a position.
 func (s *Store) CaughtUp(ctx context.Context, at readgate.Position) bool {
 	for {
-		m, live, whole := s.Directory.Map(), s.live.Load(), true
-		for number := range m.Partitions {
-			if r := live[number]; m.Partitions[number].Holds(s.Self.ID) {
-				whole = whole && r != nil && r.saved.Load() != 0 && r.whole(at)
-			}
-		}
+		whole := len(s.Lacking(at)) == 0
 		if whole || !wait.For(ctx, 5*time.Millisecond) {
 			return whole
 		}

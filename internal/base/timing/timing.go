@@ -94,6 +94,10 @@ const (
 	LeaderSilence = time.Second
 	// LiveWithin is how recently a node must have reported to be given work.
 	LiveWithin = 2 * time.Second
+	// StalledAfter is how long a write may take before its node counts as silent.
+	StalledAfter = 3 * time.Second
+	// BackloggedTicks is how long, in RaftTicks, a leader orders nothing for want of its own disk before it hands over.
+	BackloggedTicks = 25
 	// GoneAfter is the silence after which a node's work is given to others, by default.
 	GoneAfter = 20 * time.Second
 	// ExcuseAfter is the silence after which the sequencer does without a voter that it cannot replace, by default.
