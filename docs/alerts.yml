@@ -27,6 +27,14 @@ groups:
           summary: "{{ $labels.instance }} runs, but does not hear the leader."
           action: Check the network between the nodes.
 
+      - alert: ReadgateNodeUnwell
+        expr: readgate_unwell{reason=~"disk_stalled|no_progress|log_full|partitions_lost"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.reason }}."
+          action: Take no other node down. Run readgate cluster status, which says more.
+
       - alert: ReadgateLeaderUnsteady
         expr: max by (job) (changes(readgate_term[15m])) > 5
         labels: {severity: warning}

@@ -7,7 +7,7 @@
 //
 //	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, founder.go, vouch.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
-//	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go; controller.go for the map
+//	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //
 // What runs on other goroutines has its own package. Package submit sends operations to the
 // leader, in the messages of package protocol. Package sentset tells the leader which fetches
@@ -59,6 +59,8 @@ type Config struct {
 	Fatal     func(error)
 	// Holdings fills in what a report says about partitions.
 	Holdings func(*cluster.Report)
+	// Stalled returns how long the node's disk has not answered, or 0 if that is not long.
+	Stalled func() time.Duration
 
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note []byte

@@ -23,6 +23,10 @@ type controller struct {
 	reports map[cluster.NodeID]received
 	// born holds, for each node, an epoch by which the map had its present incarnation.
 	born map[cluster.NodeID]uint64
+
+	// These are for reviewDisk.
+	backloggedTicks int
+	yielding        bool
 }
 
 type received struct {
@@ -62,7 +66,7 @@ func (s *controller) posthumous(r *cluster.Report) bool {
 
 func (o *leaderState) healthOf(id cluster.NodeID) cluster.Health {
 	if r, ok := o.reports[id]; ok {
-		return cluster.Health{Report: r.Report, Silent: time.Since(r.at), BehindCut: r.Durable < max(o.cut, o.applied.cut)}
+		return cluster.Health{Report: r.Report, Silent: time.Since(r.at) + r.Stalled, BehindCut: r.Durable < max(o.cut, o.applied.cut)}
 	}
 	return cluster.Health{Silent: time.Since(o.opened)}
 }

@@ -24,6 +24,7 @@ func (m *member) tick() {
 		m.raft.Tick()
 		m.lastLed = time.Now()
 		if m.leaderState != nil {
+			m.leaderState.reviewDisk()
 			m.leaderState.tick()
 		}
 		return
@@ -33,7 +34,7 @@ func (m *member) tick() {
 	}
 	m.standIn--
 	//sim:plant vote-below-the-bound true 3
-	if m.standIn <= 0 && !m.retiring && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
+	if m.standIn <= 0 && !m.retiring && m.fitToLead() && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
 		m.standIn = timing.RetryTicks + rand.IntN(timing.RetrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
 			m.standIn += timing.TimeoutTicks // votes wait for disks, which may be slow

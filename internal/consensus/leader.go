@@ -158,7 +158,7 @@ func (o *leaderState) propose() {
 
 // order puts waiting submissions through the sequencer until the batch is full.
 func (o *leaderState) order() (answers []answer) {
-	shed := o.Log.Bytes() > 2*o.LogBytes
+	shed := o.Sheds()
 	taken, ordered := 0, 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
 		s := o.waiting[taken]

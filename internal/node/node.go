@@ -42,6 +42,7 @@ type Node struct {
 	stopRules  func()
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
 
+	watch        watch
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
 
@@ -77,6 +78,7 @@ func Start(cfg Config) (*Node, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.stopWatching = cancel
 	n.watchers.Go(func() { n.markOnceFormed(ctx) })
+	n.watchers.Go(func() { n.keepWatch(ctx) })
 	return n, nil
 }
 
@@ -123,7 +125,11 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	sentFile := sentset.OpenFile(cfg.SentFile)
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, SentFile: sentFile, RPC: n.endpoint, Directory: n.directory,
-		Logger: cfg.Logger, Fatal: n.fail, Holdings: func(r *cluster.Report) { n.store.Holdings(r) },
+		Logger: cfg.Logger, Fatal: n.fail, Stalled: n.stalledFor,
+		Holdings: func(r *cluster.Report) {
+			n.store.Holdings(r)
+			r.Stalled = n.stalledFor()
+		},
 		TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
@@ -175,39 +181,6 @@ func (n *Node) Left() <-chan struct{} { return n.peer.Left() }
 
 // Gateway returns the node's gateway.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
-
-// readyTimeout is how long Ready waits for the node to have caught up.
-const readyTimeout = time.Second
-
-// Ready reports whether the node can serve and has everything that it should, so
-// that another may be taken down.
-func (n *Node) Ready() bool {
-	if _, alive := n.directory.Leader(); !alive || !n.inPlace() || !n.rulesAgree.Load() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
-	defer cancel()
-	at, err := n.sequencer.Barrier(ctx)
-	return err == nil && n.store.CaughtUp(ctx, at) && n.inPlace()
-}
-
-// Spared reports whether a load balancer should keep agents off the node. It serves any that come.
-func (n *Node) Spared() bool {
-	m := n.directory.Map()
-	leader, _ := n.directory.Leader()
-	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent())
-}
-
-// inPlace reports whether the map knows this incarnation of the node, and the node has
-// any vote that the map gives it.
-func (n *Node) inPlace() bool {
-	m := n.directory.Map()
-	if m == nil || !m.Formed {
-		return false
-	}
-	known := m.Node(n.self.ID)
-	return known != nil && known.Incarnation == n.self.Incarnation && (known.MemberID == 0 || n.peer.Voting()) && n.peer.Counted()
-}
 
 // Remove asks the cluster to move everything off a node and forget it.
 func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error { return n.peer.Remove(ctx, id) }

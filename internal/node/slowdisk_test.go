@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
@@ -59,16 +60,109 @@ func TestRequestsAreAnsweredThoughEveryRoundIsSlow(t *testing.T) {
 
 const stalled = 1000 * time.Hour
 
-// fillLog commits some hundreds of kilobytes that travel in the log, and returns how long that took.
-func (s *stage) fillLog(via int, session string) time.Duration {
+// unserving shows that a node is neither ready nor to be routed to, for a reason.
+func (s *stage) unserving(i int, code node.ReasonCode) {
 	s.t.Helper()
+	if n := s.Nodes[i]; n.Ready() || !n.Check(node.Unserving).Has(code) || !n.Status().Reasons.Has(code) {
+		s.t.Fatalf("node %d should say %s, and says: %v", i, code, n.Status().Reasons)
+	}
+}
+
+// bulkyCommit returns a request whose 200 KB travel in the log.
+func bulkyCommit(session string) string {
 	var writes []string
 	for i := range 200 {
 		writes = append(writes, fmt.Sprint("put ", session, "/", i, " ", strings.Repeat("x", 1000)))
 	}
+	return session + " " + strings.Join(writes, " + ")
+}
+
+// fillLog returns how long such a commit took.
+func (s *stage) fillLog(via int, session string) time.Duration {
+	s.t.Helper()
 	began := time.Now()
-	s.mustAccept(fmt.Sprint(session, " ", strings.Join(writes, " + "), " node=", via))
+	s.mustAccept(fmt.Sprint(bulkyCommit(session), " node=", via))
 	return time.Since(began)
+}
+
+func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
+	for name, commits := range map[string]int{"busy": 40, "idle": 0} {
+		t.Run(name, func(t *testing.T) {
+			playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+				leader, a, _ := s.roles()
+				disks.set(stalled, leader)
+				for i := range commits { // they are more than its memory holds
+					if took := s.fillLog(a, fmt.Sprint("w", i)); took > timing.FailoverWithin {
+						s.t.Fatalf("commit %d took %v", i, took)
+					}
+				}
+				time.Sleep(5 * time.Second)
+				after := s.Nodes[a].Status()
+				if int(after.Leader) == leader || after.Nodes[leader].Up {
+					s.t.Fatalf("node %d has stalled, and the status is %+v", leader, after)
+				}
+				s.unserving(leader, node.DiskStalled)
+				disks.set(0, leader)
+				s.AwaitReady()
+				if now := s.Nodes[a].Status(); now.Term != after.Term {
+					s.t.Errorf("the term went from %d to %d", after.Term, now.Term)
+				}
+			})
+		})
+	}
+}
+
+func TestSlowDisksCauseNoElection(t *testing.T) {
+	for name, takes := range map[string][2]time.Duration{"the leader's": {2 * time.Second, 0}, "all": {4 * time.Second, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+				leader, a, b := s.roles()
+				before := s.Nodes[a].Status().Term
+				disks.set(takes[0], leader)
+				disks.set(takes[1], a, b)
+				time.Sleep(time.Minute)
+				s.on(a, "owner put plan 1 key=k within=30s => accepted v1")
+				if after := s.Nodes[a].Status().Term; after != before {
+					s.t.Errorf("the term went from %d to %d", before, after)
+				}
+			})
+		})
+	}
+}
+
+func TestANodeWhoseDiskStallsIsReplaced(t *testing.T) {
+	for _, role := range []string{"member", "no member"} {
+		t.Run(role, func(t *testing.T) {
+			playOnDisks(t, 4, func(s *stage, disks *syncTimes) {
+				leader, a, sick := s.roles()
+				if role == "no member" {
+					sick = 0 + 1 + 2 + 3 - leader - a - sick
+				}
+				disks.set(stalled, sick)
+				time.Sleep(5 * time.Second)
+				s.unserving(sick, node.DiskStalled)
+				time.Sleep(25 * time.Second)
+				if m := s.Nodes[leader].Status().Nodes[sick]; m.Up || m.Sequencer || m.Partitions > 0 {
+					s.t.Fatalf("after 30 s it is %+v", m)
+				}
+				s.Stop(a)
+				s.on(leader, "owner put plan LONG => accepted v1")
+				disks.set(0, sick)
+				s.restart(a)
+			})
+		})
+	}
+}
+
+func TestAClusterWhoseLogHasStoppedSaysSo(t *testing.T) {
+	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+		leader, a, b := s.roles()
+		disks.set(stalled, a, b)
+		time.Sleep(5 * time.Second)
+		s.unserving(leader, node.NoProgress)
+		disks.set(0, a, b)
+		s.AwaitReady()
+	})
 }
 
 func TestANodeWhoseDiskStallsAppliesNoMoreThanItsMemoryHolds(t *testing.T) {

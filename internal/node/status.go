@@ -26,6 +26,8 @@ type Status struct {
 	Settings cluster.Choices `json:"settings"`
 	// Waiting is set while the node knows why there is no leader.
 	Waiting *consensus.Waiting `json:"waiting,omitempty"`
+	// Reasons says what is wrong with this node, if anything.
+	Reasons Reasons `json:"reasons,omitempty"`
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
@@ -60,7 +62,7 @@ type Usage struct {
 func (n *Node) Status() Status {
 	u := n.store.Usage()
 	s := Status{
-		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position,
+		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(),
 		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
 	}
 	if leader, alive := n.directory.Leader(); alive {

@@ -33,7 +33,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/submit"
@@ -311,16 +310,6 @@ func (s *Store) Holdings(report *cluster.Report) {
 		}
 		if t := r.tenure.Load(); m != nil && t.answers(&m.Partitions[r.number], s.Self.ID) && r.whole(t.since) {
 			report.Whole.Add(r.number)
-		}
-	}
-}
-
-// CaughtUp waits until the node has all that the map gives it, as of a position.
-func (s *Store) CaughtUp(ctx context.Context, at readgate.Position) bool {
-	for {
-		whole := len(s.Lacking(at)) == 0
-		if whole || !wait.For(ctx, 5*time.Millisecond) {
-			return whole
 		}
 	}
 }

@@ -34,6 +34,8 @@ type Report struct {
 	Durable uint64
 	// Whole holds those of them that are up to date and lack no body.
 	Whole PartitionSet
+	// Stalled is how long its disk has not answered, or 0 if that is not long.
+	Stalled time.Duration
 }
 
 // Fields implements wire.Message.
@@ -48,6 +50,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	c.Array(r.Whole[:])
 	c.Array(r.Stored[:])
 	wire.Int(c, &r.Durable)
+	wire.Int(c, &r.Stalled)
 }
 
 // Health is the leader's knowledge of one node.
@@ -55,6 +58,7 @@ type Health struct {
 	// Report is the node's latest. It is nil if this leader has had none.
 	Report *Report
 	// Silent is the time since that report, or since this leader took office.
+	// A node whose disk has stalled has been silent since then.
 	Silent time.Duration
 	// BehindCut is set if the log may be dropped past the report's Durable. A restart
 	// would then cost the node its partitions, however far they have come in memory.

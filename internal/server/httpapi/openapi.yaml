@@ -191,6 +191,10 @@ paths:
                   replicas: {type: integer}
                   moving: {type: integer, description: How many partitions are being copied to another node.}
                   settings: {type: object, description: "Those that decide verdicts, such as read-scope."}
+                  reasons:
+                    type: array
+                    description: What is wrong with this node, the worst first. Absent if nothing is.
+                    items: {type: object, properties: {code: {type: string}, text: {type: string}}}
                   waiting:
                     type: object
                     description: Present while the node knows why there is no leader.

@@ -45,7 +45,7 @@ func Handler(cfg Config) http.Handler {
 			s, status := scrape(out), cfg.Node.Status()
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
-			s.cluster(&status, cfg.Node.Map())
+			s.cluster(&status, cfg.Node.Map(), cfg.Node.Lacking())
 			if status.Leader == status.Node {
 				s.hotShards(cfg.Node.Gateway())
 			}
@@ -99,7 +99,10 @@ func (s scrape) requests(m *monitor.Monitor) {
 	s.counter("session_blocks_total", "Times that a session came to be one of them.", ever[monitor.CarriedRead])
 }
 
-func (s scrape) cluster(status *node.Status, m *cluster.Map) {
+func (s scrape) cluster(status *node.Status, m *cluster.Map, lacking []int) {
+	for _, code := range node.ReasonCodes() {
+		s.gauge("unwell", "Whether this node has that reason not to be well.", oneIf(status.Reasons.Has(code)), "reason", string(code))
+	}
 	s.gauge("has_leader", "Whether this node has lately heard from a leader.", oneIf(status.Leader != cluster.NoNode))
 	s.gauge("is_leader", "Whether this node orders commits.", oneIf(status.Leader == status.Node))
 	if status.Leader != cluster.NoNode {
@@ -116,7 +119,7 @@ func (s scrape) cluster(status *node.Status, m *cluster.Map) {
 		s.gauge("nodes", "The cluster's nodes, by whether the leader hears from them.", n, "state", state)
 	}
 	partitions := map[monitor.Health]int64{monitor.Whole: 0, monitor.Moving: 0, monitor.Degraded: 0, monitor.NoMajority: 0}
-	for _, p := range monitor.Partitions(m, status.Nodes) {
+	for _, p := range monitor.Partitions(m, status.Nodes, map[cluster.NodeID][]int{status.Node: lacking}) {
 		partitions[p.Health]++
 	}
 	for health, n := range partitions {

@@ -3,6 +3,8 @@ package monitor
 import (
 	"fmt"
 	"slices"
+
+	"readgate/internal/node"
 )
 
 // healthSeconds is how long a request that the cluster failed counts against its condition.
@@ -41,18 +43,30 @@ func conditionOf(o *Overview, reports []*report) Condition {
 	mostFail := latest >= 0 && 2*seconds[latest].Failed > seconds[latest].Answered
 	failures := fmt.Sprintf("%d of %d requests got 429 or 503 in the last %d s", failed, answered, healthSeconds)
 	silence := fmt.Sprintf("No answer from %d of %d nodes", len(o.Silent), len(o.Nodes))
+	var reasons node.Reasons
+	serving := 0
+	for _, r := range reports {
+		if reasons = append(reasons, r.Reasons...); len(r.Reasons.With(node.Unserving)) == 0 {
+			serving++
+		}
+	}
+	faults := slices.DeleteFunc(slices.Clone(reasons), func(r node.Reason) bool { return r.Code.Passes() })
 	switch {
 	case o.Leader < 0:
 		return Condition{Down, "No leader"}
 	case slices.ContainsFunc(o.Partitions, func(p Partition) bool { return p.Health == NoMajority }):
 		return Condition{Down, silence}
+	case serving == 0 && len(reasons) > 0:
+		return Condition{Down, reasons.With(node.Unserving)[0].Text}
 	case mostFail:
 		return Condition{Down, failures}
 	case len(o.Silent) > 0:
 		return Condition{Impaired, silence}
+	case len(faults) > 0:
+		return Condition{Impaired, faults[0].Text}
 	case failed > 0:
 		return Condition{Impaired, failures}
-	case slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
+	case len(reasons) > 0, slices.ContainsFunc(reports, func(r *report) bool { return r.Usage.MissingBlobs > 0 }):
 		return Condition{Recovering, "Catching up"}
 	}
 	return Condition{Fine, "Healthy"}

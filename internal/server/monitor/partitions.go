@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 )
@@ -10,9 +12,9 @@ type Health string
 
 // The states of a partition. Where several apply, it has the last.
 const (
-	Whole      Health = "whole"       // every replica's node is up
+	Whole      Health = "whole"       // every replica is up and has all of it
 	Moving     Health = "moving"      // it is being copied to another node
-	Degraded   Health = "degraded"    // a replica's node is down
+	Degraded   Health = "degraded"    // a replica is down, or is catching up
 	NoMajority Health = "no_majority" // too few are up to store a body
 )
 
@@ -22,8 +24,8 @@ type Partition struct {
 	Health   Health           `json:"health"`
 }
 
-// Partitions judges those of a map, which may be nil, by which nodes are up.
-func Partitions(m *cluster.Map, nodes []node.Member) (partitions []Partition) {
+// Partitions judges those of a map, which may be nil, by which nodes are up and which partitions each is known to lack.
+func Partitions(m *cluster.Map, nodes []node.Member, lacking map[cluster.NodeID][]int) (partitions []Partition) {
 	if m == nil {
 		return nil
 	}
@@ -31,9 +33,10 @@ func Partitions(m *cluster.Map, nodes []node.Member) (partitions []Partition) {
 	for _, n := range nodes {
 		isUp[n.ID] = n.Up
 	}
-	for _, p := range m.Partitions {
-		up := 0
+	for number, p := range m.Partitions {
+		up, lacked := 0, false
 		for _, id := range p.Replicas {
+			lacked = lacked || slices.Contains(lacking[id], number)
 			if isUp[id] {
 				up++
 			}
@@ -42,7 +45,7 @@ func Partitions(m *cluster.Map, nodes []node.Member) (partitions []Partition) {
 		switch {
 		case up <= len(p.Replicas)/2:
 			health = NoMajority
-		case up < len(p.Replicas):
+		case up < len(p.Replicas), lacked:
 			health = Degraded
 		case p.Incoming != cluster.NoNode:
 			health = Moving

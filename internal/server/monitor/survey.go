@@ -23,7 +23,9 @@ type question struct {
 
 // A report is what one node has seen.
 type report struct {
-	Usage node.Usage `json:"usage"`
+	Usage   node.Usage   `json:"usage"`
+	Reasons node.Reasons `json:"reasons"`
+	Lacking []int        `json:"lacking"` // partitions
 	// Seconds is newest first. They are matched with other nodes' by age and
 	// not by the time of day, so a wrong clock shifts them by a second at most.
 	Seconds []sample `json:"seconds"`
@@ -41,7 +43,8 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	troubles := m.troubles.list(q.Filter)
-	r := report{Usage: m.node.Status().Usage, Seconds: m.timeline.latest(q.Seconds), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
+	status := m.node.Status()
+	r := report{Usage: status.Usage, Reasons: status.Reasons, Lacking: m.node.Lacking(), Seconds: m.timeline.latest(q.Seconds), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
 	r.Rejections, r.Since = m.rejections.find(q.Filter)
 	for _, s := range m.timeline.latest(healthSeconds) {
 		r.Lately = append(r.Lately, s.Rates)
@@ -92,8 +95,9 @@ type Findings struct {
 // has no figures.
 type Node struct {
 	node.Member
-	Usage *node.Usage `json:"usage"`
-	Rates Rates       `json:"rates"` // of the last second
+	Usage   *node.Usage  `json:"usage"`
+	Reasons node.Reasons `json:"reasons,omitempty"`
+	Rates   Rates        `json:"rates"` // of the last second
 }
 
 // A Second is all the nodes' requests in one second.
@@ -122,16 +126,20 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	}
 	asking.Wait()
 
+	lacking := map[cluster.NodeID][]int{}
 	for i, r := range reports {
 		status.Nodes[i].Up = r != nil
 		o.Nodes = append(o.Nodes, describe(status.Nodes[i], r))
 		if r == nil {
 			o.Silent = append(o.Silent, status.Nodes[i].ID)
-		} else if r.Since.After(o.Since) {
+			continue
+		}
+		if r.Since.After(o.Since) {
 			o.Since = r.Since
 		}
+		lacking[status.Nodes[i].ID], status.Nodes[i].Up = r.Lacking, !r.Reasons.Has(node.DiskStalled)
 	}
-	o.Partitions = Partitions(n.Map(), status.Nodes)
+	o.Partitions = Partitions(n.Map(), status.Nodes, lacking)
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
 	o.Seconds, o.Rejections = mergeSeconds(reports, o.Time), mergeRejections(reports)
 	o.Troubles, o.TroubleCount = mergeTroubles(reports)
@@ -142,7 +150,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 func describe(member node.Member, r *report) Node {
 	n := Node{Member: member}
 	if r != nil {
-		n.Usage = &r.Usage
+		n.Usage, n.Reasons = &r.Usage, r.Reasons
 		if len(r.Seconds) > 0 {
 			n.Rates = r.Seconds[0].Rates
 		}

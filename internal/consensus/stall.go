@@ -1,0 +1,31 @@
+package consensus
+
+import "readgate/internal/base/timing"
+
+// Heartbeats need no disk, so Raft never notices one that has stalled. A node reports that itself,
+// and then counts as silent. It does not stand for election, and if it leads it hands over.
+
+// outrunBy is how many entries must have committed without a leader's disk, for the others' to count as
+// quicker. While all are slow, the few batches in flight are the most that any can be ahead.
+const outrunBy = 2 * maxBatchesFlying
+
+// fitToLead reports whether the member's disk keeps up.
+func (m *member) fitToLead() bool { return m.Stalled() == 0 && !m.Log.Backlogged() }
+
+// reviewDisk passes the lead on if the other members' disks are doing without this one. It is called at each tick.
+//
+// Until its log is backlogged such a leader delays nobody, so it waits to be sure. After that nothing is
+// ordered. A backlog is made of entries that have committed, so it shows too that the others are quicker.
+func (o *leaderState) reviewDisk() {
+	if o.backloggedTicks++; !o.Log.Backlogged() {
+		o.backloggedTicks = 0
+	}
+	outrun := o.Stalled() > 0 && o.applied.index >= o.Log.Durable().Last.Index+outrunBy
+	if (outrun || o.backloggedTicks >= timing.BackloggedTicks) && o.handOver() && !o.yielding {
+		o.yielding = true
+		o.Logger.Warn("handing over the lead, as this node's disk is not keeping up with the other members'")
+	}
+}
+
+// Sheds reports whether the node's log is so long that a leader refuses reads and commits.
+func (p *Peer) Sheds() bool { return p.Log.Bytes() > 2*p.LogBytes }

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+)
+
+// A node's health is one list of reasons. /readyz, /routez, the status, the dashboard
+// and the metrics all read that list, and have no tests of their own.
+
+// A Reason is one way in which a node is not well.
+type Reason struct {
+	Code ReasonCode `json:"code"`
+	Text string     `json:"text"` // in sentences
+}
+
+// A ReasonCode is the kind of a Reason.
+type ReasonCode string
+
+// The kinds of reason.
+const (
+	NoLeader      ReasonCode = "no_leader"
+	NotJoined     ReasonCode = "not_joined"
+	NotFormed     ReasonCode = "not_formed"
+	AwaitsRestore ReasonCode = "awaits_restore"
+	NoProgress    ReasonCode = "no_progress"
+	LogFull       ReasonCode = "log_full"
+	DiskStalled   ReasonCode = "disk_stalled"
+	DiskBehind    ReasonCode = "disk_behind"
+	DiskFull      ReasonCode = "disk_nearly_full"
+	PartitionLost ReasonCode = "partitions_lost"
+	NotVoting     ReasonCode = "not_voting"
+	CatchingUp    ReasonCode = "catching_up"
+	InQuarantine  ReasonCode = "quarantine"
+)
+
+// An Effect is what a reason means for a node. Each includes those before it.
+type Effect int
+
+// The effects.
+const (
+	Notable   Effect = iota // an operator should know
+	Unready                 // no other node may be taken down
+	Unserving               // agents are better off on another node
+)
+
+var kinds = map[ReasonCode]struct {
+	effect Effect
+	logged bool // it is a fault that nothing else logs
+}{
+	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, NotFormed: {Unserving, false}, AwaitsRestore: {Unserving, false},
+	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
+	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true},
+	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
+	InQuarantine: {Notable, false},
+}
+
+// ReasonCodes returns all the codes.
+func ReasonCodes() []ReasonCode { return slices.Sorted(maps.Keys(kinds)) }
+
+// Reasons is a node's list, with the worst first.
+type Reasons []Reason
+
+// Has reports whether one of the reasons has one of some codes.
+func (rs Reasons) Has(codes ...ReasonCode) bool {
+	return slices.ContainsFunc(rs, func(r Reason) bool { return slices.Contains(codes, r.Code) })
+}
+
+// With returns the reasons that have an effect.
+func (rs Reasons) With(effect Effect) Reasons {
+	return slices.DeleteFunc(slices.Clone(rs), func(r Reason) bool { return kinds[r.Code].effect < effect })
+}
+
+func (rs Reasons) String() string {
+	var texts []string
+	for _, r := range rs {
+		texts = append(texts, r.Text)
+	}
+	return strings.Join(texts, " ")
+}
+
+// Reasons returns what the node knows to be wrong with it. It waits for nothing.
+func (n *Node) Reasons() Reasons {
+	return n.reasons(n.settled(), time.Duration(n.watch.logWait.Load()) < timing.StalledAfter)
+}
+
+// Lacking returns the partitions that make the node's reason CatchingUp.
+func (n *Node) Lacking() []int { return n.store.Lacking(n.settled()) }
+
+func (n *Node) settled() readgate.Position { return readgate.Position(n.watch.settled.Load()) }
+
+// readyTimeout is how long a node has to show that it is ready.
+const readyTimeout = time.Second
+
+// Check returns the reasons that have an effect, as of a barrier that it sends.
+func (n *Node) Check(effect Effect) Reasons {
+	if known := n.Reasons(); known.Has(NoLeader, NotJoined, NotFormed, DiskStalled) {
+		return known.With(effect)
+	}
+	timeout := readyTimeout
+	if effect == Unserving { // a slow cluster still serves
+		timeout = timing.StalledAfter
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	at, err := n.sequencer.Barrier(ctx)
+	for effect < Unserving && len(n.store.Lacking(at)) > 0 && ctx.Err() == nil {
+		wait.For(ctx, 5*time.Millisecond)
+	}
+	return n.reasons(at, err == nil).With(effect)
+}
+
+// Ready reports whether the node has done all that it can to be ready. What is left, if anything, takes an operator.
+func (n *Node) Ready() bool {
+	return !slices.ContainsFunc(n.Check(Unready), func(r Reason) bool { return !r.Code.TakesOperator() })
+}
+
+// TakesOperator reports whether a node with this reason alone has started as far as it can.
+func (c ReasonCode) TakesOperator() bool { return c == AwaitsRestore || c == DiskFull }
+
+// Passes reports whether the reason is a step of every start, which a sound node leaves by itself.
+func (c ReasonCode) Passes() bool { return c == NotJoined || c == NotVoting || c == CatchingUp }
+
+// reasons takes a position that the partitions should have reached, and whether the log is moving.
+func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
+	add := func(holds bool, code ReasonCode, format string, args ...any) {
+		if holds {
+			rs = append(rs, Reason{code, fmt.Sprintf(format, args...)})
+		}
+	}
+	id, m, stalled := n.self.ID, n.directory.Map(), n.stalledFor()
+	add(stalled > 0, DiskStalled, "The disk of node %d has not finished a write for %d s.", id, stalled/time.Second)
+	_, led := n.directory.Leader()
+	add(!led, NoLeader, "Node %d hears no leader.", id)
+	if m == nil {
+		add(true, NotJoined, "Node %d has not found its cluster.", id)
+		return rs
+	}
+	known := m.Node(id)
+	joined := known != nil && known.Incarnation == n.self.Incarnation
+	add(!m.Formed, NotFormed, "The cluster is not complete: %d of %d nodes have joined.", len(m.Nodes), m.Settings.Replicas)
+	add(!joined || !n.rulesAgree.Load(), NotJoined, "The cluster has yet to take node %d in.", id)
+	add(m.Settings.Awaits != 0, AwaitsRestore, "The cluster is waiting for readgate restore.")
+	add(led && !progresses, NoProgress, "Node %d has a leader, but the log is not moving: most members are down, stalled or very slow.", id)
+	add(n.peer.Sheds(), LogFull, "The log is at twice --log-budget, so reads and commits are refused until a majority of each partition's replicas has saved it. Silent nodes: %v.", n.peer.Silent())
+
+	add(n.store.LowDisk(), DiskFull, "The disk of node %d is nearly full, so it takes no more bodies or partitions.", id)
+	add(stalled == 0 && n.log.Backlogged(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)
+	if !joined { // so the map may be from long ago
+		return rs
+	}
+	lacking, lost := n.store.Lacking(at), n.store.Sourceless()
+	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node holds: put its directory back, or restore a backup.", id, len(lost))
+	add(known.MemberID != 0 && !n.peer.Voting() || !n.peer.Counted(), NotVoting, "Node %d has yet to take up, or give up, its vote in the sequencer.", id)
+	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.", id, len(lacking)-len(lost))
+	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore: see readgate lift-quarantine.")
+	return rs
+}
+
+// Spared reports whether a load balancer should keep agents off the node. It serves any that come.
+func (n *Node) Spared() bool {
+	m := n.directory.Map()
+	leader, _ := n.directory.Leader()
+	return m != nil && m.Spares(n.self.ID, leader.Node, n.peer.Silent())
+}
