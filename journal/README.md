@@ -16,6 +16,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
+| | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
 | | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |

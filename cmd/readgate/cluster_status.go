@@ -59,10 +59,10 @@ func printStatus(out io.Writer, s *node.Status) error {
 	case len(s.Nodes) == 0:
 		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach.\n", s.Node)
 		return err
-	case s.Leader == cluster.NoNode:
-		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
 	case !s.Formed:
 		fmt.Fprintf(out, "Not serving yet: %d of %d nodes have joined.\n\n", len(s.Nodes), s.Replicas)
+	case s.Leader == cluster.NoNode:
+		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
 	case s.Restoring:
 		fmt.Fprint(out, "Not serving yet: waiting for readgate restore.\n\n")
 	case s.Quarantine:
@@ -101,8 +101,8 @@ func clusterRemoveCommand() *cobra.Command {
 		Short: "Move everything off a node and forget it",
 		Long: `Move everything off a node and forget it, while agents are served.
 
-The node may be up or lost for good. If it is up, stop it only after this has
-finished. Its number cannot be used again.`,
+The node may be up or lost for good. If it is up, leave it running: it stops by
+itself at the end. Its number and its key cannot be used again.`,
 		Args: cobra.ExactArgs(1),
 	}
 	connect := clientFlags(cmd)
@@ -122,7 +122,7 @@ finished. Its number cannot be used again.`,
 		if err := awaitRemoval(cmd.Context(), client, id, cmd.ErrOrStderr()); err != nil {
 			return fmt.Errorf("the removal goes on, but cannot be followed: %w", err)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has been removed. It can be stopped, and its data deleted.\n", id)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has been removed. It stops by itself, and its data can be deleted.\n", id)
 		return err
 	}
 	return cmd

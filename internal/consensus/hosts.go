@@ -181,11 +181,15 @@ func (p *Peer) onRefusal(r *refusal) {
 	}
 	p.grant(p.Self.ID, r.granted)
 	if r.live != "" {
+		p.search.rival = sighting{address: r.live, at: time.Now()}
 		p.refusals.Do(func() {
 			p.Logger.Warn("another host has this node's number, so this one waits until that is silent", "live", r.live)
 		})
 	}
 }
+
+// rivalled reports whether a peer has lately heard another host with this node's number.
+func (p *Peer) rivalled() bool { return time.Since(p.search.rival.at) < timing.SilentAfter }
 
 // running reports whether a member ID has been heard from lately.
 func (p *Peer) running(memberID cluster.MemberID) bool {

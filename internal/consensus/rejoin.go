@@ -21,7 +21,8 @@ import (
 //
 //   - If the old ID ran on the node's disk, both are one acceptor under two names. One entry
 //     swaps them, and at every step the node can stand in for a second one that is lost. A
-//     joint configuration would need both names at once.
+//     joint configuration would need both names at once. If the disk is a copy, the old ID may
+//     still run on the original; but whoever has the entry refuses that one's tenure. See hosts.go.
 //   - If the disk is empty or known to be old, the old ID may be alive on a host that was
 //     given up for dead. Each could then make a majority with half of the others, so the swap
 //     takes joint consensus. The node has lost its data, so the cluster is not owed a second loss.
@@ -37,6 +38,7 @@ type search struct {
 	waited     int                      // heartbeats for which the reason for waiting has stayed the same
 	founding   bool                     // it started as the only voter of a cluster that had not formed; see founder.go
 	uncalled   bool                     // and no other node has called yet
+	rival      sighting                 // of another host with its number, by a peer's last refusal
 }
 
 type heard struct {

@@ -19,6 +19,8 @@ const (
 	ErrNotWaiting rpc.Error = "the node is not waiting for proof of its disk"
 	// ErrAwaitsLongerLog means that the node has all that a word for its disk can give it.
 	ErrAwaitsLongerLog rpc.Error = "the node is waiting for a longer log than its own"
+	// ErrRivalled means that another host with the node's number is running.
+	ErrRivalled rpc.Error = "another host has the node's number"
 	// ErrNotHeard means that the node which was asked does not hear from the one that was named.
 	ErrNotHeard rpc.Error = "the node is not running, or cannot be reached"
 )
@@ -46,6 +48,10 @@ func (p *Peer) reviewWait() {
 	var waiting *Waiting
 	if time.Since(p.search.led) > timing.StragglerWait {
 		waiting = explain(p.Self.ID, p.rejoin.Wait())
+		if p.rivalled() {
+			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
+			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
+		}
 	}
 	before := p.waiting.Swap(waiting)
 	if waiting == nil || before == nil || before.Reason != waiting.Reason {
@@ -148,6 +154,8 @@ func (p *Peer) onVouch(r *word) error {
 		return ErrNotWaiting
 	}
 	switch {
+	case p.rivalled():
+		return ErrRivalled
 	case r.giveUp && p.rejoin.GiveUp():
 		p.Logger.Warn("an operator has vouched for this disk, and given up any longer log")
 	case p.rejoin.Vouch():

@@ -1,16 +1,19 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
@@ -246,6 +249,38 @@ func TestAMemberThatHearsAReplacedHostFirstStillCountsItsSuccessor(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestTwoReplacedHostsGainNothingFromAChangeOfLeader(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		stays, one, two := s.roles()
+		present := []int{stays, s.replace(one), s.replace(two)}
+		s.Restart(one)
+		s.Restart(two)
+		time.Sleep(5 * time.Second)
+		for _, cut := range slices.Concat(present, present) { // one of them leads each time
+			s.split(cut)
+			time.Sleep(time.Second)
+			s.Net.Heal()
+			s.awaitReady(present...)
+		}
+		if s.Nodes[one].Ready() || s.Nodes[two].Ready() {
+			s.t.Error("a replaced host is ready")
+		}
+	})
+}
+
+func TestASecondHostSaysWhatItWaitsForAndTakesNoVouch(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		twin := s.addHost(1, s.copyOfDisk(1))
+		time.Sleep(5 * time.Second)
+		if w := s.Nodes[twin].Status().Waiting; w == nil || w.Command != "" || !strings.Contains(w.Reason, "Another host, at n1,") {
+			s.t.Errorf("it says %+v", w)
+		}
+		if err := s.vouch(twin, 1); !errors.Is(err, consensus.ErrRivalled) {
+			s.t.Errorf("a vouch got %v", err)
+		}
+	})
 }
 
 func TestANodeLeadsFromANewAddress(t *testing.T) {

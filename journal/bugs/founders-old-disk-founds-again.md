@@ -12,9 +12,10 @@ Status: fixed.
 and takes either word as proof that its own disk is old. Nor does a cluster that has not formed admit such a node.
 
 **Attempts.** Comparing the log's indexes alone is not enough. A founder that leads itself writes five entries a second, and soon has the longer log, which also differs from the real one. Hence the wait for a caller.
+The founder shows its first map while it waits, and at first its peers took that over. In 3 of 400 seeds with this fault made frequent, they then took the founder at a later address for a replaced host. A node that knows the cluster to have formed now ignores such a map.
 
 **What is left.** If the first nodes to call are new and empty, and are enough for all replicas, they form a cluster with the copy. That is exactly a first founding: the same directories send the same messages. Any one node of the real cluster that is heard first prevents it.
 
 **Cost.** A founder that is alone has no leader. It served nobody before either.
 
-**Tests.** `TestTheFoundersFirstDiskFoundsNoSecondCluster` in `internal/node`; the simulation's fault `founder's first disk`.
+**Tests.** `TestTheFoundersFirstDiskFoundsNoSecondCluster` and `TestTheFoundersFirstDiskCatchesUpAtALaterAddress` in `internal/node`; the simulation's fault `founder's first disk`.

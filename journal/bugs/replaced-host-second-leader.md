@@ -15,6 +15,9 @@ voted for the follower. Two conflicting commits got 200, and one was lost.
 
 **Siblings.** Every way to resume an ID: by a note, by replies, by a vouch. Also [a copied directory](kb2-two-running-copies.md). We left the rule that a node whose log differs from a serving one's exits. Two sides that both serve now take a wrong vouch.
 
+**What is left.** A vouch for a new host while a second member is also away. That member has not seen the grant. If it comes back without a reboot, on the side of an old host that still runs, the two are a majority, and to them it is just as if the third were down.
+The docs say to turn the old host off before such a vouch.
+
 **Cost.** About 11 bytes for each voter in every Raft message, reply and log record. After a reboot each other voter syncs once more before its reply counts.
 
 **Tests.** `TestAReplacedHostOfAPairElectsNoSecondLeader` in `internal/node`, and `TestNoSmallHistoryWithATwinIsUnsafe` in `internal/core/rejoin`.

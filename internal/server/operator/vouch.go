@@ -27,6 +27,8 @@ func vouch(n *node.Node, r *http.Request) error {
 	switch err = give(r.Context(), cluster.NodeID(id)); {
 	case errors.Is(err, consensus.ErrAwaitsLongerLog):
 		return api.Problemf(api.BadRequest, "Node %d needs no further word for its disk, so nothing was changed: it waits for a longer log, and its status says whose.", id)
+	case errors.Is(err, consensus.ErrRivalled):
+		return api.Problemf(api.BadRequest, "Another host with the number of node %d is running, so nothing was changed: stop one of the two.", id)
 	case errors.Is(err, consensus.ErrNotHeard):
 		return api.Problemf(api.NotFound, "This node does not hear from a node %d: start it, or send the request to its own URL.", id)
 	case errors.Is(err, consensus.ErrNotWaiting):
