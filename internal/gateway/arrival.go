@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
@@ -139,9 +141,29 @@ func (c *commit) dateArrival() {
 	}
 }
 
-// forgettable reports whether the commit arrived so long ago that replicas may have
-// forgotten its session since. They would then take it for one that has never read.
-func (c *commit) forgettable() bool { return time.Since(c.Arrived) > timing.CommitLifetime }
+// forgettable reports whether replicas may have forgotten a session, with all that it had read, since a
+// request arrived. They would then take it for one that had never read.
+func forgettable(view *replica.View, arrived time.Time, earliest readgate.Position) bool {
+	return view.Cutoff > earliest && time.Since(arrived) > timing.CommitLifetime
+}
+
+// awaitHangUp fails if the request turns out to be one that the network has held back, and that its client has
+// given up on. That matters if the session has read since, which it can only have done on another connection.
+func (c *commit) awaitHangUp(ctx context.Context) error {
+	if c.Quiet == nil || c.hasOutcome() {
+		return nil
+	}
+	quietFrom := c.Sequencer.ReachedBy(c.Quiet.QuietSince())
+	if !slices.ContainsFunc(c.view.Reads, func(r session.Counted) bool { return r.AsOf > quietFrom }) {
+		return nil
+	}
+	c.beforeWaiting()
+	c.Quiet.AwaitHangUp(ctx)
+	if c.Quiet = nil; c.HungUp() {
+		return errUnavailable
+	}
+	return nil
+}
 
 // fenceAt has the commit judged by the span that ends at a barrier, by a replica that has applied a position.
 func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {

@@ -53,7 +53,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	c.endObserved(&outcome)
 	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
-	return outcome, refusal(err)
+	err = refusal(err)
+	c.noteEnd(err)
+	return outcome, err
 }
 
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
@@ -96,6 +98,8 @@ type commit struct {
 	earliest readgate.Position
 	// vague is set if that span was not known soon after the request may have arrived.
 	vague bool
+	// retried is set if it is dated by an earlier copy, and onlyRejects if it has had its answer; see refused.go.
+	retried, onlyRejects bool
 	// readsUnknown is set if the view has the latest reads, since those at its arrival are gone.
 	readsUnknown bool
 
@@ -215,6 +219,7 @@ func (c *commit) take(answer submit.Answer, err error) {
 
 // begin waits for admission and a leader, notes when the commit arrived, and looks at its session.
 func (c *commit) begin(ctx context.Context) error {
+	c.recallFirstCopy()
 	c.dateArrival() // the node's knowledge of that time is best now
 	if err := c.admit(ctx); err != nil {
 		return err

@@ -92,7 +92,7 @@ func (a *Arrival) takeReads(id readgate.ID) *session.View {
 		return nil
 	}
 	view, err := a.g.settledView(a.ctx, id, a.from, a.to)
-	if err != nil || time.Since(a.began) > timing.CommitLifetime { // see commit.forgettable
+	if err != nil || time.Since(a.began) > timing.CommitLifetime { // see forgettable
 		return nil
 	}
 	bytes := int64(len(view.Reads)) * admission.ReadBytes

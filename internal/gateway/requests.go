@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"readgate"
@@ -66,6 +67,16 @@ type CommitRequest struct {
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.
 	HungUp func() bool
+	// Quiet is set, with HungUp, if the request's connection had been silent for long before it.
+	Quiet Connection
+}
+
+// A Connection is one on which the network may have held a request back.
+type Connection interface {
+	// QuietSince returns when its last answer was complete.
+	QuietSince() time.Time
+	// AwaitHangUp returns once a hang-up that is right behind the request would have been seen.
+	AwaitHangUp(context.Context)
 }
 
 // A ResetRequest declares that a session's memory is gone. Its fields are as in a CommitRequest.

@@ -58,6 +58,9 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	if j, err := c.judgeByRestore(ctx); j != nil {
 		return j, err
 	}
+	if c.onlyRejects {
+		return c.judgeForRejection(ctx)
+	}
 	return c.judge(ctx)
 }
 

@@ -15,7 +15,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Blind {
 		return err
 	}
-	if c.dateArrival(); c.view.Active <= c.earliest && !c.forgettable() {
+	if c.dateArrival(); c.view.Active <= c.earliest && !forgettable(c.view, c.Arrived, c.earliest) {
 		return nil
 	}
 	//sim:probe arrival in doubt
@@ -41,7 +41,7 @@ func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) er
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
 	c.readsUnknown = false
 	c.view, err = c.Gateway.view(ctx, c.viewRequest(atLeast), c.beforeWaiting)
-	if errors.Is(err, replica.ErrGone) || err == nil && c.fenced && c.forgettable() {
+	if errors.Is(err, replica.ErrGone) || err == nil && c.fenced && forgettable(c.view, c.Arrived, c.earliest) {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
 	if err != nil {
@@ -52,8 +52,8 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 
 // adoptView makes the reads of a new view the commit's subjects.
 func (c *commit) adoptView(ctx context.Context) error {
-	if c.reset {
-		return nil
+	if err := c.awaitHangUp(ctx); err != nil || c.reset {
+		return err
 	}
 	if c.inDoubt() {
 		for i := range c.view.Reads {

@@ -16,6 +16,8 @@ type View struct {
 	session.View
 	// At is the position as of which the reads count.
 	At readgate.Position
+	// Cutoff is the position up to which idle sessions may have been pruned, or forgotten if they had no reads.
+	Cutoff readgate.Position
 
 	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
 	// either Expired or was unused as of KeyAt.
@@ -29,6 +31,7 @@ type View struct {
 func (v *View) Fields(c *wire.Codec) {
 	v.View.Fields(c)
 	wire.Int(c, &v.At)
+	wire.Int(c, &v.Cutoff)
 	wire.Int(c, &v.Decided)
 	c.Bool(&v.Expired)
 	wire.Int(c, &v.KeyAt)
@@ -105,7 +108,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	v, kept := new(View), false
 	err := r.with(func() {
 		r.loaded = r.expectView(q.Session, q.Key)
-		v.KeyAt = r.position()
+		v.KeyAt, v.Cutoff = r.position(), r.cutoff.Position
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}

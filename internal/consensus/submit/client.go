@@ -65,6 +65,7 @@ type Client struct {
 	dating    dating
 	tick      atomic.Int64 // see SetTick
 	coming    atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
+	running   context.Context
 	stop      context.CancelFunc
 	stopped   chan struct{}
 
@@ -100,7 +101,7 @@ func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.D
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		Announcer: sentset.NewAnnouncer(self, endpoint, directory, sentFile), rpc: endpoint, directory: directory, id: rand.Uint64(),
-		wake: make(chan struct{}, 1), stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
+		wake: make(chan struct{}, 1), running: ctx, stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
 	}
 	c.waiters.New = func() any { return new(Ops) }
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
@@ -118,6 +119,9 @@ func (c *Client) Stop() {
 	c.stop()
 	<-c.stopped
 }
+
+// Running returns a context that ends with the client's work.
+func (c *Client) Running() context.Context { return c.running }
 
 // Submit returns the operation's result. After an error it may have been placed.
 // It notices the end of ctx within reviewEvery.

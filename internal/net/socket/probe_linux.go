@@ -2,11 +2,23 @@ package socket
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const pollHangUp = unix.POLLRDHUP
+
+// Acknowledge has TCP acknowledge at once what has come on c, and returns the time of a round trip.
+func Acknowledge(c net.Conn) (roundTrip time.Duration) {
+	_ = control(c, func(fd uintptr) { // on a closed connection there is nothing to wait for
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
+}
 
 // BackingOff reports whether TCP's timer has had to retransmit on c, and nothing has
 // been acknowledged since. It may be called from any goroutine.

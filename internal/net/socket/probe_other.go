@@ -4,11 +4,15 @@ package socket
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const pollHangUp = unix.POLLHUP
+
+// Acknowledge does nothing.
+func Acknowledge(net.Conn) time.Duration { return 0 }
 
 // BackingOff reports false.
 func BackingOff(net.Conn) bool { return false }

@@ -27,6 +27,7 @@ type Gateway interface {
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
 	Arrive(began time.Time) *gateway.Arrival
+	Refused(session, key string, arrived time.Time)
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
@@ -52,6 +53,8 @@ type Caller struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
+	// Quiet is as in a gateway.CommitRequest.
+	Quiet gateway.Connection
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
 

@@ -49,14 +49,16 @@ type conn struct {
 	hungUp   func() bool // for any goroutine
 	left     func() bool // hasLeft, bound once
 
-	exchange *exchange // nil between requests
-	arrived  time.Time // the earliest that the latest request may have
-	followed bool      // another had begun to arrive before its answer was complete
-	pending  []byte    // has been taken from the stream, and not yet used
-	ended    bool      // the stream has nothing after pending
-	ahead    [64]byte  // room for lookAhead
-	began    time.Time // when the request's first bytes were taken
-	stall    admission.Stall
+	exchange  *exchange // nil between requests
+	parked    time.Time // when it last had nothing to do
+	arrived   time.Time // the earliest that the latest request may have
+	requested bool      // it has had a request since
+	followed  bool      // another had begun to arrive before its answer was complete
+	pending   []byte    // has been taken from the stream, and not yet used
+	ended     bool      // the stream has nothing after pending
+	ahead     [64]byte  // room for lookAhead
+	began     time.Time // when the request's first bytes were taken
+	stall     admission.Stall
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.
@@ -105,6 +107,9 @@ func (c *conn) park() {
 	if len(c.pending) > 0 {
 		c.server.serveReady([]any{c})
 		return
+	}
+	if c.requested || c.parked.IsZero() {
+		c.parked, c.requested = time.Now(), false
 	}
 	switch {
 	case !c.rest():
@@ -169,6 +174,7 @@ func (c *conn) receive(in *bufio.Reader) bool {
 	default:
 		c.server.ticker.CountConn(&c.window)
 		c.dateRequest()
+		c.requested = true
 		return true
 	}
 	return false

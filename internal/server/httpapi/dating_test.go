@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -234,3 +235,36 @@ func TestStreamOfBlankLinesUnderTLSEndsItsConnection(t *testing.T) {
 
 // outlastPoll returns once the node no longer trusts a look that it took at its sockets before the call.
 func outlastPoll() { time.Sleep(time.Millisecond) }
+
+func TestKeyOfACommitThatIsTurnedAwayIsRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := fill(t)
+		first := n.put(t, "first", 100)
+		time.Sleep(2 * time.Second) // for which the queue does not move
+		late := start(t, n.dial, head("PUT "+bobsPlan, "Idempotency-Key: k", "Content-Length: 1")+"x")
+		answerOn(t, late).want(http.StatusTooManyRequests, readgate.Overloaded)
+		answerOn(t, first)
+		equal(t, "refused", <-n.refused, "bob k")
+		close(n.hold)
+		allOK(t, n.fillers)
+	})
+}
+
+func TestCommitOnAConnectionThatWasQuietCanWaitForAHangUp(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux dates a request")
+	}
+	g := newStub()
+	w := serve(t, httpapi.Config{Gateway: g}).dial(head("GET " + bobsBudget))
+	w.answer().ok()
+	<-g.settled
+	for quiet := time.Second; quiet < time.Minute; quiet *= 2 { // a stall makes the request seem earlier
+		time.Sleep(quiet)
+		w.say(put(bobsPlan, "fly"))
+		w.answer().ok()
+		if (<-g.commits).Quiet != nil {
+			return
+		}
+	}
+	t.Error("it cannot")
+}

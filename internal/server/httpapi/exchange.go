@@ -84,6 +84,9 @@ func newExchange(c *conn) *exchange {
 	x := exchanges.Get().(*exchange)
 	x.server, x.conn, c.exchange = c.server, c, x
 	x.caller.Arrived = c.arrived
+	if c.paced != nil && !c.parked.IsZero() && c.arrived.Sub(c.parked) > minQuiet {
+		x.caller.Quiet = c
+	}
 	return x
 }
 

@@ -31,6 +31,7 @@ type stub struct {
 	reads     chan gateway.ReadRequest
 	commits   chan gateway.CommitRequest
 	settled   chan bool
+	refused   chan string
 	announced atomic.Int64
 }
 
@@ -40,6 +41,7 @@ func newStub() *stub {
 		reads:   make(chan gateway.ReadRequest, 100),
 		commits: make(chan gateway.CommitRequest, 100),
 		settled: make(chan bool, 100),
+		refused: make(chan string, 1),
 	}
 }
 
@@ -69,6 +71,13 @@ func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Doc
 func (*stub) SetTick(tick time.Duration) time.Duration { return tick }
 func (*stub) Expect(int)                               {}
 func (*stub) Arrive(time.Time) *gateway.Arrival        { return nil }
+
+func (s *stub) Refused(session, key string, _ time.Time) {
+	select {
+	case s.refused <- session + " " + key:
+	default:
+	}
+}
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// A commit that gets 429 or 503 is sent again with its key. Its plan is as old as its first copy, but
+// its session may have fetched a newer version meanwhile. So a gateway that refuses a commit does two things:
+//
+//   - It remembers when the key first came, and dates any later copy by that.
+//   - After a 503 it goes on judging the commit, and stores the outcome if that is a rejection. That is
+//     for a copy that goes to another node. It never applies the commit, whose client may have given up.
+//
+// Both are lost with the process, and the second may come too late.
+
+const (
+	// maxRefusedKeys is how many first arrivals are sure to be remembered.
+	maxRefusedKeys = 1 << 15
+	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
+	maxPursuedWrites = 1 << 10
+	// pursueFor is the longest outage that they wait for.
+	pursueFor = 10 * time.Minute
+)
+
+// A firstArrival is when a key came with a commit that was refused.
+type firstArrival struct {
+	time     time.Time
+	earliest readgate.Position
+	digest   [16]byte // zero if the body was not read
+}
+
+// refusals is what a gateway knows of the commits that it has refused.
+type refusals struct {
+	any     atomic.Bool  // young or old has a key
+	pursued atomic.Int64 // writes
+
+	mu         sync.Mutex
+	young, old map[readgate.ID]firstArrival
+}
+
+// add reports whether the key was new.
+func (r *refusals) add(key readgate.ID, first firstArrival) bool {
+	if _, known := r.find(key, first.digest); known {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.young == nil || len(r.young) >= maxRefusedKeys {
+		r.young, r.old = map[readgate.ID]firstArrival{}, r.young
+	}
+	r.young[key] = first
+	r.any.Store(true)
+	return true
+}
+
+func (r *refusals) find(key readgate.ID, digest [16]byte) (first firstArrival, known bool) {
+	if !r.any.Load() {
+		return first, false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if first, known = r.young[key]; !known {
+		first, known = r.old[key]
+	}
+	var unread [16]byte
+	return first, known && (first.digest == digest || first.digest == unread || digest == unread)
+}
+
+func (r *refusals) remove(key readgate.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.young, key)
+	delete(r.old, key)
+	r.any.Store(len(r.young)+len(r.old) > 0)
+}
+
+// Refused notes that a commit with a key was turned away before it reached the gateway.
+func (g *Gateway) Refused(session, key string, arrived time.Time) {
+	g.refused.add(readgate.KeyID(readgate.SessionID(session), key), firstArrival{time: arrived, earliest: g.Sequencer.ReachedBy(arrived)})
+}
+
+// recallFirstCopy dates the commit by an earlier copy that was refused, if there was one.
+func (c *commit) recallFirstCopy() {
+	if c.Key == "" || c.reset || c.Blind {
+		return
+	}
+	if first, known := c.refused.find(c.key, c.digest); known && first.time.Before(c.Arrived) {
+		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
+	}
+}
+
+// noteEnd takes the refusal with which the commit has ended, or nil.
+func (c *commit) noteEnd(err error) {
+	r, _ := errors.AsType[*readgate.Refusal](err)
+	switch {
+	case c.Key == "" || c.Blind:
+	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
+		if first := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest}); first && r.Code == readgate.Unavailable {
+			c.pursue()
+		}
+	case c.retried:
+		c.refused.remove(c.key)
+	}
+}
+
+// pursue goes on judging a commit that has got 503, if there is room. It does not wait.
+func (c *commit) pursue() {
+	g, writes := c.Gateway, int64(len(c.Writes))
+	if g.refused.pursued.Add(writes) > maxPursuedWrites {
+		g.refused.pursued.Add(-writes)
+		return
+	}
+	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Observe: c.Observe, Arrived: c.Arrived}
+	for _, w := range c.Writes {
+		request.Writes = append(request.Writes, readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind})
+	}
+	again := g.newCommit(request, false)
+	again.Key, again.key, again.digest, again.earliest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, c.earliest, true
+	go func() {
+		defer g.refused.pursued.Add(-writes)
+		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), pursueFor)
+		defer cancel()
+		again.beforeWaiting()
+		if again.err = again.arrival.Await(ctx); again.err == nil {
+			again.err = again.begin(ctx)
+		}
+		_, _ = again.run(ctx) // a copy that comes later is told
+	}()
+}
+
+// judgeForRejection is judge for a commit that is being pursued.
+func (c *commit) judgeForRejection(ctx context.Context) (*judgement, error) {
+	switch {
+	case c.isObserved() || c.view.Pruned:
+		return nil, errUnavailable
+	case c.readsUnknown:
+		return c.rejectUnproved(), nil
+	}
+	c.fetches = nil
+	stale, err := c.stale(ctx)
+	if err != nil || stale != nil {
+		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
+	}
+	if err := c.describeBases(ctx); err != nil {
+		return nil, err
+	}
+	if unread := c.unread(); unread != nil {
+		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
+	}
+	return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
+}

@@ -1,0 +1,126 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
+)
+
+// refuseInAnOutage has a commit get 503 while two members are away. It returns the node that refused it, and another.
+func (s *stage) refuseInAnOutage(commit string) (refuser, other int) {
+	leader, a, b := s.roles()
+	s.Run("sleep 300ms")
+	s.Net.Pause(nodetest.Address(leader))
+	s.Net.Pause(nodetest.Address(b))
+	s.Run("sleep 1500ms")
+	s.on(a, commit+" => unavailable")
+	s.Net.Resume(nodetest.Address(leader))
+	s.Net.Resume(nodetest.Address(b))
+	return a, b
+}
+
+func TestRetryAfterAnOutageGainsNothingFromAFetchInBetween(t *testing.T) {
+	for name, before := range map[string]struct{ script, want string }{
+		"stale":  {rejectedOnce, "stale_read plan:v1>v2"},
+		"unread": {"owner put plan 1 => accepted v1 \n owner put plan 2 => accepted v2", "unread_target plan"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				s.Run(before.script)
+				_, other := s.refuseInAnOutage("agent put plan old key=k")
+				s.on(other, "sleep 2s", "agent get plan => v2 2", "agent put plan old key=k => "+before.want+" replayed")
+				s.Run("agent put plan new key=l => accepted v3")
+			})
+		})
+	}
+}
+
+func TestRefusedCommitIsAppliedOnlyByItsRetry(t *testing.T) {
+	for _, node := range []string{"the same", "another"} {
+		t.Run(node, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1")
+				next, other := s.refuseInAnOutage("agent put plan 2 key=k")
+				if node == "another" {
+					next = other
+				}
+				s.on(next, "sleep 1m", "auditor get plan => v1 1", "agent put plan 2 key=k => accepted v2")
+			})
+		})
+	}
+}
+
+func TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent put notes x => accepted v2")
+		s.Nodes[0].Gateway().Refused("agent", "k", time.Now())
+		s.Run("owner put plan 2 => accepted v3 \n agent get plan => v3 2")
+		s.on(0, "agent put plan old key=k => stale_read plan:v1>v3")
+	})
+}
+
+func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run(rejectedOnce)
+		refuser, other := s.refuseInAnOutage("agent put plan old key=k")
+		s.Crash(refuser)
+		s.on(other, "sleep 2s", "agent get plan => v2 2")
+		got := s.Do(fmt.Sprint("agent put plan old key=k node=", other))
+		knownbug.Open(s.t, "kb7-retry-after-503", got != "accepted v3", "the stale plan got %q", got)
+	})
+}
+
+// A heldBack is a connection whose client hung up long ago, or is still waiting. A hang-up shows only after a wait.
+type heldBack struct {
+	since         time.Time
+	closed, shown bool
+}
+
+func (c *heldBack) QuietSince() time.Time       { return c.since }
+func (c *heldBack) AwaitHangUp(context.Context) { c.shown = true }
+
+func (s *stage) commitOn(c *heldBack) (readgate.Outcome, error) {
+	return s.Nodes[0].Gateway().Commit(context.Background(), gateway.CommitRequest{
+		Session: "agent", Key: "k", Writes: []readgate.Write{{Shard: "plan", Content: []byte("old")}},
+		HungUp: func() bool { return c.closed && c.shown }, Quiet: c,
+	})
+}
+
+func TestCommitThatTheNetworkHeldBackIsDroppedIfItsHangUpIsBehindIt(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(rejectedOnce)
+		c := &heldBack{since: time.Now(), closed: true}
+		s.Run("sleep 5s \n agent get plan => v2 2")
+		if outcome, err := s.commitOn(c); err == nil {
+			s.t.Fatal(outcome)
+		}
+		s.Run("sleep 1s \n auditor get plan => v2 2")
+	})
+}
+
+func TestCommitOfAnAgentThatKeepsToItsConnectionWaitsForNoHangUp(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(rejectedOnce + "\n agent get plan node=0 => v2 2")
+		c := &heldBack{since: time.Now()}
+		s.Run("sleep 5s")
+		if outcome, err := s.commitOn(c); err != nil || outcome.Verdict != readgate.Accepted || c.shown {
+			s.t.Fatal(outcome, err, c.shown)
+		}
+	})
+}
+
+func TestCommitThatTheNetworkHeldBackGainsNothingFromAFetchThoughItsClientStillWaits(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run(rejectedOnce)
+		c := &heldBack{since: time.Now()}
+		s.Run("sleep 5s \n agent get plan => v2 2")
+		outcome, err := s.commitOn(c)
+		knownbug.Open(s.t, "commit-delayed-in-network", err != nil || outcome.Verdict != readgate.Accepted, "the stale plan was accepted")
+	})
+}
