@@ -24,7 +24,7 @@ import (
 
 const (
 	copyWorkers = 4
-	copyIdle    = 10 * time.Second
+	copyIdle    = time.Minute
 	// copiesPerFlush is how many new replicas wait for one flush.
 	copiesPerFlush = 64
 )

@@ -136,7 +136,7 @@ func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.W
 		return err
 	}
 	sources := s.router.Sources(job.number, false)
-	fetched, err := s.stager.Fetch(ctx, sources, job.id, job.bytes)
+	fetched, err := s.stager.Fetch(ctx, sources, job.id)
 	if room.Release(bytes); err == nil {
 		err = s.keepFetched(ctx, fetched)
 	}

@@ -4,7 +4,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,6 +46,9 @@ type Feed struct {
 	reached  time.Duration
 	failed   string // the last source to fail
 	failedAt time.Time
+	// patience is the least that a source has before the next is asked too. It is 0 unless stretches
+	// have been slow to arrive. Asking twice would then only take the link from the first answer.
+	patience time.Duration
 
 	tick   func() time.Duration // set if it subscribes
 	pushed *pushed              // set while it is subscribed
@@ -89,6 +91,8 @@ func (p *Source) Feed() *Feed { return &Feed{local: p} }
 // when ctx ends.
 func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.PartitionSet) (*Stretch, error) {
 	p := f.local
+	var asked pulls
+	defer asked.forget(p.RPC)
 	for {
 		var ownErr error
 		if p.Voting() || p.Committed.Get() > after {
@@ -102,7 +106,7 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 			f.reached = stretch.reaches()
 			return stretch, nil
 		}
-		stretch, err := f.pull(ctx, &request)
+		stretch, err := f.pull(ctx, &request, &asked)
 		switch {
 		case err == nil:
 			f.reached = stretch.reaches()
@@ -114,48 +118,6 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 		case <-time.After(2 * time.Millisecond):
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		}
-	}
-}
-
-// pull asks one member, and the next as well if the first has failed or is overdue.
-func (f *Feed) pull(ctx context.Context, request *feedRequest) (*Stretch, error) {
-	p, sources := f.local, f.sources()
-	if len(sources) == 0 {
-		return nil, errNoSource
-	}
-	replies := make(chan rpc.Reply, len(sources))
-	calls := []uint64{p.RPC.Go(sources[0], rpc.Feed, request, replies)}
-	defer func() { p.RPC.Forget(calls...) }()
-	review := time.NewTicker(timing.FeedHedgeAfter)
-	defer review.Stop()
-	asked, owed := time.Now(), false
-	for failures, err := 0, error(nil); ; {
-		select {
-		case reply := <-replies:
-			stretch := new(Stretch)
-			if err = reply.Into(stretch); err != nil || reply.From != sources[0] {
-				f.failed, f.failedAt = sources[0], time.Now()
-			}
-			if err == nil {
-				f.subscribe(reply.From, *request, stretch)
-			}
-			if failures++; err == nil || failures == len(sources) {
-				return stretch, err
-			}
-		case <-review.C:
-			overdue := owed || time.Since(asked) > timing.FeedTimeout+timing.FeedHedgeAfter
-			if time.Since(asked) > timing.FeedTimeout+timing.FeedHedgeAfter && len(calls) == len(sources) {
-				return nil, cmp.Or[error](err, rpc.ErrUnreachable)
-			}
-			if owed = f.owed(); !overdue {
-				continue
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if len(calls) < len(sources) {
-			calls, asked = append(calls, p.RPC.Go(sources[len(calls)], rpc.Feed, request, replies)), time.Now()
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (f *Feed) awaitPush(ctx context.Context) *Stretch {
 			}
 			return nil
 		case <-review.C:
-			if owed || time.Since(began) > timing.FeedTimeout+timing.FeedHedgeAfter {
+			if f.overdue(began, owed) {
 				f.failed, f.failedAt = s.source, time.Now()
 				return nil
 			}

@@ -58,6 +58,9 @@ const (
 
 	Refusal // the answer to a heartbeat from a process that may not speak for its node
 
+	probing // whether a call is still to be answered; see watch.go
+	alive   // the answer to that, on the control lane
+
 	kinds
 )
 

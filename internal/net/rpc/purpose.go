@@ -17,6 +17,8 @@ func Purpose(firstByte byte) string {
 var kindNames = map[Kind]string{
 	beat:           "beat",
 	failure:        "failure",
+	probing:        "probe",
+	alive:          "alive",
 	Raft:           "raft",
 	Heartbeat:      "pulse",
 	HeartbeatReply: "echo",

@@ -1,7 +1,7 @@
 // Package rpc sends typed notices and calls over a transport.
 //
 // It adds no reliability. A notice or a call may be lost or handled twice, so
-// callers set deadlines and handlers are idempotent. A node may address itself.
+// callers set deadlines or watch their calls, and handlers are idempotent. A node may address itself.
 package rpc
 
 import (
@@ -51,11 +51,16 @@ type Endpoint struct {
 	nServing int
 	nextID   uint64 // starts at random, so that a reply to an earlier process matches no call
 	calls    map[uint64]call
+	working  map[uint64]time.Time // when the handlers of others' calls began
 }
 
 type call struct {
 	to      string
 	replies chan<- Reply
+	lane    transport.Lane
+
+	watched      bool
+	silentProbes int
 }
 
 // A Reply is the answer to one call.
@@ -86,7 +91,8 @@ func (t text) Fields(c *wire.Codec) { c.Array(t) }
 
 // New returns the endpoint of the node at address self.
 func New(self string, net transport.Network) *Endpoint {
-	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}}
+	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}, working: map[uint64]time.Time{}}
+	e.handlers[probing], e.handlers[alive] = e.onProbe, e.onAlive
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
@@ -153,7 +159,7 @@ func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<-
 	e.mu.Lock()
 	e.nextID++
 	id = e.nextID
-	e.calls[id] = call{to, replies}
+	e.calls[id] = call{to: to, replies: replies, lane: kind.lane()}
 	e.mu.Unlock()
 	if !e.send(transport.Gathered, to, kind.lane(), header{kind, id}, request) {
 		e.finish(id, Reply{From: to, err: ErrUnreachable})
@@ -206,6 +212,10 @@ func OnNotice[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(from stri
 
 // OnCallAsync registers a handler that must not block, and may answer later.
 func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(request *M, answer func(wire.Message, error))) {
+	onCall[M, P](e, kind, func(_ uint64, request *M, answer func(wire.Message, error)) { handle(request, answer) })
+}
+
+func onCall[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(id uint64, request *M, answer func(wire.Message, error))) {
 	e.handlers[kind] = func(from string, id uint64, payload []byte) {
 		answer := func(m wire.Message, err error) {
 			if err != nil {
@@ -219,19 +229,19 @@ func OnCallAsync[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(reques
 			answer(nil, err)
 			return
 		}
-		handle(request, answer)
+		handle(id, request, answer)
 	}
 }
 
 // OnCall registers a handler that runs in a goroutine of its own.
 func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle func(context.Context, *M) (*A, error)) {
-	OnCallAsync[M, P](e, kind, func(request *M, answer func(wire.Message, error)) {
-		if !e.admit() {
+	onCall[M, P](e, kind, func(id uint64, request *M, answer func(wire.Message, error)) {
+		if !e.admit(id) {
 			answer(nil, ErrBusy)
 			return
 		}
 		go func() {
-			defer e.release()
+			defer e.release(id)
 			ctx, cancel := context.WithTimeout(e.ctx, timing.ServeTimeout)
 			defer cancel()
 			a, err := handle(ctx, request)
@@ -308,21 +318,23 @@ func (e *Endpoint) finish(id uint64, r Reply) {
 	}
 }
 
-func (e *Endpoint) admit() bool {
+func (e *Endpoint) admit(id uint64) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.nServing == maxServing || e.ctx.Err() != nil {
 		return false
 	}
 	e.nServing++
+	e.working[id] = time.Now()
 	e.serving.Add(1)
 	return true
 }
 
-func (e *Endpoint) release() {
+func (e *Endpoint) release(id uint64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.nServing--
+	delete(e.working, id)
 	e.serving.Done()
 }
 

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	copyPageBytes = 1 << 20
+	// A page holds up its lane, and must arrive before its sender gives the copy up for idle.
+	copyPageBytes = 256 << 10
 
 	errCopyLost rpc.Error = "the copy is unknown, or a page of it was lost"
 )
@@ -42,7 +43,7 @@ func (t *Target) CopyFrom(ctx context.Context, endpoint *rpc.Endpoint, source st
 	var last []byte
 	for request := (copyRequest{partition: t.Partition}); ; request.page++ {
 		var page copyPage
-		if err := endpoint.Call(ctx, 2*time.Second, source, rpc.Copy, &request, &page); err != nil {
+		if err := endpoint.CallWatched(ctx, source, rpc.Copy, &request, &page); err != nil {
 			return err
 		}
 		if request.id = page.id; request.page == 0 {

@@ -21,7 +21,7 @@ const (
 
 // Ask asks a partition's other replicas: the next as soon as the last has failed
 // or is slow. While any has yet to reply, those that were behind or out of reach are asked again,
-// as are the addresses in again.
+// as are the addresses in again. A slow answer is waited for as long as it can come.
 func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
 	wait.Before(ctx)
 	sources := r.Sources(partition, true)
@@ -31,6 +31,7 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
 	failure, asked := error(ErrNotHere), time.Time{}
+	var later []string // those that have failed in a way that takes longer to pass
 	for unasked, failed := sources, 0; len(unasked) > 0 || failed < len(calls); {
 		if len(unasked) > 0 {
 			calls, unasked, asked = append(calls, r.RPC.Go(unasked[0], kind, q, replies)), unasked[1:], time.Now()
@@ -45,13 +46,19 @@ func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partiti
 			}
 			if errors.Is(err, ErrBehind) || errors.Is(err, rpc.ErrUnreachable) {
 				again = append(again, reply.From)
+			} else {
+				later = append(later, reply.From)
 			}
 			if failed++; !errors.Is(failure, ErrGone) {
 				failure = err
 			}
 		case <-timer.C:
-			if len(unasked) == 0 && (time.Since(asked) >= timing.AskTimeout || len(r.Sources(partition, true)) != len(sources)) {
-				return failure // a call may have been lost, or a peer has fallen silent or come back
+			if len(unasked) == 0 && len(r.Sources(partition, true)) != len(sources) {
+				return failure // a peer has fallen silent or come back
+			}
+			if len(unasked) == 0 && time.Since(asked) >= timing.AskTimeout {
+				r.RPC.Watch(calls...) // one may have been lost
+				again, later, asked = append(again, later...), nil, time.Now()
 			}
 			for ; len(again) > 0; again = again[1:] {
 				calls = append(calls, r.RPC.Go(again[0], kind, q, replies))

@@ -244,15 +244,12 @@ func (st *upload) incarnations() (incarnations []uint64) {
 	return incarnations
 }
 
-// A source has fetchTimeout to answer, and a link of 8 Mbit/s the time for its bytes.
-const fetchTimeout, fetchTimeoutPerByte = time.Second, time.Microsecond
-
-// Fetch returns a blob of about the given size from the first source that has it.
-func (s *Stager) Fetch(ctx context.Context, sources []string, id blob.ID, bytes int64) (*Blob, error) {
-	timeout, failure := fetchTimeout+fetchTimeoutPerByte*time.Duration(bytes), error(ErrNoBlob)
+// Fetch returns a blob from the first source that has it.
+func (s *Stager) Fetch(ctx context.Context, sources []string, id blob.ID) (*Blob, error) {
+	failure := error(ErrNoBlob)
 	for _, address := range sources {
 		fetched := new(Blob)
-		switch err := s.RPC.Call(ctx, timeout, address, rpc.Blob, &id, fetched); {
+		switch err := s.RPC.CallWatched(ctx, address, rpc.Blob, &id, fetched); {
 		case err == nil:
 			return fetched, nil
 		case !errors.Is(err, ErrNoBlob):
