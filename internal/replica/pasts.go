@@ -102,6 +102,7 @@ func (r *replica) past(request PastRequest) (past *Past) {
 		at := r.position()
 		s := r.session(request.Session, false)
 		defer r.keepOrUnload(request.Session, s)
+		//sim:plant kept-view-ignores-tombstone false
 		if r.marked(request.Session, s) {
 			return
 		}

@@ -28,9 +28,11 @@ var plants = map[string]int{
 	"glance-permits":           1, // a read that showed no content lets its session write
 
 	// Gateways' copies of sessions.
-	"kept-view-ignores-gaps": 1, // a copy goes on after an event that it has not seen
-	"kept-view-ignores-keys": 1, // it takes every key for new
-	"forgotten-keys":         1, // a checkpoint drops the list of a session's keys
+	"kept-view-ignores-gaps":      1, // a copy goes on after an event that it has not seen
+	"kept-view-ignores-keys":      1, // it takes every key for new
+	"kept-view-outlives-prune":    1, // the sequencer does not tell it of a cutoff
+	"kept-view-ignores-tombstone": 1, // it starts from a pruned session as from a new one
+	"forgotten-keys":              1, // a checkpoint drops the list of a session's keys
 
 	// Large read sets, and rejections that the leader writes.
 	"unsifted-read-set":           1, // the gateway claims a large read set whatever the replicas say

@@ -84,7 +84,9 @@ func (a *agent) task() {
 
 	switch {
 	case chance(0.08):
-		a.forget()
+		if a.forget(); chance(0.5) {
+			a.background.Go(a.sleep)
+		}
 	case chance(0.06):
 		a.startAgain()
 	case chance(0.05) && len(a.keyed) > 0:
