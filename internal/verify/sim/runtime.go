@@ -12,7 +12,6 @@ var runtimeEdits = []edit{
 	{"runtime", "\t\treturn sec, nsec, 0\n", `
 		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
 		return sec, nsec, bubble.now` + "\n"},
-	after("runtime", "func gopanic(e any) {\n", "if p := getg().process; p != nil { p.OnPanic() }\n"),
 
 	// Time passes while a goroutine waits for a mutex, whose holder may be waiting
 	// for a slow disk. And a goroutine can be stalled just before it takes one.

@@ -54,11 +54,6 @@ func (h *host) start() {
 		return
 	}
 	l := &incarnation{ended: make(chan struct{})}
-	l.OnPanic = func() {
-		if l.excused {
-			h.exit(l, "a panic")
-		}
-	}
 	h.incarnation = l
 	h.logf("%v starts", h)
 	cfg := h.config

@@ -14,8 +14,6 @@ type process = struct {
 	HeldUntilNanos int64
 	// WallOffsetNanos shifts their wall clock, and not their monotonic one.
 	WallOffsetNanos int64
-	// OnPanic runs in a goroutine as it begins to panic.
-	OnPanic func()
 }
 
 // These lead into the edited runtime. They are nil unless command sim built the package.
