@@ -27,11 +27,29 @@ func (p *pool) expectedUploadWait(pass *Pass, bytes int64) time.Duration {
 	return max(wait, time.Duration(p.node.queued+coming)*time.Second/assumedUploadRate)
 }
 
-// HoldUpload is Hold for the body of a commit.
+// maxUnsureBytes is the most that an upload of unknown length may hold without having room for its limit.
+const maxUnsureBytes = 1 << 20
+
+// HoldSoFar makes the charge for an upload of unknown length the size that it has reached, and reports
+// whether it could. If not, call HoldUpload with the most that it may reach: uploads that each waited
+// for a little more could fill the memory with none of them able to finish.
+func (p *Pass) HoldSoFar(bytes int) bool {
+	if p.free() || p.promised {
+		return true
+	}
+	more := int64(bytes) - p.buffers.node
+	return bytes <= maxUnsureBytes && p.tryMore(&p.controller.buffers, &p.buffers, charge{more, more}) == nil
+}
+
+// HoldUpload is Hold for the whole body of a commit. Only the first call counts.
 func (p *Pass) HoldUpload(ctx context.Context, bytes int, beforeWaiting func()) error {
-	if p.free() {
+	if p.free() || p.promised {
 		return nil
 	}
+	if err := p.Keep(p.Held()); err != nil { // it may not wait for buffers while it holds some
+		return err
+	}
+	p.Holding(0)
 	p.Committing()
 	c, pool := p.controller, &p.controller.work[sizeOf(bytes)]
 	cost := pool.workOf(bytes).node

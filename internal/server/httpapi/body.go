@@ -147,7 +147,9 @@ func (x *exchange) growBody(n, mostBytes int) *api.Problem {
 	switch {
 	case n <= trustedBodyBytes:
 		err = x.pass.Hold(x.ctx, 1<<class, nil)
-	case x.pass.Held() == 0:
+	case x.length == chunked && x.pass.HoldSoFar(1<<class):
+	default:
+		x.restartClock() // the part that has come may have taken long
 		err = x.pass.HoldUpload(x.ctx, max(1<<class, mostBytes), x.arrive)
 	}
 	if err != nil {
