@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
 
@@ -83,6 +85,9 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState) (m
 		}
 	}
 	err := forEach(ctx, doubts, func(d *doubt) (err error) {
+		if ctx.Err() != nil { // which a local replica would not notice
+			return ctx.Err()
+		}
 		d.head, err = g.Partitions.Head(ctx, d.Subject, askerOf(name, state.inherited, d.Read, at), at)
 		return err
 	})
@@ -106,6 +111,7 @@ const (
 
 // AwaitDoom waits until a session seems to have a stale read or to be pruned, until
 // its client hangs up, or until ctx ends. Call Standing afterwards to be sure.
+// Each look is charged to the pass in ctx, which must be one that may have children: see admission.With.
 //
 // It polls replicas and never asks the leader. Having writes notify the waiters would be
 // quicker, but would cost every commit a lookup, and a model thinks for seconds.
@@ -122,18 +128,32 @@ func (g *Gateway) AwaitDoom(ctx context.Context, name string, hungUp func() bool
 		if at == looked {
 			continue
 		}
-		view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: at})
-		if err != nil {
-			continue
-		}
-		moved, err := g.moved(ctx, name, g.stateOf(view))
-		if view.Pruned || len(moved) > 0 {
+		doomed, counted, err := g.seemsDoomed(ctx, name, at)
+		if doomed {
 			return
 		}
 		if err == nil {
-			looked, reads = at, len(view.Reads)
+			looked, reads = at, counted
 		}
 	}
+}
+
+// seemsDoomed is one look of AwaitDoom. The request holds work only while it lasts.
+func (g *Gateway) seemsDoomed(ctx context.Context, name string, at readgate.Position) (doomed bool, reads int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.RequestTimeout)
+	defer cancel()
+	pass := admission.From(ctx)
+	defer pass.Rest()
+	if err := pass.WorkWithReads(ctx, inspectionWork, nil); err != nil {
+		return false, 0, err
+	}
+	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: at})
+	if err != nil {
+		return false, 0, err
+	}
+	pass.NoteReads(max(0, len(view.Reads)-admission.FreeReads))
+	moved, err := g.moved(ctx, name, g.stateOf(view))
+	return view.Pruned || len(moved) > 0, len(view.Reads), err
 }
 
 // Vitals are the facts about a session that the node's monitor follows.

@@ -18,6 +18,9 @@ func (p *Pass) In(ctx context.Context) context.Context {
 	return &p.carrier
 }
 
+// With is In at the price of an allocation, for a context that may have children.
+func With(ctx context.Context, p *Pass) context.Context { return context.WithValue(ctx, passKey{}, p) }
+
 type carrier struct {
 	context.Context
 	pass *Pass

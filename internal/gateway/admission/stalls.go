@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// stalls holds the requests that are waiting for their clients, to send a byte or to take one.
+// stalls holds the requests that are waiting for their clients, to send a byte or to take one, or at their wish.
 //
 // A client can make that wait last for a minute at no cost to itself, under any number of sessions.
 // So these requests may have only half of the room for requests. Refusing the next one would shut
@@ -31,11 +31,22 @@ type Stall struct {
 // BeginStall notes that a request has to wait for its client. Its connection may be closed until End.
 // The pass is a zero one if the request's headers have yet to come.
 func (c *Controller) BeginStall(s *Stall, p *Pass, connection io.Closer) {
+	// A commit that arrives slowly keeps a copy of its session's reads.
+	c.beginStall(s, max(requestBytes, p.present.node)+int64(p.Reads())*ReadBytes, connection)
+}
+
+// BeginIdle is BeginStall for a request that has asked to be kept waiting. It gives back the request's work.
+// If the room is needed, wait is closed.
+func (c *Controller) BeginIdle(s *Stall, p *Pass, wait io.Closer) {
+	p.Rest()
+	c.beginStall(s, requestBytes, wait)
+}
+
+func (c *Controller) beginStall(s *Stall, bytes int64, connection io.Closer) {
 	s.End()
 	all := &c.stalls
 	all.mu.Lock()
-	// A commit that arrives slowly keeps a copy of its session's reads.
-	s.bytes = max(requestBytes, p.present.node) + int64(p.Reads())*ReadBytes
+	s.bytes = bytes
 	s.stalls, s.connection, s.place = all, connection, all.requests.PushBack(s)
 	var cut []io.Closer
 	for all.bytes += s.bytes; all.bytes > c.present.node.limit/2 && all.requests.Len() > 1; {

@@ -68,19 +68,6 @@ func (c *Caller) Memory(ctx context.Context) (Memory, *Problem) {
 	return memory, nil
 }
 
-// AwaitStale returns the session's Memory as soon as it is stale or pruned, or else
-// once waiting has ended. ctx must last longer than waiting.
-func (c *Caller) AwaitStale(ctx, waiting context.Context) (Memory, *Problem) {
-	for {
-		memory, p := c.Memory(ctx)
-		gone := c.HungUp != nil && c.HungUp()
-		if p != nil || memory.Stale || memory.Pruned || gone || waiting.Err() != nil {
-			return memory, p
-		}
-		c.Gateway.AwaitDoom(waiting, c.Session, c.HungUp)
-	}
-}
-
 // Reset declares that the agent's memory is gone.
 func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Problem) {
 	if p := c.HasSession(); p != nil {

@@ -2,11 +2,13 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
@@ -26,11 +28,44 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 	if p != nil {
 		return api.Memory{}, p
 	}
-	waiting, stop := context.WithDeadline(x.server.streams, x.conn.began.Add(wait))
+	x.GoAlone()
+	began := time.Now().Add(-x.token.waited)
+	waiting, stop := context.WithDeadline(x.server.streams, began.Add(wait))
 	defer stop()
-	ctx, cancel := context.WithDeadline(context.Background(), x.conn.began.Add(max(timeout, wait+timeout/4)))
+	answering, cancel := context.WithDeadline(context.Background(), began.Add(max(timeout, wait+timeout/4)))
 	defer cancel()
-	return x.caller.AwaitStale(ctx, waiting)
+	for {
+		memory, p := x.caller.Memory(x.ctx)
+		gone := x.caller.HungUp != nil && x.caller.HungUp()
+		if p != nil || memory.Stale || memory.Pruned || gone || waiting.Err() != nil {
+			return memory, p
+		}
+		if !x.awaitDoom(waiting) {
+			return api.Memory{}, overloaded
+		}
+		// However long the wait may be, a look has no more time than any request.
+		look, cancel := context.WithTimeout(answering, timeout)
+		_ = cancel // the end of answering frees it
+		x.setDeadline(look)
+	}
+}
+
+// awaitDoom is the wait between two looks. It reports false if the request must give up its room to others.
+func (x *exchange) awaitDoom(waiting context.Context) bool {
+	kept, evict := context.WithCancelCause(admission.With(waiting, &x.pass))
+	defer evict(nil)
+	x.server.admission.BeginIdle(&x.conn.stall, &x.pass, eviction(evict))
+	defer x.conn.stall.End()
+	x.server.cfg.Gateway.AwaitDoom(kept, x.caller.Session, x.caller.HungUp)
+	return !errors.Is(context.Cause(kept), admission.ErrOverloaded)
+}
+
+// An eviction ends a wait, where a stalled client's connection would be closed.
+type eviction context.CancelCauseFunc
+
+func (evict eviction) Close() error {
+	evict(admission.ErrOverloaded)
+	return nil
 }
 
 func parseWait(text string, usual time.Duration) (time.Duration, *api.Problem) {
