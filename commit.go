@@ -31,18 +31,18 @@ type Replacement struct{ Old, New string }
 // A Condition is the If-Match and If-None-Match of a write.
 type Condition struct{ Match, NoneMatch *Versions }
 
-// Unchanged returns the condition that a shard is still at a version, or still does not exist.
+// Unchanged returns the condition that a shard is still at a version, which may be
+// its deletion, or 0 if it has never existed.
 func Unchanged(version Position, exists bool) *Condition {
-	if !exists {
-		return &Condition{NoneMatch: &Versions{Any: true}}
-	}
-	return &Condition{Match: &Versions{List: []Position{version}}}
+	return &Condition{Match: &Versions{List: []Position{version}, Absent: !exists}}
 }
 
 // Versions is a set of entity tags. Any stands for "*".
 type Versions struct {
 	Any  bool
 	List []Position
+	// Absent lets a shard that does not exist match by its version. No header can ask for that.
+	Absent bool
 }
 
 // A Verdict is how a commit was decided.

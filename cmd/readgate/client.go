@@ -20,6 +20,12 @@ func clientFlags(cmd *cobra.Command) func() (*admin.Client, error) {
 	token := f.String("token", "", "the token to send (default $READGATE_TOKEN, which other users cannot see)")
 	caFile := f.String("ca", "", "the PEM file of the authority that signed the node's certificate (default $READGATE_CA)")
 	return func() (*admin.Client, error) {
+		for _, name := range []string{"url", "token"} {
+			// That is what an unset variable gives, and the default may be another cluster or a wider right.
+			if given := f.Lookup(name); given.Changed && given.Value.String() == "" {
+				return nil, fmt.Errorf("--%s is empty; leave it out for the default", name)
+			}
+		}
 		return admin.New(
 			cmp.Or(*url, os.Getenv("READGATE_URL"), defaultURL),
 			cmp.Or(*token, os.Getenv("READGATE_TOKEN")),

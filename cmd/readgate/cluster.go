@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"readgate/internal/base/textfile"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
 	"readgate/internal/cli/local"
@@ -27,7 +27,7 @@ func clusterCommand() *cobra.Command {
 // that go into its config file.
 type enrolment struct {
 	place
-	home      string
+	home      pathValue
 	nodeFlags *pflag.FlagSet
 }
 
@@ -37,7 +37,8 @@ func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
 	e.addFlags(e.nodeFlags)
 	e.nodeFlags.AddFlagSet(newTuning().flags)
 	cmd.Args, cmd.Flags().SortFlags = cobra.NoArgs, false
-	cmd.Flags().StringVar(&e.home, "home", "/var/lib/readgate", "`directory` for the node's config, credentials and data")
+	e.home = "/var/lib/readgate"
+	cmd.Flags().Var(&e.home, "home", "`directory` for the node's config, credentials and data")
 	cmd.Flags().AddFlagSet(e.nodeFlags)
 	cobra.CheckErr(cmd.MarkFlagRequired("address"))
 	return configurable(cmd)
@@ -47,7 +48,7 @@ func (e *enrolment) newHome() (*enroll.Home, error) {
 	if err := e.resolve(); err != nil {
 		return nil, err
 	}
-	return enroll.NewHome(e.home)
+	return enroll.NewHome(string(e.home))
 }
 
 // complete gives the home its credentials and its config.
@@ -87,6 +88,9 @@ cluster serves agents once it has as many nodes as replicas.`,
 				return err
 			}
 			first := cluster.Node{Address: e.address, URL: e.url, Zone: e.zone}
+			if err := home.BeginFounding(); err != nil {
+				return err
+			}
 			if err := founding.found(clusterID, replicas, []cluster.Node{first}, []string{home.Data}); err != nil {
 				return err
 			}
@@ -150,7 +154,7 @@ If node 0 may be down, name other nodes with --seeds.`,
 				return err
 			}
 			e.nodeFlags.AddFlagSet(rules.FlagSet) // the node checks them against the cluster's
-			text, err := os.ReadFile(string(secretFile))
+			text, err := textfile.Read(string(secretFile))
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,16 +15,20 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
 	"readgate/internal/server/operator"
+	"readgate/internal/storage/archive"
 )
 
 // founding holds what a new cluster is founded with.
 type founding struct {
 	rules  ruleFlags
 	backup pathValue
+	// header reads the backup's, only once since the file may be a pipe.
+	header func() (archive.Header, error)
 }
 
 func (f *founding) addFlags(flags *pflag.FlagSet) {
 	f.rules = newRuleFlags()
+	f.header = sync.OnceValues(func() (archive.Header, error) { return transfer.ReadHeader(string(f.backup)) })
 	flags.AddFlagSet(f.rules.FlagSet)
 	flags.Var(&f.backup, "for-restore", "found the cluster for this backup `file`; it refuses agents until readgate restore has loaded it")
 }
@@ -35,7 +40,7 @@ func (f *founding) settings(replicas int) (cluster.Settings, error) {
 		return settings, fmt.Errorf("--replicas %d: it must be 1 at least", replicas)
 	}
 	if f.backup != "" {
-		header, err := transfer.ReadHeader(string(f.backup))
+		header, err := f.header()
 		if err != nil {
 			return settings, err
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -81,9 +82,13 @@ func fillFromFile(flags *pflag.FlagSet, path string) error {
 		if !isList {
 			values = []any{settings[key]}
 		}
+		_, takesList := f.Value.(pflag.SliceValue)
+		if _, isTable := settings[key].(map[string]any); isTable || isList && !takesList {
+			return fmt.Errorf("%q takes one value", key)
+		}
 		for _, value := range values {
 			text := fmt.Sprint(value)
-			if _, isPath := f.Value.(*pathValue); isPath && !filepath.IsAbs(text) {
+			if _, isPath := f.Value.(*pathValue); isPath && text != "" && !filepath.IsAbs(text) {
 				text = filepath.Join(filepath.Dir(path), text)
 			}
 			if err := flags.Set(key, text); err != nil {
@@ -126,6 +131,9 @@ func (p *pathValue) String() string { return string(*p) }
 func (*pathValue) Type() string     { return "path" }
 
 func (p *pathValue) Set(text string) error {
+	if text == "" {
+		return errors.New("the path is empty")
+	}
 	path, err := filepath.Abs(text)
 	*p = pathValue(path)
 	return err
@@ -146,8 +154,11 @@ func (s *sizeValue) String() string {
 
 func (s *sizeValue) Set(text string) error {
 	bytes, err := humanize.ParseBytes(text)
-	if err != nil || int64(bytes) < 0 {
-		return fmt.Errorf("%q is not a size, such as 512MiB", text)
+	switch {
+	case err != nil || int64(bytes) < 0 || strings.Contains(text, ","): // a comma is a decimal point to some, and to the parser nothing
+		return fmt.Errorf("%q is not a size, such as 512MiB or 1.5GiB", text)
+	case bytes == 0:
+		return errZero
 	}
 	*s = sizeValue(bytes)
 	return nil

@@ -2,20 +2,14 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
+	if err := rootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "readgate:", err)
 		os.Exit(1)
 	}
@@ -29,8 +23,10 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(upCommand(), nodeCommand(), clusterCommand(), checkCommand(), swarmCommand(), tokenCommand())
+	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand())
 	root.AddCommand(getCommand(), putCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
-	root.AddCommand(importCommand(), exportCommand(), backupCommand(), restoreCommand(), liftQuarantineCommand())
+	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
+	root.InitDefaultCompletionCmd()
+	refuseMisreadings(root)
 	return root
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
@@ -21,6 +20,7 @@ import (
 
 	"readgate/internal/base/cores"
 	"readgate/internal/base/memory"
+	"readgate/internal/base/textfile"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
@@ -110,7 +110,7 @@ func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
 // resolve works out who the node is, where it is, and how much memory it has.
 func (o *nodeOptions) resolve(hasID bool) error {
 	if o.identityFile != "" {
-		pem, err := os.ReadFile(string(o.identityFile))
+		pem, err := textfile.Read(string(o.identityFile))
 		if err != nil {
 			return err
 		}

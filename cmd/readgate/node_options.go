@@ -1,16 +1,20 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"readgate/internal/base/logqueue"
+	"readgate/internal/base/textfile"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
 )
@@ -64,6 +68,9 @@ func newTuning() *tuning {
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
+	for _, name := range []string{"timeout", "drain", "max-connections"} {
+		cobra.CheckErr(f.SetAnnotation(name, aboveZero, []string{}))
+	}
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")
 	f.Var(&t.sessionBytes, "session-budget", "a node's disk for sessions, past which the longest idle are pruned")
 	f.Var(&t.historyBytes, "history-budget", "a node's disk for old versions of shards")
@@ -104,11 +111,14 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 		MaxConnections: o.maxConnections,
 	}
 	if o.adminTokenFile != "" {
-		token, err := os.ReadFile(string(o.adminTokenFile))
+		token, err := textfile.Read(string(o.adminTokenFile))
 		if err != nil {
 			return c, err
 		}
 		c.AdminToken = strings.TrimSpace(string(token))
+		if c.AdminToken == "" || !utf8.ValidString(c.AdminToken) || strings.ContainsFunc(c.AdminToken, unicode.IsControl) {
+			return c, fmt.Errorf("%s must hold one line of text: the admin token", o.adminTokenFile)
+		}
 	}
 	return c, o.configureFixedURLs(&c)
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -39,13 +41,12 @@ func (p *place) addFlags(f *pflag.FlagSet) {
 
 // resolve checks the place and fills in its defaults.
 func (p *place) resolve() error {
-	p.address = withPeerPort(p.address)
-	host, port, _ := net.SplitHostPort(p.address)
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || isWildcard(host) {
-		return fmt.Errorf("--address %s: give a host and port at which other nodes reach this one, such as 10.0.0.1:%s", p.address, defaultPeerPort)
+	host, err := completePeerAddress("--address", &p.address)
+	for i := 0; i < len(p.seeds) && err == nil; i++ {
+		_, err = completePeerAddress("--seeds", &p.seeds[i])
 	}
-	for i, seed := range p.seeds {
-		p.seeds[i] = withPeerPort(seed)
+	if err != nil {
+		return err
 	}
 	p.peerListen = cmp.Or(p.peerListen, p.address)
 	peerHost, _, err := net.SplitHostPort(p.peerListen)
@@ -68,11 +69,22 @@ func (p *place) resolve() error {
 	return nil
 }
 
-func withPeerPort(address string) string {
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		return net.JoinHostPort(address, defaultPeerPort)
+// completePeerAddress checks a flag's host[:port], gives it the default port if it has none, and returns its host.
+func completePeerAddress(flag string, address *string) (host string, err error) {
+	given := strings.TrimSpace(*address)
+	host, port, err := net.SplitHostPort(given)
+	if err != nil {
+		host, port, err = net.SplitHostPort(given + ":" + defaultPeerPort)
 	}
-	return address
+	if err != nil {
+		host, port = given, defaultPeerPort // an IPv6 address without brackets, or nothing valid
+	}
+	_, notIP := netip.ParseAddr(host)
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || isWildcard(host) || notIP != nil && strings.ContainsAny(host, ":/[]@, \t") {
+		return "", fmt.Errorf("%s %q: give a host and port at which the node is reached by others, such as 10.0.0.1:%s", flag, given, defaultPeerPort)
+	}
+	*address = net.JoinHostPort(host, port)
+	return host, nil
 }
 
 func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -58,6 +59,9 @@ func getCommand() *cobra.Command {
 	}
 	version := cmd.Flags().Uint64("version", 0, "an earlier `version`, from readgate history")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		if *version == 0 && cmd.Flags().Changed("version") {
+			return errors.New("version 0 is the shard before it existed: leave --version out for the current one")
+		}
 		content, err := fetch(ctx, client, args[0], readgate.Position(*version))
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(content)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/base/textfile"
 	"readgate/internal/verify/check"
 	"readgate/internal/verify/swarm"
 )
@@ -148,6 +149,8 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 		checkErr := checkSwarmHistory(ctx, record.Name(), report, out)
 		temporary = temporary && checkErr == nil // keep the evidence
 		err = errors.Join(err, checkErr)
+	} else if o.check {
+		err = errors.Join(err, errors.New("the run was stopped, so its history has not been checked"))
 	}
 	return errors.Join(err, writeSwarmReport(report, out, o.jsonFile))
 }
@@ -206,7 +209,7 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 		c.Workload.LargestFolder().Shards = o.shards
 	}
 	if o.caFile != "" {
-		pem, err := os.ReadFile(o.caFile)
+		pem, err := textfile.Read(o.caFile)
 		if err != nil {
 			return c, err
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +14,13 @@ import (
 	"readgate/internal/core/cluster"
 )
 
+// stopMargin is what a node that stops is given beyond its drain and its last request, to hand over and close its files.
+const stopMargin = 5 * time.Second
+
 func upCommand() *cobra.Command {
 	var (
 		shape    local.Shape
-		dir      string
+		dir      = pathValue("readgate-data")
 		founding founding
 		tuning   = newTuning()
 	)
@@ -43,14 +47,19 @@ such as --read-scope, except for any that are given.`,
 			if err != nil {
 				return err
 			}
-			c, err := local.Open(dir, shape, founding.foundLocal)
+			// What every node would refuse must not leave the cluster changed.
+			if _, err := (&nodeOptions{tuning: tuning}).httpConfig(); err != nil {
+				return err
+			}
+			c, err := local.Open(string(dir), shape, founding.foundLocal)
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			if err := setCommands(c, tuning); err != nil {
+			if err := errors.Join(founding.checkBackup(c), setCommands(c, tuning)); err != nil {
 				return err
 			}
+			c.StopTimeout = tuning.drain + tuning.timeout + stopMargin
 			// These stay out of the commands, which must still work after readgate cluster set.
 			if len(rules) > 0 && !c.IsNew() {
 				c.FirstArguments = append(rules.Flags(), "--"+replaceRulesFlag)
@@ -67,12 +76,28 @@ such as --read-scope, except for any that are given.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&shape.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes (default %d)", local.DefaultNodes))
-	f.StringVar(&dir, "dir", "readgate-data", "`directory` for the nodes' data and logs")
+	f.Var(&dir, "dir", "`directory` for the nodes' data and logs")
 	f.IntVar(&shape.Port, "port", 0, fmt.Sprintf("the first node's port, `P` (default %d)", local.DefaultPort))
 	f.IntVar(&shape.Replicas, "replicas", 0, fmt.Sprintf("`copies` of everything (default %d, or the number of nodes if less)", local.DefaultReplicas))
 	founding.addFlags(f)
 	f.AddFlagSet(tuning.flags)
 	return configurable(cmd)
+}
+
+// checkBackup notes the backup for which a cluster is to be founded, and refuses another for one that exists.
+func (f *founding) checkBackup(c *local.Cluster) error {
+	if f.backup == "" {
+		return nil
+	}
+	header, err := f.header()
+	if err != nil {
+		return err
+	}
+	if !c.IsNew() && c.Backup != header.ID {
+		return fmt.Errorf("the cluster in %s was not founded for %s: restore into a new --dir, or leave --for-restore out to bring that cluster back", c.Dir, f.backup)
+	}
+	c.Backup = header.ID
+	return nil
 }
 
 func (f *founding) foundLocal(c *local.Cluster) error {

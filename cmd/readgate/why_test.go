@@ -67,6 +67,9 @@ func TestALauncherAsksWhyOfItsOwnSessions(t *testing.T) {
 		}
 	}
 	typeIn(t, "", "forbidden", "history", "plans/a")
+	typeIn(t, "2", `^\d+\n$`, "put", "plans/c", "--token", "root")
+	ask(http.MethodPut, task+"plans/c", "3")
+	typeIn(t, "", `"changes":[^]]*"by":"\(put\)".*"causes":[^]]*"by":"\(put\)"`, "why", "--json", "task-1")
 	for token, want := range map[string]string{agent: "forbidden", bound: "forbidden", stranger: "No read counts"} {
 		t.Setenv("READGATE_TOKEN", token)
 		typeIn(t, "", want, "why", "planners/task-1")

@@ -110,7 +110,9 @@ func holds(condition *readgate.Condition, doc *readgate.Document) bool {
 	if condition == nil {
 		return true
 	}
-	matches := func(v *readgate.Versions) bool { return doc.Exists && (v.Any || slices.Contains(v.List, doc.Version)) }
+	matches := func(v *readgate.Versions) bool {
+		return (doc.Exists || v.Absent) && (v.Any || slices.Contains(v.List, doc.Version))
+	}
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
 }
 

@@ -13,9 +13,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 
+	"readgate/internal/base/textfile"
 	"readgate/internal/server/api"
 )
 
@@ -37,7 +37,7 @@ func New(baseURL, token, caFile string) (*Client, error) {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 256 // for commands that work in parallel
 	transport.DialContext = impatient(transport.DialContext)
 	if caFile != "" {
-		pem, err := os.ReadFile(caFile)
+		pem, err := textfile.Read(caFile)
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +46,18 @@ func New(baseURL, token, caFile string) (*Client, error) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
 		}
 	}
-	return &Client{base: strings.TrimRight(baseURL, "/"), token: strings.TrimSpace(token), http: &http.Client{Transport: transport}}, nil
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	return &Client{base: strings.TrimRight(baseURL, "/"), token: token, http: &http.Client{Transport: transport, CheckRedirect: followIfSame}}, nil
+}
+
+// followIfSame follows a redirect only if the same request is to be made of another host or scheme. After a 301 or 302 a
+// write would become a GET, whose answer passes for success. Another path may be a login page, which passes for a shard.
+func followIfSame(next *http.Request, earlier []*http.Request) error {
+	const maxRedirects = 10
+	if first := earlier[0]; len(earlier) > maxRedirects || next.Method != first.Method || next.URL.RequestURI() != first.URL.RequestURI() {
+		return http.ErrUseLastResponse
+	}
+	return nil
 }
 
 // Once returns a client for one write, which is applied once however often it or a proxy sends the request.
@@ -102,10 +113,14 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", req.URL.Host, withoutURL(err))
 	}
-	if resp.StatusCode < http.StatusBadRequest {
+	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}
 	defer resp.Body.Close()
+	if to, err := resp.Location(); err == nil {
+		// The rest of the location may hold a token.
+		return nil, fmt.Errorf("%s answered %s, with a redirect to %s://%s, and nothing was done: give a node's own URL", req.URL.Host, resp.Status, to.Scheme, to.Host)
+	}
 	problem := new(api.Problem)
 	if err := json.NewDecoder(resp.Body).Decode(problem); err != nil || problem.Code == "" {
 		return nil, fmt.Errorf("%s answered %s", req.URL.Host, resp.Status)

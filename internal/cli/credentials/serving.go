@@ -11,6 +11,8 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
+
+	"readgate/internal/base/textfile"
 )
 
 const (
@@ -54,11 +56,11 @@ func LoadServing(files ServingFiles) (*Serving, error) {
 
 // reload keeps what is in use unless all of the files are sound.
 func (s *Serving) reload() (changed bool, err error) {
-	certificate, certificateErr := os.ReadFile(s.files.Certificate)
-	key, keyErr := os.ReadFile(s.files.Key)
+	certificate, certificateErr := textfile.Read(s.files.Certificate)
+	key, keyErr := textfile.Read(s.files.Key)
 	var authorities []byte
 	if s.files.ClientAuthorities != "" {
-		authorities, err = os.ReadFile(s.files.ClientAuthorities)
+		authorities, err = textfile.Read(s.files.ClientAuthorities)
 	}
 	if err := errors.Join(certificateErr, keyErr, err); err != nil {
 		return false, err

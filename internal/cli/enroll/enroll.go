@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -61,7 +62,11 @@ type Home struct {
 	Dir, Config, Identity, AdminToken, Secret, Seeds, Data string // absolute paths
 }
 
-// NewHome makes dir ready to be a home. It fails if it is one already.
+// draft is where the config is written before it gets its name. While a home has that file
+// no node has run there, and its data is only what an attempt to found a cluster has left.
+func (h *Home) draft() string { return h.Config + ".founding" }
+
+// NewHome makes dir ready to be a home, and undoes a founding there that was cut short. It fails if it is one already.
 func NewHome(dir string) (*Home, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -72,7 +77,50 @@ func NewHome(dir string) (*Home, error) {
 	if _, err := os.Stat(h.Config); err == nil {
 		return nil, fmt.Errorf("%s has a node already: run it with readgate node --config %s", dir, h.Config)
 	}
-	return h, pebbledb.MakeDir(files, dir, 0o700)
+	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil || !h.isFounding() {
+		return h, err
+	}
+	left, err := h.dataFiles()
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range append(left, h.Secret, h.draft()) {
+		if err := errors.Join(os.RemoveAll(path), pebbledb.SyncDir(files, filepath.Dir(path))); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// BeginFounding comes before a new cluster's data is made, which is kept only if SaveConfig follows.
+func (h *Home) BeginFounding() error {
+	held, err := h.dataFiles()
+	if err != nil {
+		return err
+	}
+	if len(held) > 0 {
+		return fmt.Errorf("%s is not empty, and may hold a node's data: move that away, or choose another --home", h.Data)
+	}
+	return writePrivate(h.draft(), nil)
+}
+
+func (h *Home) isFounding() bool {
+	_, err := os.Stat(h.draft())
+	return err == nil
+}
+
+// dataFiles lists what is in the data directory, which may be a volume of its own.
+func (h *Home) dataFiles() (paths []string, err error) {
+	entries, err := os.ReadDir(h.Data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if e.Name() != "lost+found" {
+			paths = append(paths, filepath.Join(h.Data, e.Name()))
+		}
+	}
+	return paths, err
 }
 
 // SaveSecret writes the cluster's secret, for the operator to take to other hosts.
@@ -103,7 +151,14 @@ func (h *Home) SaveConfig(settings map[string]any) error {
 	if err != nil {
 		return err
 	}
-	return writePrivate(h.Config, append([]byte("# Each key is a flag of readgate node.\n"), text...))
+	text = append([]byte("# Each key is a flag of readgate node.\n"), text...)
+	if !h.isFounding() {
+		return writePrivate(h.Config, text)
+	}
+	if err := writePrivate(h.draft(), text); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(h.draft(), h.Config), pebbledb.SyncDir(files, h.Dir))
 }
 
 // writePrivate replaces a file atomically and durably.

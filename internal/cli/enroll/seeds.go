@@ -5,17 +5,18 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"readgate/internal/base/textfile"
 )
 
 const seedsInterval = time.Second
 
 // ReadSeeds returns the addresses in a file that KeepSeeds has written, if it has.
 func ReadSeeds(path string) ([]string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

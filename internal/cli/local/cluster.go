@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -60,6 +61,8 @@ type record struct {
 	Founded bool `json:"founded"`
 	// ReplicasChosen is set once an operator has given their number.
 	ReplicasChosen bool `json:"replicas_chosen,omitempty"`
+	// Backup is the ID of the backup for which the cluster was founded, if any.
+	Backup uint64 `json:"backup,omitempty,string"`
 }
 
 // A Cluster is the directory of a local cluster, locked until Close.
@@ -72,10 +75,15 @@ type Cluster struct {
 	Env []string
 	// FirstArguments follow each node's Command when Run starts it.
 	FirstArguments []string
+	// StopTimeout is how long a node has between SIGTERM and SIGKILL.
+	StopTimeout time.Duration
+	// Backup is the ID of the backup for which the cluster was, or is to be, founded.
+	Backup uint64
 
-	// hadNodes is the number of nodes before Open: 0 for a new cluster.
-	hadNodes int
-	lock     io.Closer
+	old            record // what Open found
+	replicasChosen bool
+	fill           func(*Cluster) error
+	lock           io.Closer
 }
 
 // A Node is one node's entry in cluster.json.
@@ -92,7 +100,7 @@ type Node struct {
 }
 
 // Open returns the cluster in dir, grown to want.Nodes if it has fewer. If there
-// is none, it makes one and calls found to fill its nodes' directories.
+// is none, it plans one, whose nodes' directories found is to fill. Only Run changes anything.
 func Open(dir string, want Shape, found func(*Cluster) error) (*Cluster, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -105,33 +113,33 @@ func Open(dir string, want Shape, found func(*Cluster) error) (*Cluster, error) 
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s: is another readgate up running there? (%w)", dir, err)
 	}
-	c := &Cluster{Dir: dir, lock: lock}
-	if err := c.open(want, found); err != nil {
+	c := &Cluster{Dir: dir, fill: found, lock: lock}
+	if err := c.plan(want); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
 
-// IsNew reports whether Open founded the cluster.
-func (c *Cluster) IsNew() bool { return c.hadNodes == 0 }
+// IsNew reports whether Open found no cluster.
+func (c *Cluster) IsNew() bool { return !c.old.Founded }
 
 // Close unlocks the directory.
 func (c *Cluster) Close() error { return c.lock.Close() }
 
-func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
+func (c *Cluster) plan(want Shape) error {
 	old, err := c.readRecord()
 	if err != nil {
 		return err
 	}
 	if !old.Founded {
-		old.ClusterID, old.Shape, old.ReplicasChosen = credentials.NewClusterID(), Shape{}, false
+		old = record{Version: old.Version, ClusterID: credentials.NewClusterID()}
 	}
-	c.ID, c.hadNodes = old.ClusterID, old.Nodes
+	c.ID, c.Backup, c.old = old.ClusterID, old.Backup, old
 	if c.Shape, err = want.resolve(old.Shape); err != nil {
 		return err
 	}
-	chosen := old.ReplicasChosen || want.Replicas != 0
-	if !chosen && c.Shape.Nodes > old.Nodes && c.Replicas < min(DefaultReplicas, c.Shape.Nodes) {
+	c.replicasChosen = old.ReplicasChosen || want.Replicas != 0
+	if !c.replicasChosen && c.Shape.Nodes > old.Nodes && c.Replicas < min(DefaultReplicas, c.Shape.Nodes) {
 		return fmt.Errorf("the cluster in this directory was founded with --replicas %d, and more nodes would add no copies of its data. "+
 			"To get more copies, make a backup and restore it into a new cluster (readgate backup, up --for-restore, restore). "+
 			"To add nodes all the same, give --replicas %[1]d", c.Replicas)
@@ -147,17 +155,25 @@ func (c *Cluster) open(want Shape, found func(*Cluster) error) error {
 		if err := node.CheckFormat(vfs.Default, n.Dir); err != nil {
 			return err
 		}
-	}
-	if !old.Founded {
-		if err := c.found(found, old.Version != 0); err != nil {
+		if err := node.CheckIdle(vfs.Default, n.Dir); err != nil {
 			return err
 		}
 	}
-	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, chosen})
+	return nil
+}
+
+// establish founds the cluster if it is new, and records its shape.
+func (c *Cluster) establish() error {
+	if c.IsNew() {
+		if err := c.found(c.old.Version != 0); err != nil {
+			return err
+		}
+	}
+	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, c.replicasChosen, c.Backup})
 }
 
 // found makes the nodes' directories. An attempt that was cut short may have left some.
-func (c *Cluster) found(fill func(*Cluster) error, attempted bool) error {
+func (c *Cluster) found(attempted bool) error {
 	for _, n := range c.Nodes {
 		if attempted {
 			if err := os.RemoveAll(n.Dir); err != nil {
@@ -167,10 +183,10 @@ func (c *Cluster) found(fill func(*Cluster) error, attempted bool) error {
 			return fmt.Errorf("%s is not empty, but there is no %s to say which cluster it is of: choose another directory", n.Dir, recordFile)
 		}
 	}
-	if err := c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, false, false}); err != nil {
+	if err := c.writeJSON(recordFile, record{Version: recordVersion, ClusterID: c.ID, Shape: c.Shape}); err != nil {
 		return err
 	}
-	return fill(c)
+	return c.fill(c)
 }
 
 // resolve fills in the zero fields of s from have, which is zero for a new cluster.

@@ -50,15 +50,23 @@ func open(t *testing.T, dir string, want Shape) *Cluster {
 	if _, err := Open(dir, want, fill); err == nil {
 		t.Error("the directory was opened twice at once")
 	}
-	if err := c.Close(); err != nil {
+	if err := errors.Join(c.establish(), c.Close()); err != nil {
 		t.Fatal(err)
 	}
 	return c
 }
 
+func establish(dir string, found func(*Cluster) error) error {
+	c, err := Open(dir, Shape{}, found)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.establish(), c.Close())
+}
+
 func TestAClusterIsFoundedOnce(t *testing.T) {
 	dir, cutShort := t.TempDir(), errors.New("cut short")
-	if _, err := Open(dir, Shape{}, func(c *Cluster) error { return errors.Join(fill(c), cutShort) }); !errors.Is(err, cutShort) {
+	if err := establish(dir, func(c *Cluster) error { return errors.Join(fill(c), cutShort) }); !errors.Is(err, cutShort) {
 		t.Fatalf("error %v", err)
 	}
 	first := open(t, dir, Shape{})
@@ -94,7 +102,7 @@ func TestDataWithoutARecordIsLeftAlone(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if _, err := Open(c.Dir, Shape{}, fill); err == nil || !strings.Contains(err.Error(), "not empty") {
+		if err := establish(c.Dir, fill); err == nil || !strings.Contains(err.Error(), "not empty") {
 			t.Errorf("error %v", err)
 		}
 	}

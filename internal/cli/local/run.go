@@ -17,15 +17,12 @@ import (
 	"time"
 
 	"readgate/internal/cli/admin"
-	"readgate/internal/core/cluster"
 )
 
 const (
 	pollInterval = 20 * time.Millisecond
 	pollTimeout  = 2 * time.Second
 	nagInterval  = 10 * time.Second
-	// stopTimeout is how long a node has between SIGTERM and SIGKILL.
-	stopTimeout = 8 * time.Second
 )
 
 // checkPorts fails if any port is taken. Otherwise whatever has it could answer
@@ -59,6 +56,12 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 	if err := c.checkPorts(); err != nil {
 		return err
 	}
+	if err := c.establish(); err != nil {
+		return err
+	}
+	if c.IsNew() {
+		fmt.Fprintf(out, "Founded a new, empty cluster in %s.\n", c.Dir)
+	}
 	if err := os.Remove(filepath.Join(c.Dir, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -70,7 +73,7 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 	exits := make(chan exit, len(c.Nodes))
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
-		process, err := n.start(ctx, c.Env, c.FirstArguments)
+		process, err := c.start(ctx, n)
 		if err != nil {
 			return fmt.Errorf("cannot start node %d: %w", n.ID, err)
 		}
@@ -105,14 +108,14 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 
 // start runs the node until ctx ends. It stays in our process group, so that
 // whatever kills the group leaves no node behind.
-func (n *Node) start(ctx context.Context, env, arguments []string) (*exec.Cmd, error) {
+func (c *Cluster) start(ctx context.Context, n *Node) (*exec.Cmd, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	process := exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], arguments)...)
-	process.Env, process.Stdout, process.Stderr, process.WaitDelay = env, log, log, stopTimeout
+	process := exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], c.FirstArguments)...)
+	process.Env, process.Stdout, process.Stderr, process.WaitDelay = c.Env, log, log, c.StopTimeout
 	process.Cancel = func() error {
 		_ = process.Process.Signal(syscall.SIGCONT) // in case it was paused
 		return process.Process.Signal(syscall.SIGTERM)
@@ -126,7 +129,7 @@ func (n *Node) start(ctx context.Context, env, arguments []string) (*exec.Cmd, e
 
 // awaitReady returns when every node is ready, or ctx ends. A cluster that has run
 // before comes back without a node that cannot start, as it went on without one
-// that died.
+// that died. One that has been removed is such a node.
 func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writer) error {
 	clients := make([]*admin.Client, len(c.Nodes))
 	for i, n := range c.Nodes {
@@ -153,20 +156,14 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 		case <-nag:
 			fmt.Fprintf(out, "Waiting for %d of %d nodes to be ready; see %s\n", len(waiting), len(c.Nodes), waiting[0].Log)
 		case <-time.After(pollInterval):
-			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return c.settled(ctx, clients[n.ID], n.ID) })
+			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return isReady(ctx, clients[n.ID]) })
 		}
 	}
 	return nil
 }
 
-// settled reports whether a node is ready, or never will be since it was removed.
-func (c *Cluster) settled(ctx context.Context, client *admin.Client, id cluster.NodeID) bool {
+func isReady(ctx context.Context, client *admin.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if client.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil {
-		return true
-	}
-	var status struct{ Nodes []Node }
-	return int(id) < c.hadNodes && client.Call(ctx, http.MethodGet, "/v1/cluster", nil, &status) == nil &&
-		len(status.Nodes) > 0 && !slices.ContainsFunc(status.Nodes, func(n Node) bool { return n.ID == id })
+	return client.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil
 }

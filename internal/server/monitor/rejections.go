@@ -47,6 +47,8 @@ type Cause struct {
 	Current readgate.Position `json:"current"`
 	By      string            `json:"by"` // made the current version; others may have written before it
 	Carried bool              `json:"carried"`
+	// BySystem is set if By is no agent's session, but stands for an operator's command.
+	BySystem bool `json:"by_system,omitzero"`
 }
 
 // rejectionOf describes a failed commit. It shares the event's strings.
@@ -65,7 +67,7 @@ func rejectionOf(e *httpapi.Event, known readgate.Position) Rejection {
 	}
 	for i := range min(len(o.Stale), maxCauses) {
 		s := &o.Stale[(oldest+i)%len(o.Stale)]
-		r.Causes = append(r.Causes, Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried})
+		r.Causes = append(r.Causes, Cause{s.Name, s.Listing, s.Version, s.Current, readgate.ShowSession(s.By), s.Carried, readgate.IsSystemSession(s.By)})
 	}
 	for _, shard := range o.Shards[:min(len(o.Shards), maxCauses)] {
 		r.Causes = append(r.Causes, Cause{Name: shard})
@@ -110,6 +112,7 @@ func (r *Rejection) Fields(c *wire.Codec) {
 		wire.Int(c, &cause.Current)
 		c.String(&cause.By)
 		c.Bool(&cause.Carried)
+		c.Bool(&cause.BySystem)
 	}
 }
 

@@ -61,7 +61,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	for _, counted := range standing.Reads {
 		read := Read{Name: counted.Name, Listing: counted.Listing, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
 		if read.Current > read.Read {
-			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By)}}
+			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By), session: counted.By}}
 		}
 		if grant.MayRead(read.Name) {
 			s.Reads = append(s.Reads, read)
@@ -115,14 +115,16 @@ func sessionOf(r *http.Request, grant *access.Grant) (string, error) {
 // redact takes out the names of the shards that a token may not read, and of other holders' sessions.
 func (s *Session) redact(grant *access.Grant) {
 	hide := func(c *monitor.Cause) {
-		c.By = grant.Describe(c.By)
+		if !c.BySystem {
+			c.By = grant.Describe(c.By)
+		}
 		if !grant.MayRead(c.Name) {
 			*c = monitor.Cause{}
 		}
 	}
 	for _, read := range s.Reads {
 		for i := range read.Changes {
-			read.Changes[i].By = grant.Describe(read.Changes[i].By)
+			read.Changes[i].By = grant.Describe(read.Changes[i].session)
 		}
 	}
 	for _, rejection := range s.Rejections {

@@ -71,7 +71,10 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 		return nil, nil
 	}
 	version, err := parseVersion(r.URL.Query().Get("if-version"))
-	return readgate.Unchanged(version, version != 0), err
+	if version == 0 {
+		return &readgate.Condition{NoneMatch: &readgate.Versions{Any: true}}, err
+	}
+	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}, Absent: true}}, err
 }
 
 // An author is who an operator's write is from.
@@ -134,10 +137,12 @@ type Change struct {
 	Time    time.Time         `json:"time,omitzero"`
 	Bytes   int               `json:"bytes"`
 	Deleted bool              `json:"deleted,omitzero"`
+	// session is what By stands for.
+	session string
 }
 
 func changeOf(c readgate.Change) Change {
-	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted}
+	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted, c.Session}
 }
 
 func (o *routes) history(r *http.Request) (any, error) {

@@ -22,6 +22,7 @@ func (o *routes) remove(r *http.Request) (any, error) {
 	// The commit itself asks whether the shard exists, so that a repeat gets the first copy's outcome.
 	condition = cmp.Or(condition, new(readgate.Condition))
 	condition.Match = cmp.Or(condition.Match, &readgate.Versions{Any: true})
+	condition.Match.Absent = false
 	position, err := o.overwrite(r.Context(), authorOf(r, "rm"), []readgate.Write{{Shard: name, Kind: readgate.Delete, Condition: condition}})
 	if codeOf(err) == readgate.PreconditionFailed {
 		if doc, err := o.Peek(r.Context(), name, 0); err == nil && !doc.Exists {
@@ -65,7 +66,9 @@ func (o *routes) revert(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		write.Kind, write.ContentType, write.Content = readgate.Put, doc.ContentType, doc.Content
+		if to.Deleted = !doc.Exists; doc.Exists {
+			write.Kind, write.ContentType, write.Content = readgate.Put, doc.ContentType, doc.Content
+		}
 	}
 	position, err := o.overwrite(r.Context(), authorOf(r, "revert"), []readgate.Write{write})
 	if codeOf(err) == readgate.KeyReused {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/gateway"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
+)
+
+// serveInMemory starts a node in this process, and points the commands at it.
+func serveInMemory(t *testing.T, configure func(*node.Config)) *node.Node {
+	n := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: configure}).Nodes[0]
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Timeout: time.Minute})
+	operator.Mount(server, n)
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go func() { _ = server.Serve(ln) }()
+	t.Cleanup(func() { _ = server.Shutdown(context.Background()) })
+	t.Setenv("READGATE_URL", "http://"+ln.Addr().String())
+	return n
+}
+
+func versionIn(said string) string { return strings.Trim(said[strings.LastIndex(said, " "):], " .") }
+
+func TestIfVersionTellsOneDeletionFromAnother(t *testing.T) {
+	serveInMemory(t, nil)
+	typeIn(t, "draft", `^\d+\n$`, "put", "plan")
+	first := versionIn(typeIn(t, "", "^Deleted", "rm", "plan"))
+	typeIn(t, "", "There is no shard", "rm", "plan", "--if-version", first)
+	typeIn(t, "", "with the content", "revert", "plan", "--if-version", first)
+	second := versionIn(typeIn(t, "", "^Deleted", "rm", "plan"))
+	typeIn(t, "final", "precondition_failed", "put", "plan", "--if-version", first)
+	typeIn(t, "final", `^\d+\n$`, "put", "plan", "--if-version", second)
+}
+
+func TestRevertToADeletionThatHistoryNoLongerLists(t *testing.T) {
+	n := serveInMemory(t, nil)
+	typeIn(t, "held", `^\d+\n$`, "put", "lock")
+	deletion := versionIn(typeIn(t, "", "^Deleted", "rm", "lock"))
+	for i := range 10_000 {
+		_, err := n.Gateway().Commit(t.Context(), gateway.CommitRequest{
+			Session: "ann", Scope: readgate.ScopeCommit, Blind: true, Writes: []readgate.Write{{Shard: "lock", Content: fmt.Append(nil, i)}},
+		})
+		must(t, err)
+	}
+	typeIn(t, "", "is deleted at version", "revert", "lock", deletion)
+	typeIn(t, "", "was deleted at version", "get", "lock")
+}

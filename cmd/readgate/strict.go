@@ -1,0 +1,59 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// aboveZero annotates a flag whose zero would be taken for its default.
+const aboveZero = "above-zero"
+
+var errZero = errors.New("it must be above 0; leave it out for the default")
+
+// refuseMisreadings has the commands beneath cmd refuse what Cobra would take for something
+// else: a wrong subcommand for a request for help, and 010 for eight.
+func refuseMisreadings(cmd *cobra.Command) {
+	for _, child := range cmd.Commands() {
+		if !child.Runnable() {
+			child.Args, child.RunE = cobra.NoArgs, func(group *cobra.Command, _ []string) error {
+				return errors.Join(group.Help(), fmt.Errorf("name one of the commands of %s", group.CommandPath()))
+			}
+		}
+		child.Flags().VisitAll(func(f *pflag.Flag) {
+			if kind := f.Value.Type(); kind == "duration" || strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint") {
+				f.Value = amountValue{f.Value, f.Annotations[aboveZero] != nil}
+			}
+		})
+		refuseMisreadings(child)
+	}
+}
+
+// An amountValue is a whole number in decimal, or a length of time. Neither is negative.
+type amountValue struct {
+	pflag.Value
+	aboveZero bool
+}
+
+var decimal = regexp.MustCompile(`^(0|-?[1-9][0-9_]*)$`)
+
+func (a amountValue) Set(text string) error {
+	if a.Type() != "duration" && !decimal.MatchString(text) {
+		return errors.New("write a plain decimal number, with no leading zeros")
+	}
+	if err := a.Value.Set(text); err != nil {
+		return err
+	}
+	switch amount := a.String(); {
+	case a.aboveZero && (amount == "0" || amount == time.Duration(0).String() || amount[0] == '-'):
+		return errZero
+	case amount[0] == '-':
+		return errors.New("it cannot be below 0")
+	}
+	return nil
+}
