@@ -51,6 +51,8 @@ type Change struct {
 	Time    time.Time
 	Bytes   int
 	Deleted bool
+	// Only is set if the shard is known to have had no other version. Otherwise earlier ones may have been trimmed.
+	Only bool
 }
 
 // A Subject is what a read is of: a shard, or the listing of a prefix.

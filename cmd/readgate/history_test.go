@@ -55,3 +55,17 @@ func TestRevertToADeletionThatHistoryNoLongerLists(t *testing.T) {
 	typeIn(t, "", "is deleted at version", "revert", "lock", deletion)
 	typeIn(t, "", "was deleted at version", "get", "lock")
 }
+
+func TestDiffTakesNoEditForACreation(t *testing.T) {
+	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
+	typeIn(t, "new\n", `^\d+\n$`, "put", "notes")
+	typeIn(t, "draft\n", `^\d+\n$`, "put", "spec")
+	typeIn(t, "final\n", `^\d+\n$`, "put", "spec")
+	eventually(t, "the first version is trimmed", func() bool {
+		typeIn(t, "", "", "put", "clock") // history ages with the log
+		return strings.Count(typeIn(t, "", "", "history", "spec"), "(put)") == 1
+	})
+	typeIn(t, "", "^error: .*no earlier version", "diff", "spec")
+	typeIn(t, "", `\+final\n$`, "diff", "spec", "0")
+	typeIn(t, "", `version 0\n.*\+new\n$`, "diff", "notes")
+}

@@ -180,6 +180,9 @@ func diffCommand() *cobra.Command {
 		if err := client.Call(ctx, http.MethodGet, named(operator.HistoryPath, shard), nil, &history); err != nil {
 			return err
 		}
+		if len(args) == 1 && len(history.Versions) == 1 && !history.Versions[0].Only {
+			return fmt.Errorf("version_gone: no earlier version of %s is kept, so its last change cannot be shown; readgate get prints it whole", plain(shard))
+		}
 		kept := append(history.Versions, operator.Change{Deleted: true}) // version 0
 		versions := [2]readgate.Position{kept[1].Version, kept[0].Version}
 		for i, arg := range args[1:] {

@@ -192,6 +192,7 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 			r.miss(missingBlob{id: rev.blob, version: e.Position, bytes: int64(rev.bytes), due: time.Now().Add(repairAfter)})
 		}
 	}
+	now.only = now.version == 0
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
 	r.set(r.revisionKey(e.Owner, e.Position), now.extend(e.Position, h.WallMillis, e.Body))
 	r.linkBytes += now.linkBytes()

@@ -81,6 +81,7 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 type head struct {
 	version readgate.Position
 	exists  bool
+	only    bool // the shard has had no earlier version; formats 4 and 5 do not say
 	// These are not stored. A dirty head is in replica.dirtyHeads, and an evicted one is about to leave memory.
 	dirty, evicted bool
 	chain
@@ -90,6 +91,9 @@ func (h *head) Fields(c *wire.Codec) {
 	wire.Int(c, &h.version)
 	c.Bool(&h.exists)
 	h.chain.Fields(c)
+	if c.Added(1, h.only) {
+		c.Bool(&h.only)
+	}
 }
 
 // A chain is a whole revision and the deltas after it.

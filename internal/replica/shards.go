@@ -326,10 +326,11 @@ func (q *historyQuery) Fields(c *wire.Codec) {
 func (q *historyQuery) answer(r *replica) (*history, error) {
 	var h history
 	err := r.with(func() {
+		only := r.head(q.shard).only
 		r.eachRevision(q.shard, func(version readgate.Position, rev *Revision) {
 			h = append(h, readgate.Change{
 				Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
-				Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted,
+				Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only,
 			})
 		})
 	})
@@ -349,6 +350,7 @@ func (h *history) Fields(c *wire.Codec) {
 		wire.Int(c, &millis)
 		wire.Int(c, &change.Bytes)
 		c.Bool(&change.Deleted)
+		c.Bool(&change.Only)
 		change.Time = time.UnixMilli(millis)
 	}
 }

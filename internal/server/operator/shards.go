@@ -137,12 +137,13 @@ type Change struct {
 	Time    time.Time         `json:"time,omitzero"`
 	Bytes   int               `json:"bytes"`
 	Deleted bool              `json:"deleted,omitzero"`
+	Only    bool              `json:"only,omitzero"`
 	// session is what By stands for.
 	session string
 }
 
 func changeOf(c readgate.Change) Change {
-	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted, c.Session}
+	return Change{c.Version, readgate.ShowSession(c.Session), c.Time.UTC(), c.Bytes, c.Deleted, c.Only, c.Session}
 }
 
 func (o *routes) history(r *http.Request) (any, error) {
