@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"readgate/internal/storage/pebbledb"
 )
 
 // A badDisk fails the reads of its store's first segment, and of that one's index.
@@ -88,6 +91,25 @@ func TestAnUnreadableBlobIsReportedAndCanBePutAgain(t *testing.T) {
 			t.Errorf("after the repair the blob is held: %v; the files are %v", d.Has(testID(1)), files(t, d.fs, segmentSuffix))
 		}
 	})
+}
+
+func TestOpenGetsPastAnUnreadableIndexAndElseReportsDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs, 0)
+	put(t, s, 0, 10)
+	check(t, s.Close())
+	unreadable := func(suffix string) vfs.FS {
+		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+	if _, err := Open(Options{FS: unreadable(""), Dir: testDir}); !errors.Is(err, pebbledb.ErrDamaged) {
+		t.Errorf("with no file readable: %v", err)
+	}
+	audit(t, unreadable(indexSuffix), 0, map[ID]bool{testID(0): true, testID(9): true})
 }
 
 func TestABlobOutlivesAFaultThatPasses(t *testing.T) {

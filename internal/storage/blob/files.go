@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -123,7 +124,7 @@ func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, er
 	}
 	seg := &segment{name: n, file: f, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
 		entries, err = d.rebuildIndex(seg, newest)
 	}
 	return seg, slices.DeleteFunc(entries, func(e entry) bool { return e.end() > seg.fileBytes }), err
@@ -131,7 +132,9 @@ func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, er
 
 func (d directory) rebuildIndex(seg *segment, newest bool) (entries []entry, err error) {
 	contents, err := readAll(seg.file)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) { // a bad sector, which every start would meet again
+		return nil, pebbledb.Damaged(err)
+	} else if err != nil {
 		return nil, err
 	}
 	if entries = scan(contents, seg.salt); newest && len(entries) > 0 {
