@@ -300,6 +300,7 @@ func (s *Store) HoldsAll() bool {
 // present map, which is no earlier than the one whose epoch is in the report.
 func (s *Store) Holdings(report *cluster.Report) {
 	m := s.Directory.Map()
+	report.Full = s.stager.Full()
 	for _, r := range s.replicas() {
 		saved := r.saved.Load()
 		if saved == 0 {

@@ -34,6 +34,8 @@ type Report struct {
 	Durable uint64
 	// Whole holds those of them that are up to date and lack no body.
 	Whole PartitionSet
+	// Full is set if its disk has no room for more partitions.
+	Full bool
 	// Stalled is how long its disk has not answered, or 0 if that is not long.
 	Stalled time.Duration
 }
@@ -51,6 +53,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	c.Array(r.Stored[:])
 	wire.Int(c, &r.Durable)
 	wire.Int(c, &r.Stalled)
+	c.Bool(&r.Full)
 }
 
 // Health is the leader's knowledge of one node.

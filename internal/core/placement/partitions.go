@@ -54,7 +54,7 @@ func settled(replicas []cluster.NodeID) cluster.Partition {
 }
 
 // endMoves completes the moves whose copy is whole, and calls off those that are
-// to a node which will not stay.
+// to a node which will not stay, or has no room.
 func (p *plan) endMoves() {
 	for i := range p.Partitions {
 		part := &p.Partitions[i]
@@ -62,7 +62,7 @@ func (p *plan) endMoves() {
 			continue
 		}
 		switch to := p.member(part.Incoming); {
-		case !to.staying():
+		case !to.staying(), to.full:
 			*part, p.changed = settled(part.Replicas), true
 		case to.reborn:
 			part.Since = p.Epoch // It must vouch for its copy in this incarnation.
@@ -145,7 +145,7 @@ func (p *plan) mend(i int) {
 // bestHolder returns the node outside holders that best joins rest, or nil.
 func (p *plan) bestHolder(holders, rest []*member) (best *member) {
 	for _, m := range p.members {
-		if m.available() && !slices.Contains(holders, m) && (best == nil || p.betterHolder(m, best, rest)) {
+		if m.takes() && !slices.Contains(holders, m) && (best == nil || p.betterHolder(m, best, rest)) {
 			best = m
 		}
 	}
@@ -163,7 +163,7 @@ func (p *plan) betterHolder(a, b *member, rest []*member) bool {
 // balance moves replicas to the nodes with the least, one by one. It stops at the
 // first move that must wait, as a second best now would mean another move later.
 func (p *plan) balance() {
-	takers := filter(p.members, (*member).available)
+	takers := filter(p.members, (*member).takes)
 	for len(takers) > 0 {
 		to := slices.MinFunc(takers, func(a, b *member) int { return cmp.Compare(a.costOfOneMore(), b.costOfOneMore()) })
 		if i, from := p.bestReplicaFor(to); from == nil {

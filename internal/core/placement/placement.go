@@ -145,6 +145,7 @@ type member struct {
 	running, offer cluster.MemberID
 	epoch          uint64
 	whole          cluster.PartitionSet
+	full           bool
 
 	tally
 }
@@ -154,6 +155,9 @@ func (m *member) staying() bool { return !m.gone && !m.Leaving }
 
 // available reports whether the node may be given work.
 func (m *member) available() bool { return m.live && !m.Leaving }
+
+// takes reports whether the node may be given a partition.
+func (m *member) takes() bool { return m.available() && !m.full }
 
 func (p *plan) member(id cluster.NodeID) *member {
 	i, _ := slices.BinarySearchFunc(p.members, id, func(m *member, id cluster.NodeID) int { return cmp.Compare(m.ID, id) })
@@ -207,6 +211,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		}
 		r := h.Report
 		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
+		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut { // or a move would give up a durable copy for one that is not
 			m.whole = r.Whole
 		}

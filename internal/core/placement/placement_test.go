@@ -191,6 +191,17 @@ func TestANodeIsReplacedOnlyOnceItIsGone(t *testing.T) {
 	}
 }
 
+func TestAMoveThatIsStuckOnAFullNodeHoldsUpNoRebuild(t *testing.T) {
+	w := newWorld(t, 5, 3, cluster.MaxPartitions)
+	cramped := w.add("")
+	cramped.stalled = true
+	w.settle()
+	cramped.report.Full, w.hosts[4].down = true, true
+	if w.settle(); w.loads()[4] != 0 || w.loads()[5] != 0 {
+		t.Errorf("loads %v", w.loads())
+	}
+}
+
 func TestALeavingNodeWaitsForItsSuccessor(t *testing.T) {
 	w := newWorld(t, 3, 3, cluster.MaxPartitions)
 	w.m.Node(1).Leaving = true
@@ -249,6 +260,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			"join":    func(t *rapid.T) { w.add(rapid.SampledFrom(zones).Draw(t, "zone")) },
 			"stop":    func(t *rapid.T) { w.hosts[pick(t)].down = true },
 			"stall":   func(t *rapid.T) { w.hosts[pick(t)].stalled = true },
+			"fill":    func(t *rapid.T) { w.hosts[pick(t)].report.Full = true },
 			"restart": func(t *rapid.T) { w.restart(pick(t)) },
 			"leave": func(t *rapid.T) {
 				if n := w.m.Node(pick(t)); n != nil {
@@ -262,7 +274,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			},
 		})
 		for _, h := range w.hosts {
-			h.down, h.stalled = false, false
+			h.down, h.stalled, h.report.Full = false, false, false
 		}
 		for i := range replicas {
 			w.add(zones[len(zones)-1-i%len(zones)])

@@ -216,7 +216,11 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 	}
 	if p.Incoming != cluster.NoNode {
 		all = append(all, p.Incoming)
-		if p.Incoming != old.Incoming && live <= len(p.Replicas)/2 {
+		if h := w.hosts[p.Incoming]; h.report.Full && !h.down && w.m.Formed {
+			w.t.Fatalf("partition %d moves to a full node", i)
+		}
+		// Any half of the replicas has a node of each majority.
+		if p.Incoming != old.Incoming && 2*live < len(p.Replicas) {
 			w.t.Fatalf("partition %d moves with %d replicas live", i, live)
 		}
 	}

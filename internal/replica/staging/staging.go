@@ -31,10 +31,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
@@ -55,9 +52,6 @@ const (
 // stageTimeout is how long the holders have before they are asked whether a blob has reached them.
 const stageTimeout = 8 * timing.MinHedge
 
-// reserveBytes of disk are kept from blobs, so that the log and checkpoints can go on.
-const reserveBytes = 512 << 20
-
 // Config is what a Stager needs.
 type Config struct {
 	Self      cluster.Node
@@ -72,7 +66,7 @@ type Config struct {
 type Stager struct {
 	Config
 	Orphans Orphans
-	lowDisk atomic.Bool
+	Space
 }
 
 // A Blob is one on its way between nodes.
@@ -114,17 +108,9 @@ func New(cfg Config) *Stager {
 	return s
 }
 
-// NoteDisk has blobs refused while the disk is nearly full.
-func (s *Stager) NoteDisk(disk vfs.DiskUsage) {
-	s.lowDisk.Store(disk.AvailBytes < min(reserveBytes, disk.TotalBytes/10))
-}
-
-// LowDisk reports whether blobs are being refused.
-func (s *Stager) LowDisk() bool { return s.lowDisk.Load() }
-
 // Put stores a blob on this node, as an orphan until a revision names it.
 func (s *Stager) Put(b *Blob, done func(error)) {
-	if s.lowDisk.Load() {
+	if s.LowDisk() {
 		done(errLowDisk)
 		return
 	}

@@ -1,0 +1,44 @@
+package staging
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// reserveBytes of disk are kept from blobs, so that the log and checkpoints can go on.
+	reserveBytes = 512 << 20
+	// A node whose disk has been low takes no partition for a while, which doubles each time.
+	minFullFor, maxFullFor = 10 * time.Second, time.Hour
+)
+
+// Space is what a node's disk has room for.
+type Space struct {
+	low, full atomic.Bool
+	// NoteDisk owns these.
+	lastLow time.Time
+	fullFor time.Duration
+}
+
+// NoteDisk takes a new reading. Only one goroutine may call it.
+func (s *Space) NoteDisk(disk vfs.DiskUsage) {
+	reserve := min(reserveBytes, disk.TotalBytes/10)
+	low := disk.AvailBytes < reserve
+	switch s.low.Store(low); {
+	case low:
+		if s.lastLow = time.Now(); !s.full.Swap(true) {
+			s.fullFor = min(max(2*s.fullFor, minFullFor), maxFullFor)
+		}
+	case disk.AvailBytes >= 2*reserve && time.Since(s.lastLow) > s.fullFor:
+		s.full.Store(false)
+	}
+}
+
+// LowDisk reports whether blobs are being refused.
+func (s *Space) LowDisk() bool { return s.low.Load() }
+
+// Full reports whether the node should be given no partitions. That outlasts LowDisk:
+// a move that is called off frees room, and would otherwise begin again at once.
+func (s *Space) Full() bool { return s.full.Load() }
