@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/cli/admin"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/server/monitor"
 )
 
 const removalPollInterval = 250 * time.Millisecond
@@ -44,12 +46,30 @@ func clusterStatusCommand() *cobra.Command {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(s)
 		}
 		printObserving(cmd.Context(), cmd.OutOrStdout(), client, &s)
-		return printStatus(cmd.OutOrStdout(), &s)
+		return printStatus(cmd.OutOrStdout(), &s, reasonsOfOthers(cmd.Context(), client, &s))
 	}
 	return cmd
 }
 
-func printStatus(out io.Writer, s *node.Status) error {
+// reasonsOfOthers returns what the other nodes say is wrong with them, as far as they can be asked.
+func reasonsOfOthers(ctx context.Context, client *admin.Client, s *node.Status) (reasons node.Reasons) {
+	if s.Leader == cluster.NoNode { // which is then the one thing to say
+		return nil
+	}
+	var overview struct{ Nodes []monitor.Node }
+	if err := client.Call(ctx, http.MethodGet, "/dashboard/overview?seconds=0", nil, &overview); err != nil {
+		return node.Reasons{{Text: fmt.Sprintf("The other nodes could not be asked how they are (%v).", err)}}
+	}
+	for _, n := range overview.Nodes {
+		if n.ID != s.Node {
+			reasons = append(reasons, n.Reasons...)
+		}
+	}
+	return reasons
+}
+
+func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
+	reasons := slices.Concat(s.Reasons, ofOthers)
 	switch {
 	case s.Waiting != nil && len(s.Nodes) == 0:
 		_, err := fmt.Fprintf(out, "Not serving. %s\n", s.Waiting.Reason)
@@ -65,6 +85,10 @@ func printStatus(out io.Writer, s *node.Status) error {
 		fmt.Fprintf(out, "Node %d hears no leader. This is the last that it knew.\n\n", s.Node)
 	case s.Restoring:
 		fmt.Fprint(out, "Not serving yet: waiting for readgate restore.\n\n")
+	case reasons.Has(node.LogFull):
+		fmt.Fprint(out, "Not serving: the log is full.\n\n")
+	case len(s.Reasons.With(node.Unserving)) > 0:
+		fmt.Fprintf(out, "Node %d is not serving as it should, at position %d.\n\n", s.Node, s.Position)
 	case s.Quarantine:
 		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore: see readgate lift-quarantine.\n\n", s.Position)
 	default:
@@ -90,8 +114,22 @@ func printStatus(out io.Writer, s *node.Status) error {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL)
 	}
 	err := table.Flush()
+	printReasons(out, reasons)
 	printSettings(out, s.Settings)
 	return err
+}
+
+// printReasons prints each once, and leaves out those that have a headline of their own.
+func printReasons(out io.Writer, reasons node.Reasons) {
+	var lines []string
+	for _, r := range reasons {
+		if !slices.Contains(lines, r.Text) && !slices.Contains([]node.ReasonCode{node.NotFormed, node.AwaitsRestore, node.InQuarantine}, r.Code) {
+			lines = append(lines, r.Text)
+		}
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(out, "\n%s\n", strings.Join(lines, "\n"))
+	}
 }
 
 func clusterRemoveCommand() *cobra.Command {

@@ -28,6 +28,7 @@ func playOnDisks(t *testing.T, nodes int, test func(*stage, *syncTimes)) {
 	disks := new(syncTimes)
 	configure := func(cfg *node.Config) {
 		takes := &disks[cfg.ID]
+		cfg.MemoryBytes = 16 << 20
 		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 				for began := time.Now(); time.Since(began) < time.Duration(takes.Load()); {
@@ -86,7 +87,7 @@ func (s *stage) fillLog(via int, session string) time.Duration {
 }
 
 func TestALeaderWhoseDiskStallsHandsOver(t *testing.T) {
-	for name, commits := range map[string]int{"busy": 40, "idle": 0} {
+	for name, commits := range map[string]int{"busy": 10, "idle": 0} {
 		t.Run(name, func(t *testing.T) {
 			playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
 				leader, a, _ := s.roles()
@@ -169,7 +170,7 @@ func TestANodeWhoseDiskStallsAppliesNoMoreThanItsMemoryHolds(t *testing.T) {
 	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
 		leader, sick, _ := s.roles()
 		disks.set(stalled, sick)
-		for i := range 60 { // its checkpoints may take 4 rounds of 1.6 MB
+		for i := range 15 { // its checkpoints may take 4 rounds of 0.4 MB
 			s.fillLog(leader, fmt.Sprint("w", i))
 		}
 		time.Sleep(time.Second)
@@ -177,7 +178,7 @@ func TestANodeWhoseDiskStallsAppliesNoMoreThanItsMemoryHolds(t *testing.T) {
 		s.fillLog(leader, "last")
 		time.Sleep(time.Second)
 		if now := s.usage(sick).Applied; now != stopped {
-			s.t.Errorf("with 12 MB unsaved it went on from position %d to %d", stopped, now)
+			s.t.Errorf("with 3 MB unsaved it went on from position %d to %d", stopped, now)
 		}
 		disks.set(0, sick)
 		s.AwaitReady()

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"readgate/internal/node"
+)
+
+func TestTheStatusSaysServingOnlyIfNoReasonSaysOtherwise(t *testing.T) {
+	reason := func(code node.ReasonCode) node.Reasons {
+		return node.Reasons{{Code: code, Text: "Because of " + string(code)}}
+	}
+	for _, c := range []struct {
+		own, others node.Reasons
+		begins      string
+	}{
+		{nil, nil, "Serving at"},
+		{nil, reason(node.DiskStalled), "Serving at"},
+		{reason(node.CatchingUp), nil, "Serving at"},
+		{reason(node.NoProgress), nil, "Node 0 is not serving"},
+		{nil, reason(node.LogFull), "Not serving"},
+	} {
+		var out strings.Builder
+		must(t, printStatus(&out, &node.Status{Formed: true, Nodes: make([]node.Member, 2), Reasons: c.own}, c.others))
+		if got := out.String(); !strings.HasPrefix(got, c.begins) || !strings.Contains(got, c.own.String()+c.others.String()) {
+			t.Errorf("with %v and %v it printed:\n%s", c.own, c.others, got)
+		}
+	}
+}
