@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -100,7 +99,7 @@ cluster serves agents once it has as many nodes as replicas.`,
 			if err := e.complete(home, secret, first.ID); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, e.sessionFlags(), replicas, home.AdminToken)
+			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, replicas, home.AdminToken)
 			return nil
 		},
 	}
@@ -109,25 +108,13 @@ cluster serves agents once it has as many nodes as replicas.`,
 	return e.command(cmd)
 }
 
-// sessionFlags returns the given flags that say where agents name their sessions, quoted
-// for a shell. A node that lacks them would answer those agents with no_session.
-func (e *enrolment) sessionFlags() (text string) {
-	for _, argument := range givenArguments(e.nodeFlags) {
-		name, value, _ := strings.Cut(argument, "=")
-		if slices.Contains([]string{"--session-header", "--session-cookie", "--session-query"}, name) {
-			text += " " + name + " '" + strings.ReplaceAll(value, "'", `'\''`) + "'"
-		}
-	}
-	return text
-}
-
 const initAdvice = `Founded cluster %s. Start this node:
 
   readgate node --config %s
 
 Take %s to each other host, and give each a number of its own:
 
-  readgate cluster join --secret cluster.secret --id 1 --address HOST%s
+  readgate cluster join --secret cluster.secret --id 1 --address HOST
 
 Agents are served once %d nodes are up. The admin token is in %s.
 Keep the secret safe: it admits nodes and holds that token. No running node needs it.

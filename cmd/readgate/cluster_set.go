@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,10 @@ func newRuleFlags() ruleFlags {
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session")
+	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
+	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
+	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
+	f.Var(new(choiceOf(cluster.SourceNames...)), cluster.SessionFrom, "what names the session of a request that names none, on every node: nothing, the client's IP address, or its certificate")
 	return ruleFlags{f}
 }
 
@@ -77,13 +82,14 @@ A node whose flags or config file name another value will then refuse to start.`
 func printChange(out io.Writer, choices cluster.Choices, c operator.Changed) {
 	for _, name := range slices.Sorted(maps.Keys(choices)) {
 		before, stored := c.Before[name]
+		before, after := cmp.Or(before, "empty"), cmp.Or(c.After[name], "empty")
 		switch {
-		case before == c.After[name]:
+		case before == after:
 			fmt.Fprintf(out, "%s is %s, as it was.\n", name, before)
 		case stored:
-			fmt.Fprintf(out, "%s is now %s; it was %s.\n", name, c.After[name], before)
+			fmt.Fprintf(out, "%s is now %s; it was %s.\n", name, after, before)
 		default:
-			fmt.Fprintf(out, "%s is now %s.\n", name, c.After[name])
+			fmt.Fprintf(out, "%s is now %s.\n", name, after)
 		}
 	}
 	if c.After[cluster.Observe] == "true" {

@@ -34,10 +34,7 @@ func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
 		return runProgram(t, append(args, "--home", filepath.Dir(config(i)), "--memory", "256MiB",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+i), "--listen", fmt.Sprint("127.0.0.1:", port+i))...)
 	}
-	advice := enrol(0, "cluster", "init", "--replicas", "2", "--read-scope", "commit", "--session-header", "X-Task")
-	if !strings.Contains(advice, "--address HOST --session-header 'X-Task'\n") {
-		t.Errorf("the join that init prints lacks the header: %s", advice)
-	}
+	enrol(0, "cluster", "init", "--replicas", "2", "--read-scope", "commit", "--session-from", "address", "--session-query", "task")
 	secret := filepath.Join(dir, "0", "cluster.secret")
 	enrol(1, "cluster", "join", "--secret", secret, "--id", "1")
 	startProgram(t, "node", "--config", config(0))
@@ -47,11 +44,19 @@ func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
 		if got := scopeAt(t, urlOf(port+i), fmt.Sprint("agent", i)); got != "commit" {
 			t.Errorf("node %d is in scope %s", i, got)
 		}
+		// Each names sessions as the cluster does: by the query, or else by the address and not by the fleet's login.
+		fleet, shard := fmt.Sprint("http://fleet:old@127.0.0.1:", port+i, "/v1/shards/"), fmt.Sprint("named", i)
+		for session, url := range map[string]string{"127.0.0.1": fleet + shard, "17": fleet + shard + "?task=17"} {
+			ask(http.MethodGet, url, "")
+			if _, reads := ask(http.MethodGet, urlOf(port)+"/s/"+session+"/v1/session", ""); !strings.Contains(reads, shard) {
+				t.Errorf("the read of %s is not in session %s, which has %s", url, session, reads)
+			}
+		}
 	}
 
-	enrol(2, "cluster", "join", "--secret", secret, "--id", "2", "--read-scope", "session")
+	enrol(2, "cluster", "join", "--secret", secret, "--id", "2", "--read-scope", "session", "--session-from", "request")
 	out, err := program(t, "node", "--config", config(2)).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "readgate cluster set --read-scope=session") {
+	if err == nil || !strings.Contains(string(out), "readgate cluster set --read-scope=session --session-from=request") {
 		t.Errorf("a node that disagrees ended with %v: %s", err, out)
 	}
 }

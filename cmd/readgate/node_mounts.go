@@ -6,15 +6,15 @@ import (
 	"net/url"
 	"strings"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/httpapi"
 )
 
 // configureFixedURLs passes on the settings for agents whose URLs cannot be changed.
 func (o *nodeOptions) configureFixedURLs(c *httpapi.Config) error {
-	sources := map[string]httpapi.SessionSource{"address": httpapi.SessionFromAddress, "certificate": httpapi.SessionFromCertificate}
-	c.ShardMounts, c.SessionFrom = o.mounts.parsed, sources[o.sessionFrom.String()]
-	if (c.SessionFrom == httpapi.SessionFromCertificate) != (o.tlsClientCA != "") {
-		return errors.New("--session-from certificate and --tls-client-ca go together: give both or neither")
+	c.ShardMounts = o.mounts.parsed
+	if o.rules[cluster.SessionFrom] == cluster.SourceNames[cluster.FromCertificate] && o.tlsClientCA == "" {
+		return errors.New("--session-from certificate needs --tls-client-ca")
 	}
 	own, err := url.Parse(o.url)
 	if err != nil {

@@ -24,12 +24,11 @@ import (
 type tuning struct {
 	flags *pflag.FlagSet
 
-	tokens                                     choiceValue
-	sessionHeader, sessionCookie, sessionQuery string
-	allowedHosts                               []string
-	adminTokenFile                             pathValue
-	timeout, drain                             time.Duration
-	maxConnections                             int
+	tokens         choiceValue
+	allowedHosts   []string
+	adminTokenFile pathValue
+	timeout, drain time.Duration
+	maxConnections int
 
 	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
 	procs                                             int
@@ -39,8 +38,7 @@ type tuning struct {
 
 	logLevel, logFormat choiceValue
 
-	mounts      mountsValue
-	sessionFrom choiceValue
+	mounts mountsValue
 }
 
 func newTuning() *tuning {
@@ -53,14 +51,9 @@ func newTuning() *tuning {
 		logFormat: choiceOf("text", "json"),
 
 		sessionBytes: node.DefaultSessionBytes,
-		sessionFrom:  choiceOf("request", "address", "certificate"),
 		historyBytes: node.DefaultHistoryBytes,
 		logBytes:     node.DefaultLogBytes,
 	}
-	f.StringVar(&t.sessionHeader, "session-header", "", "`name` of a header that also names the session")
-	f.StringVar(&t.sessionCookie, "session-cookie", "", "`name` of a cookie that also names the session")
-	f.StringVar(&t.sessionQuery, "session-query", "", "`name` of a query parameter that also names the session")
-	f.Var(&t.sessionFrom, "session-from", "what names the session of a request that names none: nothing, the client's IP address, or its certificate")
 	f.Var(&t.mounts, "mount", "serve shards at a path of your own, such as /docs=plans/ or wiki.internal/pages=wiki/; repeatable")
 	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
@@ -102,9 +95,6 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 	c := httpapi.Config{
 		Timeout:        o.timeout,
 		Drain:          o.drain,
-		SessionHeader:  o.sessionHeader,
-		SessionCookie:  o.sessionCookie,
-		SessionQuery:   o.sessionQuery,
 		Tokens:         policies[o.tokens.String()],
 		TokensFile:     filepath.Join(string(o.dir), "tokens.json"),
 		AllowedHosts:   o.allowedHosts,

@@ -53,8 +53,6 @@ func (n *Node) startRules() (stop func()) {
 	release, done := func() {}, make(chan struct{})
 	if len(n.cfg.Rules) > 0 {
 		release = n.gateway.HoldCommits()
-	} else {
-		n.rulesAgree.Store(true)
 	}
 	go func() {
 		defer close(done)
@@ -74,7 +72,7 @@ func (n *Node) startRules() (stop func()) {
 // agreeOnRules fails if the node was started with a rule for which the cluster has stored another value.
 func (n *Node) agreeOnRules(ctx context.Context) error {
 	if len(n.cfg.Rules) == 0 {
-		return nil
+		return n.awaitCurrentRules(ctx)
 	}
 	if n.cfg.ReplaceRules {
 		_, err := n.Choose(ctx, n.cfg.Rules)
@@ -97,6 +95,23 @@ func (n *Node) agreeOnRules(ctx context.Context) error {
 	given := strings.Join(ours.Flags(), " ")
 	return fmt.Errorf("it was started with %s, but the cluster has %s: take that out of the node's flags, environment or config file; "+
 		"to change it for the whole cluster, then run: readgate cluster set %s", given, strings.Join(theirs.Flags(), " "), given)
+}
+
+// awaitCurrentRules returns once the node's map has the cluster's rules, and not just those on its disk.
+func (n *Node) awaitCurrentRules(ctx context.Context) error {
+	for {
+		if _, err := n.gateway.Settings(ctx); err == nil || !wait.For(ctx, proposeEvery) {
+			return err
+		}
+	}
+}
+
+// Naming returns how the cluster names sessions. It reports false until the node has heard that since its start.
+func (n *Node) Naming() (cluster.Naming, bool) {
+	if !n.rulesAgree.Load() {
+		return cluster.Naming{}, false
+	}
+	return n.directory.Map().Settings.Rules.Naming, true
 }
 
 // storeDefaults completes the rules of a cluster that has come from format 4.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"readgate/internal/cli/credentials"
+	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
 )
@@ -119,7 +120,7 @@ func TestClientCertificateNamesTheSession(t *testing.T) {
 		ClientAuthorities: write(t, filepath.Join(dir, "ca"), append(annsPEM, bobsPEM...)),
 	}))
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
-	s := httpapi.New(httpapi.Config{Gateway: n.Gateway(), TLS: serving.TLS(), SessionFrom: httpapi.SessionFromCertificate, Timeout: time.Minute})
+	s := httpapi.New(httpapi.Config{Gateway: n.Gateway(), TLS: serving.TLS(), Naming: func() (cluster.Naming, bool) { return cluster.Naming{From: cluster.FromCertificate}, true }, Timeout: time.Minute})
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = s.Serve(listener) }()
 	defer func() { _ = s.Shutdown(t.Context()) }()

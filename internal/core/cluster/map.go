@@ -242,6 +242,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 		}
 		wire.Ints(c, &m.Replaced)
 	}
+	if c.Added(4, m.Settings.Rules.Naming != Naming{}) {
+		m.Settings.Rules.Naming.Fields(c)
+	}
 }
 
 // Fields implements wire.Message.

@@ -29,6 +29,8 @@ type Rules struct {
 	NoTurns bool
 	// Observe is set if commits that would be rejected for their reads are applied instead.
 	Observe bool
+	// Naming is left out by Fields, since format 5 had none; the map codes it apart.
+	Naming Naming
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -128,6 +130,7 @@ var choosable = []rule{
 		s.MaxReads = reads
 		return nil
 	}},
+	sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule,
 }
 
 func parseSwitch(text string) (bool, error) {

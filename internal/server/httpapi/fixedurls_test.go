@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -171,7 +172,7 @@ func TestTunnelKeepsItsCredentialsAndHost(t *testing.T) {
 
 func TestSessionFromAddress(t *testing.T) {
 	g := newStub()
-	s := serve(t, httpapi.Config{Gateway: g, SessionFrom: httpapi.SessionFromAddress})
+	s := serve(t, httpapi.Config{Gateway: g, Naming: named(cluster.Naming{From: cluster.FromAddress})})
 	s.do("GET", "/v1/shards/a", "", basic("fleet", "old")).ok()
 	equal(t, "session", (<-g.reads).Session, "127.0.0.1")
 	s.do("GET", "/s/10.0.0.7/v1/shards/a", "").ok()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
@@ -32,8 +33,12 @@ func (c *claim) add(source, value string) {
 func (x *exchange) identify() *api.Problem {
 	cfg := &x.server.cfg
 	required := cfg.Tokens.requiresToken(x.conn.loopback)
+	naming, p := x.naming()
+	if p != nil {
+		return p
+	}
 	var secret, session claim
-	if p := x.readClaims(&secret, &session, required); p != nil {
+	if p := x.readClaims(&secret, &session, &naming, required); p != nil {
 		return p
 	}
 	grant, p := x.authenticate(&secret, required)
@@ -41,8 +46,8 @@ func (x *exchange) identify() *api.Problem {
 		return p
 	}
 	session.add("the token", grant.Session)
-	if session.value == "" && cfg.SessionFrom != SessionFromRequest {
-		session.add("the connection", x.connectionsSession())
+	if session.value == "" && naming.From != cluster.FromRequest {
+		session.add("the connection", x.connectionsSession(naming.From))
 	}
 	if session.contradicts != "" {
 		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
@@ -62,8 +67,7 @@ func (x *exchange) identify() *api.Problem {
 }
 
 // readClaims gathers the token and the session's name from wherever they are.
-func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.Problem {
-	cfg := &x.server.cfg
+func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, tokenRequired bool) *api.Problem {
 	name, p := unescape(x.target.session)
 	if p != nil {
 		return p
@@ -75,8 +79,8 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 	}
 	secret.add("the URL", token)
 
-	x.readCredentials(secret, session, tokenRequired)
-	for _, header := range [...]string{"Agent-Session", cfg.SessionHeader} {
+	x.readCredentials(secret, session, naming.From, tokenRequired)
+	for _, header := range [...]string{"Agent-Session", naming.Header} {
 		if header == "" {
 			continue
 		}
@@ -84,19 +88,19 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 			session.add(header, string(value))
 		}
 	}
-	if cfg.SessionQuery != "" {
-		name, p := parameter(x.target.query, cfg.SessionQuery)
+	if naming.Query != "" {
+		name, p := parameter(x.target.query, naming.Query)
 		if p != nil {
 			return api.Problemf(api.AmbiguousSession, "%s", p.Detail)
 		}
 		if name != "" {
 			session.add("the query", name)
-			x.caller.LinkQuery = "&" + strings.ReplaceAll(url.Values{cfg.SessionQuery: {name}}.Encode(), "+", "%20")
+			x.caller.LinkQuery = "&" + strings.ReplaceAll(url.Values{naming.Query: {name}}.Encode(), "+", "%20")
 		}
 	}
-	if cfg.SessionCookie != "" {
+	if naming.Cookie != "" {
 		for key, value := range x.header.Cookies() {
-			if string(key) == cfg.SessionCookie {
+			if string(key) == naming.Cookie {
 				session.add("the cookie", string(value))
 			}
 		}
@@ -111,7 +115,7 @@ func (x *exchange) readClaims(secret, session *claim, tokenRequired bool) *api.P
 // or the connection names the session, the agent's own user name is the one that its whole
 // fleet had for the service that was here before. That holds also before the proxy's
 // credentials have come, since some clients send those only when they are asked.
-func (x *exchange) readCredentials(secret, session *claim, tokenRequired bool) {
+func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionSource, tokenRequired bool) {
 	addSecret := func(source, password string, mustBeOurs bool) {
 		if password != "" && (mustBeOurs || x.server.tokens.Resembles(password)) {
 			secret.add(source, password)
@@ -126,7 +130,7 @@ func (x *exchange) readCredentials(secret, session *claim, tokenRequired bool) {
 	mustBeOurs := tokenRequired && secret.value == "" && !proxied
 	for _, value := range x.header.PeekAll("Authorization") {
 		user, password := parseAuthorization(value)
-		if !proxied && x.server.cfg.SessionFrom == SessionFromRequest {
+		if !proxied && from == cluster.FromRequest {
 			session.add("the Basic user name", user)
 		}
 		addSecret("the Authorization header", password, mustBeOurs)

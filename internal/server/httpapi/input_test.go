@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -18,7 +19,7 @@ func basic(user, password string) string {
 
 func TestEveryWayOfNamingASession(t *testing.T) {
 	g := newStub()
-	s := serve(t, httpapi.Config{Gateway: g, SessionHeader: "x-run-id", SessionCookie: "run", SessionQuery: "run"})
+	s := serve(t, httpapi.Config{Gateway: g, Naming: named(cluster.Naming{Header: "x-run-id", Cookie: "run", Query: "run"})})
 	for _, request := range []string{
 		head("GET /s/caf%C3%A9%2F1/v1/shards/a"),
 		head("GET /s/café%2f1//v1/shards/a"),
@@ -39,7 +40,7 @@ func TestEveryWayOfNamingASession(t *testing.T) {
 
 func TestBadRequestsNeverReachTheGateway(t *testing.T) {
 	g := newStub()
-	s := serve(t, httpapi.Config{Gateway: g, SessionCookie: "run"})
+	s := serve(t, httpapi.Config{Gateway: g, Naming: named(cluster.Naming{Cookie: "run"})})
 	for request, code := range map[string]readgate.Code{
 		head("GET /v1/shards/a"):     api.NoSession,
 		head("PUT /v1/shards/a"):     api.NoSession,

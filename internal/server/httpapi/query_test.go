@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -43,7 +44,7 @@ func TestCreateIsNoticedUnderAPrefixWithAPlus(t *testing.T) {
 
 func TestPlusInASessionsName(t *testing.T) {
 	g := newStub()
-	s := serve(t, httpapi.Config{Gateway: g, SessionQuery: "run"})
+	s := serve(t, httpapi.Config{Gateway: g, Naming: named(cluster.Naming{Query: "run"})})
 	for value, want := range map[string]string{"c++": "c++", "a%2Bb": "a+b", "a%20b": "a b", "team%2Fa+b": "team/a b"} {
 		s.do("GET", "/v1/shards/a?run="+value, "").ok()
 		equal(t, value, (<-g.reads).Session, want)

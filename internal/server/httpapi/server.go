@@ -67,8 +67,8 @@ type Config struct {
 	// Drain is how long Shutdown leaves idle connections open. To close one loses the
 	// request that its client may be sending just then: it is better told with its next answer.
 	Drain time.Duration
-	// A session can also be named by this header, cookie or query parameter.
-	SessionHeader, SessionCookie, SessionQuery string
+	// Naming, if set, returns the cluster's further ways to name a session, and whether those are known yet.
+	Naming func() (cluster.Naming, bool)
 
 	Tokens     TokenPolicy
 	AdminToken string // honoured besides the issued tokens, even without a quorum
@@ -79,7 +79,6 @@ type Config struct {
 	AllowedHosts []string
 	OwnHost      string
 	ShardMounts  []ShardMount
-	SessionFrom  SessionSource
 	TLS          *tls.Config // nil for plain HTTP
 
 	MaxConnections int

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -310,7 +311,7 @@ func FuzzConnection(f *testing.F) {
 	f.Fuzz(func(t *testing.T, sent string) {
 		synctest.Test(t, func(t *testing.T) {
 			g := newStub()
-			dial := servePipes(t, httpapi.Config{Gateway: g, AdminToken: "secret", SessionCookie: "run", SessionQuery: "run"})
+			dial := servePipes(t, httpapi.Config{Gateway: g, AdminToken: "secret", Naming: named(cluster.Naming{Cookie: "run", Query: "run"})})
 			c := dial("")
 			go fmt.Fprint(c, sent[:min(len(sent), 1000)])
 			_, _ = io.Copy(io.Discard, c)

@@ -82,18 +82,24 @@ func (x *exchange) followMount() *api.Problem {
 	switch {
 	case isFetch && strings.HasSuffix(path, "/"):
 		t.path, t.query = "/v1/shards", "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
-	case !isFetch && x.hasOwnQuery():
-		// The service that was here may have told /item?id=1 from /item?id=2.
-		return api.Problemf(api.BadRequest, "The path alone names the shard %.80q, and nothing was written: leave out the query.", name)
+	case !isFetch && t.query != "":
+		if p := x.refuseOwnQuery(name); p != nil {
+			return p
+		}
+		fallthrough
 	default:
 		t.path = shardsPath + url.PathEscape(name)
 	}
 	return nil
 }
 
-// hasOwnQuery reports whether the query holds anything but the session's name.
-func (x *exchange) hasOwnQuery() bool {
+// refuseOwnQuery refuses a write whose query holds anything but the session's name.
+// The service that was here may have told /item?id=1 from /item?id=2.
+func (x *exchange) refuseOwnQuery(shard string) *api.Problem {
+	naming, p := x.naming()
 	values, err := url.ParseQuery(x.target.query)
-	values.Del(x.server.cfg.SessionQuery)
-	return err != nil || len(values) > 0
+	if values.Del(naming.Query); p == nil && (err != nil || len(values) > 0) {
+		return api.Problemf(api.BadRequest, "The path alone names the shard %.80q, and nothing was written: leave out the query.", shard)
+	}
+	return p
 }

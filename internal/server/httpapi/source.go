@@ -4,24 +4,37 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/api"
 )
 
-// A SessionSource says what names the session of a request that names none itself.
-type SessionSource uint8
+// namingInterval is how often a request looks whether its node has heard how sessions are named.
+const namingInterval = 5 * time.Millisecond
 
-// The sources of a session's name.
-const (
-	SessionFromRequest     SessionSource = iota // nothing does
-	SessionFromAddress                          // the client's IP address
-	SessionFromCertificate                      // the client's certificate, which Config.TLS must verify
-)
+// naming returns how the cluster names sessions. Just after the node's start it waits for
+// that, except on the operators' paths, which must work without a majority and name no session.
+func (x *exchange) naming() (cluster.Naming, *api.Problem) {
+	for x.server.cfg.Naming != nil {
+		if naming, known := x.server.cfg.Naming(); known || x.event.Kind == KindAdmin {
+			return naming, nil
+		}
+		if x.GoAlone(); !wait.For(x.ctx, namingInterval) {
+			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet, and did nothing: send the same request again, to any node.")
+		}
+	}
+	return cluster.Naming{}, nil
+}
 
 // connectionsSession returns the name that the request has from its connection, if any.
-func (x *exchange) connectionsSession() string {
+func (x *exchange) connectionsSession(from cluster.SessionSource) string {
 	if x.cameThroughProxy() {
 		return "" // the proxy's address or certificate would put all of its agents in one session
 	}
-	if x.server.cfg.SessionFrom == SessionFromAddress {
+	if from == cluster.FromAddress {
 		if address, ok := x.conn.socket.RemoteAddr().(*net.TCPAddr); ok {
 			return address.IP.String()
 		}
