@@ -4,9 +4,11 @@ package consensus
 // directory from then, put back later, would lead a second cluster under the first one's name.
 // So until a cluster has formed, its only voter does not run Raft before another node has called,
 // and never if that node knows more of the cluster than it does. It has nothing to serve meanwhile.
+// If a new node calls first, the two may elect a leader. That one forms no cluster once it has heard of the real one.
 
 // awaitCallers notes whether the node is the only voter of a cluster that has not formed.
 func (p *Peer) awaitCallers() error {
+	//sim:plant second-founding true
 	if !p.soleVoter() {
 		return nil
 	}

@@ -66,6 +66,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		p.refuse(&from)
 		return
 	}
+	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
 	p.search.uncalled = p.search.uncalled && from.ID == p.Self.ID
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
@@ -90,9 +91,11 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
-	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
+	known := p.Directory.Map()
+	if known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
+	e.forming = known != nil && !known.Formed
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
@@ -121,8 +124,8 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		return
 	}
 	p.extendRoster(e.roster)
-	if e.cluster != nil && !e.cluster.Formed && p.roster.Load().Formed {
-		e.cluster = nil // it is from a founder's first disk, and says less than this node's own
+	if e.forming && p.roster.Load().Formed {
+		e.cluster, e.leads, e.stamp = nil, 0, cluster.Stamp{} // they may be from a founder's first disk
 	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {

@@ -78,6 +78,7 @@ type heartbeatReply struct {
 	committed raftlog.Landmark
 	differs   bool // its log contradicts the asker's
 	serving   bool // it has a leader, and the cluster has formed
+	forming   bool // its map is of a cluster that has not
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -101,6 +102,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
+	c.Bool(&e.forming)
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -356,6 +356,21 @@ func TestTheFoundersFirstDiskCatchesUpAtALaterAddress(t *testing.T) {
 	})
 }
 
+func TestNewNodesFormNoClusterWithAFirstDiskThatHasHeardOfTheRealOne(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n sleep 12s")
+		s.Crash(s.all()...)
+		s.Disks[0] = s.foundersFirstDisk()
+		s.Restart(0)
+		first := s.addHost(4, vfs.NewMem())
+		time.Sleep(10 * time.Second)
+		s.Restart(3)
+		time.Sleep(time.Second)
+		second := s.addHost(5, vfs.NewMem())
+		s.refuse(0, 3, first, second)
+	})
+}
+
 func TestTheFoundersFirstDiskFoundsNoSecondCluster(t *testing.T) {
 	for _, alone := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint("alone for ", alone), func(t *testing.T) {

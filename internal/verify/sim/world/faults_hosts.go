@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/node"
 )
 
 // Faults in which a second host or an old disk could speak for a node.
@@ -101,6 +102,25 @@ func (w *world) rewindFounder() {
 	}
 	founder := w.hosts[i]
 	w.reach("founder's first disk put back")
+	if chance(0.5) { // it meets only nodes that have no log
+		nodes, near, far := founder.status().Nodes, []*host{founder}, []*host(nil)
+		for _, h := range w.hosts {
+			if slices.ContainsFunc(nodes, func(m node.Member) bool { return m.ID == h.id && !m.Sequencer }) {
+				near = append(near, h)
+			} else if h != founder {
+				far = append(far, h)
+			}
+		}
+		w.separate(near, far)
+		defer func() {
+			time.Sleep(2*time.Second + span())
+			w.logf("the network is whole")
+			w.net.Heal()
+		}()
+	}
+	if !slices.Contains(w.hosts, founder) || !w.mayLose(founder) {
+		return // its status took time
+	}
 	w.outage(pick([]*host{founder}, w.hosts, w.hosts), func(h *host) {
 		if h.stopSomehow(); h == founder {
 			h.logf("%v gets its first disk", h)
