@@ -48,6 +48,7 @@ type Gateway struct {
 	prefetcher     prefetcher
 	forecast       forecast
 	views          *views.Table
+	suspected      suspicions
 	refused        refusals
 	holding        *holding
 	held           atomic.Bool // see HoldCommits

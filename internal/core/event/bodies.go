@@ -18,7 +18,7 @@ type Receipt struct {
 	RequestID RequestID
 	// Reach is set for a listing that shows less than all the names beneath its prefix.
 	Reach *Reach
-	// Again is set in a KindLate. Format 5 lacked it.
+	// Again is set in a KindLate, and in a KindBroken that takes a delivery back. Format 5 lacked it.
 	Again *Again
 	// Overtaken is set in a KindDelivered if the session may have had a decision between the request's
 	// arrival and its record. The order had reached Began by that arrival.

@@ -223,10 +223,10 @@ func (s *Sequencer) placeInSession(e *event.Event, r *Result) {
 	case event.KindWithdrawn, event.KindCancel:
 		p.failed = s.position
 	case event.KindBroken:
-		s.noteSetback(e)
+		s.noteSetback(p, e)
 	case event.KindLate:
 		p.active = s.position
-		s.noteSetback(e)
+		s.noteSetback(p, e)
 	default:
 		p.active = s.position
 	}

@@ -48,10 +48,13 @@ func fetchID(session readgate.ID, fetch event.RequestID) readgate.ID {
 }
 
 // noteSetback takes an event which says that an answer broke or was late.
-func (s *Sequencer) noteSetback(e *event.Event) {
+func (s *Sequencer) noteSetback(p *past, e *event.Event) {
 	var receipt event.Receipt
 	if wire.Unmarshal(e.Body, &receipt) == nil {
 		s.keys.Write(fetchID(e.Owner, receipt.RequestID), s.position)
+	}
+	if e.Kind == event.KindBroken && receipt.Again != nil { // a view may have it as delivered, and so make no claim
+		p.failed = s.position
 	}
 }
 

@@ -138,6 +138,9 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
 	//sim:plant ignored-withdrawal insert if kind == event.KindWithdrawn { return }
+	if kind == event.KindBroken && receipt.Again != nil {
+		s.takeBack(receipt)
+	}
 	if kind != event.KindDelivered {
 		for i := range s.ended { // a commit in flight may still be judged by it
 			if r := &s.ended[i]; r.requestID == receipt.RequestID {

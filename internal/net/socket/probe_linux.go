@@ -20,6 +20,17 @@ func Acknowledge(c net.Conn) (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// Ending tells more of a connection that its other side has ended: whether that left
+// bytes unacknowledged, and whether it has sent a reset that no read has reported yet.
+func Ending(c net.Conn) (unacknowledged, reset bool) {
+	_ = control(c, func(fd uintptr) { // one that this side has closed shows neither
+		bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		errno, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR)
+		unacknowledged, reset = bytes > 0, unix.Errno(errno) == unix.ECONNRESET //nolint:gosec // an errno is small
+	})
+	return unacknowledged, reset
+}
+
 // BackingOff reports whether TCP's timer has had to retransmit on c, and nothing has
 // been acknowledged since. It may be called from any goroutine.
 func BackingOff(c net.Conn) (backingOff bool) {

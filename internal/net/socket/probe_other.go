@@ -14,5 +14,8 @@ const pollHangUp = unix.POLLHUP
 // Acknowledge does nothing.
 func Acknowledge(net.Conn) time.Duration { return 0 }
 
+// Ending reports neither.
+func Ending(net.Conn) (unacknowledged, reset bool) { return false, false }
+
 // BackingOff reports false.
 func BackingOff(net.Conn) bool { return false }

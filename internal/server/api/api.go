@@ -28,6 +28,7 @@ type Gateway interface {
 	Expect(rounds int)
 	Arrive(began time.Time) *gateway.Arrival
 	Refused(session, key string, arrived time.Time)
+	TakeBack(proved bool, receipts ...gateway.Receipt)
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)

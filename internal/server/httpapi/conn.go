@@ -55,6 +55,7 @@ type conn struct {
 	requested bool      // it has had a request since
 	followed  bool      // another had begun to arrive before its answer was complete
 	pending   []byte    // has been taken from the stream, and not yet used
+	answer    lastAnswer
 	ended     bool      // the stream has nothing after pending
 	ahead     [64]byte  // room for lookAhead
 	began     time.Time // when the request's first bytes were taken
@@ -170,9 +171,11 @@ func (c *conn) receive(in *bufio.Reader) bool {
 	case nothingYet && !c.records.midRecord():
 		c.park()
 	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
+		c.endWatch(err)
 		c.end()
 	default:
 		c.server.ticker.CountConn(&c.window)
+		c.endWatch(nil)
 		c.dateRequest()
 		c.requested = true
 		return true

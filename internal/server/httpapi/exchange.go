@@ -74,6 +74,7 @@ type exchange struct {
 	awaitsContinue   bool // and will not until it is told to
 	last             bool // the connection ends with this answer
 	broken           bool // part of the answer did not reach the client
+	proxied          bool // see cameThroughProxy
 	begunToSend      bool // all but the last byte of the answer has been written
 	mayBeRepeat      bool // see warnOfRepeat
 }
@@ -92,6 +93,7 @@ func newExchange(c *conn) *exchange {
 
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
+	x.watchAnswer()
 	x.caller.Settle(!x.broken)
 	if x.afterAnswer != nil {
 		x.afterAnswer()
@@ -134,7 +136,7 @@ func (x *exchange) readHeader() *api.Problem {
 		}
 		return x.unreadable(err)
 	}
-	x.length = x.header.ContentLength()
+	x.length, x.proxied = x.header.ContentLength(), x.cameThroughProxy()
 	x.unread = x.length > 0 || x.length == chunked
 	x.last = x.header.ConnectionClose() || x.conn.surplus
 	if x.unread {
