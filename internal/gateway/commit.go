@@ -62,7 +62,7 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	c := g.newCommit(CommitRequest{
 		Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey,
-		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp,
+		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet,
 	}, true)
 	if c.retractable() {
 		c.beforeWaiting() // for the barrier; see retract.go

@@ -87,6 +87,7 @@ type ResetRequest struct {
 	Arrived  time.Time
 	Arrival  *Arrival
 	HungUp   func() bool
+	Quiet    Connection
 }
 
 // A SessionState is what counts for a session now.

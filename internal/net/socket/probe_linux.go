@@ -20,6 +20,15 @@ func Acknowledge(c net.Conn) (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// SentBy reports whether all that has been written to c had left by some time. It is exact to a few milliseconds.
+func SentBy(c net.Conn, t time.Time) (sent bool) {
+	_ = control(c, func(fd uintptr) { // of a closed connection nothing is known
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		sent = err == nil && info.Notsent_bytes == 0 && time.Since(t) <= time.Duration(info.Last_data_sent)*time.Millisecond
+	})
+	return sent
+}
+
 // Ending tells more of a connection that its other side has ended: whether that left
 // bytes unacknowledged, and whether it has sent a reset that no read has reported yet.
 func Ending(c net.Conn) (unacknowledged, reset bool) {

@@ -14,6 +14,9 @@ const pollHangUp = unix.POLLHUP
 // Acknowledge does nothing.
 func Acknowledge(net.Conn) time.Duration { return 0 }
 
+// SentBy reports false.
+func SentBy(net.Conn, time.Time) bool { return false }
+
 // Ending reports neither.
 func Ending(net.Conn) (unacknowledged, reset bool) { return false, false }
 

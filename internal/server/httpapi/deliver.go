@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/net/socket"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/delta"
 )
@@ -28,7 +29,8 @@ func (x *exchange) deliver() {
 	x.broken = x.broken || x.conn.hasLeft()
 	x.lookBehind()
 	x.transmit(x.head, x.content)
-	if !x.broken && time.Since(looked) > timing.MaxBlindSpell { // the write had to wait, or the process stalled
+	// The write may have had to wait, or the process have stalled. A stall after it does no harm.
+	if by := looked.Add(timing.MaxBlindSpell); !x.broken && time.Now().After(by) && !socket.SentBy(x.conn.socket, by) {
 		x.broken = x.conn.hasLeft()
 		x.lookBehind()
 		if x.caller.Late(x.ctx) != nil {
