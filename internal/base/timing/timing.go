@@ -123,7 +123,7 @@ const (
 	// MinHedge and MaxHedge bound how long one replica has before the next is asked too.
 	MinHedge = 30 * time.Millisecond
 	MaxHedge = 120 * time.Millisecond
-	// AskTimeout is how long all replicas have before they are asked afresh.
+	// AskTimeout is how long all replicas have before lost questions are put again.
 	AskTimeout = 500 * time.Millisecond
 	// A replica keeps history for a snapshot for SnapshotLease, which its reader renews each RenewSnapshotEvery.
 	SnapshotLease      = 10 * time.Second
