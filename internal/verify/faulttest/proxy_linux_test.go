@@ -57,7 +57,7 @@ func behindEachProxy(t *testing.T, test func(c *cluster, start func(upstreams ..
 
 func (c *cluster) startProxy(program string, upstreams []string) *proxy {
 	p := &proxy{t: c.t, name: filepath.Base(program), address: fmt.Sprint("127.0.0.1:", c.port+8), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}}
-	replacements := []string{"bind :7400", "bind " + p.address, "listen 7400", "listen " + p.address, "maxconn 10000", "maxconn 1000"}
+	replacements := []string{"bind :7400", "bind " + p.address, "listen 7400", "listen " + p.address, "maxconn 10000", "maxconn 1000", "${.FILE}", fmt.Sprint("readgate", c.port)}
 	for i, upstream := range upstreams {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), strings.TrimPrefix(upstream, "http://"))
 	}
@@ -176,11 +176,12 @@ func TestProxyPassesOnACommitsFirstByte(t *testing.T) {
 		p := start(tap, tap, tap)
 		c.leaveBobStale()
 
-		conn := p.send("PUT /s/bob/v1/shards/plan HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\nspend 90")
+		// It is too large for a proxy to keep. TestProxyDatesACommitByItsFirstByte has one that is not.
+		conn := p.send("PUT /s/bob/v1/shards/plan HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000\r\n\r\nspend 90")
 		c.await("the proxy passes on the start of the PUT", func() bool { return len(passed) > 0 })
 		time.Sleep(500 * time.Millisecond) // for the node to read it
 		c.expect(http.StatusOK, 0, "GET", "/s/bob/v1/shards/budget", "", "")
-		_, err := io.WriteString(conn, "0")
+		_, err := io.WriteString(conn, strings.Repeat("0", 100000-len("spend 90")))
 		must(c.t, err)
 		p.expectOn(conn, http.StatusConflict)
 	})
@@ -218,12 +219,13 @@ func TestProxysRepeatIsTheSameCommit(t *testing.T) {
 			c.t.Errorf("the log is %q", got)
 		}
 
+		if a := p.ask("GET", "/healthz", ""); a.status != http.StatusOK { // which leaves used connections on both sides of the proxy
+			c.t.Fatalf("got %d %s", a.status, a.body)
+		}
 		dying.Close()
 		for _, used := range []bool{true, false} {
 			a := p.ask("PUT", "/s/a/v1/shards/log", "")
-			// HAProxy may close a client's used connection in place of answering for a lost node.
-			closed := used && p.name == "haproxy" && a.status == 0 && strings.HasSuffix(a.body, io.EOF.Error())
-			if !closed && (a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, `"unavailable"`) || a.header.Get("Retry-After") != "1") {
+			if a.status != http.StatusServiceUnavailable || !strings.Contains(a.body, `"unavailable"`) || a.header.Get("Retry-After") != "1" {
 				c.t.Errorf("with no node, on a used connection (%v), got %d %s %v", used, a.status, a.body, a.header)
 			}
 			p.client.CloseIdleConnections()
