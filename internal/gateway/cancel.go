@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -30,12 +31,12 @@ func noticeOp(session readgate.ID, notice *event.Notice) *sequencer.Op {
 	return &sequencer.Op{Events: []event.Event{event.New(event.KindCancel, session, notice)}}
 }
 
-// call describes a request that has just arrived.
-func (g *Gateway) call(id event.CallID) event.Call {
+// call describes a request whose first byte came no earlier than a time.
+func (g *Gateway) call(id event.CallID, arrived time.Time) event.Call {
 	if id == 0 {
 		return event.Call{}
 	}
-	return event.Call{ID: id, After: g.Directory.Stamp().Position}
+	return event.Call{ID: id, After: g.Sequencer.ReachedBy(orNow(arrived))}
 }
 
 var errCancelled = &readgate.Refusal{

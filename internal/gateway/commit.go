@@ -136,7 +136,7 @@ type commit struct {
 func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	c := &commit{
 		Gateway: g, CommitRequest: request, reset: reset,
-		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call),
+		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
 	c.Arrived = orNow(c.Arrived)
 	//sim:plant arrival-at-last-byte skip

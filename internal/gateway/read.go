@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"readgate"
@@ -67,7 +66,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
 	r.arrived = orNow(request.Arrived)
-	r.call, r.shard, r.encoded = g.call(request.Call), readgate.ShardID(request.Shard), request.Encoded
+	r.call, r.shard, r.encoded = g.call(request.Call, request.Arrived), readgate.ShardID(request.Shard), request.Encoded
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
 	}
@@ -289,7 +288,7 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
-	r := Reading{call: g.call(request.Call)}
+	r := Reading{call: g.call(request.Call, request.Arrived)}
 	r.arrived = orNow(request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
@@ -305,7 +304,7 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	r.record(ctx, nil)
 	r.resolveDoubt(ctx)
 	if err = r.err; err == nil {
-		page.Shards, page.More, err = g.Partitions.Names(ctx, request.Prefix, request.After, request.Limit, r.result.Position)
+		page, err = g.page(ctx, &request, r.result.Position)
 	}
 	if err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
@@ -315,21 +314,3 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	r.describe(r.result.Position) // a listing's version is when it was read
 	return page, r.Receipt, nil
 }
-
-// reach returns the names that a page covers, or nil if that is all of them.
-func (l *ListRequest) reach(page Page) *event.Reach {
-	reach := event.Reach{After: l.After, Shallow: l.Shallow}
-	if page.More && len(page.Shards) > 0 {
-		reach.Through = page.Shards[len(page.Shards)-1]
-		if subfolder, _, within := strings.Cut(reach.Through[len(l.Prefix):], "/"); within && l.Shallow {
-			reach.Through = Beyond(l.Prefix + subfolder + "/")
-		}
-	}
-	if reach == (event.Reach{}) {
-		return nil
-	}
-	return &reach
-}
-
-// Beyond returns a text that follows every name in a folder, and precedes all later names.
-func Beyond(folder string) string { return folder + "\xff" } // UTF-8 has no such byte

@@ -13,17 +13,18 @@ import (
 func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	content := t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content)))
 	text, ok, declared := content, false, t.base.ContentType
-	if !charset.Foreign(declared) && charset.Foreign(t.ContentType) && !charset.LooksUTF8(content) {
-		declared = t.ContentType // the write says what the shard's own type did not
-	}
-	if charset.Foreign(declared) {
+	switch {
+	case charset.Foreign(declared):
 		text, ok = charset.Decode(declared, content)
-	} else {
+	case charset.Foreign(t.ContentType): // the write says what the shard's own type did not
+		declared = t.ContentType
+		text, ok = charset.DecodeUnlabelled(declared, content)
+	default:
 		added := [][]byte{t.Content}
 		for _, e := range t.Edits {
 			added = append(added, []byte(e.New))
 		}
-		ok = !charset.Garbles(t.base.ContentType, content, added...)
+		ok = !charset.Garbles(declared, content, added...)
 	}
 	if !ok {
 		return nil, &readgate.Refusal{

@@ -48,13 +48,26 @@ func Decode(contentType string, content []byte) (text []byte, ok bool) {
 	if text, ok := decodeFrom(of(contentType), content); ok {
 		return text, true
 	}
-	return content, LooksUTF8(content) && !isASCII(content)
+	return content, looksUTF8(content) && !isASCII(content)
 }
 
-// LooksUTF8 reports whether content is valid UTF-8, without the zero bytes that would suggest a wider charset.
-func LooksUTF8(content []byte) bool { return utf8.Valid(content) && bytes.IndexByte(content, 0) < 0 }
+// DecodeUnlabelled is Decode for content whose own type names no other charset, by a type that is
+// claimed for it. Content that shows itself to be UTF-8 stays so, and ASCII must read the same either way.
+func DecodeUnlabelled(claimedType string, content []byte) (text []byte, ok bool) {
+	if looksUTF8(content) && !isASCII(content) {
+		return content, true
+	}
+	text, ok = Decode(claimedType, content)
+	return text, ok && (!looksUTF8(content) || bytes.Equal(text, content))
+}
+
+// looksUTF8 reports whether content is valid UTF-8, without the zero bytes that would suggest a wider charset.
+func looksUTF8(content []byte) bool { return utf8.Valid(content) && bytes.IndexByte(content, 0) < 0 }
 
 func decodeFrom(name string, content []byte) (text []byte, ok bool) {
+	if name == "ascii" {
+		name = "us-ascii" // browsers take it for Windows-1252, which would garble UTF-8
+	}
 	from, _ := ianaindex.IANA.Encoding(name)
 	if from == nil {
 		from, _ = htmlindex.Get(name) // it knows the unregistered names, such as cp1252
@@ -94,7 +107,8 @@ func Garbles(contentType string, content []byte, added ...[]byte) bool {
 	if contentType == "application/octet-stream" {
 		return false
 	}
-	return Marked(content) != "" || slices.ContainsFunc(added, func(text []byte) bool { return !isASCII(text) }) && !utf8.Valid(content)
+	wide := Marked(content) != "" || 4*bytes.Count(content, []byte{0}) > len(content) // as Latin text is in UTF-16
+	return wide || slices.ContainsFunc(added, func(text []byte) bool { return !isASCII(text) }) && !utf8.Valid(content)
 }
 
 // Guess returns a type that was made from a file's name or first bytes, with the charset that its

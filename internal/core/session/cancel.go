@@ -36,6 +36,8 @@ const (
 	maxNotices = 1024
 	// unmet is the end of a notice that has not yet stopped a call.
 	unmet readgate.Position = math.MaxUint64
+	// anyCall is in the undo of a record that stands for several calls, so that any notice undoes it.
+	anyCall event.CallID = 0
 )
 
 // An undo is what it takes to cancel a fetch. Copies of a record share it, so it is never changed.
@@ -106,7 +108,7 @@ func cancelAmong(records []record, call event.CallID) (result []record, found bo
 		if r.undo != nil {
 			replaced, within := cancelAmong(r.undo.replaced, call)
 			switch {
-			case r.undo.call == call:
+			case r.undo.call == call, r.undo.call == anyCall:
 				//sim:plant cancelled-fetch-replaces skip
 				result = append(result, replaced...)
 				r.fetched, r.undo, found = false, nil, true
@@ -154,7 +156,7 @@ func (r *record) keepReplaced(records []record) {
 	if r.undo == nil {
 		return
 	}
-	var replaced []record
+	replaced := slices.Clip(r.undo.replaced) // a page may replace more than once
 	for _, old := range records {
 		if replaced, _ := r.against(&old); !replaced {
 			continue
@@ -192,7 +194,8 @@ func summary(replaced []record) []record {
 }
 
 // mergeUndos returns the undo of two records that are about to be merged. The result
-// rests on the later delivered fetch alone, as if the earlier had been cancelled.
+// rests on the later delivered fetch alone, as if the earlier had been cancelled. That would
+// not do for a listing, whose later page need not show what the earlier did.
 func mergeUndos(a, b *record) *undo {
 	switch {
 	case b.undo == nil || b.requestID != 0:
@@ -200,7 +203,11 @@ func mergeUndos(a, b *record) *undo {
 	case a.undo == nil:
 		return b.undo
 	}
-	return &undo{b.undo.call, summary(slices.Concat(a.undo.replaced, b.undo.replaced))}
+	both := &undo{b.undo.call, summary(slices.Concat(a.undo.replaced, b.undo.replaced))}
+	if a.Listing {
+		both.call = anyCall
+	}
+	return both
 }
 
 // cancelFields codes the notices and the records' undos. They come last in a

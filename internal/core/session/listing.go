@@ -8,11 +8,15 @@ package session
 // in its place a copy with the rest of that reach, if any is left. So a commit in flight and a
 // cancellation find the old record where they would for a shard.
 //
+// Pages that different nodes serve may be settled out of order. So the record of a later page keeps
+// what that page covered, and replaces again whenever an earlier one has been settled.
+//
 // Only a page's receipt says where it ended. Without one the record reaches to the last name.
 
 import (
 	"slices"
 
+	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -55,15 +59,33 @@ func (s *State) cutReaches(records []record, page *record) {
 			rest := old.names()
 			rest.After = page.names().Through
 			old.setNames(rest)
+			old.page = nil
 		}
 	}
 }
 
-// reachFromStart turns the reach of a page into that of its record.
-func (r *record) reachFromStart() {
+// settled is for a read that has replaced what it can. It turns the reach of a page into that of its record.
+func (r *record) settled() {
 	reach := r.names()
-	reach.After = ""
+	if r.requestID, r.page = 0, nil; reach.After == "" {
+		r.began = 0
+		return
+	}
+	r.page, reach.After = r.reach, ""
 	r.setNames(reach)
+}
+
+// resumePages has each page that was recorded after a position, and is settled, replace what it now can.
+func (s *State) resumePages(records []record, after readgate.Position) []record {
+	for {
+		i := slices.IndexFunc(records, func(r record) bool { return r.page != nil && r.first > after })
+		if i < 0 {
+			return records
+		}
+		page := records[i]
+		page.reach, after = page.page, page.first
+		records = s.replace(slices.Delete(records, i, i+1), page)
+	}
 }
 
 // widen has a record reach all that another does too.
@@ -90,13 +112,16 @@ func (s *State) reachFields(c *wire.Codec) {
 }
 
 func hasReach(records []record) bool {
-	return slices.ContainsFunc(records, func(r record) bool { return r.reach != nil || r.undo != nil && hasReach(r.undo.replaced) })
+	return slices.ContainsFunc(records, func(r record) bool {
+		return r.reach != nil || r.page != nil || r.undo != nil && hasReach(r.undo.replaced)
+	})
 }
 
 func codeReaches(c *wire.Codec, records []record) {
 	for i := range records {
 		if r := &records[i]; r.Listing {
 			wire.Optional(c, &r.reach)
+			wire.Optional(c, &r.page)
 			if r.undo != nil {
 				codeReaches(c, r.undo.replaced)
 			}

@@ -9,23 +9,33 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// page records and delivers one page of a listing, stores and loads the session, and returns the page's version.
-func (a *agent) page(t *testing.T, call event.CallID, after, through string) readgate.Position {
+// ask records one page of a listing, and returns its receipt.
+func (a *agent) ask(call event.CallID, after, through string) *event.Receipt {
 	a.header.Barrier = a.now
 	a.now++
-	at := a.now
 	read := &event.Read{
-		Receipt: event.Receipt{Subject: readgate.Subject{Listing: true}, RequestID: event.RequestID(at)},
+		Receipt: event.Receipt{Subject: readgate.Subject{Listing: true}, RequestID: event.RequestID(a.now)},
 		Fetch:   true, Call: event.Call{ID: call, After: a.header.Barrier},
 	}
-	a.Read(&a.header, at, at, read)
-	a.deliver(&event.Receipt{Subject: read.Subject, RequestID: read.RequestID, Reach: &event.Reach{After: after, Through: through}})
+	a.Read(&a.header, a.now, a.now, read)
+	return &event.Receipt{Subject: read.Subject, RequestID: read.RequestID, Reach: &event.Reach{After: after, Through: through}}
+}
+
+func (a *agent) reload(t *testing.T) {
 	var loaded State
 	if err := wire.Unmarshal(wire.Marshal(&a.State), &loaded); err != nil {
 		t.Fatal(err)
 	}
 	a.State = loaded
-	return at
+}
+
+// page records and delivers one page, stores and loads the session, and returns the page's version.
+func (a *agent) page(t *testing.T, call event.CallID, after, through string) readgate.Position {
+	receipt := a.ask(call, after, through)
+	version := a.now
+	a.deliver(receipt)
+	a.reload(t)
+	return version
 }
 
 func TestAListingOfManyPagesIsReplacedByItsLastPage(t *testing.T) {
@@ -64,5 +74,40 @@ func TestACancelledPageLeavesItsNamesUnseen(t *testing.T) {
 	a.page(t, 5, "m", "")
 	if oldest, _ := a.standing(); oldest == old {
 		t.Errorf("the listing of %d still counts: %+v", old, a.view())
+	}
+}
+
+// Pages that different nodes serve can have their receipts placed in any order.
+func TestPagesReplaceInWhateverOrderTheyAreSettled(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		a := newAgent()
+		old := a.page(t, 0, "", "")
+		a.decide(event.Rejected, a.now)
+		receipts := []*event.Receipt{a.ask(1, "", "g"), a.ask(2, "g", "p"), a.ask(3, "p", "")}
+		for n, i := range order {
+			a.deliver(receipts[i])
+			a.reload(t)
+			if oldest, _ := a.standing(); (oldest == old) != (n < len(order)-1) {
+				t.Errorf("after %v the reads are %+v", order[:n+1], a.view())
+			}
+		}
+		a.cancel(3)
+		if oldest, _ := a.standing(); oldest != old {
+			t.Errorf("after %v, cancelling the last page leaves %+v", order, a.view())
+		}
+	}
+}
+
+func TestAListingCanBeCancelledAfterItsRecordWasMerged(t *testing.T) {
+	a := newAgent()
+	old := a.page(t, 0, "", "")
+	a.decide(event.Rejected, a.now)
+	a.page(t, 1, "", "")
+	for call := range event.CallID(2 * maxPerSubject) {
+		a.page(t, 2+call, "", "a")
+	}
+	a.cancel(1)
+	if oldest, _ := a.standing(); oldest != old {
+		t.Errorf("the listing of %d is gone: %+v", old, a.view())
 	}
 }

@@ -46,6 +46,8 @@ type record struct {
 	undo *undo
 	// reach is set for a listing of less than all its names. Copies of a record share it, so it is never changed.
 	reach *event.Reach
+	// page is what a listing's later page covered, once it is settled. Such a record keeps began too.
+	page *event.Reach
 	// id is the subject's, once a view of a large session has needed it. It is not stored.
 	id readgate.ID
 }
@@ -165,18 +167,22 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 			read.began = min(read.began, receipt.Began)
 		}
 		read.reach = cmp.Or(receipt.Reach, read.reach)
-		read.keepReplaced(records)
-		records = s.end(records, read.answered(), read.replacesWhole)
-		s.cutReaches(records, &read)
-		for i := range s.ended {
-			if old := &s.ended[i]; read.shortens(old) {
-				old.until = read.answered()
-			}
-		}
-		read.requestID, read.began = 0, 0
-		read.reachFromStart()
-		return absorb(records, read)
+		return s.resumePages(s.replace(records, read), read.first)
 	})
+}
+
+// replace ends those of a subject's records that a settled read replaces, and puts the read among the rest.
+func (s *State) replace(records []record, read record) []record {
+	read.keepReplaced(records)
+	records = s.end(records, read.answered(), read.replacesWhole)
+	s.cutReaches(records, &read)
+	for i := range s.ended {
+		if old := &s.ended[i]; read.shortens(old) {
+			old.until = read.answered()
+		}
+	}
+	read.settled()
+	return absorb(records, read)
 }
 
 // Alone reports whether the session has no record of a read's subject, unless it
@@ -430,7 +436,7 @@ func mergeOldest(records []record) []record {
 	if !a.fetched || a.requestID != 0 {
 		a.fetched, a.late = b.fetched && b.requestID == 0 && b.version == a.version, b.answered()
 	}
-	a.last, a.requestID, a.began = max(a.last, b.last), 0, 0
+	a.last, a.requestID, a.began, a.page = max(a.last, b.last), 0, 0, nil
 	return slices.Delete(records, i+1, i+2)
 }
 

@@ -28,6 +28,7 @@ var textCases = []struct{ oldType, old, write, wantType, want string }{
 	{"text/plain", "thé", `"append": "!", "content_type": "text/plain; charset=latin1"`, "text/plain; charset=utf-8", "thé!"},
 	{"text/plain", "a\x00", `"append": "b", "content_type": "text/plain; charset=utf-16le"`, "text/plain; charset=utf-8", "ab"},
 	{"text/csv", "th\xe9", `"append": " 3"`, "text/csv", "th\xe9 3"},
+	{"text/plain; charset=ascii", "thé", `"append": "!"`, "text/plain; charset=utf-8", "thé!"},
 	{"text/plain; charset=us-ascii", "thé", `"append": "!"`, "text/plain; charset=utf-8", "thé!"},
 	{"application/octet-stream", "\xff", `"append": "é"`, "application/octet-stream", "\xffé"},
 }
@@ -81,6 +82,16 @@ func TestAnAppendGarblesNoText(t *testing.T) {
 		if shown := s.call(1, "read", `{"shard": "`+shard+`"}`, ""); !strings.Contains(shown, `"encoding":"base64"`) {
 			t.Errorf("%q as %s is shown as %q", c.content, c.contentType, shown)
 		}
+	}
+
+	s.do("PUT", "/s/bob/v1/shards/wide", "a\x00b\x00", "Content-Type: text/plain").ok()
+	s.do("POST", "/s/bob/v1/commits", `{"writes": [{"shard": "wide", "append": "more"}]}`).want(422, readgate.EditMismatch)
+
+	// These are valid as ASCII, and mean something else in the charset that the append names.
+	for name, content := range map[string]string{"iso-2022-jp": "\x1b$BM=;;\x1b(B", "utf-16le": "?\x04;\x04"} {
+		s.do("PUT", "/s/bob/v1/shards/"+name, content, "Content-Type: text/plain").ok()
+		write := `{"writes": [{"shard": "` + name + `", "append": "é", "content_type": "text/plain; charset=` + name + `"}]}`
+		s.do("POST", "/s/bob/v1/commits", write).want(422, readgate.EditMismatch)
 	}
 }
 

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
@@ -33,6 +34,19 @@ func TestANoticeIsNotSpentOnAnOldCallWithItsID(t *testing.T) {
 	w := s.dial(head("POST "+mcpPath, "Content-Length: "+strconv.Itoa(len(upload))) + upload[:10])
 	s.cancel(2)
 	w.say(upload[10:])
+	equal(t, "code", decode[toolResponse](w.answer().ok()).code(), readgate.Cancelled)
+}
+
+func TestALaterCallDoesNotSpendTheNoticeOfOneThatIsArriving(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	upload := toolCall(1, "write", writePlan)
+	w := s.dial(head("POST "+mcpPath, "Content-Length: "+strconv.Itoa(len(upload)), "Expect: 100-continue"))
+	if resp, err := http.ReadResponse(w.in, nil); err != nil || resp.StatusCode != http.StatusContinue { //nolint:bodyclose // it has none
+		t.Fatal(resp, err)
+	}
+	s.cancel(1)
+	s.call(1, "write", `{"shard": "next", "content": ""}`, readgate.Cancelled)
+	w.say(upload)
 	equal(t, "code", decode[toolResponse](w.answer().ok()).code(), readgate.Cancelled)
 }
 
