@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,21 +17,22 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// noCopies is a network that loses requests for partitions while it is set.
-type noCopies struct {
+// losing is a network that loses some kinds of message while it is set.
+type losing struct {
 	transport.Network
-	set *atomic.Bool
+	set   *atomic.Bool
+	kinds []rpc.Kind
 }
 
-func (n noCopies) Send(to string, lane transport.Lane, frame []byte) bool {
-	return n.set.Load() && rpc.Kind(frame[0]) == rpc.Copy || n.Network.Send(to, lane, frame)
+func (n losing) Send(to string, lane transport.Lane, frame []byte) bool {
+	return n.set.Load() && slices.Contains(n.kinds, rpc.Kind(frame[0])) || n.Network.Send(to, lane, frame)
 }
 
 func TestANodeThatLacksItsPartitionsIsNotHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var losing atomic.Bool
-		w := watch(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.Network = noCopies{cfg.Network, &losing} }})
-		losing.Store(true)
+		var loses atomic.Bool
+		w := watch(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.Network = losing{cfg.Network, &loses, []rpc.Kind{rpc.Copy}} }})
+		loses.Store(true)
 		w.Crash(2)
 		w.Disks[2] = vfs.NewCrashableMem()
 		w.Restart(2)
@@ -40,11 +42,24 @@ func TestANodeThatLacksItsPartitionsIsNotHealthy(t *testing.T) {
 		equal(t, "the condition", o.Condition, Condition{Recovering, "Catching up"})
 		equal(t, "a partition", o.Partitions[0].Health, Degraded)
 
-		losing.Store(false)
+		loses.Store(false)
 		w.AwaitReady()
 		o = Survey(t.Context(), w.Nodes[0], 0, Filter{})
 		equal(t, "the condition afterwards", o.Condition, Condition{Fine, "Healthy"})
 		equal(t, "a partition afterwards", o.Partitions[0].Health, Whole)
+	})
+}
+
+func TestANodeThatIsFarBehindIsNotHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var loses atomic.Bool
+		feeds := []rpc.Kind{rpc.Feed, rpc.Subscribe, rpc.Push} // which only the node that is no member needs
+		w := watch(t, nodetest.Options{Nodes: 4, Configure: func(cfg *node.Config) { cfg.Network = losing{cfg.Network, &loses, feeds} }})
+		leader := w.Leader()
+		loses.Store(true)
+		w.put(leader, "owner", "plan", "1")
+		time.Sleep(2 * time.Second)
+		equal(t, "the condition", Survey(t.Context(), w.Nodes[0], 0, Filter{}).Condition, Condition{Recovering, "Catching up"})
 	})
 }
 
