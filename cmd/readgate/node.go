@@ -194,7 +194,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	if o.seedsFile != "" {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 	}
-	config.Gateway, config.Ready, config.Spared, config.Logger = n.Gateway(), n.Ready, n.Spared, logger
+	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
 	config.Naming = n.Naming
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
 	go memory.Yield(ctx, n.Gateway().Cache())

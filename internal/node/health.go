@@ -119,12 +119,12 @@ func (n *Node) Check(effect Effect) Reasons {
 }
 
 // Ready reports whether the node has done all that it can to be ready. What is left, if anything, takes an operator.
-func (n *Node) Ready() bool {
-	return !slices.ContainsFunc(n.Check(Unready), func(r Reason) bool { return !r.Code.TakesOperator() })
-}
+func (n *Node) Ready() bool { return n.Check(Unready).LeftToOperator() }
 
-// TakesOperator reports whether a node with this reason alone has started as far as it can.
-func (c ReasonCode) TakesOperator() bool { return c == AwaitsRestore || c == DiskFull }
+// LeftToOperator reports whether a node with only these reasons, if any, has started as far as it can.
+func (rs Reasons) LeftToOperator() bool {
+	return !slices.ContainsFunc(rs, func(r Reason) bool { return r.Code != AwaitsRestore && r.Code != DiskFull })
+}
 
 // Passes reports whether the reason is a step of every start, which a sound node leaves by itself.
 func (c ReasonCode) Passes() bool { return c == NotJoined || c == NotVoting || c == CatchingUp }

@@ -67,7 +67,7 @@ func (v *venue) add(cfg node.Config, genesis *cluster.Map) error {
 		return err
 	}
 	server := httpapi.New(httpapi.Config{
-		Gateway: n.Gateway(), Ready: n.Ready, Remove: n.Remove, Status: func() any { return n.Status() }, Timeout: time.Minute,
+		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() }, Timeout: time.Minute,
 	})
 	v.servers, v.urls = append(v.servers, server), append(v.urls, "http://"+listener.Addr().String())
 	go func() { _ = server.Serve(listener) }() // if it fails, so do the agents' requests

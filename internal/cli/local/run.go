@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"readgate/internal/cli/admin"
+	"readgate/internal/node"
 )
 
 const (
@@ -131,14 +132,6 @@ func (c *Cluster) start(ctx context.Context, n *Node) (*exec.Cmd, error) {
 // before comes back without a node that cannot start, as it went on without one
 // that died. One that has been removed is such a node.
 func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writer) error {
-	clients := make([]*admin.Client, len(c.Nodes))
-	for i, n := range c.Nodes {
-		var err error
-		if clients[i], err = admin.New(n.URL, "", ""); err != nil {
-			return err
-		}
-		defer clients[i].Close()
-	}
 	waiting, alive := slices.Clone(c.Nodes), len(c.Nodes)
 	for nag := time.Tick(nagInterval); len(waiting) > 0; {
 		select {
@@ -156,14 +149,27 @@ func (c *Cluster) awaitReady(ctx context.Context, exits <-chan exit, out io.Writ
 		case <-nag:
 			fmt.Fprintf(out, "Waiting for %d of %d nodes to be ready; see %s\n", len(waiting), len(c.Nodes), waiting[0].Log)
 		case <-time.After(pollInterval):
-			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return isReady(ctx, clients[n.ID]) })
+			waiting = slices.DeleteFunc(waiting, func(n Node) bool { return isReady(ctx, n.URL) })
 		}
 	}
 	return nil
 }
 
-func isReady(ctx context.Context, client *admin.Client) bool {
+// isReady also passes a node that waits only for an operator, who may need the cluster up to act.
+func isReady(ctx context.Context, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return client.Call(ctx, http.MethodGet, "/readyz", nil, nil) == nil
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true // a node that stops would wait for an idle connection
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	var problem struct{ Reasons node.Reasons }
+	return answer.StatusCode == http.StatusOK ||
+		json.NewDecoder(answer.Body).Decode(&problem) == nil && len(problem.Reasons) > 0 && problem.Reasons.LeftToOperator()
 }

@@ -37,7 +37,7 @@ func newSite(t *testing.T, options nodetest.Options) *site {
 	s := &site{Cluster: nodetest.Start(t, options), t: t}
 	n := s.Nodes[0]
 	server := httpapi.New(httpapi.Config{
-		Gateway: n.Gateway(), Ready: n.Ready, Remove: n.Remove, Status: func() any { return n.Status() },
+		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
 		Tokens: httpapi.TokensRequired, AdminToken: adminToken, Timeout: time.Minute,
 	})
 	operator.Mount(server, n)

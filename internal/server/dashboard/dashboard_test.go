@@ -32,7 +32,7 @@ type site struct {
 func serve(t *testing.T, n *node.Node) *site {
 	t.Helper()
 	server := httpapi.New(httpapi.Config{
-		Gateway: n.Gateway(), Ready: n.Ready, Remove: n.Remove, Status: func() any { return n.Status() },
+		Gateway: n.Gateway(), Check: n.Check, Remove: n.Remove, Status: func() any { return n.Status() },
 		Tokens: httpapi.TokensRequired, AdminToken: adminToken,
 		Timeout: time.Minute, // however slow the machine
 	})

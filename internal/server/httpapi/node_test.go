@@ -33,7 +33,7 @@ func serveNode(t *testing.T, cfg httpapi.Config) *site {
 func serveUnchecked(t *testing.T, cfg httpapi.Config) *site {
 	t.Helper()
 	n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
-	cfg.Gateway, cfg.Ready, cfg.Remove = n.Gateway(), n.Ready, n.Remove
+	cfg.Gateway, cfg.Check, cfg.Remove = n.Gateway(), n.Check, n.Remove
 	cfg.Status = func() any { return n.Status() }
 	cfg.Timeout = time.Minute // however slow the machine
 	return serve(t, cfg, func(server *httpapi.Server) {

@@ -422,7 +422,7 @@ paths:
     get:
       operationId: checkRoutable
       tags: *operators
-      summary: Check that a load balancer should send agents to the node. It is ready, and is not being kept free for the sequencer's work.
+      summary: Check that a load balancer should send agents to the node. It can serve, perhaps while it copies partitions, and is not being kept free for the sequencer's work.
       security: []
       responses: *healthy
 components:
@@ -575,6 +575,7 @@ components:
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names
         hidden: {type: integer, description: How many stale reads the token may not see.}
+        reasons: {type: array, items: {type: object}, description: "Why /readyz or /routez has failed, as in /v1/cluster."}
     Grant:
       type: object
       required: [holder]

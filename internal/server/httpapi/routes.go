@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"readgate"
+	"readgate/internal/node"
 	"readgate/internal/server/api"
 )
 
@@ -115,11 +116,24 @@ func (x *exchange) alive() *api.Problem {
 	return nil
 }
 
-func (x *exchange) ready() *api.Problem {
-	if x.server.draining.Load() || !x.server.cfg.Ready() {
-		return api.Problemf(readgate.Unavailable, "This node is catching up, cut off or stopping: use another node, or try again in a second.")
+func (x *exchange) ready() *api.Problem { return x.freeOf(node.Unready) }
+
+// freeOf answers 200 unless the node is stopping, or has a reason with an effect.
+func (x *exchange) freeOf(effect node.Effect) *api.Problem {
+	if x.server.draining.Load() {
+		return api.Problemf(readgate.Unavailable, "This node is stopping: use another node.")
 	}
-	return x.alive()
+	reasons := x.server.cfg.Check(effect)
+	if len(reasons) == 0 {
+		return x.alive()
+	}
+	p := api.Problemf(readgate.Unavailable, "%s Use another node, or try again in a second.", reasons)
+	x.beginProblem(p)
+	x.sendJSON(problemType, struct {
+		*api.Problem
+		Reasons node.Reasons `json:"reasons"`
+	}{p, reasons})
+	return nil
 }
 
 // routable answers a load balancer's health check.
@@ -127,5 +141,5 @@ func (x *exchange) routable() *api.Problem {
 	if spared := x.server.cfg.Spared; spared != nil && spared() {
 		return api.Problemf(readgate.Unavailable, "This node keeps the cluster's log, and is best left to that: send agents to the other nodes.")
 	}
-	return x.ready()
+	return x.freeOf(node.Unserving)
 }

@@ -4,13 +4,31 @@ import (
 	"testing"
 
 	"readgate"
+	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
 )
 
-func TestLoadBalancersAreTurnedAwayFromANodeThatIsSparedOrNotReady(t *testing.T) {
+// unwellFor returns the check of a node that has some reasons.
+func unwellFor(codes ...node.ReasonCode) func(node.Effect) node.Reasons {
+	var reasons node.Reasons
+	for _, code := range codes {
+		reasons = append(reasons, node.Reason{Code: code})
+	}
+	return reasons.With
+}
+
+func TestLoadBalancersAreTurnedAwayFromANodeThatIsSparedOrCannotServe(t *testing.T) {
 	yes, no := func() bool { return true }, func() bool { return false }
-	spared := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Ready: yes, Spared: yes})
+	spared := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Spared: yes})
 	spared.do("GET", "/readyz", "").ok()
 	spared.do("GET", "/routez", "").want(503, readgate.Unavailable)
-	serve(t, httpapi.Config{Gateway: newStub(), Ready: no, Spared: no}).do("GET", "/routez", "").want(503, readgate.Unavailable)
+
+	for _, code := range []node.ReasonCode{node.NoLeader, node.AwaitsRestore, node.DiskStalled} {
+		s := serve(t, httpapi.Config{Gateway: newStub(), Check: unwellFor(code), Spared: no})
+		s.do("GET", "/readyz", "").want(503, readgate.Unavailable)
+		s.do("GET", "/routez", "").want(503, readgate.Unavailable)
+	}
+	copying := serve(t, httpapi.Config{Gateway: newStub(), Check: unwellFor(node.CatchingUp), Spared: no})
+	copying.do("GET", "/readyz", "").want(503, readgate.Unavailable)
+	copying.do("GET", "/routez", "").ok()
 }

@@ -27,6 +27,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
+	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/schedule"
@@ -56,8 +57,8 @@ const (
 // Config is what a Server is made from. The first four fields are required.
 type Config struct {
 	Gateway api.Gateway
-	Ready   func() bool
-	Status  func() any // the JSON of /v1/cluster
+	Check   func(node.Effect) node.Reasons // see node.Node.Check
+	Status  func() any                     // the JSON of /v1/cluster
 	Remove  func(context.Context, cluster.NodeID) error
 	// Spared, if set, reports whether a load balancer should keep agents off the node.
 	Spared func() bool

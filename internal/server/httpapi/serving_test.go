@@ -208,7 +208,7 @@ func TestShutdownAnswersAClientThatWasAboutToAsk(t *testing.T) {
 }
 
 func TestNodeThatIsNotReadyIsAlive(t *testing.T) {
-	s := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Ready: func() bool { return false }})
+	s := serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensRequired, Check: unwellFor("catching_up")})
 	s.do("GET", "/healthz", "").ok()
 	s.do("GET", "/readyz", "").want(503, readgate.Unavailable)
 }
@@ -342,7 +342,7 @@ func (p pipes) Accept() (net.Conn, error) {
 }
 
 func servePipes(t *testing.T, cfg httpapi.Config) (dial func(text string) net.Conn) {
-	cfg.Tokens, cfg.Ready, cfg.Status = httpapi.TokensOptional, func() bool { return true }, func() any { return 0 }
+	cfg.Tokens, cfg.Check, cfg.Status = httpapi.TokensOptional, unwellFor(), func() any { return 0 }
 	return listenOnPipes(t, httpapi.New(cfg))
 }
 

@@ -139,8 +139,8 @@ func serve(t testing.TB, cfg httpapi.Config, prepare ...func(*httpapi.Server)) *
 	if err != nil {
 		t.Fatal(err)
 	}
-	if cfg.Ready == nil {
-		cfg.Ready = func() bool { return true }
+	if cfg.Check == nil {
+		cfg.Check = unwellFor()
 		cfg.Status = func() any { return map[string]int{"leader": 0} }
 	}
 	s := &site{Server: httpapi.New(cfg), t: t, addr: ln.Addr().String(), client: &http.Client{Transport: &http.Transport{}}}
