@@ -125,13 +125,21 @@ func (r *replica) unlock() error {
 	return err
 }
 
-// with runs f under the mutex.
-func (r *replica) with(f func()) error {
+var errInterrupted = errors.New("a panic has left a replica half changed")
+
+// with runs f under the mutex. An operator's route survives a panic, but what f was changing does not, so that stops the node.
+func (r *replica) with(f func()) (err error) {
 	if err := r.lock(); err != nil {
 		return err
 	}
+	failure := errInterrupted
+	defer func() {
+		r.check(failure)
+		err = r.unlock()
+	}()
 	f()
-	return r.unlock()
+	failure = nil
+	return nil
 }
 
 func (r *replica) check(err error) bool {

@@ -48,12 +48,14 @@ type Asker struct {
 // LocalHead returns a shard's version, if this node has an up-to-date replica of it.
 func (s *Store) LocalHead(shard readgate.ID) (h Head, ok bool) {
 	r := s.local(shard, 0)
-	if r == nil || s.lagging() || r.lock() != nil {
+	if r == nil || s.lagging() {
 		return Head{}, false
 	}
-	h.Version = r.head(shard).version
-	h.AsOf = r.asOf(h.Version)
-	return h, r.unlock() == nil
+	err := r.with(func() {
+		h.Version = r.head(shard).version
+		h.AsOf = r.asOf(h.Version)
+	})
+	return h, err == nil
 }
 
 // asOf returns a position at which a version that was just looked up is current.
