@@ -34,7 +34,7 @@ on P+100+i. Once all are ready, cluster.json in the directory gives each one's U
 process, data and command. A node that dies is not restarted. Run again on the
 same directory, it brings the same cluster back, with more nodes if asked. Its
 number of replicas is fixed when it is founded. The cluster keeps its settings,
-such as --read-scope, except for any that are given.`,
+such as --read-scope, and --tokens required, except for any that are given.`,
 		Example: "  readgate up\n  readgate up --nodes 6 --dir /tmp/six --port 8400 --read-scope commit",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -56,7 +56,10 @@ such as --read-scope, except for any that are given.`,
 				return err
 			}
 			defer c.Close()
-			if err := errors.Join(founding.checkBackup(c), setCommands(c, tuning)); err != nil {
+			if err := founding.checkBackup(c); err != nil {
+				return err
+			}
+			if err := errors.Join(keepTokensRequired(c, tuning), setCommands(c, tuning)); err != nil {
 				return err
 			}
 			c.StopTimeout = tuning.drain + tuning.timeout + stopMargin

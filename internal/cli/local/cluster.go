@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -209,18 +208,11 @@ func (s Shape) resolve(have Shape) (Shape, error) {
 }
 
 func (c *Cluster) readRecord() (r record, err error) {
-	path := filepath.Join(c.Dir, recordFile)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r, nil
-	} else if err != nil {
+	if found, err := c.readJSON(recordFile, &r); !found {
 		return r, err
 	}
-	if err := json.Unmarshal(text, &r); err != nil {
-		return r, fmt.Errorf("%s: %w", path, err)
-	}
 	if r.Version != recordVersion {
-		return r, fmt.Errorf("%s has version %d, and this program reads version %d", path, r.Version, recordVersion)
+		return r, fmt.Errorf("%s has version %d, and this program reads version %d", filepath.Join(c.Dir, recordFile), r.Version, recordVersion)
 	}
 	return r, nil
 }

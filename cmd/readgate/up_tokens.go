@@ -1,0 +1,36 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"readgate/internal/cli/local"
+)
+
+// keepTokensRequired has a cluster that required tokens go on doing so, with its admin token, until it is told otherwise.
+// One that has never been told needs none from anybody.
+func keepTokensRequired(c *local.Cluster, t *tuning) error {
+	const required = "--tokens=required"
+	earlier, err := c.Kept()
+	if err != nil {
+		return err
+	}
+	guards := func(argument string) bool {
+		return argument == required || strings.HasPrefix(argument, "--admin-token-file=")
+	}
+	if slices.Contains(earlier, required) && (!t.flags.Changed("tokens") || t.tokens.String() == "required") {
+		for _, argument := range earlier {
+			if name, value, _ := strings.Cut(strings.TrimPrefix(argument, "--"), "="); guards(argument) && !t.flags.Changed(name) {
+				if err := t.flags.Set(name, value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if !t.flags.Changed("tokens") {
+		if err := t.flags.Set("tokens", "optional"); err != nil {
+			return err
+		}
+	}
+	return c.Keep(slices.DeleteFunc(givenArguments(t.flags), func(argument string) bool { return !guards(argument) }))
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"readgate/internal/verify/knownbug"
+)
+
+func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
+	dir, port, tokenFile := t.TempDir(), freePorts(), filepath.Join(t.TempDir(), "admin.token")
+	must(t, os.WriteFile(tokenFile, []byte("root\n"), 0o600))
+	run := func(what string, want int, args ...string) {
+		t.Helper()
+		stop := startProgram(t, append([]string{"up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB"}, args...)...)
+		awaitReady(t, port)
+		awaitClusterFile(t, dir, 1)
+		if status, _ := ask(http.MethodGet, urlOf(port)+"/v1/cluster", ""); status != want {
+			t.Errorf("%s, a request without a token got %d", what, status)
+		}
+		if status, _ := ask(http.MethodGet, urlOf(port)+"/t/root/v1/cluster", ""); want != http.StatusOK && status != http.StatusOK {
+			t.Errorf("%s, the admin token got %d", what, status)
+		}
+		must(t, stop(syscall.SIGINT))
+	}
+	run("at first", http.StatusUnauthorized, "--tokens", "required", "--admin-token-file", tokenFile)
+	must(t, os.RemoveAll(filepath.Join(dir, "kept.json")))
+	run("in a directory of format 5", http.StatusUnauthorized)
+	must(t, os.Remove(filepath.Join(dir, "cluster.json")))
+	run("after a start that failed", http.StatusUnauthorized)
+	run("when told otherwise", http.StatusOK, "--tokens", "auto")
+	run("after that", http.StatusOK)
+}
+
+func TestAProxyDoesNotOpenUpToTheNetwork(t *testing.T) {
+	dir, port := t.TempDir(), freePorts()
+	startProgram(t, "up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB")
+	request, err := http.NewRequest(http.MethodGet, awaitClusterFile(t, dir, 1)[0].URL+"/v1/cluster", nil)
+	must(t, err)
+	request.Close = true
+	request.Header.Set("X-Forwarded-For", "10.0.0.7")
+	answer, err := http.DefaultClient.Do(request)
+	must(t, err)
+	defer answer.Body.Close()
+	knownbug.Open(t, "KB26", answer.StatusCode == http.StatusUnauthorized, "a request from the network got %s without a token", answer.Status)
+}
