@@ -44,6 +44,11 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 				return err
 			}
 			grant.Holder = args[0]
+			for _, name := range []string{"session", "read-scope"} {
+				if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" { // as an unset variable gives
+					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
+				}
+			}
 			if cmd.Flags().Changed("expires") {
 				if grant.Expires, err = parseExpiry(expires, time.Now()); err != nil {
 					return err
@@ -142,7 +147,7 @@ func tokenRevokeCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err := client.Call(cmd.Context(), http.MethodDelete, tokensPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
 				return err
 			}
-			cmd.PrintErrf("Revoked. Every node refuses it within %v.\n", access.MaxTableAge)
+			cmd.PrintErrln("Revoked. Every node refuses it.")
 			return nil
 		},
 	}

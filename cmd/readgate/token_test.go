@@ -43,6 +43,8 @@ func TestTokenCommands(t *testing.T) {
 	}
 	token("end it with a slash", "issue", "planners", "--write", "plans")
 	token("a folder is empty", "issue", "planners", "--write", "")
+	token("--session is empty", "issue", "planners", "--write", "/", "--session", "")
+	token("--read-scope is empty", "issue", "planners", "--write", "/", "--read-scope", "")
 	secret := token(access.SecretPrefix, "issue", "planners", "--read", "/", "--write", "plans/", "--read-scope", "commit")
 	token("forbidden", "list", "--token", secret)
 	_, row, _ := strings.Cut(token(`read "*", write "plans/*", scope commit`, "list"), "\n")

@@ -69,6 +69,16 @@ type CommitRequest struct {
 	HungUp func() bool
 	// Quiet is set, with HungUp, if the request's connection had been silent for long before it.
 	Quiet Connection
+	// Right, if set, must still hold whenever the commit has been judged, which may be long after it arrived.
+	Right Right
+}
+
+// A Right is what allows a request, for as long as it lasts.
+type Right interface {
+	// Holds reports, without waiting, whether it is known to last.
+	Holds() bool
+	// Check finds out, and returns a *readgate.Refusal if it does not.
+	Check(context.Context) error
 }
 
 // A Connection is one on which the network may have held a request back.

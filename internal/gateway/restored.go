@@ -44,14 +44,18 @@ func (g *Gateway) open(ctx context.Context, session string) error {
 // The map may be newer than the rules that the commit is judged by, or out of date. But every
 // step of a restore changes the rules' version, so the sequencer then sends the commit back.
 func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
-	settings := &c.Directory.Map().Settings
 	switch {
-	case c.CommitRequest.Session == RestoreSession && settings.Awaits == 0:
+	case c.CommitRequest.Session == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
 		return &judgement{refusal: ErrRestored}, nil
-	case settings.Restored && c.view.Pruned && !c.Blind && !c.reset:
+	case c.quarantined() && !c.reset:
 		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
 	}
 	return nil, nil
+}
+
+// quarantined reports whether the session may be pruned for no other reason than that the cluster was restored.
+func (c *commit) quarantined() bool {
+	return c.view.Pruned && !c.Blind && c.Directory.Map().Settings.Restored
 }
 
 // keepPruned has a session that the quarantine refuses stay pruned once that is lifted. Replicas

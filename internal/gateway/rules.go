@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"readgate"
@@ -61,7 +62,14 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	if c.onlyRejects {
 		return c.judgeForRejection(ctx)
 	}
-	return c.judge(ctx)
+	j, err := c.judge(ctx)
+	if err == nil && c.Right != nil && !c.Right.Holds() {
+		c.beforeWaiting()
+		if refusal, ended := errors.AsType[*readgate.Refusal](c.Right.Check(ctx)); ended {
+			return &judgement{refusal: refusal}, nil
+		}
+	}
+	return j, err
 }
 
 // awaitRules gives the map a moment to bring rules that the sequencer already has.

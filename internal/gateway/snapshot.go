@@ -41,16 +41,21 @@ func (s *Snapshot) Measure(ctx context.Context, match func(shard string) bool) (
 	err = s.eachEntry(ctx, match, func(_ context.Context, e replica.Entry) error {
 		mu.Lock()
 		defer mu.Unlock()
-		shards, bytes = shards+1, bytes+int64(e.Bytes)
+		if !e.Deleted {
+			shards, bytes = shards+1, bytes+int64(e.Bytes)
+		}
 		return nil
 	})
 	return shards, bytes, err
 }
 
 // EachShard calls visit on the shards that match, system shards included, from
-// many goroutines.
+// many goroutines. Those that had been deleted come too, and do not exist.
 func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool, visit func(string, readgate.Document) error) error {
 	return s.eachEntry(ctx, match, func(ctx context.Context, e replica.Entry) error {
+		if e.Deleted {
+			return visit(e.Shard, readgate.Document{Version: e.Version})
+		}
 		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
 			// Not through the cache, which has what agents read.
 			return s.gateway.bodies.fetch(ctx, nil, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})

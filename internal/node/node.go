@@ -38,6 +38,7 @@ type Node struct {
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
 	surveys   surveys
+	tokens    tokenCopies
 
 	stopRules  func()
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
@@ -63,6 +64,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	rpc.OnCall(n.endpoint, rpc.Tokens, n.tokens.answer)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Observed, n.answerObserved)
 	if cfg.Note != nil {

@@ -78,11 +78,12 @@ type trimmed struct{ to readgate.Position }
 
 func (t *trimmed) Fields(c *wire.Codec) { wire.Int(c, &t.to) }
 
-// An Entry is a shard that existed at a snapshot's position.
+// An Entry is a shard that existed at a snapshot's position, or had been Deleted by then.
 type Entry struct {
 	Shard   string
 	Version readgate.Position
 	Bytes   int
+	Deleted bool
 }
 
 // A SnapshotPage is some of a partition's entries, perhaps none.
@@ -97,6 +98,7 @@ func (p *SnapshotPage) Fields(c *wire.Codec) {
 		c.String(&p.Entries[i].Shard)
 		wire.Int(c, &p.Entries[i].Version)
 		wire.Int(c, &p.Entries[i].Bytes)
+		c.Bool(&p.Entries[i].Deleted)
 	}
 	p.PageEnd.Fields(c)
 }
@@ -131,8 +133,8 @@ func (q *snapshotQuery) fill(r *replica, page *SnapshotPage) {
 	var revision []byte
 	finishShard := func() {
 		var rev Revision
-		if version != 0 && r.decode(revision, &rev) && rev.Form != event.Deleted {
-			page.Entries = append(page.Entries, Entry{rev.Shard, version, rev.Bytes})
+		if version != 0 && r.decode(revision, &rev) {
+			page.Entries = append(page.Entries, Entry{rev.Shard, version, rev.Bytes, rev.Form == event.Deleted})
 		}
 		version = 0
 	}

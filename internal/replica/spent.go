@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -68,7 +69,10 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 
 // Spend marks keys of one partition as expired, through the log.
 func (s *Store) Spend(ctx context.Context, partition int, keys []readgate.ID) error {
-	_, err := s.Sequencer.Submit(ctx, opFor(partition, event.KindSpent, &event.Spent{Keys: keys}), nil)
+	answer, err := s.Sequencer.Submit(ctx, opFor(partition, event.KindSpent, &event.Spent{Keys: keys}), nil)
+	if err == nil && answer.Status != sequencer.Placed {
+		return errors.New("the log is at its budget")
+	}
 	return err
 }
 

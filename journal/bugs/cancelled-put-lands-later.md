@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The operators' routes ran for their 25 s whatever became of the client, and their commits were given no way to look at it.
 
-**Fix.** An operator's commit is treated as an agent's without a key: it waits for a barrier, and is not sent once its client is seen to have gone. The commands' own key is of the kind that proxies add, which leaves that so.
+**Fix.** An operator's commit is treated as an agent's without a key: it waits for a barrier, and is not sent once its client is seen to have gone. The commands' own key counts as a proxy's, which leaves that so.
 A change of settings, the lifting of a quarantine and the removal of a node look at the client before each message to the leader.
 
 **Siblings.** `revert`, `import` and `lift-quarantine` did the same, and are in the test. A revocation still goes ahead after a hang-up, which is the safe side, and so does the issue of a token whose secret nobody then has.

@@ -17,6 +17,7 @@ import (
 
 	"readgate/internal/base/textfile"
 	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
 )
 
 // A Client talks to one node. A refusal comes back as an *api.Problem.
@@ -61,7 +62,6 @@ func followIfSame(next *http.Request, earlier []*http.Request) error {
 }
 
 // Once returns a client for one write, which is applied once however often it or a proxy sends the request.
-// Its key is of the kind that proxies add, since a write with that is still called off by hanging up.
 func (c *Client) Once() *Client {
 	once := *c
 	once.key = rand.Text()
@@ -107,7 +107,7 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	if c.key != "" {
-		req.Header.Set("Proxy-Idempotency-Key", c.key)
+		req.Header.Set(operator.CommandKeyHeader, c.key)
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {

@@ -133,7 +133,7 @@ func eachRecord(in *archive.Reader, visit func(archive.Record) error) (Contents,
 
 // measure returns what a record adds to its header's counts.
 func measure(record archive.Record) (shards int, bytes int64) {
-	if shard, ok := record.(*archive.Shard); ok && !readgate.IsSystemShard(shard.Name) {
+	if shard, ok := record.(*archive.Shard); ok && !shard.Deleted && !readgate.IsSystemShard(shard.Name) {
 		return 1, int64(len(shard.Content))
 	}
 	return 0, 0

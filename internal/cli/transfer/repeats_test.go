@@ -59,10 +59,12 @@ func TestAnImportThatAProxyRepeatsUndoesNoLaterCommit(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.Header.Set("Proxy-Idempotency-Key", "1")
 		forward.ServeHTTP(httptest.NewRecorder(), r)
 		s.do("bob", "GET", "budget", "")
 		s.do("bob", "PUT", "budget", "bob's")
 		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.Header.Set("Proxy-Idempotency-Key", "2") // as if it were the import that tried again
 		forward.ServeHTTP(w, r)
 	}))
 	defer proxy.Close()

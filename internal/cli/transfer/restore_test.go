@@ -234,9 +234,12 @@ func TestTheQuarantineHoldsInObserveMode(t *testing.T) {
 }
 
 func TestASessionThatTheQuarantineRefusedStaysRefused(t *testing.T) {
-	file, _ := newSite(t, nodetest.Options{}).backup()
+	old := newSite(t, nodetest.Options{})
+	old.want("", "ann", "PUT", "notes", "", "Idempotency-Key: k")
+	file, _ := old.backup()
 	s := foundFor(t, file, nodetest.Options{Nodes: 3})
 	must(t, s.restore(file))
+	s.want(readgate.KeyExpired, "ann", "PUT", "notes", "", "Idempotency-Key: k")
 	s.want(readgate.SessionPruned, "bob", "PUT", "plan", "made on a lost read")
 	s.want("", "-", "DELETE", operator.QuarantinePath, "")
 	s.want(readgate.SessionPruned, "bob", "PUT", "plan", "made on a lost read")
@@ -262,4 +265,20 @@ func TestNoCommitStoresATypeThatIsOverTheLimit(t *testing.T) {
 	s.want("", "ann", "PUT", "plan", "plan", "Content-Type: text/"+strings.Repeat("x", readgate.MaxContentTypeBytes-len("text/")))
 	s.want("", "ann", "POST", "/v1/commits", `{"writes": [{"shard": "plan", "append": "s"}]}`)
 	s.want(readgate.TooLarge, "ann", "POST", "/v1/commits", `{"writes": [{"shard": "plan", "append": "план"}]}`)
+}
+
+func TestAnImportAfterARestoreLeavesWhatWasDeleted(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	writeTree(t, dir, map[string]string{"kept": "1", "old/deleted": "2"})
+	s.importDir(dir, "")
+	s.want("", "ann", "GET", "old/deleted", "")
+	s.want("", "ann", "DELETE", "old/deleted", "")
+	for range 2 {
+		file, contents := s.backup()
+		equal(t, "shards", contents.Shards, 1)
+		s = foundFor(t, file, nodetest.Options{})
+		must(t, s.restore(file))
+		s.importDir(dir, "")
+		equal(t, "the shards", fmt.Sprint(s.exportAll()), "map[kept:1]")
+	}
 }

@@ -61,6 +61,8 @@ const (
 	probing // whether a call is still to be answered; see watch.go
 	alive   // the answer to that, on the control lane
 
+	Tokens // a request to fetch the table of tokens again
+
 	kinds
 )
 

@@ -56,4 +56,5 @@ var kindNames = map[Kind]string{
 	Pasts:          "pasts",
 	Versions:       "versions",
 	Observed:       "observed",
+	Tokens:         "tokens",
 }

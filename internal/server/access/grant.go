@@ -2,8 +2,8 @@
 // that holds their hashes.
 //
 // It promises that no secret is stored, that the sessions of different holders
-// never share a name, and that no node honours a token for more than
-// MaxTableAge after its revocation was acknowledged. The one exception is
+// never share a name, and that no node honours a token once
+// its revocation has been acknowledged. The one exception is
 // Store.LastKnown, which lets operators watch a cluster that has no quorum.
 package access
 
@@ -41,6 +41,8 @@ type Grant struct {
 	Admin bool `json:"admin,omitempty"`
 	// Expires, if set, is when the token stops working, by the clock of the node that is asked.
 	Expires time.Time `json:"expires,omitzero"`
+
+	source source
 }
 
 // Expired reports whether the token's time has run out.
@@ -54,6 +56,9 @@ func (g *Grant) MayWrite(name string) bool { return g.Admin || under(g.Write, na
 
 // MayReset reports whether the grant allows its holder's sessions to be reset.
 func (g *Grant) MayReset() bool { return g.Admin || g.Reset }
+
+// HasSessions reports whether the grant has any use for its holder's sessions.
+func (g *Grant) HasSessions() bool { return len(g.Read)+len(g.Write) > 0 || g.MayReset() }
 
 func under(folders []string, name string) bool {
 	return slices.ContainsFunc(folders, func(f string) bool { return strings.HasPrefix(name, f) })
@@ -119,7 +124,7 @@ func (g *Grant) Validate() error {
 		return fmt.Errorf(`the scope must be "session" or "commit", not %q`, g.Scope)
 	case len(folders) > maxFolders:
 		return fmt.Errorf("a token can name at most %d folders", maxFolders)
-	case len(folders) == 0 && !g.MayReset() && !g.Metrics:
+	case !g.HasSessions() && !g.Metrics:
 		return fmt.Errorf("the token for %q would allow nothing: give it read, write, reset, metrics or admin", g.Holder)
 	case g.Expired(time.Now()):
 		return fmt.Errorf("the token would have expired already, at %s", g.Expires.Format(time.RFC3339))

@@ -57,6 +57,7 @@ type Store struct {
 	fetched  time.Time                // when the last fetch began, whatever came of it
 
 	changes changes
+	peers   Peers // nil for a store that is alone
 }
 
 // A snapshot has every change to the table that was acknowledged before asOf.
@@ -189,6 +190,9 @@ func (s *Store) adopt(doc readgate.Document, asOf time.Time) error {
 		grants, err := grantsIn(doc)
 		if err != nil {
 			return err
+		}
+		for sum, grant := range grants {
+			grant.source = source{s, sum}
 		}
 		next.version, next.content, next.grants = doc.Version, doc.Content, grants
 	}

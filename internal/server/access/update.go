@@ -30,9 +30,12 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 	return e.Token, secret, nil
 }
 
-// Revoke withdraws a token: at once on this node, within MaxTableAge elsewhere.
+// Revoke withdraws a token, and returns once no node honours it. That takes MaxTableAge if one is silent.
 func (s *Store) Revoke(ctx context.Context, id string) error {
-	return s.update(&change{ctx: ctx, revoked: id})
+	if err := s.update(&change{ctx: ctx, revoked: id}); err != nil {
+		return err
+	}
+	return s.spread(ctx)
 }
 
 // A change is a request's wish to issue a token or, if issued is nil, to revoke one.
@@ -175,7 +178,13 @@ func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]err
 	}
 	refusals = map[*change]error{}
 	for _, c := range all {
-		if c.revokes() {
+		// The write lands only on this very table, so no token changes it after its own revocation.
+		if by := GrantOf(c.ctx); by != nil && by.source.store != nil {
+			if _, err := s.lookUp(by.source.sum, time.Now()); err != nil {
+				refusals[c] = errRevokedMeanwhile
+			}
+		}
+		if c.revokes() && refusals[c] == nil {
 			refusals[c] = t.remove(c.revoked)
 		}
 	}
@@ -184,7 +193,7 @@ func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]err
 	content, err = json.Marshal(t)
 	room := readgate.MaxShardBytes - len(content)
 	for _, c := range all {
-		if c.revokes() {
+		if c.revokes() || refusals[c] != nil {
 			continue
 		}
 		encoded, _ := json.Marshal(c.issued) // the whole table is encoded below

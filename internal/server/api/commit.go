@@ -17,7 +17,7 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	}
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
-		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet,
+		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 	}), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"readgate"
+	"readgate/internal/server/access"
 )
 
 // The codes of rejections.
@@ -21,7 +22,7 @@ const (
 	AmbiguousSession    readgate.Code = "ambiguous_session"
 	BadName             readgate.Code = "bad_name"
 	BadRequest          readgate.Code = "bad_request"
-	Unauthorized        readgate.Code = "unauthorized"
+	Unauthorized                      = access.Unauthorized
 	Forbidden           readgate.Code = "forbidden"
 	NotFound            readgate.Code = "not_found"
 	NoRoute             readgate.Code = "no_route"

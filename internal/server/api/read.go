@@ -18,7 +18,11 @@ const (
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
 func (c *Caller) read(ctx context.Context, shard string) (readgate.Document, *Problem) {
-	return c.took(c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Call: c.Call, Arrived: c.Arrived}))
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Call: c.Call, Arrived: c.Arrived})
+	if p := c.took(ctx, receipt, err); p != nil {
+		return readgate.Document{}, p
+	}
+	return doc, nil
 }
 
 // BeginRead adds a read to a round, and supplies the request's session and call.
@@ -37,16 +41,23 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 // FinishRead returns the version that was recorded, which may not exist, and its content as it is cached.
 func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, delta.Body, *Problem) {
 	doc, content, err := c.Gateway.FinishRead(ctx, r)
-	doc, p := c.took(doc, r.Receipt, err)
-	return doc, content, p
+	if p := c.took(ctx, r.Receipt, err); p != nil {
+		return readgate.Document{}, delta.Body{}, p
+	}
+	return doc, content, nil
 }
 
-func (c *Caller) took(doc readgate.Document, receipt gateway.Receipt, err error) (readgate.Document, *Problem) {
+// took keeps the receipt of a read that may be shown. It may have been held for longer than its token has lasted.
+func (c *Caller) took(ctx context.Context, receipt gateway.Receipt, err error) *Problem {
 	if err != nil {
-		return readgate.Document{}, ProblemOf(err)
+		return ProblemOf(err)
+	}
+	if err := c.Grant.Check(ctx); err != nil {
+		c.Gateway.Settle(receipt, false)
+		return ProblemOf(err)
 	}
 	c.receipts = append(c.receipts, receipt)
-	return doc, nil
+	return nil
 }
 
 // Absent returns the problem that answers a read of a shard that does not exist.
@@ -116,10 +127,9 @@ func (c *Caller) list(ctx context.Context, prefix, cursor string, limit int, sha
 	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{
 		Session: c.Session, Prefix: prefix, After: after, Limit: limit, Shallow: shallow, Call: c.Call, Arrived: c.Arrived,
 	})
-	if err != nil {
-		return Listing{}, ProblemOf(err)
+	if p := c.took(ctx, receipt, err); p != nil {
+		return Listing{}, p
 	}
-	c.receipts = append(c.receipts, receipt)
 	listing := Listing{Shards: page.Shards}
 	if page.More && len(page.Shards) > 0 {
 		listing.Next = new(base64.RawURLEncoding.EncodeToString([]byte(page.Shards[len(page.Shards)-1])))

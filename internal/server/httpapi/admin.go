@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/pprof"
 	"strconv"
+	"time"
 
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
@@ -31,7 +33,7 @@ func (s *Server) mountAdmin() {
 	s.MountJSON("DELETE /v1/cluster/nodes/{id}", s.removeNode)
 	s.MountJSON("GET /v1/admin/tokens", s.listTokens)
 	s.MountJSON("POST /v1/admin/tokens", s.issueToken)
-	s.MountJSON("DELETE /v1/admin/tokens/{id}", s.revokeToken)
+	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", s.clock.Timeout+access.MaxTableAge, s.revokeToken)
 	// Not /cmdline: the admin token may have been given as a flag.
 	s.admin.HandleFunc("/debug/pprof/", pprof.Index)
 	s.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -42,9 +44,15 @@ func (s *Server) mountAdmin() {
 // MountJSON is Mount for a function with the usual deadline. Its value is sent
 // as JSON, nil as 204, and its error as a problem.
 func (s *Server) MountJSON(pattern string, f func(*http.Request) (any, error)) {
+	s.MountJSONWithin(pattern, s.clock.Timeout, f)
+}
+
+// MountJSONWithin is MountJSON with a deadline of its own. A server that stops waits for it no longer than for an agent's request.
+func (s *Server) MountJSONWithin(pattern string, timeout time.Duration, f func(*http.Request) (any, error)) {
 	s.admin.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), s.clock.Timeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
 		defer cancel()
+		defer context.AfterFunc(s.streams, func() { time.AfterFunc(cmp.Or(s.cfg.Drain, DefaultDrain)+s.clock.Timeout, cancel) })()
 		value, err := f(r.WithContext(ctx))
 		switch {
 		case err != nil:
@@ -86,16 +94,28 @@ func (s *Server) removeNode(r *http.Request) (any, error) {
 	return nil, err
 }
 
+// ShareTokens has revocations reach the other nodes before they are acknowledged. Call it before Serve.
+func (s *Server) ShareTokens(peers access.Peers) { s.tokens.Join(peers) }
+
 func (s *Server) listTokens(r *http.Request) (any, error) {
 	tokens, err := s.tokens.List(r.Context())
 	return TokenList{Tokens: tokens}, err
 }
 
 func (s *Server) issueToken(r *http.Request) (any, error) {
-	var grant access.Grant
+	var asked struct {
+		access.Grant
+		Session *string `json:"session"`
+	}
 	dec := json.NewDecoder(r.Body)
 	dec.DisallowUnknownFields()
-	err := dec.Decode(&grant)
+	err := dec.Decode(&asked)
+	grant := asked.Grant
+	if asked.Session != nil {
+		if grant.Session = *asked.Session; grant.Session == "" { // as an unset variable gives
+			err = errors.New("the session is empty: name one, or leave it out for a token of all the holder's sessions")
+		}
+	}
 	if err == nil {
 		err = grant.Validate()
 	}

@@ -19,6 +19,9 @@ func (x *exchange) admit() *api.Problem {
 	if p := x.identify(); p != nil {
 		return p
 	}
+	if x.event.Kind != KindAdmin && x.event.Kind != KindOther && !x.caller.Grant.HasSessions() {
+		return api.Problemf(api.Forbidden, "Your token is only for /metrics: use one that may read or write shards.")
+	}
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
 	x.setDeadline(x.shared.Context)
 	if !entered || x.conn.surplus {

@@ -32,7 +32,7 @@ func TestRejectionSaysWhenAProxyMayHaveRepeatedTheCommit(t *testing.T) {
 	warns := func(headers ...string) bool {
 		return strings.Contains(s.do("PUT", "/s/bob/v1/shards/a", "", headers...).want(409, api.UnreadTarget).problem.Detail, "twice")
 	}
-	const forwarded = "X-Forwarded-For: 10.0.0.7"
+	const forwarded = "X-Forwarded-For: 127.0.0.7"
 	equal(t, "direct", warns(), false)
 	equal(t, "through a proxy", warns(forwarded), true)
 	equal(t, "with the agent's key", warns(forwarded, "Idempotency-Key: k"), false)

@@ -177,7 +177,7 @@ func TestSessionFromAddress(t *testing.T) {
 	equal(t, "session", (<-g.reads).Session, "127.0.0.1")
 	s.do("GET", "/s/10.0.0.7/v1/shards/a", "").ok()
 	equal(t, "session that a launcher names", (<-g.reads).Session, "10.0.0.7")
-	s.do("GET", "/v1/shards/a", "", "X-Forwarded-For: 10.0.0.7").want(400, api.NoSession)
+	s.do("GET", "/v1/shards/a", "", "X-Forwarded-For: 127.0.0.7").want(400, api.NoSession)
 
 	other, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.addr)
 	if err != nil {

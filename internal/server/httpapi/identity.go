@@ -32,7 +32,7 @@ func (c *claim) add(source, value string) {
 // identify finds out who sent the request, and for which session.
 func (x *exchange) identify() *api.Problem {
 	cfg := &x.server.cfg
-	required := cfg.Tokens.requiresToken(x.conn.loopback)
+	required := cfg.Tokens.requiresToken(x.fromLoopback())
 	naming, p := x.naming()
 	if p != nil {
 		return p
@@ -162,5 +162,5 @@ func (x *exchange) authenticate(secret *claim, required bool) (*access.Grant, *a
 		return x.server.anyone, x.checkHost()
 	}
 	x.token.claim = *secret
-	return x.lookUpToken(x.conn.began)
+	return x.lookUpToken()
 }

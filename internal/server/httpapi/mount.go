@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"readgate"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/delta"
 )
@@ -20,11 +21,11 @@ import (
 // h sees the path without /t/{token}, so pages should link relatively. The
 // request's body has arrived whole and is at most MaxCommitBytes. The answer
 // may be streamed and flushed. The context has no deadline; it ends when a
-// write fails or the server shuts down.
+// write fails or the server shuts down. The answer to a GET is sent only while its token lasts.
 func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern, h) }
 
 func (x *exchange) serveAdmin() *api.Problem {
-	ctx := context.WithValue(x.server.streams, grantKey{}, x.caller.Grant)
+	ctx := access.WithGrant(x.server.streams, x.caller.Grant)
 	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.conn.hungUp))
 	defer cancel()
 	r, p := x.standardRequest(ctx)
@@ -91,7 +92,7 @@ func (x *exchange) serveStandard(h http.Handler, r *http.Request, onBroken func(
 		}
 	}()
 	x.text.Reset()
-	w := &responseWriter{x: x, header: make(http.Header), onBroken: onBroken}
+	w := &responseWriter{x: x, request: r, header: make(http.Header), onBroken: onBroken}
 	h.ServeHTTP(w, r)
 	w.close()
 }
@@ -103,6 +104,7 @@ const streamAfterBytes = 64 << 10
 // A responseWriter lets a net/http handler answer an exchange.
 type responseWriter struct {
 	x         *exchange
+	request   *http.Request
 	header    http.Header
 	status    int
 	streaming bool // the head has been sent
@@ -151,9 +153,26 @@ func (w *responseWriter) begin() (contentType string) {
 // chunking reports whether a stream can be framed. Otherwise it ends with its connection.
 func (w *responseWriter) chunking() bool { return w.x.header.IsHTTP11() && !w.x.header.IsHead() }
 
+// checkToken refuses to show anything more once the request's token has ended. The
+// answer to a change is given all the same, since the change has been made.
+func (w *responseWriter) checkToken() error {
+	if !w.x.header.IsGet() && !w.x.isHead || showsHealth(w.x.target.path) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(w.request.Context(), sendTimeout)
+	defer cancel()
+	return w.x.caller.Grant.Check(ctx)
+}
+
 // Flush sends what has been written so far.
 func (w *responseWriter) Flush() {
 	x := w.x
+	if w.checkToken() != nil {
+		x.broken, w.streaming = true, true // which cuts the answer short, so that the client can tell
+		w.onBroken()
+		x.text.Reset()
+		return
+	}
 	x.head = x.head[:0]
 	if !w.streaming {
 		w.streaming = true
@@ -178,12 +197,19 @@ func (w *responseWriter) Flush() {
 
 func (w *responseWriter) close() {
 	if !w.streaming {
+		if err := w.checkToken(); err != nil {
+			w.x.refuse(api.ProblemOf(err))
+			return
+		}
 		contentType := w.begin()
 		w.x.send(contentType, w.x.text.Bytes())
 		return
 	}
 	var end []byte
-	if w.Flush(); w.chunking() {
+	if w.Flush(); w.x.broken {
+		return
+	}
+	if w.chunking() {
 		end = []byte("0\r\n\r\n")
 	}
 	w.x.complete(end, delta.Body{})

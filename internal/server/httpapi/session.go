@@ -20,7 +20,7 @@ const maxSessionWait = 5 * time.Minute
 // until one of them is stale.
 func (x *exchange) memory() (api.Memory, *api.Problem) {
 	if !x.query.Has("wait") {
-		return x.caller.Memory(x.ctx)
+		return x.look()
 	}
 	// By default a quarter of the request's time is kept for the answer.
 	timeout := x.server.clock.Timeout
@@ -35,7 +35,7 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 	answering, cancel := context.WithDeadline(context.Background(), began.Add(max(timeout, wait+timeout/4)))
 	defer cancel()
 	for {
-		memory, p := x.caller.Memory(x.ctx)
+		memory, p := x.look()
 		gone := x.caller.HungUp != nil && x.caller.HungUp()
 		if p != nil || memory.Stale || memory.Pruned || gone || waiting.Err() != nil {
 			return memory, p
@@ -50,13 +50,25 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 	}
 }
 
+// look returns the session's reads, if the request's token has lasted until they were found.
+func (x *exchange) look() (api.Memory, *api.Problem) {
+	memory, p := x.caller.Memory(x.ctx)
+	if p != nil {
+		return api.Memory{}, p
+	}
+	if err := x.caller.Grant.Check(x.ctx); err != nil {
+		return api.Memory{}, api.ProblemOf(err)
+	}
+	return memory, nil
+}
+
 // awaitDoom is the wait between two looks. It reports false if the request must give up its room to others.
 func (x *exchange) awaitDoom(waiting context.Context) bool {
 	kept, evict := context.WithCancelCause(admission.With(waiting, &x.pass))
 	defer evict(nil)
 	x.server.admission.BeginIdle(&x.conn.stall, &x.pass, eviction(evict))
 	defer x.conn.stall.End()
-	x.server.cfg.Gateway.AwaitDoom(kept, x.caller.Session, x.caller.HungUp)
+	x.server.cfg.Gateway.AwaitDoom(kept, x.caller.Session, func() bool { return x.caller.HungUp() || !x.caller.Grant.Holds() })
 	return !errors.Is(context.Cause(kept), admission.ErrOverloaded)
 }
 
@@ -82,11 +94,9 @@ func parseWait(text string, usual time.Duration) (time.Duration, *api.Problem) {
 	return 0, api.Problemf(api.BadRequest, "The wait must be a number of seconds from 0 to %.0f: fix it, or send ?wait with no value.", maxSessionWait.Seconds())
 }
 
-type grantKey struct{}
-
-// MountForLaunchers is MountJSON for a route that is also open to tokens that may reset
+// MountForLaunchers is MountJSONWithin for a route that is also open to tokens that may reset
 // sessions. f must keep a caller that is no admin to its own sessions and folders.
-func (s *Server) MountForLaunchers(pattern string, f func(*http.Request, *access.Grant) (any, error)) {
+func (s *Server) MountForLaunchers(pattern string, timeout time.Duration, f func(*http.Request, *access.Grant) (any, error)) {
 	s.forLaunchers = append(s.forLaunchers, pattern)
-	s.MountJSON(pattern, func(r *http.Request) (any, error) { return f(r, r.Context().Value(grantKey{}).(*access.Grant)) })
+	s.MountJSONWithin(pattern, timeout, func(r *http.Request) (any, error) { return f(r, access.GrantOf(r.Context())) })
 }

@@ -17,9 +17,9 @@ type presentedToken struct {
 	waited time.Duration // for the table of tokens
 }
 
-// lookUpToken returns what the request's token allows at a given time.
-func (x *exchange) lookUpToken(now time.Time) (*access.Grant, *api.Problem) {
-	tokens := x.server.tokens
+// lookUpToken returns what the request's token allows now, which may be long after its first byte.
+func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
+	tokens, now := x.server.tokens, time.Now()
 	if grant := tokens.Known(x.token.value, now); grant != nil {
 		return grant, nil
 	}
@@ -75,6 +75,6 @@ func (x *exchange) confirmToken() *api.Problem {
 		_ = cancel // the deadline frees the context, as it does the clock's
 		x.setDeadline(ctx)
 	}
-	_, p := x.lookUpToken(time.Now())
+	_, p := x.lookUpToken()
 	return p
 }

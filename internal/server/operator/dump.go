@@ -24,7 +24,7 @@ func (o *routes) backup(w http.ResponseWriter, r *http.Request) error {
 }
 
 // dump streams the shards under a prefix as they stood at one position. A backup
-// also has the system's shards and the spent keys. Once the archive has begun,
+// also has the system's shards, deletions and the spent keys. Once the archive has begun,
 // it carries any failure itself.
 func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string, backup bool) error {
 	if err := o.checkOpen(ctx); err != nil {
@@ -49,7 +49,10 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 	w.Header().Set("Content-Type", archive.ContentType)
 	out := archive.NewWriter(w, header)
 	err = snapshot.EachShard(ctx, wanted, func(name string, doc readgate.Document) error {
-		return out.Write(&archive.Shard{Name: name, ContentType: doc.ContentType, Content: doc.Content})
+		if !doc.Exists && !backup {
+			return nil
+		}
+		return out.Write(&archive.Shard{Name: name, ContentType: doc.ContentType, Content: doc.Content, Deleted: !doc.Exists})
 	})
 	if err == nil && backup {
 		err = snapshot.EachSpent(ctx, func(partition int, keys []readgate.ID) error {

@@ -76,7 +76,13 @@ func readBatch(body io.Reader, restoring bool) (*batch, error) {
 					return errors.New("it has a shard twice, or more than one commit can write")
 				}
 				seen[r.Name] = true
-				b.writes = append(b.writes, readgate.Write{Shard: r.Name, ContentType: r.ContentType, Content: r.Content})
+				write := readgate.Write{Shard: r.Name, ContentType: r.ContentType, Content: r.Content}
+				if r.Deleted {
+					if write.Kind = readgate.Delete; !restoring {
+						return errors.New("it has a deletion, which only a restore makes")
+					}
+				}
+				b.writes = append(b.writes, write)
 				if !restoring {
 					return cmp.Or(checkShard(r.Name), checkContentType(r.ContentType))
 				}
@@ -135,7 +141,7 @@ func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite 
 	for _, w := range batch {
 		group.Go(func() error {
 			doc, err := o.Peek(ctx, w.Shard, 0)
-			if err != nil || doc.Exists && bytes.Equal(doc.Content, w.Content) {
+			if err != nil || doc.Exists && w.Kind == readgate.Put && bytes.Equal(doc.Content, w.Content) {
 				return err
 			}
 			if doc.Exists {

@@ -6,7 +6,6 @@
 package operator
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -50,7 +49,8 @@ type routes struct {
 // Mount adds the routes to a node's server.
 func Mount(server *httpapi.Server, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
-	server.MountForLaunchers("GET "+SessionPath, o.session)
+	server.ShareTokens(n)
+	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return nil, vouch(n, r) })
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
@@ -65,11 +65,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"PATCH " + SettingsPath:    o.changeSettings,
 		"GET " + ObservedPath:      o.observed,
 	} {
-		server.MountJSON(pattern, func(r *http.Request) (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
-			defer cancel()
-			return serve(r.WithContext(ctx))
-		})
+		server.MountJSONWithin(pattern, timeout, serve)
 	}
 	for pattern, serve := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"GET " + ShardPath:  o.get,

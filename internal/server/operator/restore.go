@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
@@ -93,10 +95,12 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	var spending errgroup.Group // so that they share rounds
 	for _, k := range b.keys {
-		if err := o.Partitions.Spend(r.Context(), k.Partition, k.Keys); err != nil {
-			return nil, err
-		}
+		spending.Go(func() error { return o.Partitions.Spend(r.Context(), k.Partition, k.Keys) })
+	}
+	if err := spending.Wait(); err != nil {
+		return nil, err
 	}
 	return o.load(r.Context(), author{session: gateway.RestoreSession}, b.writes, true)
 }

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -49,8 +48,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), timeout)
-	defer cancel()
+	ctx := r.Context()
 	standing, err := o.Standing(ctx, name)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -77,6 +78,10 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}, Absent: true}}, err
 }
 
+// CommandKeyHeader has the key that a command gives a write and its own repeats of it. Like a proxy's
+// key it leaves the write to be called off by hanging up, but no proxy puts another in its place.
+const CommandKeyHeader = "Command-Idempotency-Key"
+
 // An author is who an operator's write is from.
 type author struct {
 	session string // which history shows
@@ -86,7 +91,7 @@ type author struct {
 
 // authorOf returns the author of what a request writes for a command.
 func authorOf(r *http.Request, command string) author {
-	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), r.Header.Get("Proxy-Idempotency-Key")}
+	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), cmp.Or(r.Header.Get(CommandKeyHeader), r.Header.Get("Proxy-Idempotency-Key"))}
 }
 
 // codeOf returns the code of the gateway's refusal, or nothing.
@@ -100,7 +105,7 @@ func codeOf(err error) readgate.Code {
 // overwrite commits writes whatever their shards hold.
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
-		Session: by.session, Key: by.key, ProxyKey: by.proxyKey, HungUp: httpapi.HungUp(ctx),
+		Session: by.session, Key: by.key, ProxyKey: by.proxyKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
 		Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {

@@ -26,8 +26,9 @@ import (
 
 const (
 	magic = "readgate archive "
-	// Version 2 added the header's settings. An archive without them is still written as version 1.
-	firstVersion, version = "1\n", "2\n"
+	// Version 2 added the header's settings, and 3 deleted shards. Only a backup has
+	// either, and it always has settings. Any other archive is still written as version 1.
+	firstVersion, secondVersion, version = "1\n", "2\n", "3\n"
 
 	maxBodyBytes = readgate.MaxShardBytes + 4<<10
 	frameBytes   = 1 + 4
@@ -83,6 +84,8 @@ type Record interface {
 type Shard struct {
 	Name, ContentType string
 	Content           []byte
+	// Deleted is set if all that is left of it is that it was deleted.
+	Deleted bool
 }
 
 func (*Shard) kind() kind { return kindShard }
@@ -92,6 +95,9 @@ func (s *Shard) Fields(c *wire.Codec) {
 	c.String(&s.Name)
 	c.String(&s.ContentType)
 	c.Bytes(&s.Content)
+	if c.Added(1, s.Deleted) {
+		c.Bool(&s.Deleted)
+	}
 }
 
 // Keys are the tombstones of some idempotency keys that have been used.
@@ -116,6 +122,14 @@ func update(sum uint32, p []byte) uint32 {
 	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), p) // the table is made once
 }
 
+// firstSum returns the checksum before the first record. From version 3 it covers the first line, so that no damage makes that another version's.
+func firstSum(line string) uint32 {
+	if line != magic+version {
+		return 0
+	}
+	return update(0, []byte(line))
+}
+
 // A Writer is safe for concurrent use. After an error it writes nothing more.
 type Writer struct {
 	mu  sync.Mutex
@@ -132,6 +146,7 @@ func NewWriter(out io.Writer, header Header) *Writer {
 	if header.Settings == nil {
 		line = magic + firstVersion
 	}
+	w.sum = firstSum(line)
 	_, w.err = io.WriteString(out, line)
 	_ = w.write(kindHeader, &header) // the next write reports it
 	return w
@@ -188,9 +203,10 @@ func NewReader(in io.Reader) (*Reader, error) {
 		return nil, err
 	case !ok:
 		return nil, ErrFormat
-	case got != firstVersion && got != version:
+	case got != firstVersion && got != secondVersion && got != version:
 		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(version))
 	}
+	r.sum = firstSum(string(line))
 	k, body, err := r.read()
 	if err == nil && (k != kindHeader || wire.Unmarshal(body, &r.Header) != nil) {
 		err = ErrDamaged

@@ -1,0 +1,38 @@
+package access
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+)
+
+// Peers are the cluster's nodes, each with its own copy of the table.
+type Peers interface {
+	// OnRefreshTokens sets what this node does when it is asked to fetch the table.
+	OnRefreshTokens(func(context.Context) error)
+	// RefreshTokens asks every node to, and fails unless all have.
+	RefreshTokens(context.Context) error
+}
+
+// Join makes the store one of several. Call it before any revocation.
+func (s *Store) Join(peers Peers) {
+	s.peers = peers
+	peers.OnRefreshTokens(func(ctx context.Context) error { return s.refresh(ctx, time.Now()) })
+}
+
+var errNotSpread = &readgate.Refusal{
+	Code:   readgate.Unavailable,
+	Detail: "The token has been revoked, but a node that does not answer may honour it for a few more seconds.",
+}
+
+// spread returns once no node goes by a copy of the table from before the call. One
+// that does not say so has to be outwaited, until it would no longer trust its copy.
+func (s *Store) spread(ctx context.Context) error {
+	tooOld := time.Now().Add(MaxTableAge)
+	if s.peers != nil && s.peers.RefreshTokens(ctx) != nil && !wait.For(ctx, time.Until(tooOld)) {
+		return errNotSpread
+	}
+	return nil
+}

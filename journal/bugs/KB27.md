@@ -1,0 +1,31 @@
+# KB27
+
+Status: narrowed, still open.
+
+**Found by** reading the caveats in the docs, by a model. It has three parts.
+
+## A revoked token worked for up to 5 s on other nodes: fixed
+
+**Cause.** Each node goes by a copy of the table of tokens, and nothing told it of a revocation.
+
+**Fix.** The revoking node asks every node to fetch the table, and answers once all have. If one does not reply, it waits out the 5 s after which that node no longer trusts its copy.
+
+**Not done.** Having the sequencer check the table's version with every read and commit would need no wait, but would send all work in flight back at each token that is issued.
+
+**Cost.** A revocation takes up to 50 ms longer, and 5 s while any node is down.
+
+**Test.** `TestARevocationReturnsOnlyWhenNoNodeHonoursTheToken` in `internal/server/httpapi`.
+
+## A rejection's `diff` link repeats a token that was in the URL: open
+
+The API says that the link may be added to the host, and an agent whose token is only in its base URL then has no other way to send it. Without the token that documented use would get 401.
+An agent that sends its token in a header is never shown it. A link with a signed capability of its own would mend this, but is a new kind of credential, and was not tried.
+
+**Test.** `TestARejectionDoesNotShowTheToken` in `internal/server/httpapi`, which is expected to fail.
+
+## A restore brings back tokens that were revoked after the backup: open
+
+No fix is possible from the backup alone. "The token was revoked after the backup" and "it was not" give the same file, and in the second case the token must work, since a backup promises to keep the tokens.
+The revocation is lost like any other commit after the backup's position. `restore` says to revoke such tokens again.
+
+**Test.** `TestATokenThatWasRevokedAfterABackupStaysRevoked` in `internal/cli/transfer`, which is expected to fail.
