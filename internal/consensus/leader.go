@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus/protocol"
@@ -39,6 +40,7 @@ type leaderState struct {
 	sequencer *sequencer.Sequencer
 	opened    time.Time
 	openedAt  time.Duration // in log time
+	inherited readgate.Position
 
 	latest       map[uint64]admitted // by client
 	waiting      []*submission
@@ -75,7 +77,7 @@ func openLeaderState(m *member) *leaderState {
 	m.appended = time.Now()
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
-		opened: time.Now(), openedAt: a.stamp.Time, latest: map[uint64]admitted{},
+		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{},
 		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
@@ -187,7 +189,7 @@ func (o *leaderState) release() {
 		answers, now := o.flying[0].answers, o.logTime(time.Now())
 		for i := range answers {
 			v := &answers[i].verdicts
-			v.Released, v.Timeline = now, o.applied.timeline.After(answers[i].dated)
+			v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(answers[i].dated)
 		}
 		o.answerer.answer(answers)
 		o.flying = slices.Delete(o.flying, 0, 1)

@@ -77,7 +77,12 @@ func (g *Gateway) arrivedBy(began time.Time, barrier readgate.Position) *Arrival
 
 func (a *Arrival) end(barrier readgate.Position) {
 	a.from, a.to = min(max(a.from, a.g.Sequencer.ReachedBy(a.began)), barrier), barrier
-	a.vague = time.Since(a.began) > timing.MaxBlindSpell
+	a.vague = a.g.isVague(a.began, a.from)
+}
+
+// isVague reports whether a span that has just become known may begin well before its request arrived.
+func (g *Gateway) isVague(began time.Time, from readgate.Position) bool {
+	return time.Since(began) > timing.MaxBlindSpell || !g.Sequencer.DatesExactly(from)
 }
 
 var closed = func() chan struct{} {
@@ -169,7 +174,7 @@ func (c *commit) awaitHangUp(ctx context.Context) error {
 func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
 	c.dateArrival()
 	c.fenced, c.fence, c.early = true, barrier, c.earliest < barrier && !c.Blind
-	if c.vague = time.Since(c.Arrived) > timing.MaxBlindSpell; c.arrival.known() {
+	if c.vague = c.isVague(c.Arrived, c.earliest); c.arrival.known() {
 		c.vague = c.arrival.vague
 	}
 	//sim:plant arrival-when-looked-at insert c.early = false
@@ -178,7 +183,7 @@ func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position
 
 // inDoubt reports whether the commit may have arrived after some of the decisions in its span. Usually
 // the span's start is exact, and those are its parallel commits, which must not cost it its right to write.
-func (c *commit) inDoubt() bool { return c.early && (c.vague || c.precedesReset()) }
+func (c *commit) inDoubt() bool { return c.early && (c.vague || c.retried || c.precedesReset()) }
 
 // precedesReset reports whether the commit may be from a memory that a reset has since ended.
 func (c *commit) precedesReset() bool { return c.arrived() < c.view.Reset }

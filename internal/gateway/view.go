@@ -15,7 +15,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Blind {
 		return err
 	}
-	if c.dateArrival(); c.view.Active <= c.earliest && !forgettable(c.view, c.Arrived, c.earliest) {
+	if c.dateArrival(); c.view.Changed <= c.earliest && !forgettable(c.view, c.Arrived, c.earliest) {
 		return nil
 	}
 	//sim:probe arrival in doubt

@@ -63,13 +63,7 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 			if got.Pruned && model[request.Session].Pruned() || !kept && !got.Pruned && h.Time-times[got.At+1] > timing.CommitLifetime {
 				return
 			}
-			for _, p := range [][2]*readgate.Position{
-				{&got.Progress, &want.Progress}, {&got.Active, &want.Active}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
-			} {
-				if *p[0] == 0 && *p[1] <= cutoff { // an empty session may have been forgotten since
-					*p[1] = 0
-				}
-			}
+			forgetHints(&got.View, &want, cutoff)
 			if !kept || !reflect.DeepEqual(got.View, want) {
 				t.Fatalf("it shows %+v, not %+v (%v)", got.View, want, kept)
 			}
@@ -144,4 +138,15 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 			},
 		})
 	})
+}
+
+// forgetHints takes from a model's view the positions that a tombstone, or an empty session that has been forgotten, does not keep.
+func forgetHints(got, want *session.View, cutoff readgate.Position) {
+	for _, p := range [][2]*readgate.Position{
+		{&got.Progress, &want.Progress}, {&got.Changed, &want.Changed}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
+	} {
+		if *p[0] == 0 && *p[1] <= cutoff {
+			*p[1] = 0
+		}
+	}
 }

@@ -172,9 +172,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 				id, state := draw(t)
 				got := s.view(id, h.Restored)
 				want, _ := state.View(h.Position)
-				if got.Progress == 0 && want.Progress <= cutoff { // a tombstone does not keep this hint
-					want.Progress = 0
-				}
+				forgetHints(&got, &want, cutoff)
 				if !reflect.DeepEqual(got, want) {
 					t.Fatalf("it shows %+v, not %+v", got, want)
 				}

@@ -116,7 +116,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		defer r.keepOrUnload(q.Session, s)
 		//sim:plant ignored-fingerprint false
 		if r.marked(q.Session, s) {
-			v.Pruned, kept = true, true
+			v.Pruned, v.Changed, kept = true, s.Changed(), true
 		} else {
 			v.View, kept = s.Between(q.Arrival(v.At), v.At)
 		}

@@ -60,6 +60,8 @@ type Verdicts struct {
 	// ready to leave, and when it gave out the positions after the submission's Dated.
 	Received, Released time.Duration
 	Timeline           Timeline
+	// Inherited is the last position of earlier terms. Of those it knows only times by which they had been given out.
+	Inherited readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -69,6 +71,7 @@ func (v *Verdicts) Fields(c *wire.Codec) {
 	v.Stamp.Fields(c)
 	wire.Int(c, &v.Barrier)
 	wire.Int(c, &v.Horizon)
+	wire.Int(c, &v.Inherited)
 	wire.Int(c, &v.Received)
 	wire.Int(c, &v.Released)
 	wire.Slice(c, (*[]cluster.Stamp)(&v.Timeline))

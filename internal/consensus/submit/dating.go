@@ -31,8 +31,9 @@ const (
 type dating struct {
 	epoch time.Time // this node's times count from it
 
-	mu       sync.RWMutex
-	timeline protocol.Timeline
+	mu        sync.RWMutex
+	timeline  protocol.Timeline
+	inherited readgate.Position // see protocol.Verdicts
 	// The clock of term's leader was ahead of this one by between least and most, at the time measured.
 	term                  uint64
 	least, most, measured time.Duration
@@ -50,6 +51,7 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
 		least, most = max(least, d.least-drift), min(most, d.most+drift)
 	}
 	d.term, d.least, d.most, d.measured = v.Term, least, most, now
+	d.inherited = max(d.inherited, v.Inherited)
 	ahead := min(max(least, most-quickestTurn), least+timing.MaxDatingError)
 	for _, mark := range v.Timeline {
 		mark.Time -= ahead
@@ -61,6 +63,15 @@ func (d *dating) end() readgate.Position {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.timeline.End()
+}
+
+// DatesExactly reports whether the client knows when the positions after a given one were given out.
+// Otherwise it knows only times by which they had been, and ReachedBy may have named too early a one.
+func (c *Client) DatesExactly(after readgate.Position) bool {
+	d := &c.dating
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return after >= d.inherited
 }
 
 // ReachedBy returns a position that had been given out by some time, or 0. It is the last such

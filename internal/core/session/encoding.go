@@ -20,13 +20,13 @@ func (s *State) Fields(c *wire.Codec) {
 	s.reachFields(c)
 	s.resetFields(c)
 	if c.Reading() {
-		s.subjects, s.floor = s.pages.countSubjects(), s.active.Position
+		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}
 }
 
 // StoredFloor returns the earliest position for which all that a view needs is stored.
 //
-// A state that has been read back assumes that this is its last event. Most events end no
+// A state that has been read back assumes that this is its last change. Most events end no
 // read, so it is often much earlier. Whoever stores it too can pass it to SetFloor.
 func (s *State) StoredFloor() readgate.Position {
 	if s.calls { // a cancellation can bring back a record that was answered late

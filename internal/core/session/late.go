@@ -12,6 +12,7 @@ import (
 // by now were planned without it (rule 11), so none of them has validated it. If one has ended it, it comes back.
 func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Receipt) {
 	s.advance(h, at)
+	s.changed = at
 	//sim:plant late-fetch-permits insert return
 	for i := range s.ended {
 		if r := &s.ended[i]; r.requestID == receipt.RequestID {

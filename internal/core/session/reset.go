@@ -19,10 +19,10 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	if d.Dated {
 		arrived = d.View
 	}
-	if s.pruned && s.dropped <= arrived {
-		s.pruned, s.dropped, s.floor = false, 0, at
+	if s.pruned && s.changed <= arrived { // or it has lost a read that must still count
+		s.pruned, s.floor = false, at
 	}
-	s.reset = at
+	s.reset, s.changed = at, at
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
 	for p := range s.pages.all() {
@@ -45,13 +45,14 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 	}
 }
 
-// resetFields codes what only a late reset or a late commit needs. It is left out if there is none.
+// resetFields codes what only late requests need. It is left out if it says nothing.
 func (s *State) resetFields(c *wire.Codec) {
 	if c.Reading() {
-		s.dropped, s.inherited = 0, 0
+		s.changed, s.inherited = s.active.Position, 0
 	}
-	if c.Added(3, s.dropped != 0 || s.inherited != 0) {
-		wire.Int(c, &s.dropped)
+	if since := s.active.Position - s.changed; c.Added(3, since != 0 || s.inherited != 0) {
+		wire.Int(c, &since)
 		wire.Int(c, &s.inherited)
+		s.changed = s.active.Position - since
 	}
 }

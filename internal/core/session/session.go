@@ -87,8 +87,9 @@ type State struct {
 	accepted readgate.Position // of the last accepted commit
 	// inherited is the position of the last commit that was accepted after a reset, and may have arrived before it.
 	inherited readgate.Position
-	// dropped is that of the last read which a pruned session has lost.
-	dropped readgate.Position
+	// changed is that of the last read, late answer, accepted commit or reset. Other
+	// events change no view from their own positions on, but only what earlier ones meant.
+	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
 
 	// These are not stored: they serve only commits in flight.
@@ -102,7 +103,7 @@ type State struct {
 func Lost() State { return State{pruned: true} }
 
 // Summary returns a state that has nothing but the point of its last event.
-func Summary(active cluster.Stamp) State { return State{active: active} }
+func Summary(active cluster.Stamp) State { return State{active: active, changed: active.Position} }
 
 // Clear makes the state that of a new session, and keeps its memory for that one's reads.
 func (s *State) Clear() {
@@ -119,12 +120,14 @@ func (s *State) Empty() bool { return !s.pruned && s.subjects == 0 }
 // Active returns the point of the session's last event.
 func (s *State) Active() cluster.Stamp { return s.active }
 
+// Changed returns the position from which the session's reads have been the same.
+func (s *State) Changed() readgate.Position { return s.changed }
+
 // Read records that the session is about to see a version.
 func (s *State) Read(h *event.Header, at, version readgate.Position, read *event.Read) {
 	//sim:plant skipped-read-record insert if at%16 == 0 { return }
 	s.advance(h, at)
-	if s.pruned {
-		s.dropped = at
+	if s.changed = at; s.pruned {
 		return
 	}
 	s.insert(s.cancellable(record{
@@ -220,6 +223,9 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 			s.wrote(at, d, validated)
 		}
 	}
+	if d.Effect == event.Accepted || d.Effect == event.AcceptedOnly {
+		s.changed = at
+	}
 	if s.subjects > h.MaxReads {
 		s.prune()
 	}
@@ -308,11 +314,6 @@ func (s *State) Lose() { s.prune() }
 
 func (s *State) prune() {
 	//sim:probe session pruned
-	for p := range s.pages.all() {
-		for i := range p.records {
-			s.dropped = max(s.dropped, p.records[i].last)
-		}
-	}
 	//sim:plant silent-prune false
 	s.pages, s.subjects, s.ended, s.pruned = pages{}, 0, nil, true
 }

@@ -21,9 +21,9 @@ type View struct {
 	// Progress is the position of the latest accepted commit or reset, whatever the
 	// view's own position. Operators are shown it, and no verdict depends on it.
 	Progress readgate.Position
-	// These are positions too, whatever the view's own: of the latest event, of the latest reset, and of the
+	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and of the
 	// latest commit that was accepted after a reset though it may have arrived before it.
-	Active, Reset, Inherited readgate.Position
+	Changed, Reset, Inherited readgate.Position
 }
 
 // HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
@@ -73,7 +73,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	}
 	v := View{
 		Pruned: s.pruned, Notices: slices.Clone(s.notices),
-		Progress: max(s.accepted, s.reset), Active: s.active.Position, Reset: s.reset, Inherited: s.inherited,
+		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, Inherited: s.inherited,
 	}
 	var since []Counted // those that have ended since
 	for i := range s.ended {
@@ -147,7 +147,7 @@ func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Unsettled)
 	wire.Slice(c, &v.Notices)
 	wire.Int(c, &v.Progress)
-	wire.Int(c, &v.Active)
+	wire.Int(c, &v.Changed)
 	wire.Int(c, &v.Reset)
 	wire.Int(c, &v.Inherited)
 	for i := range wire.Len(c, &v.Reads) {
