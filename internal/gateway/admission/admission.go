@@ -132,6 +132,8 @@ type Controller struct {
 	cfg              Config
 	present, buffers pool
 	work             [sizes]pool
+	// heldBuffers is what has been granted. The pool's demand also counts a request that is only asking.
+	heldBuffers atomic.Int64
 
 	seed maphash.Seed
 	// attempts holds part of the hash of each session that has read, and has yet to commit,

@@ -49,7 +49,9 @@ func (p *Pass) Leave() {
 	}
 	p.Rest()
 	p.endUpload()
-	p.controller.buffers.give(p.slot(), p.buffers)
+	if p.buffers.node > 0 {
+		p.Holding(0)
+	}
 	p.controller.present.give(p.slot(), p.present)
 	*p = Pass{}
 }
@@ -261,7 +263,7 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	wait.Before(ctx)
 	p.Rest()
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
-		return p.tryMore(&c.buffers, &p.buffers, charge{int64(bytes), int64(bytes)})
+		return p.tryMoreBuffers(int64(bytes))
 	}
 	if _, longest := p.timeout(ctx, int64(bytes)); c.buffers.expectedWait(p, int64(bytes)) > longest {
 		return c.refuse(ctx)
@@ -271,7 +273,16 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 		return err
 	}
 	p.buffers = taken
+	c.heldBuffers.Add(taken.node)
 	return nil
+}
+
+func (p *Pass) tryMoreBuffers(bytes int64) error {
+	err := p.tryMore(&p.controller.buffers, &p.buffers, charge{bytes, bytes})
+	if err == nil {
+		p.controller.heldBuffers.Add(bytes)
+	}
+	return err
 }
 
 // Keep charges the request for memory that it already has, and will keep while it waits for work.
@@ -319,6 +330,7 @@ func (p *Pass) Holding(bytes int) {
 	}
 	pool, before := &p.controller.buffers, p.buffers
 	p.buffers = pool.chargeOf(int64(bytes))
+	p.controller.heldBuffers.Add(p.buffers.node - before.node)
 	pool.force(p.slot(), charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
 	pool.give(p.slot(), charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
 }

@@ -220,11 +220,11 @@ func (p *pool) expectedWait(pass *Pass, cost int64) time.Duration {
 	return wait
 }
 
-// shortage reports whether requests are waiting for the pool, and whether more than all of it is held.
-func (p *pool) shortage() (wanted, overdrawn bool) {
+// wanted reports whether requests are waiting for the pool.
+func (p *pool) wanted() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.node.queued > 0, p.node.held() > p.node.limit
+	return p.node.queued > 0
 }
 
 // refuse returns the error for a request that will not get its turn.

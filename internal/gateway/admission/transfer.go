@@ -44,8 +44,11 @@ func (t *Transfer) Step() {
 	runtime.Gosched()
 }
 
-// End stops the watch.
+// End stops the watch. It may be called on nil.
 func (t *Transfer) End() {
+	if t == nil {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timer.Stop()
@@ -53,7 +56,7 @@ func (t *Transfer) End() {
 }
 
 func (t *Transfer) review() {
-	wanted, overdrawn := t.buffers.shortage()
+	wanted, overdrawn := t.buffers.wanted(), t.buffers.controller.heldBuffers.Load() > t.buffers.node.limit
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch idle := time.Since(t.stepped); {

@@ -37,8 +37,7 @@ func (p *Pass) HoldSoFar(bytes int) bool {
 	if p.free() || p.promised {
 		return true
 	}
-	more := int64(bytes) - p.buffers.node
-	return bytes <= maxUnsureBytes && p.tryMore(&p.controller.buffers, &p.buffers, charge{more, more}) == nil
+	return bytes <= maxUnsureBytes && p.tryMoreBuffers(int64(bytes)-p.buffers.node) == nil
 }
 
 // HoldUpload is Hold for the whole body of a commit. Only the first call counts.

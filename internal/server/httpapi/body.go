@@ -90,20 +90,24 @@ func (x *exchange) skippable() bool {
 // fill reads into the body until it has n bytes or r ends.
 func (x *exchange) fill(r io.Reader, n int) *api.Problem {
 	var transfer *admission.Transfer
+	defer func() { transfer.End() }()
 	for len(*x.body) < n {
 		if len(*x.body) == cap(*x.body) {
+			transfer.End() // a wait for memory is not the client's doing
+			transfer = nil
 			if p := x.growBody(2*cap(*x.body), n); p != nil {
 				return p
 			}
 		}
 		if transfer == nil && cap(*x.body) > trustedBodyBytes {
 			transfer = x.watchTransfer()
-			defer transfer.End()
 		}
 		body := *x.body
-		read, err := r.Read(body[len(body):min(n, cap(body))])
+		// A read of a chunk returns only when it is full, so a longer one would hide the steps.
+		step := (len(body)/admission.StepBytes + 1) * admission.StepBytes
+		read, err := r.Read(body[len(body):min(n, cap(body), step)])
 		*x.body = body[:len(body)+read]
-		if transfer != nil && len(*x.body)/admission.StepBytes > len(body)/admission.StepBytes {
+		if transfer != nil && len(*x.body) == step {
 			transfer.Step()
 		}
 		if errors.Is(err, io.EOF) {

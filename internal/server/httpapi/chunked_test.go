@@ -67,7 +67,7 @@ func TestLargeChunkedUploadsTakeTurnsAndAllFinish(t *testing.T) {
 				answerOn(t, c).ok()
 			})
 		}
-		time.Sleep(7 * time.Second)
+		time.Sleep(8 * time.Second) // so those that must wait for memory do so for longer than a client may pause
 		if n := len(g.commits); n == 0 || n > 8 {
 			t.Errorf("%d whole bodies are in memory, which has room for 8", n)
 		}
