@@ -274,13 +274,22 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.paced == nil && !socket.Readable(c.socket) {
 		c.beforeWaiting()
 	}
-	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
+	c.expectBytes()
+	if c.records != nil {
+		c.records.reader = c
+		defer func() { c.records.reader = nil }()
+	}
 	n, err := c.stream.Read(p)
 	if errors.Is(err, os.ErrDeadlineExceeded) && socket.Readable(c.socket) { // this node stalled, and not the client
 		c.setReadDeadline(time.Now().Add(stallTimeout))
 		return c.stream.Read(p)
 	}
 	return n, err
+}
+
+// expectBytes gives the client its time for the next bytes of the request.
+func (c *conn) expectBytes() {
+	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
 }
 
 func (c *conn) setReadDeadline(t time.Time) {

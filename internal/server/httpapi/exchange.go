@@ -173,9 +173,9 @@ func (x *exchange) unreadable(err error) *api.Problem {
 	return api.Problemf(api.BadRequest, "The request is not valid HTTP/1.1: percent-encode spaces in the URL, and check the headers and the body's framing.")
 }
 
-// startClock gives the request its deadline.
+// startClock gives the request its deadline, once its headers have come. The time that they took is its client's.
 func (x *exchange) startClock() {
-	moment := x.server.clock.At(x.conn.began)
+	moment := x.server.clock.At(time.Now())
 	x.date = moment.Date
 	x.setDeadline(moment.Deadline)
 }

@@ -41,6 +41,7 @@ const (
 type records struct {
 	net.Conn
 	gathered *bufio.Writer // during send
+	reader   *conn         // while it waits for more of a request. Part of a record is progress too
 
 	header       [recordHeaderBytes]byte
 	headerBytes  int // of the record that is coming in
@@ -49,6 +50,9 @@ type records struct {
 
 func (r *records) Read(p []byte) (int, error) {
 	n, err := r.Conn.Read(p)
+	if n > 0 && r.reader != nil {
+		r.reader.expectBytes()
+	}
 	for rest := p[:n]; len(rest) > 0; {
 		body := min(r.missingBytes, len(rest))
 		header := copy(r.header[r.headerBytes:], rest[body:])

@@ -1,0 +1,59 @@
+package httpapi_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+func TestSlowHeadersDoNotUseUpARequestsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := deadlines{newStub(), make(chan time.Time, 1)}
+		c := servePipes(t, httpapi.Config{Gateway: g})("")
+		fmt.Fprint(&thinLink{c, 5, time.Second}, head("DELETE /s/a/v1/shards/a"))
+		equal(t, "the gateway's time", time.Until(<-g.seen), httpapi.DefaultTimeout)
+		answerOn(t, c).ok()
+	})
+}
+
+func TestAnUploadUnderTLSIsTooSlowOnlyIfItsBytesStop(t *testing.T) {
+	server, client := testTLS()
+	client.InsecureSkipVerify = true // the fake clock is outside the certificate's dates
+	client.DynamicRecordSizingDisabled = true
+	for _, c := range []struct {
+		pause, answeredWithin time.Duration
+		status                int
+		code                  readgate.Code
+	}{
+		{100 * time.Millisecond, 7 * time.Second, http.StatusOK, ""},
+		{4500 * time.Millisecond, 4 * time.Second, http.StatusRequestTimeout, api.TooSlow},
+		{2100 * time.Millisecond, time.Minute, http.StatusRequestTimeout, api.TooSlow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &thinLink{Conn: servePipes(t, httpapi.Config{Gateway: newStub(), TLS: server})(""), bytes: 300}
+			secure := tls.Client(link, client)
+			equal(t, "the handshake", secure.Handshake(), nil)
+			fmt.Fprint(secure, putHead("a", 20_000))
+			link.pause = c.pause
+			began := time.Now()
+			var upload sync.WaitGroup
+			upload.Go(func() { _, _ = io.WriteString(secure, strings.Repeat("x", 20_000)) })
+			answerOn(t, secure).want(c.status, c.code)
+			if took := time.Since(began); took > c.answeredWithin {
+				t.Errorf("with pauses of %v the answer took %v", c.pause, took)
+			}
+			link.Close()
+			upload.Wait()
+		})
+	}
+}
