@@ -114,8 +114,14 @@ func (s *soak) judgeSamples() {
 	// The log's files go all at once, so seldom that a mean would depend on where the third falls.
 	earlier, lately := highest(s.samples[:len(s.samples)-third], raftLog), highest(last, raftLog)
 	s.findings.add(lately <= earlier*(1+maxGrowth), "the log's files: at most %.0f MiB before the last third, %.0f in it", earlier, lately)
-	leaked := mean(last, uncounted) - mean(middle, uncounted)
-	s.findings.add(leaked <= earlier*maxGrowth, "files that no metric counts: %.0f MiB more in the last third, of %.0f", leaked, earlier*maxGrowth)
+	// The other files get what the log has left of that allowance. A leak that begins late hardly
+	// moves a mean, but is in all of the last samples, which a table that is being written is not.
+	allowed := earlier * maxGrowth
+	if grown := lately - earlier; grown > 0 && grown <= allowed {
+		allowed -= grown
+	}
+	leaked := max(mean(last, uncounted), lowest(last[max(0, third-3):], uncounted)) - mean(middle, uncounted)
+	s.findings.add(leaked <= allowed, "files that no metric counts: %.0f MiB more in the last third, of %.0f", leaked, allowed)
 	before, after := mean(middle, database), mean(last, database)
 	perAttempt := (after - before) * mib / (s.agents().Summary.AttemptsPerSecond * (last[0].at - middle[0].at).Seconds())
 	s.findings.add(perAttempt <= maxTombstoneBytes,
@@ -128,6 +134,14 @@ func highest(samples []sample, m measure) (most float64) {
 		most = max(most, s.most(m))
 	}
 	return most
+}
+
+func lowest(samples []sample, m measure) float64 {
+	least := samples[0].most(m)
+	for _, s := range samples {
+		least = min(least, s.most(m))
+	}
+	return least
 }
 
 func mean(samples []sample, m measure) (sum float64) {

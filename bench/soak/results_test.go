@@ -20,6 +20,10 @@ func TestEachKindOfGrowthFailsItsOwnFinding(t *testing.T) {
 		"blobs":                    func(n *node, minute float64) { n.blobBytes += minute * 10 * mib },
 		"the log's files":          func(n *node, minute float64) { n.logBytes += minute * 3 * mib },
 		"files that no metric":     func(n *node, minute float64) { n.diskBytes += minute * 3 * mib },
+		"files that no metric counts": func(n *node, minute float64) { // with the log's, which alone would pass
+			n.logBytes, n.diskBytes = n.logBytes+minute*mib*0.8, n.diskBytes+minute*mib*0.3
+		},
+		"files that no metric counts:": func(n *node, minute float64) { n.diskBytes += min(max(0, minute-27), 1) * 12 * mib }, // late
 	} {
 		agents := &swarm.GroupReport{Summary: swarm.Summary{AttemptsPerSecond: 8000}}
 		s := soak{memoryBytes: 2000 * mib, report: &swarm.Report{Groups: map[string]*swarm.GroupReport{"agents": agents}}}
