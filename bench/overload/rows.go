@@ -39,7 +39,7 @@ func (r *row) memoryMiB() uint64 {
 	return 1024
 }
 
-var rows = []row{
+var rows = withMovingFloods([]row{
 	{name: "quiet", attack: probe},
 	{name: "rewrites-after-a-pause", flood: flood("reads = 1\nrewrites = 1.0\nobey_retry_after = true"), attack: probe},
 	{name: "rewrites-at-once", flood: flood("reads = 1\nrewrites = 1.0"), attack: probe},
@@ -67,6 +67,17 @@ var rows = []row{
 	{name: "one-session-listings", prepare: writeSmall("a"), attack: oneSession(1000, "/v1/shards?limit=10000")},
 	{name: "one-session-memories", prepare: readStale, attack: oneSession(1000, "/v1/session")},
 	{name: "one-session-rejections", prepare: readStale, attack: parallelRejections},
+})
+
+// withMovingFloods adds each flood again, with agents that take every refusal to the next node.
+func withMovingFloods(rows []row) []row {
+	for _, r := range rows {
+		if r.flood != "" {
+			r.name, r.flood = r.name+"-moving", r.flood+"\nmove_after_429 = true\n"
+			rows = append(rows, r)
+		}
+	}
+	return rows
 }
 
 func flood(habits string) string {

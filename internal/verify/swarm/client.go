@@ -64,6 +64,7 @@ const (
 // send tries r until it has a final answer or the agent's timeout ends. After a lost
 // connection or a 503, it sends the same request to the next node. After a 429 it stays
 // with the node, as HTTP clients do, and so keeps its connection unless told to close it.
+// With MoveAfter429 it moves on then too, which costs the nodes a new connection for each refusal.
 func (c *client) send(r *request) {
 	if c.habits.RandomNode || c.nodes[c.home%len(c.nodes)].spared.Load() {
 		c.home = c.anyWilling()
@@ -77,7 +78,7 @@ func (c *client) send(r *request) {
 			time.Duration(r.op.EndNanos-began) >= c.habits.GiveUp || c.interrupted.Load() {
 			return
 		}
-		if r.op.Status != http.StatusTooManyRequests {
+		if r.op.Status != http.StatusTooManyRequests || c.habits.MoveAfter429 {
 			at++
 		}
 		pause := min(time.Duration(tries)*backoffStep, maxBackoff)

@@ -246,6 +246,35 @@ func TestACommitFailsOverWithItsKey(t *testing.T) {
 	}
 }
 
+func TestARefusedAgentStaysUnlessItsHabitIsToMove(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		server, commits := newStore(), make(chan int, 2)
+		var nodes []Member
+		var began atomic.Bool // the swarm has written its shards
+		for i := range 2 {
+			nodes = append(nodes, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodGet && began.Load() {
+					if commits <- i; len(commits) == 1 {
+						w.WriteHeader(http.StatusTooManyRequests)
+						return
+					}
+				}
+				server.ServeHTTP(w, r)
+			})))
+		}
+		workload := tiny(t, "duration=1h", fmt.Sprint("group.agents.move_after_429=", moves))
+		record(t, Config{Workload: workload, Cluster: Cluster{Nodes: nodes}}, func(s *Swarm) error {
+			began.Store(true)
+			attempts(s, 1)
+			began.Store(false)
+			return nil
+		})
+		if refused, next := <-commits, <-commits; (refused != next) != moves {
+			t.Errorf("with move_after_429=%v it went from node %d to %d", moves, refused, next)
+		}
+	}
+}
+
 func TestPartsShareTheShardsAndTheAgents(t *testing.T) {
 	c := Config{Workload: tiny(t, "group.agents.agents=7"), Cluster: Cluster{Nodes: []Member{serve(t, newStore())}}, Parts: 2}
 	seeds, agents := map[string]int64{}, 0

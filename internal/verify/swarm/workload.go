@@ -87,6 +87,7 @@ type Group struct {
 	Timeout        time.Duration `toml:"timeout"` // of one try of a request
 	GiveUp         time.Duration `toml:"give_up"` // no new try starts after this long
 	ObeyRetryAfter bool          `toml:"obey_retry_after"`
+	MoveAfter429   bool          `toml:"move_after_429"`
 
 	// The chances of each careless habit.
 	BlindRetries float64 `toml:"blind_retries"`
