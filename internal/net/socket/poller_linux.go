@@ -39,6 +39,15 @@ type poller struct {
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
 func newPoller(pacing Pacing) (*poller, error) {
+	p, err := openPoller(pacing)
+	if err == nil {
+		go p.keepPulse()
+		go p.run()
+	}
+	return p, err
+}
+
+func openPoller(pacing Pacing) (*poller, error) {
 	sockets, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	gate, err2 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	alarm, err3 := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
@@ -53,8 +62,6 @@ func newPoller(pacing Pacing) (*poller, error) {
 		return nil, errors.Join(err, unix.Close(sockets))
 	}
 	p.polled.Store(1) // 0 stands for no poll
-	go p.keepPulse()
-	go p.run()
 	return p, nil
 }
 
