@@ -61,3 +61,26 @@ func TestStartGivesUpOnAFullDisk(t *testing.T) {
 		t.Errorf("got %v, want an error that says the disk is full", err)
 	}
 }
+
+// Pebble panics if it cannot sync its directory after it has moved a marker.
+func TestStartGivesUpOnAFailedSyncOfAnyDirectory(t *testing.T) {
+	for syncs := int32(1); ; syncs++ {
+		var seen atomic.Int32
+		files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && op.Path == "/data/partitions" && seen.Add(1) == syncs {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		n, err := node.Start(configOn(files))
+		if err == nil {
+			if seen.Store(syncs); syncs == 1 || n.Close() != nil {
+				t.Error("it started, and should have synced its directory and closed cleanly")
+			}
+			return
+		}
+		if !strings.Contains(err.Error(), syscall.EIO.Error()) {
+			t.Fatalf("with sync %d failing, got %v", syncs, err)
+		}
+	}
+}

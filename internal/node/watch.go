@@ -18,6 +18,8 @@ import (
 const (
 	watchEvery    = 250 * time.Millisecond
 	ticksInSecond = int(time.Second / watchEvery)
+	// An append that ends one of the log's files and begins the next takes up to syncsPerAppend, and each may be slow.
+	syncsPerAppend = 5
 	// probeFile is synced once a second, since a node that is no member may write nothing else for long.
 	probeFile = "probe"
 )
@@ -59,7 +61,7 @@ func (n *Node) keepWatch(ctx context.Context) {
 		count(&appendWait, log.Generation == disk && log.Last() != n.log.Durable().Last)
 		count(&logWait, led && now == stamp)
 		disk, stamp = log.Generation, now
-		n.watch.diskWait.Store(int64(max(probeWait, appendWait)))
+		n.watch.diskWait.Store(int64(max(probeWait, appendWait-(syncsPerAppend-1)*timing.StalledAfter)))
 		n.watch.logWait.Store(int64(logWait))
 		n.watch.settled.Store(uint64(positions[tick%ticksInSecond]))
 		if positions[tick%ticksInSecond] = now.Position; tick%ticksInSecond != 0 {

@@ -16,6 +16,7 @@ A start first opens the database read-only. If its count is below the file's, it
 
 **Siblings**, from the design review's reading of Pebble:
 - `logger.Fatalf` returned once the node was closed, though Pebble assumes that it never does. A failure during a stop could have let it go on for a moment. In the program it now never returns. No test shows this one.
+- Pebble panics if it cannot sync its directory after moving a marker, which the simulation found. The node now exits and names the error (`TestStartGivesUpOnAFailedSyncOfAnyDirectory`, which panicked before).
 - Every background error stopped the node, also a want of descriptors, which can strike all nodes at once. That one is now logged and tried again (`TestAFlushOutlastsAWantOfDescriptors`). A full disk still stops the node, as documented.
 - Pebble's own check for a stalled disk is off when it is given a file system. The node has its own: see [leader-disk-stall](leader-disk-stall.md).
 - The memtable's size had no cap: see [large-memory-no-start](large-memory-no-start.md).

@@ -77,7 +77,7 @@ func MakeDir(files vfs.FS, path string, permissions fs.FileMode) error {
 
 // Open opens the database in env.Dir, creating it if it has never been flushed by a Flusher.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = markersLast{env.Gentle()}, logger{env}
+	options.FS, options.Logger = markersLast{fatalDirs{env.Gentle(), logger{env}}}, logger{env}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	options.EventListener = &pebble.EventListener{
