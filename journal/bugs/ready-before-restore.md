@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** Readiness asked for a leader and a barrier, which such a cluster has. The dashboard looked only at missing bodies and at requests that had already failed.
 
 **Fix.** Both are now among a node's reasons, `awaits_restore` and `catching_up`; see [healthy-while-node-is-empty](healthy-while-node-is-empty.md).
-The 503 of `/readyz` lists the codes. `up` reads them, and reports ready if all that is left takes an operator, since the restore can only follow.
+The 503 of `/readyz` lists the reasons. `up` reads them, and reports ready if all that is left takes an operator, since the restore can only follow.
 
 **Siblings.** A cluster in quarantine serves, so it stays ready, but the dashboard no longer calls it `Healthy`.
 
