@@ -57,3 +57,11 @@ The model in `internal/core/rejoin` has a second process with node 0's number, o
 
 It has to refute three simpler rules: no tenures, grants in memory only, and grants that are not passed on. The twin counts as the one disk that may be lost, so no other is old in these scopes.
 The model has no keys, and no cluster that begins with one voter. The simulation has both.
+
+## The simulation
+
+A twin may now run a copy of the directory as it is, with the same key or a new one, and the other nodes may restart as it starts. A replaced host may keep starting after its successor is whole. A cluster may begin with node 0 alone, whose first disk is put back later.
+With these faults made frequent, about 1,000 seeds ran after the fixes that the bugs' files describe, with no failure that came from them. Four failed for other causes: three in the read rules or their checker, and one by a panic of Pebble at a failed sync.
+With the tenures planted away, seed 80 of that mix failed, and with the founder's guards away, seed 3.
+
+Two runs of 130 s on real processes put clones, copies and empty replacements beside a running node, with splits and reboots, under load. In 23 such rounds and 6,434 accepted commits no commit was lost or stale, and the cluster was ready within 3 s of each round's end.
