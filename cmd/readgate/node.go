@@ -177,9 +177,6 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	defer network.Close()
 	nodeConfig := o.nodeConfig(network, logger)
-	if nodeConfig.SentFile, err = openSentFile(nodeConfig.Dir); err != nil {
-		return err
-	}
 	nodeConfig.Note = func() []byte {
 		note, err := o.openNote()
 		if err != nil {

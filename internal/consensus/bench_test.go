@@ -18,7 +18,6 @@ import (
 	"readgate"
 	"readgate/internal/base/memory"
 	"readgate/internal/cli/credentials"
-	"readgate/internal/consensus/sentset"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -148,10 +147,10 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 	log.Append(nil, nil, nil, func() { close(stored) })
 	<-stored
 
-	directory, sentFile := cluster.NewDirectory(time.Now), sentset.OpenFile(nil)
+	directory := cluster.NewDirectory(time.Now)
 	var peer *Peer
 	peer = NewPeer(Config{
-		Self: self, Log: log, SentFile: sentFile, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
+		Self: self, Log: log, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
 		WindowSize: 2 << 20, LogBytes: 1 << 30,
 		Holdings: func(r *cluster.Report) { // it claims to have saved everything, so that the log is cut
 			for p := range cluster.MaxPartitions {
@@ -160,7 +159,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 			r.Durable = peer.landmark().Index
 		},
 	})
-	client := submit.NewClient(self.ID, endpoint, directory, sentFile)
+	client := submit.NewClient(self.ID, endpoint, directory)
 	endpoint.Start()
 	peer.Start()
 	b.Cleanup(func() {

@@ -31,7 +31,6 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus/feed"
-	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/placement"
@@ -52,7 +51,6 @@ type Config struct {
 	// Seeds are addresses at which to look for the cluster.
 	Seeds     []string
 	Log       *raftlog.Log
-	SentFile  *sentset.File
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Logger    *slog.Logger

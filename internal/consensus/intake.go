@@ -107,11 +107,5 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// onSentSets notes another node's first sent set at once, as this one may be killed next. It then
-// gives all of them to the sequencer, or keeps them for when this node leads.
-func (p *Peer) onSentSets(from string, m *sentset.Page) {
-	if from != p.Self.Address && len(m.SentSets) > 0 && m.SentSets[0].Len() > 0 {
-		p.SentFile.NoteHeard(m.SentSets[0])
-	}
-	p.intake.addSentSets(m.SentSets)
-}
+// onSentSets gives some sent sets to the sequencer, or keeps them for when this node leads.
+func (p *Peer) onSentSets(_ string, m *sentset.Page) { p.intake.addSentSets(m.SentSets) }

@@ -33,9 +33,8 @@ type Config struct {
 	// Host names the node's key, if it has one.
 	Host cluster.HostID
 
-	FS       vfs.FS
-	Dir      string
-	SentFile []byte // memory for a sentset.File, or nil
+	FS  vfs.FS
+	Dir string
 	// Note, if set, returns raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	// A start that is refused does not call it.
 	Note    func() []byte

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"readgate/internal/consensus/sentset"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // Rule 6 when the gateway of a fetch can no longer say how it ended.
@@ -58,40 +58,16 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 	})
 }
 
-// sentFiles outlive the crashes of three nodes.
-type sentFiles [3][sentset.FileBytes]byte
-
-func (n *sentFiles) keep(cfg *node.Config) { cfg.SentFile = n[cfg.ID][:] }
-
-func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAndItsGatewayStaysAway(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: new(sentFiles).keep}, func(s *stage) {
+// Word of an answer is in memory until it has been logged. If it is lost, the agent has to read again.
+func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAtOnce(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
-		gateway, a, b := s.roles()
-		s.on(gateway, "agent get plan answer=lost => v1 1")
-		mend := s.lose(rpc.Raft, anyNode, anyNode)
-		time.Sleep(2 * hop) // the sent set arrives, and cannot be logged
+		s.Run("agent get plan => v1 1")
 		s.Kill(s.all()...)
-		mend()
-		s.Restart(a)
-		s.Restart(b)
-		time.Sleep(10 * time.Second)
-		s.on(b, "agent put plan 2 => accepted v2")
-	})
-}
-
-func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledUntold(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: new(sentFiles).keep}, func(s *stage) {
-		s.Run("owner put plan 1 => accepted v1")
-		_, gateway, _ := s.roles()
-		mend := s.lose(rpc.SentSet, gateway, anyNode)
-		s.on(gateway, "agent get plan answer=lost => v1 1")
-		for range 2 {
-			s.Crash(s.all()...)
-			s.restart(s.all()...)
-			s.on(gateway, "other get plan => v1 1")
-		}
-		mend()
-		s.Run("agent put plan 2 => accepted v2")
+		s.restart(s.all()...)
+		got := s.Do("agent put plan 2")
+		knownbug.Open(s.t, "KB16", got != "unread_target plan", "a write of what had been fetched got %q", got)
+		s.Run("agent get plan => v1 1 \n agent put plan 2 => accepted v2")
 	})
 }
 

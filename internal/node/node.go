@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"readgate/internal/consensus"
-	"readgate/internal/consensus/sentset"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
@@ -124,9 +123,8 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
 		return nil, err
 	}
-	sentFile := sentset.OpenFile(cfg.SentFile)
 	n.peer = consensus.NewPeer(consensus.Config{
-		Self: n.self, Seeds: cfg.Seeds, Log: n.log, SentFile: sentFile, RPC: n.endpoint, Directory: n.directory,
+		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Stalled: n.stalledFor,
 		Holdings: func(r *cluster.Report) {
 			n.store.Holdings(r)
@@ -134,7 +132,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		},
 		TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
-	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory, sentFile)
+	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
 	n.store, err = replica.Open(replica.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
 		Budgets: replica.Budgets{

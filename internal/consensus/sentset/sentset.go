@@ -2,33 +2,28 @@
 //
 // A read is recorded before its answer leaves, but only a fetch that was answered may let its
 // session write (rule 6). So a gateway numbers its fetches, and keeps the set of those whose
-// answers it has completed, or is just completing. The leader lets a commit overwrite a shard
-// only if some sent set has a fetch of it.
+// answers it has written. The leader lets a commit overwrite a shard only if some sent set has a fetch of it.
 //
 // # Invariants
 //
-//  1. A fetch joins the set only when nothing but the last write to its client is left, or
-//     when the log already says that it failed, or when it was never recorded.
-//  2. The set has been handed to the kernel, for another node, before that last write is made.
-//     If no connection takes it in time, the answer goes all the same.
+//  1. A fetch joins the set only when all of its answer has been written, or when the log already
+//     says that it failed, or when it was never recorded.
+//  2. The set is handed to the kernel, for another node, right after that write.
 //  3. A set only grows, and belongs to one incarnation of one gateway. So any copy stays true
 //     for ever, and may be repeated, delayed or passed on by anyone.
 //
-// By the first, a fetch that ended in an error never permits a write. By the second, one that
-// succeeded does, even if its gateway is killed at once. A set that is lost all the same, as
-// in a power cut, costs a needless rejection.
+// By the first, a fetch that ended in an error never permits a write. By the second, one that succeeded
+// nearly always does, though its gateway is killed. A set that is lost costs a needless rejection.
 //
 // # Why the simpler ways fail
 //
 // The record itself could permit the write, until the gateway takes it back. But a gateway that
 // answers 503 and then dies takes nothing back, and its agent could overwrite what it never saw.
 //
-// The gateway could report each fetch after its answer. But if it dies in between, an agent that
-// has the content is told that it has not read it. An event for each fetch would also double the log.
+// The gateway could announce a fetch just before its answer. But if it dies in between, it has permitted
+// a write by a client that saw a lost connection.
 //
-// The gateway could wait for the leader to acknowledge the set. That adds a round trip to each
-// read, and lengthens the one gap that no design closes: a gateway that dies between announcing
-// a fetch and its last write has permitted a write by a client that saw a lost connection.
+// It could log an event for each answer. That would double the log.
 package sentset
 
 import (
@@ -47,9 +42,15 @@ import (
 )
 
 const (
-	// tellTimeout is how long answers wait for a connection to take the sent set.
+	// tellTimeout is how long a batch waits for a connection to take the sent set.
 	tellTimeout = 20 * time.Millisecond
 )
+
+// A Page is the sent sets of one message.
+type Page struct{ SentSets []event.SentSet }
+
+// Fields implements wire.Message.
+func (p *Page) Fields(c *wire.Codec) { wire.Slice(c, &p.SentSets) }
 
 // An Announcer is this node's event.SentSet, and the means to tell the sequencer of it.
 type Announcer struct {
@@ -57,7 +58,6 @@ type Announcer struct {
 	rpc       *rpc.Endpoint
 	directory *cluster.Directory
 	next      atomic.Uint64 // request ID
-	sentFile  *File
 
 	mu  sync.Mutex
 	own event.SentSet
@@ -73,8 +73,8 @@ type Announcer struct {
 }
 
 // NewAnnouncer starts the sent set of this incarnation, and registers its handler.
-func NewAnnouncer(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, sentFile *File) *Announcer {
-	l := &Announcer{self: self, rpc: endpoint, directory: directory, sentFile: sentFile}
+func NewAnnouncer(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Announcer {
+	l := &Announcer{self: self, rpc: endpoint, directory: directory}
 	l.own.First = event.RequestID(1 + rand.Uint64()/2)
 	l.next.Store(uint64(l.own.First))
 	rpc.OnNotice(endpoint, rpc.Witness, l.onWitness)
@@ -104,7 +104,6 @@ func (l *Announcer) Announce() {
 	}
 	own := l.snapshot()
 	l.announced = own.Len()
-	l.sentFile.noteOwn(own)
 	if witnesses := l.tellWitnesses(own); witnesses != nil {
 		l.urge(own)
 		l.rpc.Flush(rpc.Witness, tellTimeout, witnesses)
@@ -140,10 +139,10 @@ func (l *Announcer) Retell() {
 	l.tellAll()
 }
 
-// tellAll sends this incarnation's sent set, those that it has witnessed, and those in the file of sent sets.
+// tellAll sends this incarnation's sent set, and those that it has witnessed.
 func (l *Announcer) tellAll() {
 	l.mu.Lock()
-	all := slices.Concat(l.witnessed, l.sentFile.earlier)
+	all := slices.Clone(l.witnessed)
 	if l.own.Len() > 0 {
 		all = append(all, l.own.Clone())
 	}
@@ -153,14 +152,13 @@ func (l *Announcer) tellAll() {
 }
 
 // urge sends sent sets the way of submissions, so a node whose reads are ordered is also heard.
-// A blank one goes first, since noting one might make that lane wait for a disk.
 func (l *Announcer) urge(sentSets ...event.SentSet) {
 	if len(sentSets) > 0 {
-		l.tell(l.rpc.Urge, append([]event.SentSet{{}}, sentSets...)...)
+		l.tell(l.rpc.Urge, sentSets...)
 	}
 }
 
-// tell sends sent sets, of which the first is to be noted, and returns where they went.
+// tell sends sent sets, and returns where they went.
 // The leader is enough, unless it may be lost together with this node.
 func (l *Announcer) tell(send func(string, rpc.Kind, wire.Message) bool, sentSets ...event.SentSet) (addresses []string) {
 	m := l.directory.Map()

@@ -8,7 +8,7 @@ import (
 	"readgate/internal/net/rpc"
 )
 
-// An announcement must leave a gateway before its answers do, so it cannot wait for the tick's
+// An announcement must leave a gateway right behind its answers, so it cannot wait for the tick's
 // submission. In a large cluster announcements would then be most of the leader's packets.
 //
 // But all that an announcement needs is to outlive its gateway. So there it goes to a witness:
@@ -48,11 +48,10 @@ func (l *Announcer) tellWitnesses(own event.SentSet) (addresses []string) {
 // onWitness keeps another gateway's sent set.
 func (l *Announcer) onWitness(_ string, theirs *event.SentSet) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.witnessed.Add(*theirs) {
 		l.witnessed, l.unrelayed = l.witnessed[:min(len(l.witnessed), maxWitnessed)], true
 	}
-	l.mu.Unlock()
-	l.sentFile.NoteHeard(*theirs)
 }
 
 // relay passes on the witnessed sent sets, if any has grown.

@@ -97,10 +97,10 @@ type sent struct {
 }
 
 // NewClient registers the client's handlers and starts it.
-func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory, sentFile *sentset.File) *Client {
+func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		Announcer: sentset.NewAnnouncer(self, endpoint, directory, sentFile), rpc: endpoint, directory: directory, id: rand.Uint64(),
+		Announcer: sentset.NewAnnouncer(self, endpoint, directory), rpc: endpoint, directory: directory, id: rand.Uint64(),
 		wake: make(chan struct{}, 1), running: ctx, stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
 	}
 	c.waiters.New = func() any { return new(Ops) }
