@@ -7,10 +7,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"readgate/internal/verify/ports"
 )
 
 func TestABarredHostIsRefusedAndExits(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	home := func(host int, name string) string { return filepath.Join(dir, fmt.Sprint(host), name) }
 	node := func(host int) []string { return []string{"node", "--config", home(host, "node.toml")} }
 	enrol := func(host, slot int, args ...string) func(os.Signal) error {

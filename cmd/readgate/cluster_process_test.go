@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"readgate/internal/verify/ports"
 )
 
 // With this variable set the test binary is the program, so that tests can run real processes.
@@ -69,24 +69,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
-// freePorts returns a P at which four nodes fit. It is below the ports that the
-// system hands out by itself.
-func freePorts() int {
-	for {
-		base, free := 5600+10*rand.IntN(120), true
-		for _, offset := range []int{0, 1, 2, 3, 100, 101, 102, 103} {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+offset)); err != nil {
-				free = false
-			} else {
-				_ = listener.Close()
-			}
-		}
-		if free {
-			return base
 		}
 	}
 }
@@ -147,7 +129,7 @@ func awaitClusterFile(t *testing.T, dir string, nodes int) []listedNode {
 }
 
 func TestUpKeepsItsContract(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	stopUp := startProgram(t, "up", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB")
 	nodes := awaitClusterFile(t, dir, 3)
 	for i, n := range nodes {
@@ -172,7 +154,7 @@ func TestUpKeepsItsContract(t *testing.T) {
 		}
 	}
 
-	port = freePorts()
+	port = ports.Reserve(t)
 	again := []string{"up", "--dir", dir, "--port", fmt.Sprint(port), "--nodes", "4", "--memory", "256MiB"}
 	stopUp = startProgram(t, again...)
 	awaitClusterFile(t, dir, 4)
@@ -188,7 +170,7 @@ func TestUpKeepsItsContract(t *testing.T) {
 }
 
 func TestAClusterIsFoundedJoinedAndLeft(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	home := func(i int, name string) string { return filepath.Join(dir, fmt.Sprint(i), name) }
 	run := func(i int) func(os.Signal) error { return startProgram(t, "node", "--config", home(i, "node.toml")) }
 	enrol := func(i int, args ...string) func(os.Signal) error {

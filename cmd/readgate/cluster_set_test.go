@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/verify/ports"
 )
 
 // scopeAt finds out by one sequence of requests which scope a node applies. The session must be new.
@@ -28,7 +29,7 @@ func scopeAt(t *testing.T, url, session string) string {
 }
 
 func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	config := func(i int) string { return filepath.Join(dir, fmt.Sprint(i), "node.toml") }
 	enrol := func(i int, args ...string) string {
 		return runProgram(t, append(args, "--home", filepath.Dir(config(i)), "--memory", "256MiB",
@@ -62,7 +63,7 @@ func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
 }
 
 func TestUpKeepsItsSettingsUntilOthersAreGiven(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	t.Setenv("READGATE_URL", urlOf(port))
 	for i, run := range []struct{ flag, scope string }{
 		{"--read-scope=commit", "commit"}, {"--key-retention=90m", "commit"}, {"--read-scope=session", "session"},

@@ -11,11 +11,13 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"readgate/internal/verify/ports"
 )
 
 func TestIdleConnectionsLeaveDescriptorsForFiles(t *testing.T) {
 	const descriptors = 256
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	up := program(t, "up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB", "--timeout", "1m")
 	shell, err := exec.LookPath("sh")
 	must(t, err)

@@ -8,12 +8,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"readgate/internal/verify/ports"
 )
 
 // upAlone starts one node, and points the commands at it.
 func upAlone(t *testing.T, flags ...string) (url string) {
 	t.Helper()
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	startProgram(t, append([]string{"up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB"}, flags...)...)
 	awaitClusterFile(t, dir, 1)
 	t.Setenv("READGATE_URL", urlOf(port))

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"readgate/internal/verify/ports"
 )
 
 // singleNode founds a cluster of one, and returns the arguments that run it.
@@ -19,7 +21,7 @@ func singleNode(t *testing.T, port int, notes string) []string {
 }
 
 func TestARefusedStartLeavesTheNotesAlone(t *testing.T) {
-	port, notes := freePorts(), t.TempDir()
+	port, notes := ports.Reserve(t), t.TempDir()
 	node, other := singleNode(t, port, notes), singleNode(t, port+1, notes)
 	stop := startProgram(t, node...)
 	awaitReady(t, port)
@@ -46,7 +48,7 @@ func TestARefusedStartLeavesTheNotesAlone(t *testing.T) {
 
 func TestNodeAndUpOutliveTheReaderOfTheirOutput(t *testing.T) {
 	for _, command := range []string{"node", "up"} {
-		port := freePorts()
+		port := ports.Reserve(t)
 		args := []string{"up", "--nodes", "1", "--dir", t.TempDir(), "--port", fmt.Sprint(port), "--memory", "256MiB"}
 		if command == "node" {
 			args = singleNode(t, port, t.TempDir())

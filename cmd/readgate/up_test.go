@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"readgate/internal/verify/ports"
 )
 
 // upFails runs an up that must fail for a reason, and leave its directory's records as they were.
@@ -43,11 +45,11 @@ func upFails(t *testing.T, dir, reason string, flags ...string) {
 }
 
 func TestAnUpThatFailsHasChangedNothing(t *testing.T) {
-	dir, other := t.TempDir(), fmt.Sprint(freePorts())
+	dir, other := t.TempDir(), fmt.Sprint(ports.Reserve(t))
 	taken, err := net.Listen("tcp", "127.0.0.1:"+other)
 	must(t, err)
 	defer taken.Close()
-	port := freePorts()
+	port := ports.Reserve(t)
 	upFails(t, dir, "cannot have its port", "--nodes=3", "--port", other)
 
 	stop := startProgram(t, "up", "--dir", dir, "--nodes=1", "--replicas=1", "--port", fmt.Sprint(port), "--memory=256MiB")
@@ -59,7 +61,7 @@ func TestAnUpThatFailsHasChangedNothing(t *testing.T) {
 
 	startProgram(t, nodes[0].Command[1:]...)
 	awaitReady(t, port)
-	upFails(t, dir, "is in use", "--port", fmt.Sprint(freePorts()))
+	upFails(t, dir, "is in use", "--port", fmt.Sprint(ports.Reserve(t)))
 }
 
 func TestUpTakesABackupOnlyForTheClusterThatWasFoundedForIt(t *testing.T) {
@@ -70,7 +72,7 @@ func TestUpTakesABackupOnlyForTheClusterThatWasFoundedForIt(t *testing.T) {
 	typeIn(t, "", "Saved", "backup", tuesday)
 	for _, backup := range []string{"--for-restore=" + monday, "--nodes=1", "--for-restore=" + monday} {
 		must(t, os.RemoveAll(filepath.Join(dir, "cluster.json")))
-		stop := startProgram(t, "up", "--dir", dir, "--nodes=1", "--port", fmt.Sprint(freePorts()), "--memory=256MiB", backup)
+		stop := startProgram(t, "up", "--dir", dir, "--nodes=1", "--port", fmt.Sprint(ports.Reserve(t)), "--memory=256MiB", backup)
 		awaitClusterFile(t, dir, 1)
 		must(t, stop(syscall.SIGTERM))
 	}
@@ -78,7 +80,7 @@ func TestUpTakesABackupOnlyForTheClusterThatWasFoundedForIt(t *testing.T) {
 }
 
 func TestUpComesBackWithoutARemovedNodeThoughTokensAreRequired(t *testing.T) {
-	dir, port, token := t.TempDir(), freePorts(), filepath.Join(t.TempDir(), "token")
+	dir, port, token := t.TempDir(), ports.Reserve(t), filepath.Join(t.TempDir(), "token")
 	must(t, os.WriteFile(token, []byte("root"), 0o600))
 	up := []string{"up", "--dir", dir, "--nodes=4", "--port", fmt.Sprint(port), "--memory=256MiB", "--tokens=required", "--admin-token-file", token}
 	stop := startProgram(t, up...)
@@ -93,7 +95,7 @@ func TestUpComesBackWithoutARemovedNodeThoughTokensAreRequired(t *testing.T) {
 
 func TestUpLetsItsNodesDrain(t *testing.T) {
 	const drain = 9 * time.Second
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	stop := startProgram(t, "up", "--dir", dir, "--nodes=1", "--port", fmt.Sprint(port), "--memory=256MiB", "--drain", drain.String())
 	awaitClusterFile(t, dir, 1)
 	idle, err := net.Dial("tcp", fmt.Sprint("127.0.0.1:", port))

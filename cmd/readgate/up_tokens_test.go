@@ -9,10 +9,11 @@ import (
 	"testing"
 
 	"readgate/internal/verify/knownbug"
+	"readgate/internal/verify/ports"
 )
 
 func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
-	dir, port, tokenFile := t.TempDir(), freePorts(), filepath.Join(t.TempDir(), "admin.token")
+	dir, port, tokenFile := t.TempDir(), ports.Reserve(t), filepath.Join(t.TempDir(), "admin.token")
 	must(t, os.WriteFile(tokenFile, []byte("root\n"), 0o600))
 	run := func(what string, want int, args ...string) {
 		t.Helper()
@@ -37,7 +38,7 @@ func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
 }
 
 func TestAProxyDoesNotOpenUpToTheNetwork(t *testing.T) {
-	dir, port := t.TempDir(), freePorts()
+	dir, port := t.TempDir(), ports.Reserve(t)
 	startProgram(t, "up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB")
 	request, err := http.NewRequest(http.MethodGet, awaitClusterFile(t, dir, 1)[0].URL+"/v1/cluster", nil)
 	must(t, err)

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"readgate/internal/verify/ports"
 )
 
 // timeout ends a test that would never end. It is no claim about speed.
@@ -55,35 +55,10 @@ func (n *node) alive() bool { return n.process != nil && n.process.Signal(syscal
 func startCluster(t *testing.T, s shape, flags ...string) *cluster {
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })
-	c := &cluster{shape: s, t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c := &cluster{shape: s, t: t, dir: t.TempDir(), port: ports.Reserve(t)}
 	t.Cleanup(c.end)
 	c.runUp(flags...)
 	return c
-}
-
-// reservePorts returns a P at which nine nodes fit. A listener on P+9 keeps other
-// tests away while nodes are down.
-func reservePorts(t *testing.T) int {
-	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)) }
-	taken := func(port int) bool {
-		listener, err := listen(port)
-		return err != nil || listener.Close() != nil
-	}
-	for {
-		port := 11400 + 200*rand.IntN(7) + 10*rand.IntN(10)
-		claim, err := listen(port + 9)
-		if err != nil {
-			continue
-		}
-		t.Cleanup(func() { claim.Close() })
-		free := true
-		for i := range 9 {
-			free = free && !taken(port+i) && !taken(port+100+i)
-		}
-		if free {
-			return port
-		}
-	}
 }
 
 // spawn starts a process that does not outlive the tests, and appends its output to a log.
