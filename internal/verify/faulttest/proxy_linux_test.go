@@ -122,26 +122,41 @@ func (c *cluster) leaveBobStale() {
 	c.expect(http.StatusOK, 0, "PUT", "/s/ann/v1/shards/budget", "2", "300")
 }
 
-// A tap passes a proxy's connections on to a node, and tells when a request for a shard has gone by.
-func (c *cluster) tap(node int) (address string, passed <-chan struct{}) {
+// A tap passes a proxy's connections on to a node, and tells when a request for a shard has gone by,
+// and when the proxy has hung up on one before its answer.
+func (c *cluster) tap(node int) (address string, passed, hungUp <-chan struct{}) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(c.t, err)
 	c.t.Cleanup(func() { listener.Close() })
-	seen := make(chan struct{}, 100)
+	seen, abandoned := make(chan struct{}, 100), make(chan struct{}, 100)
 	relay := func(from net.Conn) {
 		defer from.Close()
 		to, err := net.Dial("tcp", strings.TrimPrefix(c.nodes[node].URL, "http://"))
 		if err != nil {
 			return
 		}
-		defer to.Close()
-		go io.Copy(from, to) //nolint:errcheck // it ends with the connections
+		var unanswered atomic.Bool
+		go func() {
+			for buffer := make([]byte, 64<<10); ; {
+				n, err := to.Read(buffer)
+				if err != nil {
+					return
+				}
+				unanswered.Store(false)
+				_, _ = from.Write(buffer[:n])
+			}
+		}()
 		for buffer := make([]byte, 64<<10); err == nil; {
 			var n int
 			n, err = from.Read(buffer)
-			if _, _ = to.Write(buffer[:n]); strings.Contains(string(buffer[:n]), "/v1/shards/") {
+			forShard := strings.Contains(string(buffer[:n]), "/v1/shards/")
+			unanswered.CompareAndSwap(false, forShard)
+			if _, _ = to.Write(buffer[:n]); forShard {
 				seen <- struct{}{}
 			}
+		}
+		if to.Close(); unanswered.Load() {
+			abandoned <- struct{}{}
 		}
 	}
 	go func() {
@@ -149,12 +164,12 @@ func (c *cluster) tap(node int) (address string, passed <-chan struct{}) {
 			go relay(from)
 		}
 	}()
-	return listener.Addr().String(), seen
+	return listener.Addr().String(), seen, abandoned
 }
 
 func TestProxyPassesOnAHangUp(t *testing.T) {
 	behindEachProxy(t, func(c *cluster, start func(...string) *proxy) {
-		tap, passed := c.tap(0)
+		tap, passed, hungUp := c.tap(0)
 		p := start(tap, tap, tap)
 		c.leaveBobStale()
 
@@ -162,17 +177,17 @@ func TestProxyPassesOnAHangUp(t *testing.T) {
 		conn := p.send("GET /s/bob/v1/shards/budget HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		<-passed
 		conn.Close()
-		time.Sleep(time.Second)
+		c.await("the proxy hangs up too", func() bool { return len(hungUp) > 0 })
 		c.signal(syscall.SIGCONT, 1, 2)
 		c.expect(http.StatusOK, 0, "GET", "/s/eve/v1/shards/budget", "", "")
-		time.Sleep(time.Second) // for the held GET to be answered too
+		time.Sleep(time.Second) // for the held GET to be answered too. If it has not been, the test only shows less
 		c.expect(http.StatusConflict, 0, "PUT", "/s/bob/v1/shards/plan", "2", "spend 900")
 	})
 }
 
 func TestProxyPassesOnACommitsFirstByte(t *testing.T) {
 	behindEachProxy(t, func(c *cluster, start func(...string) *proxy) {
-		tap, passed := c.tap(0)
+		tap, passed, _ := c.tap(0)
 		p := start(tap, tap, tap)
 		c.leaveBobStale()
 
