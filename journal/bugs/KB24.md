@@ -1,0 +1,18 @@
+# KB24
+
+Status: narrowed, still open.
+
+**Found by** the project's own benchmarks, and by an independent check, by a model. These are three events that were never fully explained.
+
+**A lost wake-up: fixed, and now tested.** A request to a quiet node waited until another connection came, 13 times in 552,240. [The fix](../batches.md#a-lost-wake-up) had no test, since the race is narrow.
+`TestInputThatComesAsThePollerGoesToSleepWakesIt` in `internal/net/socket` now builds that state on purpose: the gate holds an event that Go has forgotten, and input has come since the last poll.
+It hangs with the fix taken out. The poller also has a pulse now, so any other lost wake-up would cost one beat of that, and no more.
+
+**A node that stopped answering: probably fixed.** It fits [the deadlock](../leader.md) that `96ef93a` removed, which that build had, but no dump of its goroutines was taken.
+`TestBatchesMayBeAnnouncedWhileACommitLooksForAHangUp` in `internal/node` shows that deadlock.
+
+**A leader deposed with no fault, once, on 60 servers: open.** The cause was not recorded. [Two candidates](../leader.md#elections-under-load) were removed without being reproduced.
+A third way for load to cause an election has since been found and fixed (wait-unadmitted), but nothing suggests that the run used `?wait`. A leader that gets no CPU for 300 ms is replaced by design,
+and that leader's machine was full. The election cost time, and no answer was wrong.
+
+There is no test of this part, since it has never been reproduced, and it was not tried again on 60 machines. Every row of `bench/overload`, and the soak, fail on an election.
