@@ -31,6 +31,6 @@ It prints each kind of violation with the requests that prove it, and then exits
 		},
 	}
 	cmd.Flags().BoolVar(&options.Strict, "strict", false,
-		"for runs without faults: a rejection that overlooks an answered GET is a violation, not merely needless")
+		"for runs without faults: a rejection that overlooks an answered GET, or that the session's own parallel commit caused, is a violation, not merely needless")
 	return cmd
 }

@@ -108,7 +108,7 @@ func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List the tokens in force",
+		Short: "List the tokens in force, and those that have lately expired",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := connect()

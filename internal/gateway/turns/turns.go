@@ -7,8 +7,8 @@
 // the shard is reserved for it: other commits wait until that turn is over. Quick
 // writers of one shard first share their turns, in heats.
 //
-// All of this is soft state, which affects speed only. Every commit is validated
-// as if turns did not exist, and whatever fails here lets the request go ahead.
+// All of this is soft state, which can delay or reject a commit but never let one through. Every
+// commit is validated as if turns did not exist, and whatever fails here lets the request go ahead.
 //
 // There are three parts. Queues has the rules, and no network or clock. A Keeper
 // runs them on the node that leads the sequencer, so that a session's turns on all

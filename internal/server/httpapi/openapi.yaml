@@ -226,7 +226,7 @@ paths:
     get:
       operationId: listTokens
       tags: *operators
-      summary: List the tokens in force.
+      summary: List the tokens in force, and those that have lately expired.
       responses:
         "200":
           description: The tokens, without their secrets.
@@ -439,7 +439,9 @@ components:
     session:
       name: Agent-Session
       in: header
-      description: The session. Required, unless the base URL, the Basic user name or the token names it.
+      description: >-
+        The session. Required, unless something else names it: the base URL, the Basic user name, the token, the user name in a proxy's URL,
+        or the header, cookie, query parameter, address or client certificate that the operator has chosen.
       schema: {type: string, maxLength: 512}
     shardInQuery: {name: name, in: query, required: true, description: The shard., schema: {type: string}}
     ifVersion:
