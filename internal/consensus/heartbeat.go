@@ -99,7 +99,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
-		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID
+		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID && p.logMoves()
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent = o.term, o.silent()

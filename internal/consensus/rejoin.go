@@ -35,6 +35,8 @@ type search struct {
 	replies    map[cluster.NodeID]heard // of the peers that are not silent
 	leaderless time.Time                // when the node started, or last heard of a leader
 	led        time.Time                // when it started, or a leader was last ordering operations
+	stamp      cluster.Stamp            // the latest that is known to have committed
+	moved      time.Time                // when that last changed
 	waited     int                      // heartbeats for which the reason for waiting has stayed the same
 	founding   bool                     // it started as the only voter of a cluster that had not formed; see founder.go
 	uncalled   bool                     // and no other node has called yet
@@ -159,6 +161,7 @@ func (p *Peer) seedsAnswered() bool {
 // reviewMemberID starts or stops Raft on this node, as the map and the peers require.
 func (p *Peer) reviewMemberID() {
 	p.reviewRoster()
+	p.reviewProgress()
 	for id, e := range p.search.replies {
 		if time.Since(e.at) > timing.SilentAfter {
 			delete(p.search.replies, id)
@@ -237,10 +240,10 @@ func (m *member) missesVoters() bool {
 		(m.applied.joint() || len(set.Outgoing) > 0 || !slices.Equal(set.Members, m.applied.voters()))
 }
 
-// idleVoter returns the voter that the node may resume, if it has no leader, or 0.
+// idleVoter returns the voter that the node may resume, if it has no leader that commits, or 0.
 func (p *Peer) idleVoter() cluster.MemberID {
 	voter := p.rejoin.Resumable()
-	if p.member != nil && (p.member.memberID == voter || p.member.leader() != 0) {
+	if p.member != nil && (p.member.memberID == voter || p.member.leader() != 0 && p.logMoves()) {
 		return 0
 	}
 	return voter

@@ -1,6 +1,10 @@
 package consensus
 
-import "readgate/internal/base/timing"
+import (
+	"time"
+
+	"readgate/internal/base/timing"
+)
 
 // Heartbeats need no disk, so Raft never notices one that has stalled. A node reports that itself,
 // and then counts as silent. It does not stand for election, and if it leads it hands over.
@@ -26,6 +30,17 @@ func (o *leaderState) reviewDisk() {
 		o.Logger.Warn("handing over the lead, as this node's disk is not keeping up with the other members'")
 	}
 }
+
+// reviewProgress is called at each tick.
+func (p *Peer) reviewProgress() {
+	if stamp := p.Directory.Stamp(); stamp != p.search.stamp {
+		p.search.stamp, p.search.moved = stamp, time.Now()
+	}
+}
+
+// logMoves reports whether anything has committed lately. A member whose disk has stalled keeps a leader
+// in office, but cannot help it to commit. For a node that has restarted, such a leader is as good as none.
+func (p *Peer) logMoves() bool { return time.Since(p.search.moved) < timing.LeaderSilence }
 
 // Sheds reports whether the node's log is so long that a leader refuses reads and commits.
 func (p *Peer) Sheds() bool { return p.Log.Bytes() > 2*p.LogBytes }

@@ -42,7 +42,7 @@ func (p *Peer) Waiting() *Waiting { return p.waiting.Load() }
 
 // reviewWait publishes what the node is waiting for, and logs each reason that lasts.
 func (p *Peer) reviewWait() {
-	if _, alive := p.Directory.Leader(); alive {
+	if _, alive := p.Directory.Leader(); alive && p.logMoves() {
 		p.search.led = time.Now()
 	}
 	var waiting *Waiting
@@ -115,7 +115,7 @@ func (w *word) Fields(c *wire.Codec) {
 }
 
 // Vouch gives an operator's word for a node's disk. The word holds for the node's present
-// incarnation only, and only if that has no leader.
+// incarnation only, and only if that has no leader that commits.
 func (p *Peer) Vouch(ctx context.Context, id cluster.NodeID) error {
 	return p.giveWord(ctx, &word{nodeRequest{id}, false})
 }
@@ -150,7 +150,7 @@ func (p *Peer) onVouch(r *word) error {
 	if r.node != p.Self.ID {
 		return ErrNotHeard
 	}
-	if _, alive := p.Directory.Leader(); alive {
+	if _, alive := p.Directory.Leader(); alive && p.logMoves() {
 		return ErrNotWaiting
 	}
 	switch {

@@ -184,3 +184,31 @@ func TestANodeWhoseDiskStallsAppliesNoMoreThanItsMemoryHolds(t *testing.T) {
 		s.AwaitReady()
 	})
 }
+
+// The stalled member answers heartbeats, so the leader stays. But it can commit nothing, and so give no new member ID.
+func TestAMemberRestartsBesideOneWhoseDiskHasStalled(t *testing.T) {
+	for _, sick := range []string{"a follower", "the leader"} {
+		for name, stop := range stops {
+			t.Run(sick+" after a "+name, func(t *testing.T) {
+				playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+					sound, stalls, restarts := s.roles()
+					if sick == "the leader" {
+						sound, stalls = stalls, sound
+					}
+					s.Run("owner put plan 1 => accepted v1")
+					stop(s.Cluster, restarts)
+					disks.set(stalled, stalls)
+					s.Restart(restarts)
+					time.Sleep(5 * time.Second)
+					if name == "power cut" { // the stalled disk cannot store its part of a proof
+						if w := s.Nodes[restarts].Status().Waiting; w == nil || w.Command == "" {
+							s.t.Fatalf("it says %+v", w)
+						}
+						s.must(s.vouch(sound, restarts))
+					}
+					s.on(sound, "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
+				})
+			})
+		}
+	}
+}

@@ -24,7 +24,7 @@ type Status struct {
 	Quarantine bool `json:"quarantine,omitempty"`
 	// Settings are those that decide verdicts, as far as the cluster has stored them.
 	Settings cluster.Choices `json:"settings"`
-	// Waiting is set while the node knows why there is no leader.
+	// Waiting is set while the node knows why there is no leader, or none that commits.
 	Waiting *consensus.Waiting `json:"waiting,omitempty"`
 	// Reasons says what is wrong with this node, if anything.
 	Reasons Reasons `json:"reasons,omitempty"`
@@ -67,7 +67,8 @@ func (n *Node) Status() Status {
 	}
 	if leader, alive := n.directory.Leader(); alive {
 		s.Leader, s.Term = leader.Node, leader.Term
-	} else {
+	}
+	if s.Leader == cluster.NoNode || s.Reasons.Has(NoProgress) {
 		s.Waiting = n.peer.Waiting()
 	}
 	m := n.directory.Map()

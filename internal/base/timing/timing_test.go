@@ -52,6 +52,7 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{2 * report, LeaderSilence, "one lost reply makes a gateway stop submitting to a live leader"},
 		{FailoverWithin, LiveWithin, "a change of leader makes healthy nodes look dead"},
 		{SilentAfter, LiveWithin, "a node's work is moved while requests still go to it"},
+		{IdleBatchEvery + 2*report, LeaderSilence, "an idle cluster looks as if it could commit nothing"},
 		{LiveWithin, StalledAfter, "a node whose disk has stalled is given work"},
 		{StalledAfter, AnswerWithin, "a check of health that waits for a slow log is answered later than promised"},
 		{BackloggedTicks*RaftTick + lease, FailoverWithin, "a leader's stalled disk stops accepts for longer than promised"},
