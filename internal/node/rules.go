@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 )
@@ -20,8 +22,28 @@ const (
 
 // Choose stores choices among the cluster's rules, and returns its settings. Every
 // commit that any node decides from then on is judged by them.
+//
+// It proposes them again only if its last proposal is known to have lost to another. Otherwise it might undo a later change.
 func (n *Node) Choose(ctx context.Context, choices cluster.Choices) (cluster.Settings, error) {
-	return n.change(ctx, func(cluster.Settings) cluster.Choices { return choices })
+	proposedAt, overtaken := uint64(math.MaxUint64-1), false
+	settings, err := n.change(ctx, func(s cluster.Settings) cluster.Choices {
+		if s.Rules.Version > proposedAt+1 {
+			next, _ := s.With(choices) // they were valid when they were proposed
+			overtaken = next != s
+			return nil
+		}
+		proposedAt = s.Rules.Version
+		return choices
+	})
+	if err == nil && overtaken {
+		err = errOvertaken
+	}
+	return settings, err
+}
+
+var errOvertaken = &readgate.Refusal{
+	Code:   readgate.PreconditionFailed,
+	Detail: "Others changed the cluster's settings meanwhile, and yours are not in force: see readgate cluster status, and set them again if you still want them.",
 }
 
 // chooseUnstored is Choose for those rules only that the cluster has not stored.
@@ -75,7 +97,7 @@ func (n *Node) agreeOnRules(ctx context.Context) error {
 		return n.awaitCurrentRules(ctx)
 	}
 	if n.cfg.ReplaceRules {
-		_, err := n.Choose(ctx, n.cfg.Rules)
+		_, err := n.change(ctx, func(cluster.Settings) cluster.Choices { return n.cfg.Rules }) // to give up would stop the node
 		return err
 	}
 	settings, err := n.chooseUnstored(ctx, n.cfg.Rules)
