@@ -185,6 +185,9 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 		}
 	}
+	if c.err == nil && c.view.Expired && c.quarantined() {
+		c.err = c.keepPruned(ctx)
+	}
 	if c.err != nil {
 		return readgate.Outcome{}, c.err
 	}

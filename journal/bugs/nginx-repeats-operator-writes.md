@@ -14,6 +14,8 @@ Status: fixed.
 **Siblings.** `import --overwrite` sent a batch again after a 503, which could undo a commit made in between; each batch now has a key. A repeated `token revoke` gets 404 though the token is revoked.
 A repeated `token issue` makes a second token whose secret nobody has. A change of settings has no key, but neither shipped proxy repeats a PATCH.
 
+A later test found that the commands' key needed [a header of its own](proxy-replaces-imports-key.md), and that a quoted key was taken for another key here.
+
 **Cost.** Each such write, and each batch of an import, leaves a 16-byte hash in later backups.
 
 **Tests.** `TestAnOperatorsWriteThatIsRepeatedIsAppliedOnce` and `TestAnImportThatAProxyRepeatsUndoesNoLaterCommit` in `internal/cli/transfer`.

@@ -45,6 +45,10 @@ func TestAnOperatorsWriteThatIsRepeatedIsAppliedOnce(t *testing.T) {
 			s.want(readgate.KeyReused, "-", "POST", operator.RevertPath+"?name=budget", "", header)
 			equal(t, "budget", s.want("", "ann", "GET", "budget", "").body, "after a DELETE")
 		}
+		put := func(key string) string {
+			return s.want("", "-", "PUT", operator.ShardPath+"?name=plan", "", "Idempotency-Key: "+key).body
+		}
+		equal(t, "a quoted key", put("k"), put(`"k"`))
 		for _, query := range []string{"", "&if-version=0", "&if-version=1"} {
 			s.want(api.NotFound, "-", "DELETE", operator.ShardPath+"?name=absent"+query, "")
 		}

@@ -242,6 +242,7 @@ func TestASessionThatTheQuarantineRefusedStaysRefused(t *testing.T) {
 	s.want(readgate.KeyExpired, "ann", "PUT", "notes", "", "Idempotency-Key: k")
 	s.want(readgate.SessionPruned, "bob", "PUT", "plan", "made on a lost read")
 	s.want("", "-", "DELETE", operator.QuarantinePath, "")
+	s.want(readgate.SessionPruned, "ann", "PUT", "plan", "made on a lost read")
 	s.want(readgate.SessionPruned, "bob", "PUT", "plan", "made on a lost read")
 	s.want("", "bob", "DELETE", "/v1/session", "")
 	s.want("", "bob", "PUT", "plan", "made afresh")

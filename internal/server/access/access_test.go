@@ -17,33 +17,13 @@ import (
 	"readgate/internal/server/access"
 )
 
-// A cluster holds one shard, and validates commits as the real one does.
+// A cluster holds one shard, and checks a commit's condition as the real one does.
 type cluster struct {
 	mu    sync.Mutex
 	doc   readgate.Document
-	read  map[string]readgate.Position
 	peeks int
 	down  bool
 }
-
-func (c *cluster) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
-	defer time.Sleep(time.Millisecond) // so that updates overlap
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.read == nil {
-		c.read = make(map[string]readgate.Position)
-	}
-	c.read[r.Session] = c.doc.Version
-	if access.ValidSession(r.Session) || readgate.ValidShard(r.Shard) {
-		return c.doc, gateway.Receipt{}, errors.New("an agent could spell this read")
-	}
-	return c.doc, gateway.Receipt{}, nil
-}
-
-func (c *cluster) Announce(...gateway.Receipt)  {}
-func (c *cluster) Settle(gateway.Receipt, bool) {}
-
-func (c *cluster) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, nil }
 
 func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {
 	time.Sleep(time.Millisecond) // so that updates overlap

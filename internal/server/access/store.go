@@ -35,11 +35,7 @@ var ErrExpiredToken = errors.New("the token has expired")
 
 // Shards is the part of the gateway that keeps the table.
 type Shards interface {
-	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
-	Announce(...gateway.Receipt)
-	Settle(r gateway.Receipt, delivered bool)
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
-	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 }
 

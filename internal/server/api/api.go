@@ -20,6 +20,10 @@ import (
 // Gateway is the part of a *gateway.Gateway that serves agents.
 type Gateway interface {
 	access.Shards
+	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
+	Announce(...gateway.Receipt)
+	Settle(r gateway.Receipt, delivered bool)
+	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing

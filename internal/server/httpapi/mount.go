@@ -70,6 +70,9 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 	for name, value := range x.header.All() {
 		r.Header.Add(string(name), string(value))
 	}
+	if key := r.Header.Get("Idempotency-Key"); key != "" {
+		r.Header.Set("Idempotency-Key", unquote(key))
+	}
 	r.Header.Del("Authorization")
 	r.Header.Del("Proxy-Authorization")
 	return r.WithContext(ctx), nil

@@ -102,14 +102,15 @@ func (o *routes) importBatch(r *http.Request) (any, error) {
 	if err = cmp.Or(err, o.checkOpen(r.Context())); err != nil {
 		return nil, err
 	}
-	by := authorOf(r, importer)
+	by, overwrite := authorOf(r, importer), r.URL.Query().Get("overwrite") == "true"
+	fmt.Fprint(sum, overwrite)
 	for _, key := range []*string{&by.key, &by.proxyKey} {
 		if *key != "" {
 			// A repeat finds less to write, so only this can tell it from another batch with the same key.
 			*key = string(sum.Sum([]byte(*key)))
 		}
 	}
-	return o.load(r.Context(), by, b.writes, r.URL.Query().Get("overwrite") == "true")
+	return o.load(r.Context(), by, b.writes, overwrite)
 }
 
 // importer is the author of what an import writes.
