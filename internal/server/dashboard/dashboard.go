@@ -95,13 +95,13 @@ func (d dashboard) overview(r *http.Request) (any, error) {
 	return o, nil
 }
 
-// search returns the rejections and troubles in which a name contains some text.
+// search returns the rejections and troubles in which a name contains some text, or that one shard has caused.
 func (d dashboard) search(r *http.Request) (any, error) {
-	text := r.URL.Query().Get("text")
-	if !utf8.ValidString(text) {
+	filter := monitor.Filter{Text: r.URL.Query().Get("text"), Shard: r.URL.Query().Get("shard")}
+	if text := filter.Text + filter.Shard; !utf8.ValidString(text) {
 		return nil, api.Problemf(api.BadName, "%.80q is part of no name, since names are UTF-8.", text)
 	}
-	return monitor.Survey(r.Context(), d.node, 0, monitor.Filter{Text: text}).Findings, nil
+	return monitor.Survey(r.Context(), d.node, 0, filter).Findings, nil
 }
 
 func number(r *http.Request, parameter string) (uint64, error) {

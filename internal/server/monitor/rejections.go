@@ -152,7 +152,7 @@ func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
 	h.mu.Lock()
 	chunks, since := slices.Clone(h.chunks), h.since
 	h.mu.Unlock()
-	needle := []byte(filter.Text)
+	needle := []byte(cmp.Or(filter.Shard, filter.Text))
 	if filter.Session != "" {
 		// With its length before it, even a short name is seldom found in the wrong chunk.
 		c := wire.Writer(nil)
@@ -182,12 +182,16 @@ func (h *rejections) find(filter Filter) (found []Rejection, since time.Time) {
 // A Filter narrows the lists of a survey. The zero value lets everything pass.
 type Filter struct {
 	Session string `json:"session"` // the whole name of the one session to list
+	Shard   string `json:"shard"`   // the whole name of a shard that must be among the causes
 	Text    string `json:"text"`    // part of the name of a session, a shard or a writer
 }
 
 func (f Filter) passes(session string, causes ...Cause) bool {
 	if f.Session != "" {
 		return session == f.Session
+	}
+	if f.Shard != "" {
+		return slices.ContainsFunc(causes, func(c Cause) bool { return c.Name == f.Shard })
 	}
 	return strings.Contains(session, f.Text) || slices.ContainsFunc(causes, func(c Cause) bool {
 		return strings.Contains(c.Name, f.Text) || strings.Contains(c.By, f.Text)

@@ -19,6 +19,8 @@ import (
 type question struct {
 	Seconds int    `json:"seconds"`
 	Filter  Filter `json:"filter"`
+	// Failing, if set, asks only for Unlisted. It has the position of each session's latest accept or reset.
+	Failing map[string]readgate.Position `json:"failing,omitempty"`
 }
 
 // A report is what one node has seen.
@@ -35,12 +37,17 @@ type report struct {
 	Since        time.Time   `json:"since"` // from which the node has all its rejections
 	Troubles     []Trouble   `json:"troubles"`
 	TroubleCount int         `json:"trouble_count"`
+	// Unlisted has failures in a row that are too few for the node to list their session.
+	Unlisted []Trouble `json:"unlisted,omitempty"`
 }
 
 func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	var q question
 	if err := json.Unmarshal(encoded, &q); err != nil {
 		return nil, err
+	}
+	if len(q.Failing) > 0 {
+		return json.Marshal(report{Unlisted: m.troubles.unlisted(q.Failing)})
 	}
 	troubles := m.troubles.list(q.Filter)
 	status := m.node.Status()
@@ -103,6 +110,8 @@ type Node struct {
 // A Second is all the nodes' requests in one second.
 type Second struct {
 	Unix int64 `json:"unix"`
+	// Nodes counts those whose share it has. One that is silent, or has restarted since, gives none.
+	Nodes int `json:"nodes"`
 	Rates
 	ReadP50Millis   float64 `json:"read_p50_ms"`
 	ReadP99Millis   float64 `json:"read_p99_ms"`
@@ -115,16 +124,8 @@ type Second struct {
 func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Overview {
 	status := n.Status()
 	o := &Overview{Time: time.Now(), Node: status.Node, Leader: status.Leader, Term: status.Term, Position: status.Position}
-	reports := make([]*report, len(status.Nodes))
-	var asking sync.WaitGroup
-	for i, member := range status.Nodes {
-		asking.Go(func() {
-			if r, err := ask(ctx, n, member.Address, question{seconds, filter}); err == nil {
-				reports[i] = r
-			}
-		})
-	}
-	asking.Wait()
+	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds, Filter: filter})
+	var answered []node.Member
 
 	lacking := map[cluster.NodeID][]int{}
 	for i, r := range reports {
@@ -134,6 +135,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 			o.Silent = append(o.Silent, status.Nodes[i].ID)
 			continue
 		}
+		answered = append(answered, status.Nodes[i])
 		if r.Since.After(o.Since) {
 			o.Since = r.Since
 		}
@@ -143,8 +145,44 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
 	o.Seconds, o.Rejections = mergeSeconds(reports, o.Time), mergeRejections(reports)
 	o.Troubles, o.TroubleCount = mergeTroubles(reports)
+	completeStreaks(ctx, n, answered, o.Troubles)
 	o.Condition = conditionOf(o, reports)
 	return o
+}
+
+// askEach returns each node's report, or nil if it gives none.
+func askEach(ctx context.Context, n *node.Node, nodes []node.Member, q question) []*report {
+	reports := make([]*report, len(nodes))
+	var asking sync.WaitGroup
+	for i, member := range nodes {
+		asking.Go(func() {
+			if r, err := ask(ctx, n, member.Address, q); err == nil {
+				reports[i] = r
+			}
+		})
+	}
+	asking.Wait()
+	return reports
+}
+
+// completeStreaks adds the failures of the sessions that one node lists, on the nodes that have seen too few to do so.
+func completeStreaks(ctx context.Context, n *node.Node, nodes []node.Member, troubles []Trouble) {
+	failing, listed := map[string]readgate.Position{}, map[string]*Trouble{}
+	for i := range troubles {
+		if t := &troubles[i]; t.Code != "" {
+			failing[t.Session], listed[t.Session] = max(failing[t.Session], t.After), t
+		}
+	}
+	if len(failing) == 0 {
+		return
+	}
+	for _, r := range askEach(ctx, n, nodes, question{Failing: failing}) {
+		if r != nil {
+			for _, few := range r.Unlisted {
+				listed[few.Session].merge(few)
+			}
+		}
+	}
 }
 
 func describe(member node.Member, r *report) Node {
@@ -160,18 +198,20 @@ func describe(member node.Member, r *report) Node {
 
 func mergeSeconds(reports []*report, now time.Time) (seconds []Second) {
 	var sums []sample
+	var nodes []int
 	for _, r := range reports {
 		for age := range r.Seconds {
 			if age == len(sums) {
-				sums = append(sums, sample{})
+				sums, nodes = append(sums, sample{}), append(nodes, 0)
 			}
 			sums[age].add(1, &r.Seconds[age])
+			nodes[age]++
 		}
 	}
 	for age := range sums {
 		s := &sums[age]
 		seconds = append(seconds, Second{
-			Unix: now.Unix() - int64(age), Rates: s.Rates,
+			Unix: now.Unix() - int64(age), Nodes: nodes[age], Rates: s.Rates,
 			ReadP50Millis: s.ReadWaits.quantileMillis(0.5, s.ReadMicros), ReadP99Millis: s.ReadWaits.quantileMillis(0.99, s.ReadMicros),
 			CommitP50Millis: s.CommitWaits.quantileMillis(0.5, s.CommitMicros), CommitP99Millis: s.CommitWaits.quantileMillis(0.99, s.CommitMicros),
 		})

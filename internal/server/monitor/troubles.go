@@ -46,6 +46,8 @@ type Trouble struct {
 	Since time.Time `json:"since"`
 	Last  time.Time `json:"last"`
 	Cause Cause     `json:"cause"`
+	// After is the position of the latest accept or reset of a session that keeps failing.
+	After readgate.Position `json:"after,omitzero"`
 }
 
 // A followed session is one of which this node has lately seen something amiss.
@@ -106,7 +108,7 @@ func (s *streak) extend(r *Rejection) {
 // confirm drops the failures from before the session's latest accept or reset, and
 // reports whether the streak has just come to be listed.
 func (s *streak) confirm(progress readgate.Position) bool {
-	if progress > s.began {
+	if s.After = progress; progress > s.began {
 		s.latest = slices.DeleteFunc(s.latest, func(m moment) bool { return m.position < progress })
 		s.Count, s.repeats, s.confirmed = len(s.latest), min(s.repeats, len(s.latest)), false
 		if s.Count > 0 {
@@ -329,6 +331,22 @@ func (t *troubles) list(filter Filter) (list []Trouble) {
 		for _, trouble := range value.(*followed).listed() {
 			if filter.passes(trouble.Session, trouble.Cause) {
 				list = append(list, trouble)
+			}
+		}
+	}
+	return list
+}
+
+// unlisted returns the sessions' streaks that are not listed, each without the failures from before a position.
+func (t *troubles) unlisted(after map[string]readgate.Position) (list []Trouble) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for session, progress := range after {
+		if f := t.of(session); f != nil && !f.streak.confirmed && !f.recovered.Load() {
+			s := f.streak
+			s.Session, s.latest = session, slices.Clone(s.latest)
+			if s.confirm(progress); s.Count > 0 {
+				list = append(list, s.Trouble)
 			}
 		}
 	}

@@ -16,8 +16,11 @@ import { clock, count, moment } from "./format.js";
  */
 const link = (query, content) => Object.assign(el("a", "", content), { href: `#${new URLSearchParams(query)}` });
 
-/** @type {(session: string) => HTMLElement} */
-export const sessionLink = (session) => link({ session }, name(session));
+/**
+ * A name such as (put) stands for an operator's command, which has no session to show.
+ * @type {(session: string) => HTMLElement}
+ */
+export const sessionLink = (session) => (/^\([a-z]+\)$/.test(session) ? name(session) : link({ session }, name(session)));
 
 /** @type {(shard: string) => HTMLElement} */
 export const shardLink = (shard) => link({ shard }, name(shard));

@@ -96,7 +96,7 @@ function describeReads(s) {
       { title: "Latest changes since", wide: true, cell: changesSince },
     ],
     [...stale, ...s.reads.filter((r) => !isStale(r))].slice(0, MAX_ROWS),
-    s.pruned ? "Its reads are no longer known." : "No read counts. If its agent uses a token, the name is holder/name.",
+    s.pruned ? "Its reads are not known." : "No read counts. If its agent uses a token, the name is holder/name.",
   );
   return [
     verdict(s, stale.length),
@@ -106,6 +106,10 @@ function describeReads(s) {
 
 /** @type {(s: Session, stale: number) => HTMLElement} */
 function verdict(s, stale) {
+  if (s.pruned && s.quarantine) {
+    const refused = `Its commits get 410${s.observing ? ", unless they are made in observe mode," : ""} until it is reset or the quarantine is lifted.`;
+    return el("p", "notice", `The cluster is in quarantine since a restore, and cannot tell whether this session exists or what it has read. ${refused}`);
+  }
   if (s.observing && (s.pruned || stale > 0)) {
     const state = s.pruned ? "It is pruned" : "It has a stale read";
     return el("p", "notice", `${state}. Its commits are applied all the same if they are made in observe mode, and fail otherwise.`);
@@ -158,12 +162,12 @@ function absent(error) {
 
 /**
  * The nodes can be searched while the cluster has no leader, so this is shown whatever else fails.
- * @type {(text: string) => Promise<Child[]>}
+ * @type {(title: string, filter: {text: string} | {shard: string}) => Promise<Child[]>}
  */
-async function mentions(text) {
-  const found = await fetchFindings(text);
+async function mentions(title, filter) {
+  const found = await fetchFindings(filter);
   const troubles = found.troubles?.length ? block("Sessions that need attention", ...troubleList(found)) : "";
-  return [troubles, block("Latest rejections with this in a name", ...rejectionList(found))];
+  return [troubles, block(title, ...rejectionList(found))];
 }
 
 /** @type {(...sections: Promise<Child[]>[]) => Promise<Child[]>} */
@@ -172,7 +176,7 @@ const all = async (...sections) => (await Promise.all(sections.map((section) => 
 /** @param {string} subject */
 function shard(subject) {
   const versions = fetchHistory(subject).then((history) => [describeHistory(subject, history.versions)]);
-  return all(versions, mentions(subject));
+  return all(versions, mentions("Latest rejections that it caused", { shard: subject }));
 }
 
 /** @param {string} prefix */
@@ -191,7 +195,7 @@ function find(text) {
   const asShard = fetchHistory(text)
     .catch(absent)
     .then((history) => (history ? [el("h3", "", "Shard ", shardLink(text)), describeHistory(text, history.versions)] : [el("p", "empty", "No shard has exactly this name.")]));
-  return all(asSession, text.endsWith("/") ? folder(text) : asShard, mentions(text));
+  return all(asSession, text.endsWith("/") ? folder(text) : asShard, mentions("Latest rejections with this in a name", { text }));
 }
 
 /** @type {(subject: string, query: URLSearchParams) => Promise<Child[]>} */

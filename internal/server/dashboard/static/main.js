@@ -10,6 +10,8 @@ import { fetchOverview } from "./server.js";
 const KEPT_SECONDS = 300;
 /** The latest seconds are asked for again, since a node may have been late with them. */
 const OVERLAP_SECONDS = 2;
+/** A node answers within this time even if it has to wait for another that is silent. */
+const LATE_MS = 1500;
 
 const plots = [
   new Plot("Requests per second", rates, [
@@ -37,23 +39,55 @@ const plots = [
 let seconds = [];
 let askedAtMs = -Infinity;
 let paused = false;
+/** Whether the last overview was not shown, for a silence that was new. */
+let doubted = false;
+/**
+ * The nodes that the last overview had no answer from, and -1 if it heard no leader.
+ * @type {number[]}
+ */
+let silent = [];
+/** Whether a node has answered again since the whole of the plots was last asked for. */
+let hasGap = false;
 
 async function refresh() {
   const nowMs = Date.now();
-  const missed = Math.ceil(Math.abs(nowMs - askedAtMs) / 1000);
-  const overview = await fetchOverview(Math.min(missed + OVERLAP_SECONDS, KEPT_SECONDS));
+  const missed = hasGap ? KEPT_SECONDS : Math.ceil(Math.abs(nowMs - askedAtMs) / 1000);
+  const late = setTimeout(() => paused || showFrozen("red", "Out of date", "This node's answer is late. Any other serves the same page."), LATE_MS);
+  const overview = await fetchOverview(Math.min(missed + OVERLAP_SECONDS, KEPT_SECONDS)).finally(() => clearTimeout(late));
   if (paused) {
     return;
   }
+  const silentBefore = silent;
+  silent = [...(overview.silent ?? []), ...(overview.leader < 0 ? [-1] : [])];
   askedAtMs = nowMs;
-  const fresh = (overview.seconds ?? []).reverse();
-  if (fresh.length > 0) {
-    const keptFrom = fresh[fresh.length - 1].unix - KEPT_SECONDS;
-    seconds = [...seconds.filter((s) => s.unix >= keptFrom && s.unix < fresh[0].unix), ...fresh];
+  hasGap = silentBefore.some((id) => !silent.includes(id));
+  keep(overview.seconds ?? []);
+  // To a node that has just stood still, all others are silent. So a silence is believed only when it is seen again.
+  doubted = !doubted && silent.some((id) => !silentBefore.includes(id));
+  if (doubted) {
+    showFrozen("grey", "Checking", `Node ${overview.node} has not heard from another, and is asking again.`);
+    return;
   }
   plots.forEach((plot) => plot.show(seconds));
   showOverview(overview);
   showObserving(overview);
+}
+
+/**
+ * Adds some seconds to the plots. One that is there already stays if it has the share of more nodes.
+ * @param {import("./server.js").Second[]} fresh newest first
+ */
+function keep(fresh) {
+  const byTime = new Map(seconds.map((s) => [s.unix, s]));
+  for (const s of fresh) {
+    if (s.nodes >= (byTime.get(s.unix)?.nodes ?? 0)) {
+      byTime.set(s.unix, s);
+    }
+  }
+  if (fresh.length > 0) {
+    const latest = fresh[0].unix;
+    seconds = [...byTime.values()].filter((s) => s.unix >= latest - KEPT_SECONDS && s.unix <= latest).sort((a, b) => a.unix - b.unix);
+  }
 }
 
 /** @param {import("./server.js").Overview} overview */

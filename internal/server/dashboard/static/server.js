@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{reads: number, accepted: number, rejected: number, failed: number}} Rates
- * @typedef {Rates & {unix: number, read_p50_ms: number, read_p99_ms: number, commit_p50_ms: number, commit_p99_ms: number}} Second
+ * @typedef {Rates & {unix: number, nodes: number, read_p50_ms: number, read_p99_ms: number, commit_p50_ms: number, commit_p99_ms: number}} Second
  * @typedef {{log_bytes: number, database_bytes: number, blob_bytes: number, missing_blobs: number}} Usage
  * @typedef {{id: number, url: string, zone?: string, up: boolean, sequencer: boolean, leaving?: boolean, partitions: number, usage: Usage | null, rates: Rates}} Member
  * @typedef {{replicas: number[], health: "whole" | "moving" | "degraded" | "no_majority"}} Partition
@@ -12,7 +12,7 @@
  * @typedef {{rejections: Rejection[] | null, troubles: Trouble[] | null, trouble_count: number, since: string, silent: number[] | null}} Findings
  * @typedef {{version: number, by: string, time?: string, bytes: number, deleted?: boolean}} Change
  * @typedef {{name: string, listing?: boolean, read: number, current: number, carried?: boolean, changes?: Change[]}} Read
- * @typedef {Findings & {reads: Read[], pruned: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
+ * @typedef {Findings & {reads: Read[], pruned: boolean, quarantine: boolean, observing?: boolean, distinct_reads: {used: number, limit: number}}} Session
  * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
@@ -38,20 +38,20 @@ const TIMEOUT_MS = 5000;
 /** @type {(seconds: number) => Promise<Overview>} */
 export const fetchOverview = (seconds) => get("dashboard/overview", { seconds: String(seconds) });
 
-/** @type {(text: string) => Promise<Findings>} */
-export const fetchFindings = (text) => get("dashboard/search", { text });
+/** @type {(filter: {text: string} | {shard: string}) => Promise<Findings>} */
+export const fetchFindings = (filter) => get("dashboard/search", filter);
 
 /** @type {(shard: string, from: string, to: string) => Promise<{steps: Step[] | null, earlier: number, incomplete: boolean}>} */
-export const fetchDiff = (shard, from, to) => get("dashboard/diff", { shard, from, to });
+export const fetchDiff = (shard, from, to) => throughLeader("dashboard/diff", { shard, from, to });
 
 /** @type {(name: string) => Promise<Session>} */
-export const fetchSession = (name) => get("v1/admin/session", { name });
+export const fetchSession = (name) => throughLeader("v1/admin/session", { name });
 
 /** @type {(name: string) => Promise<{versions: Change[]}>} */
-export const fetchHistory = (name) => get("v1/admin/history", { name });
+export const fetchHistory = (name) => throughLeader("v1/admin/history", { name });
 
 /** @type {(prefix: string) => Promise<{shards: string[] | null, more: boolean}>} */
-export const fetchNames = (prefix) => get("v1/admin/names", { prefix });
+export const fetchNames = (prefix) => throughLeader("v1/admin/names", { prefix });
 
 /** An answer that is a problem. */
 export class Problem extends Error {
@@ -60,6 +60,21 @@ export class Problem extends Error {
     super(code === "overloaded" ? "This node is overloaded and answers 429. Any other serves the same page." : detail);
     this.code = code;
   }
+}
+
+/**
+ * Asks for something that a node can give only while its cluster serves. The node would wait for that, and
+ * seem not to answer, so an overview is asked for too, which tells whose fault a silence is.
+ * @param {string} path
+ * @param {Record<string, string>} query
+ */
+function throughLeader(path, query) {
+  const overview = fetchOverview(0).catch(() => null);
+  const answer = get(path, query).catch(async (error) => {
+    throw error instanceof Problem || !(await overview) ? error : new Error("This node answers, but its cluster could not look that up in time.");
+  });
+  const leaderless = overview.then((o) => (o && o.leader < 0 ? Promise.reject(new Error("This node hears no leader, and needs one to look that up.")) : answer));
+  return Promise.race([answer, leaderless]);
 }
 
 /**
