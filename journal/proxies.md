@@ -31,3 +31,7 @@ answered with 200, and the connection goes on as before, remembering the host an
 
 The Basic user name is ignored where the proxy's credentials or the connection name the session. A fleet's old user name would otherwise either contradict that name, or
 put all of its agents in one session.
+
+## Dating a request that a proxy has held
+The shipped files later came to say how long they have held each copy of a request, which took a second stage in HAProxy and a named location in nginx.
+[proxy-repeat-is-new-arrival](bugs/proxy-repeat-is-new-arrival.md) has the design and its cost.
