@@ -406,7 +406,8 @@ func absorb(records []record, read record) []record {
 	if i > 0 && read.undo == nil && records[i-1].undo == nil {
 		before := &records[i-1]
 		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
-		if alike && before.requestID == 0 && before.answered() <= read.answered() {
+		if alike && before.requestID == 0 {
+			before.late = min(before.late, read.answered())
 			before.merge(&read)
 			before.last = max(before.last, read.last)
 			return records
