@@ -227,16 +227,13 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 }
 
 // mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads
-// at the commit's arrival. It then names every target as unread. The session must have been active since:
-// with a parallel commit, or within the Doubt.
+// at the commit's arrival. It then names every target as unread. The session must have been active
+// meanwhile, or within the Doubt.
 func (m *memory) mayBeUnproved(cm *commit) bool {
 	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
 		return false
 	}
 	since := span{cm.start - m.doubtOf(cm), cm.end}
-	if m.Doubt == 0 {
-		return m.deciding.has(since, func(d *commit) bool { return d != cm })
-	}
 	return slices.ContainsFunc(m.ops, func(id opID) bool {
 		other := m.spanOf(m.session, id)
 		return id != cm.op && other.start <= since.end && other.end >= since.start
