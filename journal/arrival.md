@@ -1,5 +1,7 @@
 # When a commit arrives
 
+The prompt barrier, the 503 for a doubt and the barrier for a pipeline have since been replaced: see [dating](dating.md).
+
 ## The problem
 A commit must be judged by the reads that its session had when it arrived. The first design took no barrier for this:
 the commit's first round through the sequencer gave the position, so most commits cost one round.

@@ -1,5 +1,7 @@
 # When a fetch lets its session write
 
+The word now [follows the answer](bugs/kb10-node-dies-answering.md), and the mapped file [is gone](bugs/frozen-disk-hangs-process.md): a store to it did wait for the file system.
+
 ## The problem
 
 Rule 6 says that a failed fetch is not enough for a write. But a read is recorded before its answer, and at first the record

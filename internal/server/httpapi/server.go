@@ -1,8 +1,8 @@
 // Package httpapi serves Readgate over HTTP/1.1. It owns the connections, the
 // routes, and everything that a request says about who sent it.
 //
-// It promises that a read is announced only just before its answer's last write, to
-// a client that is still there, and settled as delivered only if that write succeeded;
+// It promises that a read is announced, and settled as delivered, only after its
+// answer has been written to a client that was still there;
 // that a usual answer costs one write, with its body never copied outside TLS; and
 // that the memory held for requests is bounded.
 //

@@ -1,0 +1,17 @@
+# kb12-late-parallel-create
+
+Status: open.
+
+**Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
+
+**How it showed.** In scope `commit`, an agent reads X and creates A. A teammate changes X. The agent then creates B, the other half of its plan, and that is accepted, 10 times of 10.
+
+**Cause.** The accept of A retires the reads (rule 8), and a create needs none (rule 6).
+
+**Fix.** None is possible. Agents that split a plan should use scope `session`, or send one commit.
+
+**Tried, or not built.** Checking a commit with no reads against those that the last accept retired would reject rule 8's own example.
+
+**What is left.** "B is the rest of the first plan" and "B is a new task that only creates" are the same requests at the same times, and rule 8 demands 200 for the second. A half whose first byte came before A was decided is checked, and [dating](../dating.md) now finds more of those.
+
+**Test.** `TestSecondHalfOfAPlanIsCheckedAgainstItsReadsInScopeCommit` in `internal/node`.

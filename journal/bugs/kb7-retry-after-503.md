@@ -1,0 +1,19 @@
+# kb7-retry-after-503
+
+Status: narrowed, still open.
+
+**Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
+
+**How it showed.** A stale PUT got 503 in an outage. Its agent fetched the shard and sent the PUT again with its key, and it was accepted, 3 times of 3.
+
+**Cause.** Nothing remembered a key's first arrival. A doubtful arrival also ended in 503, which the key forgot.
+
+**Fix.** A doubt now ends in a stored 409. A node remembers when it refused a key with 429 or 503, and dates a retry by that. After a 503 it also goes on judging the commit, for ten minutes at most, and stores the outcome if that is a rejection. The script now shows 0 of 3.
+
+**Tried, or not built.** Letting no fetch replace a read from before a change of leader would cost a rejection after every election, and miss a cut-off node and a 429. The simulation found that a retry within 100 ms could write on a read that a sibling had retired in between, so a retry is always in doubt.
+
+**What is left.** A retry at another node is a new arrival if the first node is lost, is still cut off, gave 429, or found nothing stale when it judged. That node's cluster then sees the same bytes as for a first copy that was planned after the fetch, which must be accepted. A key inside an MCP call that gets 429 before it is parsed is not remembered.
+
+**Cost.** A node keeps up to 65,536 keys, and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
+
+**Test.** `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.

@@ -1,0 +1,37 @@
+# Dating a request
+
+## The problem
+[The first design](arrival.md) dated a commit by a barrier that its gateway asked for when it looked at the request, and trusted one that was back within 100 ms.
+Independent tests found a dozen ways to a stale accept from that: a paused process, a sibling within a tick, a barrier that was asked for late, a 503 whose retry was a new arrival.
+
+## Options
+The first three were prototyped in a design review, by a model, and the figures are its own. They are needless rejections of one agent with no rival, which reads on one node and at once commits on another.
+
+| design | needless | what it leaves |
+|---|---|---|
+| A fetch helps only from an event that follows its write | 64 to 87% | |
+| A commit arrives at the last position that its node knew | 1 to 8% | A paused node, whose knowledge is read too late |
+| The same, but only after a stall or a barrier of over 20 ms | 0 | Those 20 ms, for fetches and siblings |
+| **The kernel's stamp, placed in the order by the leader's clock** | 0 | The clocks' measure, mostly under 250 µs |
+
+The third was the plan. It was not built here, for two reasons. A slow sync or a busy machine takes 20 ms often, and each time an honest agent that changes node would be rejected, since a follower learns of a commit lazily.
+And it leaves two parallel PUTs that both win, with no fault.
+
+## The design
+Every member keeps a timeline of when each position was given out, in log time, thinned with age. The leader sends a gateway the part that it lacks with each verdict, and two readings of its clock.
+Those bound the difference between the clocks from both sides, as in NTP. This took the place of the inheritance, which dated only the end of earlier terms.
+
+A commit's span begins at the last position that had been given out by its first byte, and ends at a barrier. If its session has not changed since that start, as is usual, it needs no barrier.
+
+## Wrong turns
+- The gateway first took the upper bound of the clocks' difference, which never rejects an honest agent. A fetch at the leader then still overtook a first byte in 4 tries of 100. It now takes the lower bound if that is within 250 µs.
+- The leader first corrected the times of earlier terms as it sent them. Log time stands still in an election, so the old term's last position and the new one's first had the same time, and one hid the other. The timeline is now moved back once, when a term opens.
+- A span is not cautious by itself. A read that ended in it, by a reset or in scope `commit`, still permitted a write. That is right for a parallel commit and wrong in doubt, so the gateway tells the two apart.
+- A session that was read back from disk gave no view from before its last event. That was often the receipt of a quick agent's fetch, just after its commit had arrived. It now stores its last change.
+
+## What the checker allows
+A stored rejection can name a read that had ended before its commit was sent, which the checker had called groundless. Without `--strict` it now allows that for a minute, and the simulation for 5 s and its longest outage.
+It also allows an `unread_target` that names every write, if the session was active meanwhile. Its tests of accepts are unchanged. The simulation's are stricter: it holds a commit to 20 ms from its start, and excuses no failed fetch.
+
+## What it costs
+The bugs' files give the cost of each fix.
