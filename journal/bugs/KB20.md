@@ -1,0 +1,23 @@
+# KB20
+
+Status: narrowed, still open.
+
+**Found by** the project's own benchmark of overload, `bench/overload`. [The journal of admission](../admission.md#on-half-the-cores) has the causes, the fixes and what was tried in vain.
+
+The four rows were run again after those fixes, once each for 8 s with `--memory 1GiB`. The machine was very busy, with a load average of up to 125 on 32 cores, so the times say little.
+No row had an election, a 503, a violation or an answer that took over 3 s.
+
+| row | how it showed | cause | now | test |
+|---|---|---|---|---|
+| `long-memories` | 1,473 MiB resident | Replicas kept every session that they had loaded until the next checkpoint. | 699 MiB | `TestLoadedSessionsStayWithinTheirBudget` in `internal/replica` |
+| `large-writes` | refusals took 2 s | An upload was refused only once it had been read. | a p99 of 422 ms, where a quiet machine gave 71 and the target is 100 | `TestBurstOfUploadsIsRefusedBeforeItIsRead` in `internal/gateway/admission` |
+| `one-session-rejections` | 503s | A session that had been written whole gave no view from before its last event. | no 503, and no bystander refused | `TestACommitThatWaitsIsJudgedAfterItsSessionIsWrittenWhole` in `internal/replica` |
+| `trickling-sessions` | the node was locked out | Stalled requests could take all the room for requests. | bystanders' p99s of 16 and 44 ms, and two of their requests got 429 | `TestStalledSessionsLeaveRoomForOthers` in `internal/gateway/admission` |
+
+**What is left.** A bystander can still get a needless 429 beside a flood: twice here, and 16 times in an earlier run of `one-session-rejections`. The cause of those was not traced.
+One cause is known. Sessions' shares are kept in 16,384 slots by a hash, so that a charge needs no lock, and a session that meets a flooding one in its slot shares its refusals.
+The hash differs from node to node. No fix was tried: an account for each session needs a shared table on every request's path. Nothing is applied by a 429, and the request can be sent again.
+
+[The manual](../../docs/overload.md#measured) also marks the rows that miss a target of speed.
+
+**Test.** `TestASessionThatHasUsedItsShareCostsNoOtherARefusal` in `internal/gateway/admission`, expected to fail.
