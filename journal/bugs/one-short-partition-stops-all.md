@@ -16,4 +16,5 @@ Status: narrowed, still open.
 - Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it.
 - Copying the partition from its one live replica is right if that replica lacks no body. It may lack one that only the two absent nodes have, and the move would then have to wait for them without giving their copies up. That needs a change to the rules for moves, and its own tests in the simulation.
 
-**Test.** `TestTheRestAreServedWhileAPartitionLacksAMajority` in `internal/node` asserts the reason, and has the outage marked as expected to fail.
+**Test.** `TestTheRestAreServedWhileAPartitionLacksAMajority` in `internal/node` asserts the reason, and that one of the two nodes ends the outage even on an empty disk. It has the outage itself marked as expected to fail.
+Its first version stopped no node, by a mistake, and filled the log by writing too fast. It now first shows that the same writes pass with all nodes up.
