@@ -205,14 +205,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.
 		return err
 	}
-	closed := make(chan error, 1)
-	go func() { closed <- n.Close() }()
-	select {
-	case closeErr := <-closed:
-		return errors.Join(err, closeErr)
-	case failure := <-n.Failed():
-		return errors.Join(err, fmt.Errorf("%w: %w", errNodeFailed, failure))
-	}
+	return errors.Join(err, closeNode(n.Close, n.Failed(), logger))
 }
 
 // removalProblem keeps a refusal from passing for a fault that a retry would cure.

@@ -21,6 +21,6 @@ Whether the disk has forgotten is then judged afresh, by whether its log reaches
 **Siblings.** The note's file could be blanked too: see [refused-start-blanks-note](refused-start-blanks-note.md). Setting damaged files aside starts on an empty log, and is covered by the same rule.
 The bound still falls in two intended ways: by a round of replies from every voter, and by an operator's word.
 
-**Cost.** None.
+**Cost.** None. As before, the right directory counts afterwards as it would after a reboot, so it needs a leader or word from every member.
 
 **Test.** `TestAStartOnAnotherDirectoryLeavesTheNoteArmed` in `internal/node`, with one node and three. It served the old version before the fix. The report's script passes in all three of its forms.

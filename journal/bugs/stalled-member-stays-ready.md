@@ -17,7 +17,7 @@ The wait is counted in the watch's own ticks, so a process that was paused does 
 **Options that lost.** Raft's progress shows a stalled member, but not a node that only holds partitions. An empty write to the log would do as a probe, but it raises the disk's generation, by which peers tell an old disk.
 Pebble's check covers only its own files, which an idle node writes once in ten seconds.
 
-**Siblings.** A node that is no member stalled in the same way, and kept its partitions. The probe covers it. A disk on which only reads hang, or only some files, is noticed only once the node falls behind.
+**Siblings.** A node that is no member stalled in the same way, and kept its partitions. The probe covers it. A tester also saw that SIGTERM did not end such a node, which waited to save its replicas. It now waits 5 s at most (`TestAStopDoesNotWaitForADiskThatHasStalled`). A disk on which only reads hang, or only some files, is noticed only once the node falls behind.
 
 **Cost.** One small sync a second on every node, and one more field in each report. A disk whose syncs take over 3 s is treated as gone.
 
