@@ -183,6 +183,6 @@ The database's row now passes, at 35 and 22 bytes an attempt. But **both failed 
 Neither was run again, and the limit is unchanged. An earlier pair, at `a987bc2`, was stopped after a quarter of an hour because the product had changed.
 
 Memory rose until the 23rd minute and then stayed level, under its budget. Our guess is that the cache now takes that long to fill, since it admits a version only on its fifth miss. That is not proved:
-the samples do not separate the cache from the rest of the heap. Sampling that is the next step.
+the samples do not separate the cache from the rest of the heap. [A smaller run with profiles](bugs/KB18.md#memory-open) has since borne it out.
 
 Both clusters had slow samples at the same moments, with a read p99 of up to 447 ms and gaps in accepts of 650 and 820 ms. That points at the host or the disk that they shared, and was not traced.

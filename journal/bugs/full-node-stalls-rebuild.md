@@ -18,3 +18,4 @@ Calling a move off frees its room, so the same move could begin again at once. T
 **Cost.** If the only node that could take a partition is full, the partition stays one copy short, even if it has no bodies.
 
 **Test.** `TestARebuildPassesOverANearlyFullNode` in `internal/node` failed before. `TestAMoveThatIsStuckOnAFullNodeHoldsUpNoRebuild` and `TestAnyHistorySettles`, which now fills disks, are in `internal/core/placement`.
+In the report's script the rebuild ended 25 s after the death. Just after the second loss 7 of 64 large writes still got 503, as they must where one replica is full and another down.

@@ -18,3 +18,4 @@ see [cut-off-ends-move-early](cut-off-ends-move-early.md) and [old-versions-not-
 **Cost.** While the log is over its budget, moves to a node that saves more slowly than the others wait.
 
 **Test.** `TestAMoveWaitsUntilTheNewCopyOnDiskReachesTheLogsCut` in `internal/node`, with one replica and with three. With the check taken out, 8 and 12 moves end too early.
+The report's script lost none of its 1,500 shards, with the power cut or the kill. Nor did a variant with three replicas, in which another node lost its disk as the moves ended.

@@ -1,0 +1,47 @@
+# KB18
+
+Status: narrowed, still open.
+
+**Found by** the soaks, in `bench/soak`. [Thirty minutes at the peak](../soak.md) has all their runs.
+
+**How it showed.** With a session for each task the database grew by 247 bytes an attempt, where 128 are allowed. Once that was fixed, both soaks failed because memory rose by 5.4% and 9.9% from the middle third to the last, where 5% is allowed.
+Tombstones grow for ever, and no run had filled their filter.
+
+## The database: fixed
+
+**Cause.** A pruned session's lists of keys stayed, and Pebble held most of the database twice while it compacted.
+
+**Fix.** The lists go with the session, and tables end every 32 partitions. The full soaks then grew by 35 and 22 bytes an attempt.
+
+**Test.** `TestOnlyTombstonesRemainOfPrunedSessionsAndExpiredKeys` and `TestNoTableReachesFromOneSpanOfPartitionsIntoAnother` in `internal/replica`.
+
+## Memory: open
+
+**Cause.** It is the gateway's cache, still filling. A local version is cached on its fifth read, and its successors then stay until the cache is full. Most shards are read so seldom that this takes over half an hour.
+
+The soak with a session for each task ran for its 30 minutes at a tenth of the agents, shards and budgets, on a busy machine. These are MiB of one follower's live heap, from sampled profiles.
+
+| minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| the cache, which may take about 300 | 100 | 148 | 179 | 208 | 215 | 253 |
+| heads' chains of deltas | 39 | 46 | 47 | 46 | 52 | 45 |
+| the rest of the replicas | 71 | 77 | 75 | 74 | 77 | 72 |
+| all else | 35 | 34 | 38 | 38 | 43 | 42 |
+
+So nothing else rose by more than a few MiB on that node. That run passed every row, with 682 and 688 MiB resident, 40 bytes an attempt, and no violation in 12.4 million requests.
+It does not show that the full soak would pass: a small node's heap reaches its limit sooner, and resident memory is level from then on. The full soaks were not run again, for want of free cores, and the leader was not profiled.
+
+**Why it is not fixed.** Memory stays within its budget, so only the soak's row is broken. Caching on the first read passed that row, by taking the whole budget at once, which [cost CPU](../memory.md).
+Dropping what has not been read for a minute should level the cache early. That changes the path of every read, and needs the full soak to judge it, so it was not tried.
+
+**Test.** `TestTheCacheLevelsOffUnderASteadyLoad` in `internal/node`, expected to fail.
+
+## Tombstones: they still grow, and a full filter gives right answers
+
+A tombstone cannot go. A pruned name that came back as new, or an expired key that ran again, would be a wrong accept.
+
+With the least memory the filter takes about 4 million tombstones to fill. So a build whose filters had one word for each partition ran the soak for six minutes, at 4% of the peak, with keys held for a minute.
+It made 111,298 sessions, and the checker found no violation and no needless rejection in 1.0 million requests. Ten pruned sessions got 410 before and after reading again, and an expired key was refused.
+Its rows on memory and on the log's files failed, as both were still filling.
+
+**Test.** `TestAnswersAreRightOnceTheTombstonesFilterIsFull` in `internal/replica`.
