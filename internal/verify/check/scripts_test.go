@@ -240,6 +240,9 @@ var scripts = []struct {
 	{name: "rule 10: the last page forgives", script: relisted(list("ann", "d/", "d/b", "d/c").after("d/a"), put("ann", 3, "y"))},
 	{name: "rule 10: and then the old listing is gone", needless: 1,
 		script: relisted(list("ann", "d/", "d/b", "d/c").after("d/a"), put("ann", 3, "y").stale("d/", 0, 2))},
+	{name: "rule 10: but one from before a reset", script: []op{
+		put("ann", 1, "d/x").slow(3), reset("ann"), list("ann", "d/"), get("bob", "z", 0), get("bob", "z", 0), put("ann", 2, "y").stale("d/", 0, 1),
+	}},
 	{name: "rule 10: nor an update", script: []op{put("bob", 1, "d/x"), list("ann", "d/", "d/x"), put("bob", 2, "d/x"), put("ann", 3, "y")}},
 	{name: "rule 10: a name is missing", want: check.WrongListing, script: []op{put("bob", 1, "d/x"), list("ann", "d/")}},
 	{name: "rule 10: a name is foreign", want: check.WrongListing, script: []op{list("ann", "d/", "e/x")}},
