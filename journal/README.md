@@ -2,6 +2,7 @@
 
 Each file is one design decision: the problem, the options with their figures, what failed, and why one was chosen.
 An entry describes the code as it was then, in the words and paths of that time. [The architecture](../docs/architecture.md) describes it as it is.
+[bugs/](bugs) has one file for each bug, fixed or open: who found it, its cause, the fix and what that cost, or what was tried.
 Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](old-disks.md).
 
 | subject | entry | question |
