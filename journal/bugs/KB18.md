@@ -31,6 +31,8 @@ The soak with a session for each task ran for its 30 minutes at a tenth of the a
 So nothing else rose by more than a few MiB on that node. That run passed every row, with 682 and 688 MiB resident, 40 bytes an attempt, and no violation in 12.4 million requests.
 It does not show that the full soak would pass: a small node's heap reaches its limit sooner, and resident memory is level from then on. The full soaks were not run again, for want of free cores, and the leader was not profiled.
 
+The cache worked in the same way at `2c874a8`, whose soaks did not fail this row. Our guess is that later savings of memory have the heap reach its limit later; that was not measured.
+
 **Why it is not fixed.** Memory stays within its budget, so only the soak's row is broken. Caching on the first read passed that row, by taking the whole budget at once, which [cost CPU](../memory.md).
 Dropping what has not been read for a minute should level the cache early. That changes the path of every read, and needs the full soak to judge it, so it was not tried.
 
