@@ -14,7 +14,7 @@ import (
 // Bytes may lie in the kernel for any time before they are read: for a tick, or for as long as
 // the process is paused. The kernel stamps them, but where it has joined several packets it keeps
 // only the last one's time. So the stamp is trusted only if the socket was seen to be empty shortly
-// before it. Otherwise the bytes count as having come at once after that look.
+// before it, or if the bytes are known to have come in one packet. Otherwise the bytes count as having come at once after that look.
 
 // pulseEvery is how often a poller looks at its sockets when none has an event.
 const pulseEvery = timing.MaxBlindSpell / 5
@@ -53,22 +53,39 @@ func (d *descriptor) beforeTaking() {
 	}
 }
 
-// dateOf returns when the input that has just been taken began to come, given the kernel's stamp.
-func (d *descriptor) dateOf(stamp time.Time) time.Time {
-	now, since := time.Now(), d.poller.began.Add(time.Duration(d.unread.since))
-	// The stamp is on the wall clock, which may have been set since.
-	latest := now.Add(-max(0, now.Sub(stamp)))
-	if latest.Before(since) || latest.Sub(since) > timing.MaxBlindSpell {
-		return since
+// dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
+func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
+	now, since := time.Now(), c.poller.began.Add(time.Duration(c.unread.since))
+	latest := now
+	if !stamp.IsZero() {
+		latest = now.Add(-max(0, now.Sub(stamp)))
 	}
-	return latest
+	switch {
+	case latest.Before(since): // the stamp is on the wall clock, which may have been set
+		return since
+	case latest.Sub(since) <= timing.MaxBlindSpell, !stamp.IsZero() && !wallClockSet(since, now) && c.tookOnePacket(fd):
+		return latest
+	}
+	return since
+}
+
+// wallClockSet reports whether the wall clock has not kept pace with the monotonic one between two times.
+func wallClockSet(from, to time.Time) bool {
+	return (to.Round(0).Sub(from.Round(0)) - to.Sub(from)).Abs() > timing.MaxDatingError
+}
+
+// tookOnePacket reports whether the last read is known to have had only one. Every read that emptied the socket
+// had at least one, so the kernel's count tells, for as long as the client sends each request in one piece.
+func (c *pacedConn) tookOnePacket(fd int) bool {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Data_segs_in == c.emptied+1
 }
 
 func askForStamps(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // it fails only if the next read will too
 }
 
-// receiveStamped also returns the kernel's stamp, or the present if there is none.
+// receiveStamped also returns the kernel's stamp, or the zero time if there is none.
 func receiveStamped(fd int, p []byte) (n int, stamp time.Time, _ syscall.Errno) {
 	var control struct {
 		unix.Cmsghdr
@@ -83,7 +100,7 @@ func receiveStamped(fd int, p []byte) (n int, stamp time.Time, _ syscall.Errno) 
 	case errno != 0:
 		return 0, stamp, errno
 	case control.Type != unix.SCM_TIMESTAMPNS:
-		return int(received), time.Now(), 0
+		return int(received), stamp, 0
 	}
 	return int(received), time.Unix(control.stamp.Unix()), 0
 }

@@ -80,6 +80,24 @@ func TestBytesThatWaitInAStalledProcessAreDatedByTheFirstOfThem(t *testing.T) {
 	}
 }
 
+func TestOnePacketThatWaitsInAStalledProcessIsDatedExactly(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	say(t, client)
+	arrivalOn(t, server)
+
+	server.poller.mu.Lock()
+	time.Sleep(3 * timing.MaxBlindSpell)
+	before := time.Now()
+	after := say(t, client)
+	time.Sleep(3 * timing.MaxBlindSpell)
+	server.poller.mu.Unlock()
+
+	// A stall between readings of the two clocks can only make it seem earlier, so the bounds are wide.
+	if arrived := arrivalOn(t, server); before.Sub(arrived) > 2*timing.MaxBlindSpell || arrived.Sub(after) > 2*timing.MaxBlindSpell {
+		t.Errorf("it is dated %v after it was sent", arrived.Sub(before))
+	}
+}
+
 func TestQuietSpellIsNoStall(t *testing.T) {
 	client, server, _, _ := pacedPair(t)
 	say(t, client)

@@ -111,6 +111,7 @@ type pacedConn struct {
 	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
 	unsentAtMost     int
 	watched, arrived time.Time
+	emptied          uint32 // reads that have taken all that there was
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -121,9 +122,11 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		var stamp time.Time
 		c.beforeTaking()
 		if n, stamp, errno = receiveStamped(fd, p); n > 0 {
-			c.arrived = c.dateOf(stamp)
+			c.arrived = c.dateOf(fd, stamp)
 		}
-		c.unread.left = n == len(p)
+		if c.unread.left = n == len(p); n > 0 && n < len(p) {
+			c.emptied++
+		}
 		return errno
 	})
 	if err == nil && n == 0 {
