@@ -34,4 +34,30 @@ A stored rejection can name a read that had ended before its commit was sent, wh
 It also allows an `unread_target` that names every write, if the session was active meanwhile. Its tests of accepts are unchanged. The simulation's are stricter: it holds a commit to 20 ms from its start, and excuses no failed fetch.
 
 ## What it costs
-The bugs' files give the cost of each fix.
+These runs were on loopback, on a machine that other work kept busy. "Before" is the build without any of this.
+
+| | before | after |
+|---|---|---|
+| Needless rejections of an agent with no rival that reads on one node and commits on the same or another, after 0, 5 or 20 ms; 3 and 6 nodes, idle and loaded | 0 of 3,360 | 0 of 3,360 |
+| Needless rejections in the peak at scale 0.15, on 3 nodes, three runs each | 0 of 7,067 | 0 of 6,724 |
+| CPU for each accept in those runs, in µs | 1,465, 1,309, 1,311 | 1,420, 1,343, 1,462 |
+| Needless rejections with six pauses of 0.8 s, and agents on random nodes | 0 of 1,632 | 9 of 1,613 |
+
+The last was 20 of 1,639 while every request in a stall was dated at its start. The design review's prototype had 173 in about 3,200 attempts.
+
+The independent check of records ran two scenarios under 17 faults. It counts the breaches that the docs except:
+
+| accepted wrongly | before | after |
+|---|---|---|
+| a commit that waited in a stalled node | 5 | 0 |
+| a PUT that overwrote a sibling which was sent just after it | 5 | 0 |
+| a write after a lost answer | 1 | 0 |
+| on a fetch that was answered late (a violation) | 5 | 0 |
+| a retry after 503 or 429, on a fetch or over a sibling | 16 | 23 |
+| a retry after a timeout or a lost connection | 86 | 89 |
+| on an answer that the network delayed | 29 | 24 |
+
+So the narrowing of [KB7](bugs/kb7-retry-after-503.md) and [KB9](bugs/kb9-lost-answer.md) does not show in that mix of faults.
+The same check also flagged 7 needless rejections that its list does not allow. The two that were traced followed a commit that had waited in a paused node:
+its rejection named a read from within its span, which then did not count as checked, so the agent was rejected twice. Marking such a read as checked would let a later fetch replace one that a commit in flight may never have seen.
+That run was made before a request in one packet was dated exactly.
