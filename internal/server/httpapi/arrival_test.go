@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -178,24 +180,28 @@ func TestNotModifiedForAnyVersionShowsNothing(t *testing.T) {
 	s.do("PUT", bobsPlan, "take the train").ok()
 }
 
+// It runs on the fake clock, since a node that stalls is in doubt of which commits were parallel, and rejects.
 func TestParallelCommitsOfASessionDoNotRejectEachOther(t *testing.T) {
-	s := serveNode(t, httpapi.Config{})
-	const shards, rounds = 6, 10
-	for i := range shards {
-		s.do("PUT", fmt.Sprint("/s/bob/v1/shards/", i), "").ok()
-	}
-	for range rounds {
-		var calls sync.WaitGroup
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, httpapi.Config{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()})
+		do := func(request string) answer { return answerOn(t, start(t, dial, request)) }
+		const shards, rounds = 6, 10
 		for i := range shards {
-			calls.Go(func() {
-				body := fmt.Sprintf(`{"writes": [{"shard": "%d", "append": "x"}, {"shard": "log", "append": "x"}]}`, i)
-				equal(t, "status", s.do("POST", "/s/bob/v1/commits", body).status, http.StatusOK)
-			})
+			do(put(fmt.Sprint("/s/bob/v1/shards/", i), "")).ok()
 		}
-		calls.Wait()
-	}
-	equal(t, "a shard", s.do("GET", "/s/eve/v1/shards/0", "").ok().body, strings.Repeat("x", rounds))
-	equal(t, "the log", s.do("GET", "/s/eve/v1/shards/log", "").ok().body, strings.Repeat("x", shards*rounds))
+		for range rounds {
+			var calls sync.WaitGroup
+			for i := range shards {
+				calls.Go(func() {
+					body := fmt.Sprintf(`{"writes": [{"shard": "%d", "append": "x"}, {"shard": "log", "append": "x"}]}`, i)
+					equal(t, "the refusal", do(head("POST /s/bob/v1/commits", fmt.Sprint("Content-Length: ", len(body)))+body).problem.Code, "")
+				})
+			}
+			calls.Wait()
+		}
+		equal(t, "a shard", do(head("GET /s/eve/v1/shards/0")).ok().body, strings.Repeat("x", rounds))
+		equal(t, "the log", do(head("GET /s/eve/v1/shards/log")).ok().body, strings.Repeat("x", shards*rounds))
+	})
 }
 
 // A gathering holds back what is written until the next read.
