@@ -60,4 +60,4 @@ The independent check of records ran two scenarios under 17 faults. It counts th
 So the narrowing of [KB7](bugs/kb7-retry-after-503.md) and [KB9](bugs/kb9-lost-answer.md) does not show in that mix of faults.
 The same check also flagged 7 needless rejections that its list does not allow. The two that were traced followed a commit that had waited in a paused node:
 its rejection named a read from within its span, which then did not count as checked, so the agent was rejected twice. Marking such a read as checked would let a later fetch replace one that a commit in flight may never have seen.
-That run was made before a request in one packet was dated exactly.
+That run was made before a request in one packet was dated exactly. A second, after that, flagged 2, which were not traced.

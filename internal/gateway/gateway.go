@@ -48,7 +48,6 @@ type Gateway struct {
 	prefetcher     prefetcher
 	forecast       forecast
 	views          *views.Table
-	suspected      suspicions
 	refused        refusals
 	holding        *holding
 	held           atomic.Bool // see HoldCommits

@@ -32,6 +32,8 @@ type Again struct {
 	First, Version readgate.Position
 	Fetch          bool
 	Call           Call
+	// Unproved is set if a delivery is taken back for a reset of its connection.
+	Unproved bool
 }
 
 // Fields implements wire.Message.
@@ -39,6 +41,7 @@ func (a *Again) Fields(c *wire.Codec) {
 	wire.Int(c, &a.First)
 	wire.Int(c, &a.Version)
 	c.Bool(&a.Fetch)
+	c.Bool(&a.Unproved)
 	a.Call.ID.Fields(c)
 	wire.Int(c, &a.Call.After)
 }

@@ -19,6 +19,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.cancelFields(c)
 	s.reachFields(c)
 	s.resetFields(c)
+	s.suspicionFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}

@@ -34,8 +34,9 @@ type record struct {
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched bool
 	// retired is set once it has ended with the agent's memory, and nothing has taken its place.
-	retired bool
-	crowd   crowd
+	retired   bool
+	suspicion suspicion
+	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
 	late readgate.Position
@@ -130,10 +131,14 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	if s.changed = at; s.pruned {
 		return
 	}
-	s.insert(s.cancellable(record{
+	r := record{
 		Subject: read.Subject, version: version, first: at, last: at,
 		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
-	}, read.Call))
+	}
+	if read.Fetch {
+		r.suspicion = s.suspicionOf(&r)
+	}
+	s.insert(s.cancellable(r, read.Call))
 	if s.subjects > h.MaxReads {
 		s.prune()
 	}
@@ -143,8 +148,8 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
 	//sim:plant ignored-withdrawal insert if kind == event.KindWithdrawn { return }
-	if kind == event.KindBroken && receipt.Again != nil {
-		s.takeBack(receipt)
+	if kind == event.KindBroken && receipt.Again != nil && s.takeBack(receipt) {
+		return
 	}
 	if kind != event.KindDelivered {
 		for i := range s.ended { // a commit in flight may still be judged by it

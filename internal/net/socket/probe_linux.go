@@ -35,7 +35,7 @@ func Ending(c net.Conn) (unacknowledged, reset bool) {
 	_ = control(c, func(fd uintptr) { // one that this side has closed shows neither
 		bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		errno, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR)
-		unacknowledged, reset = bytes > 0, unix.Errno(errno) == unix.ECONNRESET //nolint:gosec // an errno is small
+		unacknowledged, reset = bytes > 0, errno == int(unix.ECONNRESET) || errno == int(unix.EPIPE) // the second follows the end of its stream
 	})
 	return unacknowledged, reset
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"strconv"
@@ -103,8 +104,24 @@ func (x *exchange) transmit(head []byte, body delta.Body) {
 	x.sendParts(x.partsOf(head, body), body.Len())
 }
 
+// maxTrailingSpace bounds what is held back with the last byte.
+const maxTrailingSpace = 4 << 10
+
+// trailingSpace counts the white space at the end of parts. A decoder of JSON is done without it.
+func trailingSpace(parts [][]byte) (n int) {
+	for _, part := range slices.Backward(parts) {
+		kept := len(bytes.TrimRight(part, " \t\r\n"))
+		if n += len(part) - kept; kept > 0 {
+			break
+		}
+	}
+	return min(n, maxTrailingSpace)
+}
+
+// transmitAllButLastByte holds back the last byte that is no white space, and what follows it.
 func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
-	first, rest := cutParts(x.partsOf(head, body), len(head)+body.Len()-1)
+	parts := x.partsOf(head, body)
+	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
 	last = slices.Concat(rest...)
 	used := x.server.clock.Timeout - time.Until(x.deadline())
 	x.sendParts(first, body.Len())

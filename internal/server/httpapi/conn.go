@@ -98,7 +98,11 @@ func (c *conn) start() {
 			c.end()
 			return
 		}
-		c.lookAhead() // a request may have come with the handshake's end
+		c.lookAhead()              // a request may have come with the handshake's end
+		if c.records.midRecord() { // or part of one, which must not be dated by its rest
+			c.dateRequest()
+			c.followed = true
+		}
 		c.park()
 	}()
 }
@@ -171,11 +175,12 @@ func (c *conn) receive(in *bufio.Reader) bool {
 	case nothingYet && !c.records.midRecord():
 		c.park()
 	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
-		c.endWatch(err)
-		c.end()
+		c.endAfterWatch(err)
 	default:
 		c.server.ticker.CountConn(&c.window)
-		c.endWatch(nil)
+		if !c.followed {
+			c.endWatch(nil)
+		}
 		c.dateRequest()
 		c.requested = true
 		return true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -267,4 +268,54 @@ func TestCommitOnAConnectionThatWasQuietCanWaitForAHangUp(t *testing.T) {
 		}
 	}
 	t.Error("it cannot")
+}
+
+func TestDecoderIsNotDoneWithALargeAnswerUntilThatCounts(t *testing.T) {
+	g := outage{newStub()}
+	g.content = []byte(`"` + strings.Repeat("x", 100_000) + "\"\r\n")
+	w := serve(t, httpapi.Config{Gateway: g, Timeout: 100 * time.Millisecond}).dial(head("GET " + bobsBudget))
+	resp, err := http.ReadResponse(w.in, nil)
+	equal(t, "the error before the body", err, nil)
+	equal(t, "the decoder's error", json.NewDecoder(resp.Body).Decode(new(string)), io.ErrUnexpectedEOF)
+}
+
+// A heldEnd keeps all that is written after a client's first flight, once it has been answered.
+type heldEnd struct {
+	net.Conn
+	answered bool
+	held     []byte
+}
+
+func (c *heldEnd) Read(p []byte) (int, error) {
+	c.answered = true
+	return c.Conn.Read(p)
+}
+
+func (c *heldEnd) Write(p []byte) (int, error) {
+	if !c.answered {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func TestCommitThatBeginsWithTheEndOfAHandshakeIsDatedByThat(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux dates a request")
+	}
+	g, cfg := newStub(), httpapi.Config{}
+	var client *tls.Config
+	cfg.TLS, client = testTLS()
+	cfg.Gateway, client.ServerName = g, "127.0.0.1"
+	w := serve(t, cfg).dial("")
+	end := &heldEnd{Conn: w.TCPConn}
+	_, err := io.WriteString(tls.Client(end, client), put(bobsPlan, "fly"))
+	equal(t, "the error of writing", err, nil)
+	w.say(string(end.held[:len(end.held)-1]))
+	time.Sleep(3 * timing.MaxBlindSpell)
+	rest := time.Now()
+	w.say(string(end.held[len(end.held)-1:]))
+	if late := (<-g.commits).Arrived.Sub(rest); late >= 0 {
+		t.Errorf("it is dated %v after its last byte was sent", late)
+	}
 }

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"errors"
+	"io"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -16,33 +18,42 @@ import (
 //   - It is still being retransmitted after a while, or the client closes without having acknowledged it.
 //   - The client resets the connection, as a kernel does that is told to close with bytes unread.
 //
-// The connection's next request ends the doubt.
+// The connection's next request ends the doubt, unless it was pipelined.
 
 const (
 	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
 	acknowledgedWithin = 500 * time.Millisecond
 	// abandonedWithin is more than clients wait for an answer. Later resets are of idle connections, by firewalls.
 	abandonedWithin = time.Minute
+	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
+	resetWithin = 10 * time.Millisecond
+	// maxWatchedReads bounds those of a pipeline. The oldest are the likeliest to have been taken.
+	maxWatchedReads = 256
 )
 
-// A lastAnswer has the reads that a connection's last answer showed, while they can be taken back.
+// A lastAnswer has the reads that a connection's last answers showed, while they can be taken back.
 type lastAnswer struct {
 	mu       sync.Mutex
 	receipts []gateway.Receipt
 	proxied  bool // a proxy resets connections that it has read to the end
+	written  time.Time
 	timer    *time.Timer
 }
 
 // watchAnswer is called when an answer is about to be settled.
 func (x *exchange) watchAnswer() {
 	c := x.conn
-	if x.broken || x.last || c.followed || c.paced == nil || !x.caller.Unsettled() {
+	if x.broken {
+		c.endWatch(syscall.ECONNRESET) // of the answers ahead of it
+	}
+	if x.broken || x.last || c.paced == nil || !x.caller.Unsettled() {
 		return
 	}
 	a := &c.answer
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.receipts, a.proxied = append(a.receipts, x.caller.Receipts()...), x.proxied
+	a.receipts, a.proxied, a.written = append(a.receipts, x.caller.Receipts()...), x.proxied, time.Now()
+	a.receipts = slices.Delete(a.receipts, 0, max(0, len(a.receipts)-maxWatchedReads))
 	if a.timer == nil {
 		a.timer = time.AfterFunc(acknowledgedWithin, c.checkAcknowledged)
 	} else {
@@ -60,8 +71,41 @@ func (c *conn) checkAcknowledged() {
 	}
 }
 
-// endWatch is called when the connection has its next request, or when reading that has failed with an error.
+// endAfterWatch ends a connection on which reading the next request has failed with an error, or with none if it is being closed.
+func (c *conn) endAfterWatch(err error) {
+	if c.takeBackIfUntaken(err) || !errors.Is(err, io.EOF) {
+		c.endWatch(nil)
+		c.end()
+		return
+	}
+	time.AfterFunc(resetWithin, func() {
+		c.endWatch(err)
+		c.end()
+	})
+}
+
+// takeBackIfUntaken looks at a connection that has ended with an error. It reports whether nothing is left to watch.
+func (c *conn) takeBackIfUntaken(err error) (settled bool) {
+	a := &c.answer
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.receipts) == 0 || err == nil || time.Since(a.written) > abandonedWithin {
+		return true
+	}
+	unacknowledged, reset := socket.Ending(c.socket)
+	proved := unacknowledged && errors.Is(err, io.EOF) // the end of a stream acknowledges all that has come
+	if proved || (reset || errors.Is(err, syscall.ECONNRESET)) && !a.proxied {
+		c.server.cfg.Gateway.TakeBack(proved, a.receipts...)
+		a.receipts = nil
+	}
+	return a.receipts == nil
+}
+
+// endWatch is called when the connection has its next request, or has ended with an error.
 func (c *conn) endWatch(err error) {
+	if err != nil {
+		c.takeBackIfUntaken(err)
+	}
 	a := &c.answer
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -69,12 +113,6 @@ func (c *conn) endWatch(err error) {
 		return
 	}
 	a.timer.Stop()
-	if err != nil && time.Since(c.parked) < abandonedWithin {
-		unacknowledged, reset := socket.Ending(c.socket)
-		if reset = reset || errors.Is(err, syscall.ECONNRESET); reset && !a.proxied || unacknowledged && !reset {
-			c.server.cfg.Gateway.TakeBack(!reset, a.receipts...)
-		}
-	}
 	if clear(a.receipts); cap(a.receipts) > 1 {
 		a.receipts = nil
 	}

@@ -1,7 +1,10 @@
 package httpapi_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,17 +72,73 @@ func TestFetchThatIsRetriedAfterItWasDroppedNeedsNoRejectionFirst(t *testing.T) 
 	s.do("PUT", bobsBudget, "200").ok()
 }
 
+// readAndReset takes a whole answer, and ends its connection as a client with SO_LINGER 0 does.
+func (s *site) readAndReset(g *watched, path string) answer {
+	w := s.dial(head("GET " + path))
+	a := w.answer()
+	<-g.settled
+	equal(s.t, "the error of lingering", w.SetLinger(0), nil)
+	equal(s.t, "the error of closing", w.Close(), nil)
+	equal(s.t, "proved", <-g.takenBack, false)
+	return a
+}
+
 func TestClientThatResetsEveryConnectionGetsThrough(t *testing.T) {
 	s, g := serveWatched(t)
-	for range 2 {
-		w := s.dial(head("GET " + bobsBudget))
-		w.answer().ok()
-		<-g.settled
-		equal(t, "the error of lingering", w.SetLinger(0), nil)
-		equal(t, "the error of closing", w.Close(), nil)
-		equal(t, "proved", <-g.takenBack, false)
+	var writes []string
+	for i := range 300 {
+		writes = append(writes, fmt.Sprintf(`{"shard": "many/%d", "content": ""}`, i))
 	}
-	s.do("PUT", bobsBudget, "200").ok()
+	commit := `{"writes": [` + strings.Join(writes, ",") + `]}`
+	s.do("POST", "/s/ann/v1/commits", commit).ok()
+	for _, want := range []int{http.StatusConflict, http.StatusOK} {
+		s.readAndReset(g, bobsBudget).ok()
+		for i := range writes {
+			s.readAndReset(g, fmt.Sprint("/s/bob/v1/shards/many/", i)).ok()
+		}
+		for next := new(""); next != nil; {
+			next = decode[api.Listing](s.readAndReset(g, "/s/bob/v1/shards?prefix=many/&limit=100&cursor="+*next).ok()).Next
+		}
+		equal(t, "status", s.do("POST", "/s/bob/v1/commits", commit).status, want)
+	}
+}
+
+func TestListingThatIsDroppedIsTakenBackThoughOneWasBefore(t *testing.T) {
+	s, g := serveWatched(t)
+	const listing = "/s/eve/v1/shards?prefix=claims/"
+	s.dropUnread(g, listing)
+	s.do("GET", listing, "").ok()
+	<-g.settled
+	s.do("PUT", "/s/eve/v1/shards/by-eve", "").ok()
+	s.do("PUT", "/s/ann/v1/shards/claims/7", "").ok()
+	s.dropUnread(g, listing)
+	s.do("PUT", "/s/eve/v1/shards/plan", "").want(http.StatusConflict, api.StaleRead)
+}
+
+func TestAnswerThatIsDroppedAfterAShutdownIsTakenBack(t *testing.T) {
+	s, g := serveWatched(t)
+	// The node waits for the reset for only so long, which a stall of this test can outlast.
+	for try := range 20 {
+		w := s.dial(head(fmt.Sprint("GET /s/eve/v1/shards/", try)))
+		<-g.settled
+		equal(t, "errors", errors.Join(w.CloseWrite(), w.Close()), nil)
+		select {
+		case <-g.takenBack:
+			return
+		case <-time.After(time.Second):
+		}
+	}
+	t.Error("none was")
+}
+
+func TestPipelinedAnswersThatAreDroppedAreAllTakenBack(t *testing.T) {
+	s, g := serveWatched(t)
+	w := s.dial(head("GET "+bobsBudget) + head("GET /s/bob/v1/shards/nothing"))
+	<-g.settled
+	<-g.settled
+	equal(t, "the error of closing", w.Close(), nil)
+	<-g.takenBack
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
 }
 
 func TestAnswerThatTheNetworkLosesIsTakenBack(t *testing.T) {
