@@ -68,6 +68,7 @@ func (n *Node) keepWatch(ctx context.Context) {
 			continue
 		}
 		if !n.watch.probing.Swap(true) {
+			probeWait = 0 // the last one may have ended since it was counted above
 			n.watchers.Go(n.probe)
 		}
 		logged = n.logChanges(logged)

@@ -25,3 +25,6 @@ See [stalled-member-stays-ready](stalled-member-stays-ready.md) for how the stal
 **Cost.** One change of leader for each stall.
 
 **Tests.** In `internal/node`: `TestALeaderWhoseDiskStallsHandsOver`, in which no commit may take over 0.7 s, `TestSlowDisksCauseNoElection` and `TestAClusterWhoseLogHasStoppedSaysSo`. The report's script passes.
+
+**A flaw of the first fix.** The watch counted for how many ticks a probe had been running. If one ended between that count and the start of the next, two slow probes passed for one stalled one, and a merely slow leader handed over.
+`TestSlowDisksCauseNoElection` failed 4 times in 200 for it. The count now starts anew with each probe.
