@@ -31,7 +31,8 @@ A commit's span begins at the last position that had been given out by its first
 
 ## What the checker allows
 A stored rejection can name a read that had ended before its commit was sent, which the checker had called groundless. Without `--strict` it now allows that for a minute, and the simulation for 5 s and its longest outage.
-It also allows an `unread_target` that names every write, if the session was active meanwhile. Its tests of accepts are unchanged. The simulation's are stricter: it holds a commit to 20 ms from its start, and excuses no failed fetch.
+It also allows an `unread_target` that names every write. A strict check does so only if the session was active meanwhile, and the commit took over a second or the run declares that memory was short.
+With faults it is enough that the commit took 100 ms: a leader that has restarted from a snapshot can date nothing before that, so one seed's span began 9 s early. Its tests of accepts are unchanged. The simulation's are stricter: it holds a commit to 20 ms from its start, and excuses no failed fetch.
 
 ## What it costs
 These runs were on loopback, on a machine that other work kept busy. "Before" is the build without any of this.

@@ -62,8 +62,11 @@ func TestFetchThatWasAnsweredAllowsAWriteWhicheverNodeIsThenLost(t *testing.T) {
 func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAtOnce(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1")
-		s.Run("agent get plan => v1 1")
+		_, gateway, _ := s.roles()
+		mend := s.lose(rpc.SentSet, gateway, anyNode) // it is still on its way
+		s.on(gateway, "agent get plan answer=lost => v1 1")
 		s.Kill(s.all()...)
+		mend()
 		s.restart(s.all()...)
 		got := s.Do("agent put plan 2")
 		knownbug.Open(s.t, "KB16", got != "unread_target plan", "a write of what had been fetched got %q", got)

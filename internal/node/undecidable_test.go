@@ -37,3 +37,16 @@ func TestSecondHalfOfAPlanIsCheckedAgainstItsReadsInScopeCommit(t *testing.T) {
 		knownbug.Open(s.t, "kb12-late-parallel-create", got != "accepted v4", "the stale plan got %q", got)
 	})
 }
+
+func TestCommitWithoutAKeyIsNotAppliedAfterItsClientHasHungUp(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, a, _ := s.roles()
+		s.Net.SetPath(nodetest.Address(a), nodetest.Address(leader), slow(100*hop))
+		commit := s.begin(a, "agent put plan old")
+		time.Sleep(140 * hop) // its barrier is back, and it is on its way
+		s.HangUp("agent")
+		s.on(leader, "auditor get plan => v0 absent")
+		got := commit()
+		knownbug.Open(s.t, "KB15", got != "accepted v1", "the commit was %s", got)
+	})
+}

@@ -32,6 +32,9 @@ type Options struct {
 	// after a fault. A rejection may then rest on reads as they were that long before.
 	// It excuses no accept, and a Strict check allows none.
 	Doubt time.Duration
+	// Evicts says that servers were short of memory, or moved partitions. They may then forget at once
+	// which reads a session had, and reject a commit that is in flight while its session is active.
+	Evicts bool
 }
 
 // LongestStall is the Doubt for a run whose faults are not known.

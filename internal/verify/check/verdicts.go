@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sort"
+	"time"
 )
 
 // checkRead checks that a read was current when it was made, and that every
@@ -227,10 +228,16 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 }
 
 // mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads
-// at the commit's arrival. It then names every target as unread. The session must have been active
-// meanwhile, or within the Doubt.
+// at the commit's arrival. It then names every target as unread.
 func (m *memory) mayBeUnproved(cm *commit) bool {
 	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
+		return false
+	}
+	took := time.Duration(cm.end - cm.start)
+	switch {
+	case m.Doubt > 0 && took > shortestOutage: // nodes that have all restarted may know nothing of its arrival
+		return true
+	case m.Doubt == 0 && !m.Evicts && took <= readsKeptFor:
 		return false
 	}
 	since := span{cm.start - m.doubtOf(cm), cm.end}
@@ -239,6 +246,13 @@ func (m *memory) mayBeUnproved(cm *commit) bool {
 		return id != cm.op && other.start <= since.end && other.end >= since.start
 	})
 }
+
+const (
+	// readsKeptFor is how long docs/guarantees.md says that replaced reads are known.
+	readsKeptFor = time.Second
+	// shortestOutage is less than a cluster takes to restart.
+	shortestOutage = 100 * time.Millisecond
+)
 
 // checkUnreadNamed checks that a verdict which does not outrank unread_target
 // hides no target that was surely unread.

@@ -21,7 +21,7 @@ import (
 // the request, and of an outage before it, whose end is all that restarted nodes can date.
 func (w *world) checkOptions() check.Options {
 	if w.faults == nil {
-		return check.Options{Strict: true}
+		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown}
 	}
 	var outage, last int64
 	for _, op := range w.ops { // in the order of their ends
