@@ -529,3 +529,21 @@ While the host takes two cores or more from the machine (`steal` in `top`), ever
 
 Three alternating runs of 6 s at load 1, on the quiet machine, with histories checked. The first version took 1,715, 1,278 and 1,341 µs an accept, at 6,016 to 7,165 accepts/s.
 This one took 704, 687 and 670, at 7,021 to 7,215. On 6, 5 and 4 cores it took 610, 628 and 579 µs, in one run each.
+
+## What the fixes of correctness cost
+
+`6f358d0` against `82e9b8e`, alternately, three runs each, with each build's own swarm. [The performance page](../docs/performance.md#results) has the table: every range overlaps.
+The host took up to 12 s of CPU from a run, and the slowest run of the new build was that one.
+
+The page had these figures until then, for the build before the fixes against `3862369`, on a quieter host:
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | **this one** | 6,737 to 6,927 | 8,808 to 8,836 | 689 to 741 | 7.4 to 7.7 | 13 to 15 | 18 to 19 |
+| | the last release | 6,630 to 6,972 | 8,511 to 8,603 | 751 to 834 | 8.9 to 10.6 | 16 to 17 | 21 to 23 |
+| 2 | **this one** | 11,737 to 12,167 | 14,728 to 15,000 | 663 to 698 | 9.4 to 10.2 | 18 to 19 | 21 to 23 |
+| | the last release | 11,290 to 11,707 | 14,160 to 14,636 | 766 to 820 | 10.2 to 11.0 | 23 to **29** | 27 to 38 |
+| 3 | **this one** | 14,071 to 14,525 | 17,272 to 17,690 | 686 to 720 | 12.9 to 13.7 | **27 to 32** | 32 to 38 |
+| | the last release | 12,791 to 14,086 | 15,682 to 17,018 | 758 to 847 | 13.2 to 15.7 | **41 to 52** | **58 to 75** |
+
+At load 2 this build kept the limits in all three runs, and the last release in one.

@@ -69,8 +69,12 @@ func TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAtOnce(t *testing.T) {
 		mend()
 		s.restart(s.all()...)
 		got := s.Do("agent put plan 2")
-		knownbug.Open(s.t, "KB16", got != "unread_target plan", "a write of what had been fetched got %q", got)
-		s.Run("agent get plan => v1 1 \n agent put plan 2 => accepted v2")
+		knownbug.ByChance(s.t, "KB16", got == "accepted v2", "a write of what had been fetched got %q", got)
+		if got == "unread_target plan" {
+			s.Run("agent get plan => v1 1 \n agent put plan 2 => accepted v2")
+		} else if got != "accepted v2" {
+			s.t.Errorf("the write got %q", got)
+		}
 	})
 }
 

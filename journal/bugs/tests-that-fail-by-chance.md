@@ -1,6 +1,6 @@
 # tests-that-fail-by-chance
 
-Status: fixed, for the failures that were found.
+Status: fixed. That is, for the failures that were found.
 
 **Found by** a model's review of the tests, which listed fixed sleeps, ports that were probed and released, and counts for the whole process. It also named two checks that had been eased.
 
@@ -12,6 +12,7 @@ The fault tests on real processes were not repeated in this way.
 |---|---|---|
 | `TestParallelCommitsOfASessionDoNotRejectEachOther` failed once under load, and about one run in 30 with pauses | A node that stalls is in doubt of when a commit arrived, and rejects it with `unread_target`, as [the guarantees](../../docs/guarantees.md#needless-rejections) allow. The test demanded 200 on the real clock. | The same requests and assertions, on the fake clock. It passed 200 runs of 200. |
 | `TestLargeChunkedUploadsTakeTurnsAndAllFinish` failed in most runs | A bug in the product: chunked-upload-reserves-limit. | The product is fixed. |
+| `TestFetchThatWasAnsweredAllowsAWriteAfterAllAreKilledAtOnce` failed 2 times in 18 | It was marked as always showing KB16, but word of the fetch sometimes gets out before the kill. | It is marked as showing by chance, and still demands that the agent gets through. |
 | `cmd/readgate`'s ports, never seen to fail | Two clusters could draw the same ports while one was down. | They are held until the test ends, by the fault tests' code, which is now `internal/verify/ports`. |
 | `TestProxyPassesOnAHangUp`, never seen to fail | It gave the proxy one second to hang up. | It waits for the hang-up, and also demands that this comes before the node's answer. |
 

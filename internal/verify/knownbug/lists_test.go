@@ -1,0 +1,52 @@
+package knownbug
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// untestable are the open bugs that show only on dozens of machines.
+var untestable = []string{"KB24", "contradictions"}
+
+func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
+	root := os.DirFS("../../..")
+	read := func(name string) string {
+		text, err := fs.ReadFile(root, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(text)
+	}
+	namesIn := func(pattern, text string) (names []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+			names = append(names, match[1])
+		}
+		return names
+	}
+	listed := namesIn(`journal/bugs/([\w-]+)\.md`, read("README.md")+read("docs/known-issues.md"))
+	open, marked := []string{}, slices.Clone(untestable)
+	for _, dir := range []string{"journal/bugs", "bench", "cmd", "internal"} {
+		err := fs.WalkDir(root, dir, func(name string, _ fs.DirEntry, err error) error {
+			switch {
+			case strings.HasSuffix(name, "_test.go"):
+				marked = append(marked, namesIn(`knownbug\.\w+\([\w.]+, "([^"]+)"`, read(name))...)
+			case path.Dir(name) == "journal/bugs" && !strings.Contains(read(name), "\nStatus: fixed."):
+				open = append(open, strings.TrimSuffix(path.Base(name), ".md"))
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, listed, marked)))) {
+		if o, l, m := slices.Contains(open, name), slices.Contains(listed, name), slices.Contains(marked, name); !o || !l || !m {
+			t.Errorf("%s: open in the journal: %t; among the known issues: %t; marked in a test: %t", name, o, l, m)
+		}
+	}
+}
