@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
@@ -73,6 +74,38 @@ func TestOneBusyShardMayUseAllOfASnapshotsAllowance(t *testing.T) {
 			s.t.Errorf("the snapshot has %.40q", content)
 		}
 	})
+}
+
+func TestANodeThatWasAwayKeepsWhatASnapshotHolds(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]func(*stage){
+		"restarted": func(s *stage) {
+			mend := s.lose(rpc.Hold, anyNode, 1)
+			s.Stop(1)
+			s.restart(1)
+			time.Sleep(2 * time.Second)
+			mend()
+		},
+		"cut off": func(s *stage) {
+			s.Net.Partition([]string{"n1"}, []string{"n0", "n2"})
+			time.Sleep(15 * time.Second)
+			s.Net.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3, Configure: budgets(20_000, 0)}, func(s *stage) {
+				s.snapshot()
+				s.rewrite("busy", 20)
+				time.Sleep(5 * time.Second)
+				held := s.usage(1).HistoryBytes
+				away(s)
+				time.Sleep(20 * time.Second)
+				if kept := s.usage(1).HistoryBytes; kept != held || held < 70_000 {
+					s.t.Errorf("it has kept %d of %d bytes", kept, held)
+				}
+			})
+		})
+	}
 }
 
 func TestSessionsArePrunedOnlyPastTheNodesBudgetAndLongestIdleFirst(t *testing.T) {

@@ -43,6 +43,7 @@ func (s *Store) follow(ctx context.Context) {
 			stamp := s.apply(at, stretch)
 			s.applying.Unlock()
 			s.Directory.Learn(stamp, nil)
+			s.holds.keepInTouch()
 			s.logTime.Store(max(s.logTime.Load(), int64(stamp.Time)))
 			s.applied.Raise(uint64(stamp.Position))
 			if s.roundUsed() >= s.wakeKeepAt.Load() {

@@ -50,6 +50,22 @@ func (h *hold) Fields(c *wire.Codec) { wire.Int(c, &h.at) }
 type holds struct {
 	mu      sync.Mutex
 	renewed map[readgate.Position]time.Time
+	inTouch time.Time // when the node last applied some of the log
+}
+
+// outOfTouchAfter is how long a node can go without the log before a hold may have lapsed unheard.
+// Holds are only in memory, so a node that has just started is out of touch too.
+const outOfTouchAfter = timing.SnapshotLease / 2
+
+// keepInTouch notes that the node has applied some of the log. If it was out of
+// touch, everything is held for one lease, in which the real holds are renewed.
+func (h *holds) keepInTouch() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.inTouch) > outOfTouchAfter {
+		h.renewed = map[readgate.Position]time.Time{0: time.Now()}
+	}
+	h.inTouch = time.Now()
 }
 
 func (h *holds) renew(at readgate.Position) {
@@ -64,6 +80,9 @@ func (h *holds) renew(at readgate.Position) {
 func (h *holds) oldest() readgate.Position {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if time.Since(h.inTouch) > outOfTouchAfter {
+		return 0
+	}
 	maps.DeleteFunc(h.renewed, func(_ readgate.Position, renewed time.Time) bool { return time.Since(renewed) > timing.SnapshotLease })
 	oldest := readgate.Position(math.MaxUint64)
 	for at := range h.renewed {
