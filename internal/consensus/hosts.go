@@ -153,13 +153,13 @@ func (p *Peer) expects(id cluster.NodeID, address string) (expected, recorded bo
 	return slices.Contains(contacts, address), len(contacts) > 0 && p.rejoin.Voters().Of(id) != 0
 }
 
-// stray reports whether a reply comes from a host that has lost its place to another: it has a
-// log, but not its node's voter, and is not where the cluster has that node. The voter's own
-// disk may be sound, so this must not pass for the one that is lost.
+// stray reports whether a reply comes from a host that has lost its place to another, or never had it:
+// it lacks its node's voter, and is not where the cluster has that node. The voter's own disk
+// may be sound, so this must not pass for the one that is lost, even if it is empty.
 func (p *Peer) stray(from string, e *heartbeatReply) bool {
 	voter := p.rejoin.Voters().Of(e.From)
 	expected, recorded := p.expects(e.From, from)
-	return voter != 0 && !slices.Contains(e.Kept, voter) && e.Last.Index > 0 && recorded && !expected
+	return voter != 0 && !slices.Contains(e.Kept, voter) && recorded && !expected
 }
 
 // refuse tells the sender of a heartbeat why it was not admitted.

@@ -127,8 +127,10 @@ func testForgotten(t *testing.T) {
 		p := &Peer{Config: Config{Self: cluster.Node{ID: 2}, Log: swapLog(t, nil, 0), Directory: cluster.NewDirectory(time.Now)}}
 		p.roster.Store(new(cluster.Roster))
 		p.beginSearch()
-		p.hear("peer", reply(0, true, 9, voters))
-		p.hear("peer", c.second)
+		for _, r := range []*heartbeatReply{reply(0, true, 9, voters), c.second} {
+			r.Kept = voters // so that each is the voter's own host
+			p.hear("peer", r)
+		}
 		if got := p.forgotten(); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}

@@ -55,6 +55,13 @@ func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
 		s.Restart(a)
 		time.Sleep(5 * time.Second)
 		s.startHost(replaced, replaced, vfs.NewMem(), withKey(8)) // it has joined again
+		// The others have rebooted, and cannot tell it from a second host beside a successor that is only cut off.
+		s.refuse(a, b)
+		for _, sound := range []int{a, b} {
+			if err := s.vouch(sound, sound); err != nil {
+				s.t.Fatal(err)
+			}
+		}
 		s.AwaitReady()
 		s.on(replaced, "auditor get plan => v1 LONG")
 	})

@@ -18,6 +18,7 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // These show that of two hosts with one number, only one votes and answers for it; see consensus/hosts.go.
@@ -210,6 +211,50 @@ func TestAReplacedHostProvesNoOldDisk(t *testing.T) {
 		s.Net.Heal()
 		s.awaitReady(forgets, misses, successor)
 		s.on(misses, "auditor get plan => v2 2")
+	})
+}
+
+// The second host was joined with a live node's number by mistake, and has only ever waited.
+func TestAnEmptySecondHostProvesNoOldDisk(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		forgets, member, misses := s.roles()
+		s.on(forgets, "owner put plan 1 => accepted v1", "sleep 1s")
+		second := s.addHost(member, vfs.NewMem())
+		time.Sleep(5 * time.Second)
+		s.Crash(misses)
+		old := s.copyOfDisk(forgets)
+		s.on(forgets, "owner put plan 2 => accepted v2")
+		s.split(member)
+		s.Crash(forgets)
+		s.Disks[forgets] = old
+		s.Restart(forgets)
+		s.Restart(misses)
+		s.refuse(forgets, misses)
+		s.Stop(second)
+		s.Net.Heal()
+		s.awaitReady(forgets, misses, member)
+		s.on(misses, "auditor get plan => v2 2")
+	})
+}
+
+func TestAWaitingSecondHostTakesNoVoteAway(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		stays, member, absent := s.roles()
+		s.on(stays, "owner put plan 1 => accepted v1")
+		second := s.addHost(member, vfs.NewMem())
+		time.Sleep(5 * time.Second)
+		s.Crash(absent)
+		s.split(member)
+		time.Sleep(3 * time.Second)
+		s.Net.Heal()
+		time.Sleep(3 * time.Second)
+		s.Stop(second)
+		time.Sleep(20 * time.Second)
+		got := s.Do(fmt.Sprint("auditor get plan node=", stays))
+		knownbug.ByChance(s.t, "waiting-host-voids-proof", got == "v1 1", "two sound members of three answer %q", got)
+		s.Restart(absent)
+		s.awaitReady(stays, member, absent)
+		s.on(stays, "auditor get plan => v1 1")
 	})
 }
 
