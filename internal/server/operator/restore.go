@@ -129,7 +129,7 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 		return nil, err
 	}
 	// What the leader has been sent cannot be called back, so first see that it can be reached.
-	if _, err := o.Settings(r.Context()); err != nil {
+	if _, err := o.reach(r.Context()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := httpapi.WhileWanted(r)

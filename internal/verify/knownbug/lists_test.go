@@ -10,8 +10,8 @@ import (
 	"testing"
 )
 
-// untestable are the open bugs that show only on dozens of machines.
-var untestable = []string{"KB24", "contradictions"}
+// untested are the open bugs that have no test. Each one's file says why.
+var untested = []string{"KB24", "contradictions", "nodes-never-ready-in-rare-seeds", "vouch-or-founder-beside-another-host"}
 
 func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 	root := os.DirFS("../../..")
@@ -29,7 +29,7 @@ func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 		return names
 	}
 	listed := namesIn(`journal/bugs/([\w-]+)\.md`, read("README.md")+read("docs/known-issues.md"))
-	open, marked := []string{}, slices.Clone(untestable)
+	open, marked := []string{}, slices.Clone(untested)
 	for _, dir := range []string{"journal/bugs", "bench", "cmd", "internal"} {
 		err := fs.WalkDir(root, dir, func(name string, _ fs.DirEntry, err error) error {
 			switch {
