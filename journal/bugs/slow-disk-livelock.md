@@ -1,6 +1,6 @@
 # slow-disk-livelock
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the independent test of overload and limits, by a model.
 
@@ -18,3 +18,6 @@ If there is nothing else to send for 0.5 s, the gateway sends a barrier for that
 **Cost.** On an idle gateway a lost message takes one more round to make good.
 
 **Test.** `TestRequestsAreAnsweredThoughEveryRoundIsSlow` in `internal/node`, with syncs of 0.4, 0.6 and 2 s. All three failed before. The report's script got 200 each time, in 0.6 to 1.8 s.
+
+**What is left.** The tester's script passed when this fix was made, and fails again on the final build: with syncs of 600 ms, one or two GETs of three get 503 at the deadline, while every PUT gets through.
+The likely cause, not traced, is that an answer which has waited over 50 ms is now recorded again, so that on such disks every read takes a second round. This part has no test yet.
