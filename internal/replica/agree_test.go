@@ -140,8 +140,14 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 	})
 }
 
-// forgetHints takes from a model's view the positions that a tombstone, or an empty session that has been forgotten, does not keep.
+// forgetHints takes from a model's view the positions that a tombstone, or an empty session that has been forgotten,
+// does not keep, and the crowds, which are never stored. A hint may be lost, but one that is shown must be right.
 func forgetHints(got, want *session.View, cutoff readgate.Position) {
+	for i := range min(len(got.Reads), len(want.Reads)) {
+		if got.Reads[i].Crowd == 0 {
+			want.Reads[i].Crowd = 0
+		}
+	}
 	for _, p := range [][2]*readgate.Position{
 		{&got.Progress, &want.Progress}, {&got.Changed, &want.Changed}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
 	} {
