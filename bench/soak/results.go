@@ -35,9 +35,11 @@ func sessions(n node) float64 { return n.sessionBytes / mib }
 // raftLog is the log's files, which still hold entries that it has dropped, and the node's few others.
 func raftLog(n node) float64 { return n.logBytes / mib }
 
-// uncounted is what the database and the blobs have on disk beyond what the node reports. It
-// jumps while the database writes a table, which is reported only once it is complete.
-func uncounted(n node) float64 { return disk(n) - database(n) - blobs(n) - raftLog(n) }
+// uncounted is what the database and the blobs have on disk beyond what the node reports.
+// Files that were deleted between the report and the count would make it negative.
+func uncounted(n node) float64 { return max(0, disk(n)-database(n)-blobs(n)-raftLog(n)) }
+
+func logAndUncounted(n node) float64 { return raftLog(n) + uncounted(n) }
 
 // each returns every node's figure.
 func (s sample) each(m measure) string {
@@ -112,10 +114,15 @@ func (s *soak) judgeSamples() {
 	level("sessions", sessions)
 	level("blobs", blobs)
 	// The log's files go all at once, so seldom that a mean would depend on where the third falls.
-	earlier, lately := highest(s.samples[:len(s.samples)-third], raftLog), highest(last, raftLog)
-	s.findings.add(lately <= earlier*(1+maxGrowth), "the log's files: at most %.0f MiB before the last third, %.0f in it", earlier, lately)
-	// The other files get what the log has left of that allowance. A leak that begins late hardly
-	// moves a mean, but is in all of the last samples, which a table that is being written is not.
+	peak := func(what string, m measure) (earlier, lately float64) {
+		earlier, lately = highest(s.samples[:len(s.samples)-third], m), highest(last, m)
+		s.findings.add(lately <= earlier*(1+maxGrowth), "%s: at most %.0f MiB before the last third, %.0f in it", what, earlier, lately)
+		return earlier, lately
+	}
+	earlier, lately := peak("the log's files", raftLog)
+	peak("those and the files that no metric counts", logAndUncounted)
+	// An early peak would hide a leak from that row. So the other files also get only what the log has left
+	// of its allowance. A leak that begins late hardly moves a mean, but is in all of the last samples.
 	allowed := earlier * maxGrowth
 	if grown := lately - earlier; grown > 0 && grown <= allowed {
 		allowed -= grown

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -20,6 +21,11 @@ import (
 
 const (
 	sampleTimeout = 10 * time.Second
+	// A table that is being written is on disk before any metric counts it. So a node with over
+	// settledMiB of such files is looked at again, each lookEvery, for up to settleWithin.
+	settledMiB   = 1
+	lookEvery    = 250 * time.Millisecond
+	settleWithin = 5 * time.Second
 	// minFreeBytes of disk are left to whatever else runs on the machine.
 	minFreeBytes = 1 << 30
 )
@@ -59,17 +65,34 @@ func (s *soak) watch(ctx context.Context, cluster *rig.Cluster, w *witnesses, st
 }
 
 func takeSample(ctx context.Context, cluster *rig.Cluster, w *witnesses) (s sample, err error) {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout+settleWithin)
 	defer cancel()
-	for _, member := range cluster.Nodes {
-		n, err := scrape(ctx, member)
-		if err != nil {
-			return s, err
-		}
-		s.nodes = append(s.nodes, n)
+	s.nodes = make([]node, len(cluster.Nodes))
+	errs := make([]error, len(cluster.Nodes))
+	var looking sync.WaitGroup
+	for i, member := range cluster.Nodes {
+		looking.Go(func() { s.nodes[i], errs[i] = settled(func() (node, error) { return scrape(ctx, member) }) })
+	}
+	looking.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return s, err
 	}
 	s.pruned, err = w.countPruned(ctx)
 	return s, err
+}
+
+// settled returns the look at a node with the fewest files that no metric counts. A leak is in every one.
+func settled(look func() (node, error)) (node, error) {
+	best, err := look()
+	for end := time.Now().Add(settleWithin); err == nil && uncounted(best) > settledMiB && time.Now().Before(end); {
+		time.Sleep(lookEvery)
+		var next node
+		if next, err = look(); uncounted(next) < uncounted(best) {
+			next.residentBytes = max(next.residentBytes, best.residentBytes)
+			best = next
+		}
+	}
+	return best, err
 }
 
 func scrape(ctx context.Context, member swarm.Member) (node, error) {
