@@ -57,7 +57,7 @@ func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
 	if len(stale) < len(reads) {
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
 	} else {
-		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard (or its "diff") and every listing (in full, to its last page) under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
+		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard (or its "diff") and every listing (to its last page, and not shallow) under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	}
 	p.Stale, p.Hidden = stale, len(reads)-len(stale)
 	return p

@@ -37,3 +37,19 @@ func TestAShallowListingOfManyLargeSubfoldersReplacesTheLast(t *testing.T) {
 	list()
 	s.call(3, "write", writePlan, "")
 }
+
+// A record from format 5 is stored as that of a full listing, whichever it was.
+func TestARejectionSaysThatAShallowListingWillNotDo(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	const full, shallow = `{"prefix": "p/"}`, `{"prefix": "p/", "shallow": true}`
+	s.do("PUT", annsShards+"p/0/old", "").ok()
+	s.call(1, "list", full, "")
+	s.do("PUT", annsShards+"p/0/new", "").ok()
+	s.call(2, "write", writePlan, api.StaleRead)
+	s.call(3, "list", shallow, "")
+	if rejection := s.call(4, "write", writePlan, api.StaleRead); !strings.Contains(rejection, "not shallow") {
+		t.Errorf("the rejection was %s", rejection)
+	}
+	s.call(5, "list", full, "")
+	s.call(6, "write", writePlan, "")
+}
