@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -76,6 +77,23 @@ func TestOneBusyShardMayUseAllOfASnapshotsAllowance(t *testing.T) {
 	})
 }
 
+func TestHistoryIsTrimmedSoonAfterASnapshotEnds(t *testing.T) {
+	const budget = 20_000
+	play(t, nodetest.Options{Nodes: 3, Configure: budgets(budget, 0)}, func(s *stage) {
+		ctx, end := context.WithCancel(s.t.Context())
+		_, err := s.Nodes[0].Gateway().Snapshot(ctx)
+		s.must(err)
+		s.rewrite("busy", 20)
+		time.Sleep(20 * time.Second)
+		held := s.usage(1).HistoryBytes
+		end()
+		time.Sleep(20 * time.Second)
+		if kept := s.usage(1).HistoryBytes; kept > budget || held <= budget {
+			s.t.Errorf("it has kept %d of %d bytes", kept, held)
+		}
+	})
+}
+
 func TestANodeThatWasAwayKeepsWhatASnapshotHolds(t *testing.T) {
 	t.Parallel()
 	for name, away := range map[string]func(*stage){
@@ -90,6 +108,11 @@ func TestANodeThatWasAwayKeepsWhatASnapshotHolds(t *testing.T) {
 			s.Net.Partition([]string{"n1"}, []string{"n0", "n2"})
 			time.Sleep(15 * time.Second)
 			s.Net.Heal()
+		},
+		"the snapshot's node is not heard": func(s *stage) {
+			mend := s.lose(rpc.Hold, anyNode, 1)
+			time.Sleep(110 * time.Second)
+			mend()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,24 +32,34 @@ const (
 
 // Hold has every node keep the versions that stood at a position, until ctx ends.
 func (s *Store) Hold(ctx context.Context, at readgate.Position) {
-	for {
+	renew := func(lease time.Duration) {
 		for _, n := range s.Directory.Map().Nodes {
-			s.RPC.Notify(n.Address, rpc.Hold, &hold{at})
+			s.RPC.Notify(n.Address, rpc.Hold, &hold{at, lease})
 		}
+	}
+	defer renew(timing.SnapshotLease) // not at once, because another snapshot may be of the same position
+	for {
+		renew(timing.MaxSilence + timing.SnapshotLease) // this node may stand still for as long as its client waits
 		if !wait.For(ctx, timing.RenewSnapshotEvery) {
 			return
 		}
 	}
 }
 
-type hold struct{ at readgate.Position }
+type hold struct {
+	at    readgate.Position
+	lease time.Duration
+}
 
-func (h *hold) Fields(c *wire.Codec) { wire.Int(c, &h.at) }
+func (h *hold) Fields(c *wire.Codec) {
+	wire.Int(c, &h.at)
+	wire.Int(c, &h.lease)
+}
 
 // holds are the positions that history is being kept for. Each lapses by itself.
 type holds struct {
 	mu      sync.Mutex
-	renewed map[readgate.Position]time.Time
+	until   map[readgate.Position]time.Time
 	inTouch time.Time // when the node last applied some of the log
 }
 
@@ -63,18 +73,22 @@ func (h *holds) keepInTouch() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if time.Since(h.inTouch) > outOfTouchAfter {
-		h.renewed = map[readgate.Position]time.Time{0: time.Now()}
+		h.keep(hold{0, timing.SnapshotLease})
 	}
 	h.inTouch = time.Now()
 }
 
-func (h *holds) renew(at readgate.Position) {
+func (h *holds) renew(held hold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.renewed == nil {
-		h.renewed = map[readgate.Position]time.Time{}
+	h.keep(held)
+}
+
+func (h *holds) keep(held hold) {
+	if h.until == nil {
+		h.until = map[readgate.Position]time.Time{}
 	}
-	h.renewed[at] = time.Now()
+	h.until[held.at] = time.Now().Add(held.lease)
 }
 
 func (h *holds) oldest() readgate.Position {
@@ -83,9 +97,9 @@ func (h *holds) oldest() readgate.Position {
 	if time.Since(h.inTouch) > outOfTouchAfter {
 		return 0
 	}
-	maps.DeleteFunc(h.renewed, func(_ readgate.Position, renewed time.Time) bool { return time.Since(renewed) > timing.SnapshotLease })
+	maps.DeleteFunc(h.until, func(_ readgate.Position, until time.Time) bool { return time.Now().After(until) })
 	oldest := readgate.Position(math.MaxUint64)
-	for at := range h.renewed {
+	for at := range h.until {
 		oldest = min(oldest, at)
 	}
 	return oldest

@@ -125,7 +125,11 @@ const (
 	MaxHedge = 120 * time.Millisecond
 	// AskTimeout is how long all replicas have before lost questions are put again.
 	AskTimeout = 500 * time.Millisecond
-	// A replica keeps history for a snapshot for SnapshotLease, which its reader renews each RenewSnapshotEvery.
+	// MaxSilence is how long a command waits for a node that neither sends nor takes a byte.
+	// The kernel of a host whose node has frozen keeps the connection alive for ever.
+	MaxSilence = 2 * time.Minute
+	// A replica keeps history for a snapshot until SnapshotLease after its end, or after its reader has been
+	// silent for MaxSilence. The reader is heard each RenewSnapshotEvery.
 	SnapshotLease      = 10 * time.Second
 	RenewSnapshotEvery = 500 * time.Millisecond
 )

@@ -4,15 +4,13 @@ import (
 	"context"
 	"net"
 	"time"
-)
 
-// maxSilence is how long a command waits for a node that neither sends nor takes a byte.
-// The kernel of a host whose node has frozen keeps the connection alive for ever.
-const maxSilence = 2 * time.Minute
+	"readgate/internal/base/timing"
+)
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// impatient makes the connections of dial fail after maxSilence.
+// impatient makes the connections of dial fail after timing.MaxSilence.
 func impatient(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		c, err := dial(ctx, network, address)
@@ -29,8 +27,8 @@ type impatientConn struct{ net.Conn }
 // reports only the write's error if both fail, so that must be the first to run out.
 func (c impatientConn) renew() {
 	// These fail only if the next use will too.
-	_ = c.SetWriteDeadline(time.Now().Add(maxSilence))
-	_ = c.SetReadDeadline(time.Now().Add(maxSilence + time.Second))
+	_ = c.SetWriteDeadline(time.Now().Add(timing.MaxSilence))
+	_ = c.SetReadDeadline(time.Now().Add(timing.MaxSilence + time.Second))
 }
 
 func (c impatientConn) Read(p []byte) (int, error) {
