@@ -61,7 +61,7 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 // Reset ends a session's memory. It is ordered, keyed and retried like a commit.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	c := g.newCommit(CommitRequest{
-		Session: request.Session, Key: request.Key, ProxyKey: request.ProxyKey,
+		Session: request.Session, Named: request.Named, Key: request.Key, ProxyKey: request.ProxyKey,
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet,
 	}, true)
 	if c.retractable() {

@@ -25,6 +25,7 @@ type Reading struct {
 	replaces bool
 	call     event.Call
 	encoded  bool // see ReadRequest
+	named    Named
 
 	// These are for a shard of which this node has no replica; see remote.go.
 	remote     bool
@@ -65,7 +66,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 // BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
-	r.arrived = orNow(request.Arrived)
+	r.arrived, r.named = orNow(request.Arrived), request.Named
 	r.call, r.shard, r.encoded = g.call(request.Call, request.Arrived), readgate.ShardID(request.Shard), request.Encoded
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
@@ -232,6 +233,8 @@ func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 	if answer.Status == sequencer.Shed {
 		//sim:probe read shed
 		r.err = errShed
+	} else if err == nil && !r.named.Outlasts(answer.Renamings) {
+		r.err = errRenamed
 	}
 	// A version that stood before the read began, and still does, is that of any record in between.
 	unchanged := answer.Status == sequencer.Placed && answer.Version == r.guess && !r.read.Subject.Listing
@@ -288,7 +291,7 @@ func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate
 // List records that the session reads a prefix, and returns a page of its names.
 // Call Settle once the answer has been written.
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
-	r := Reading{call: g.call(request.Call, request.Arrived)}
+	r := Reading{call: g.call(request.Call, request.Arrived), named: request.Named}
 	r.arrived = orNow(request.Arrived)
 	if err := g.open(ctx, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)

@@ -118,7 +118,7 @@ func (c *commit) pursue() {
 		g.refused.pursued.Add(-writes)
 		return
 	}
-	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Observe: c.Observe, Arrived: c.Arrived}
+	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Observe: c.Observe, Arrived: c.Arrived}
 	for _, w := range c.Writes {
 		request.Writes = append(request.Writes, readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind})
 	}

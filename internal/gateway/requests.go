@@ -12,6 +12,7 @@ import (
 // A ReadRequest asks for the current version of a shard on a session's behalf.
 type ReadRequest struct {
 	Session string
+	Named   Named
 	Shard   string
 	// Head marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
@@ -27,6 +28,7 @@ type ReadRequest struct {
 // A ListRequest asks for one page of the names under a prefix.
 type ListRequest struct {
 	Session string
+	Named   Named
 	Prefix  string
 	After   string // the last name of the page before; empty for the first page
 	Limit   int
@@ -48,6 +50,7 @@ type Page struct {
 // different shard. The gateway keeps none of its memory after Commit returns.
 type CommitRequest struct {
 	Session string
+	Named   Named
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
@@ -92,6 +95,7 @@ type Connection interface {
 // A ResetRequest declares that a session's memory is gone. Its fields are as in a CommitRequest.
 type ResetRequest struct {
 	Session  string
+	Named    Named
 	Key      string
 	ProxyKey string
 	Arrived  time.Time

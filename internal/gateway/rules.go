@@ -56,6 +56,9 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 		}
 		return &judgement{deferred: true}, ctx.Err()
 	}
+	if !c.Named.Outlasts(c.judgedBy.Naming.Changes) {
+		return &judgement{refusal: errRenamed}, nil
+	}
 	if j, err := c.judgeByRestore(ctx); j != nil {
 		return j, err
 	}

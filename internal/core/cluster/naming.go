@@ -14,6 +14,8 @@ type Naming struct {
 	// A session can also be named by this header, cookie or query parameter.
 	Header, Cookie, Query string
 	From                  SessionSource
+	// Changes counts the changes of the others. A name that rests on them is good only under the same count.
+	Changes uint64
 }
 
 // A SessionSource says what names the session of a request that names none itself.
@@ -44,6 +46,7 @@ func (n *Naming) Fields(c *wire.Codec) {
 	c.String(&n.Cookie)
 	c.String(&n.Query)
 	wire.Int(c, &n.From)
+	wire.Int(c, &n.Changes)
 }
 
 const maxFieldNameBytes = 128

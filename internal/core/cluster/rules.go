@@ -169,6 +169,9 @@ func (s Settings) With(choices Choices) (Settings, error) {
 		return s, nil
 	}
 	next.Rules.Version++
+	if next.Rules.Naming != s.Rules.Naming {
+		next.Rules.Naming.Changes++
+	}
 	return next, nil
 }
 

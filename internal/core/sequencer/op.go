@@ -107,6 +107,8 @@ type Result struct {
 	Rejection []byte
 	// Link is set if the Op placed an event of a session.
 	Link Link
+	// Renamings is cluster.Naming.Changes at Position.
+	Renamings uint64
 }
 
 // Fields implements wire.Message.
@@ -166,4 +168,5 @@ func (r *Result) Fields(c *wire.Codec) {
 		c.Bool(&r.ReadSetMoved)
 	}
 	c.Bytes(&r.Rejection)
+	wire.Int(c, &r.Renamings)
 }

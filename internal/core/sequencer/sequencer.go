@@ -118,7 +118,7 @@ func (s *Sequencer) Order(op *Op) Result {
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, &r)
 	}
-	r.Position = s.position
+	r.Position, r.Renamings = s.position, s.cluster.Settings.Rules.Naming.Changes
 	return r
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
@@ -39,6 +40,7 @@ type Gateway interface {
 	AwaitDoom(ctx context.Context, session string, hungUp func() bool)
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
+	Settings(context.Context) (cluster.Settings, error)
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
@@ -47,6 +49,7 @@ type Caller struct {
 	Gateway Gateway
 	Grant   *access.Grant
 	Session string // qualified by the grant; empty if the request named none
+	Named   gateway.Named
 	Scope   readgate.Scope
 	// LinkPrefix and LinkQuery repeat what the request's URL said of its token
 	// and session, so that a link in the answer is followed as the same caller.

@@ -16,7 +16,7 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 		return gateway.Committing{}, p
 	}
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
-		Session: c.Session, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
+		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 	}), nil
 }

@@ -18,7 +18,7 @@ const (
 
 // read returns the current version of a shard, which may not exist, and records it for the session.
 func (c *Caller) read(ctx context.Context, shard string) (readgate.Document, *Problem) {
-	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Shard: shard, Call: c.Call, Arrived: c.Arrived})
+	doc, receipt, err := c.Gateway.Read(ctx, gateway.ReadRequest{Session: c.Session, Named: c.Named, Shard: shard, Call: c.Call, Arrived: c.Arrived})
 	if p := c.took(ctx, receipt, err); p != nil {
 		return readgate.Document{}, p
 	}
@@ -31,7 +31,7 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 	if p := c.mayRead(request.Shard); p != nil {
 		return p
 	}
-	request.Session, request.Call, request.Arrived = c.Session, c.Call, c.Arrived
+	request.Session, request.Named, request.Call, request.Arrived = c.Session, c.Named, c.Call, c.Arrived
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)
 	}
@@ -125,7 +125,7 @@ func (c *Caller) list(ctx context.Context, prefix, cursor string, limit int, sha
 		return Listing{}, Problemf(BadRequest, "The cursor is not from a listing of %q: send the last page's \"next\" with the same prefix, or no cursor.", prefix)
 	}
 	page, receipt, err := c.Gateway.List(ctx, gateway.ListRequest{
-		Session: c.Session, Prefix: prefix, After: after, Limit: limit, Shallow: shallow, Call: c.Call, Arrived: c.Arrived,
+		Session: c.Session, Named: c.Named, Prefix: prefix, After: after, Limit: limit, Shallow: shallow, Call: c.Call, Arrived: c.Arrived,
 	})
 	if p := c.took(ctx, receipt, err); p != nil {
 		return Listing{}, p

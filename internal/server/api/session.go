@@ -80,7 +80,8 @@ func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Probl
 		return false, p
 	}
 	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{
-		Session: c.Session, Key: key, ProxyKey: c.nextProxyKey(), Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet,
+		Session: c.Session, Named: c.Named, Key: key, ProxyKey: c.nextProxyKey(),
+		Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet,
 	})
 	if err != nil {
 		return false, c.unanswered(err)

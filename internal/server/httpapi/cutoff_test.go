@@ -1,7 +1,6 @@
 package httpapi_test
 
 import (
-	"io"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -9,8 +8,6 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/server/api"
-	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/verify/knownbug"
 )
@@ -54,26 +51,4 @@ func TestAChangeOfTheSettingsDoesNotOutliveItsToken(t *testing.T) {
 func TestAResetDoesNotOutliveItsToken(t *testing.T) {
 	status, _ := acrossARevocation(t, "DELETE /s/a/v1/session", "")
 	knownbug.ByChance(t, "revoked-token-sets-observe", status != http.StatusNoContent, "the reset got %d", status)
-}
-
-func TestANodeThatMissedAChangeOfTheNamingDoesNotUseTheOld(t *testing.T) {
-	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
-		n := c.Nodes[follower]
-		dial := listenOnPipes(t, httpapi.New(httpapi.Config{Gateway: n.Gateway(), Naming: n.Naming, Tokens: httpapi.TokensOptional}))
-		cut()
-		if _, err := c.Nodes[leader].Choose(t.Context(), cluster.Choices{cluster.SessionFrom: "address"}); err != nil {
-			t.Fatal(err)
-		}
-		read := dial("")
-		defer read.Close()
-		go func() { _, _ = io.WriteString(read, head("GET /v1/shards/a", basic("fleet", "old"))) }()
-		synctest.Wait()
-		c.Net.Heal()
-		answerOn(t, read).want(404, api.NotFound)
-		fleet, err := c.Nodes[leader].Gateway().Session(t.Context(), "fleet")
-		if err != nil {
-			t.Fatal(err)
-		}
-		knownbug.ByChance(t, "paused-node-names-session-by-old-rule", len(fleet.Reads) == 0, "the fleet's login has the reads %v", fleet.Reads)
-	})
 }

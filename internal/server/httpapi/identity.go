@@ -8,9 +8,12 @@ import (
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
+
+const inURL, sessionHeader = "the URL", "Agent-Session"
 
 // A claim is a value that a request may state in several places, which must agree.
 type claim struct {
@@ -53,6 +56,9 @@ func (x *exchange) identify() *api.Problem {
 		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
 	}
 	c := &x.caller
+	if c.Named = gateway.NamedBy(&naming); session.source == inURL || session.source == sessionHeader || grant.Session != "" {
+		c.Named = 0 // these name the session under any naming
+	}
 	if session.value != "" {
 		if !access.ValidSession(session.value) {
 			return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
@@ -72,15 +78,15 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 	if p != nil {
 		return p
 	}
-	session.add("the URL", name)
+	session.add(inURL, name)
 	token, p := unescape(x.target.token)
 	if p != nil {
 		return p
 	}
-	secret.add("the URL", token)
+	secret.add(inURL, token)
 
 	x.readCredentials(secret, session, naming.From, tokenRequired)
-	for _, header := range [...]string{"Agent-Session", naming.Header} {
+	for _, header := range [...]string{sessionHeader, naming.Header} {
 		if header == "" {
 			continue
 		}

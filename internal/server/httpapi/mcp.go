@@ -64,6 +64,15 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 		Caller: &x.caller, Body: body, Key: key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
 		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
 	})
+	// No client sends a notice twice, so one that went to the wrong session is served again.
+	if answer.Status == http.StatusAccepted && mcpapi.OnlyCancels(body) {
+		if renamed, p := x.rename(); renamed || p != nil {
+			if answer.Release(); p != nil {
+				return p
+			}
+			return x.servePost(body)
+		}
+	}
 	if !answer.Pending() {
 		x.sendMCP(answer)
 		return nil

@@ -19,6 +19,12 @@ const maxSessionWait = 5 * time.Minute
 // memory returns the session's reads. If the request asks for it, it first waits
 // until one of them is stale.
 func (x *exchange) memory() (api.Memory, *api.Problem) {
+	if p := x.caller.HasSession(); p != nil {
+		return api.Memory{}, p
+	}
+	if _, p := x.rename(); p != nil {
+		return api.Memory{}, p
+	}
 	if !x.query.Has("wait") {
 		return x.look()
 	}

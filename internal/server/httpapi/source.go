@@ -29,6 +29,23 @@ func (x *exchange) naming() (cluster.Naming, *api.Problem) {
 	return cluster.Naming{}, nil
 }
 
+// rename names the request's session again if the cluster's naming has changed, and reports whether it has.
+// It is for requests that are neither reads nor commits: the gateway checks those at their place in the order.
+func (x *exchange) rename() (bool, *api.Problem) {
+	if x.caller.Named == 0 {
+		return false, nil
+	}
+	settings, err := x.caller.Gateway.Settings(x.ctx)
+	if err != nil {
+		return false, api.ProblemOf(err)
+	}
+	if x.caller.Named.Outlasts(settings.Rules.Naming.Changes) {
+		return false, nil
+	}
+	x.caller.Session, x.caller.LinkQuery = "", ""
+	return true, x.identify()
+}
+
 // connectionsSession returns the name that the request has from its connection, if any.
 func (x *exchange) connectionsSession(from cluster.SessionSource) string {
 	if x.cameThroughProxy() {

@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -112,6 +113,8 @@ func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway
 func (s *stub) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, s.err }
 
 func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.err }
+
+func (s *stub) Settings(context.Context) (cluster.Settings, error) { return cluster.Settings{}, s.err }
 
 func (s *stub) Holds(context.Context, string, string, readgate.Position) (bool, error) {
 	return false, s.err
