@@ -26,6 +26,7 @@ earlier ones. Its reply counts toward a proof only once the grant is on its disk
 A process that finds itself refused stops Raft, takes a later tenure, and has to prove its disk again, like one that has rebooted.
 
 Safety does not depend on which tenures a voter grants, so that can go by the clock. A later tenure is granted to the address that the map or the disk has for the node, and to any other once the node has been silent for 2 s.
+It is granted only to a process that [can use it](bugs/waiting-host-voids-proof.md), and [the note keeps it](bugs/old-disk-forgets-grant.md) as it does any other promise.
 A tenure starts from the wall clock only to save a refusal at each start.
 
 ## Keys
@@ -34,6 +35,14 @@ Each `join` makes a key, and the map records its hash with the node. When the ma
 A directory of format 4 or 5 needs nothing: the key is in `node.pem`, and the map records it at the first report.
 
 Only a committed map bars a host. We first meant a voter to bar the old key as it granted the new one a tenure. But then a host that was joined by mistake, and a cut of 2 s to one peer, would have ended a sound member for good.
+
+## Seats
+
+A reply from an empty or old disk stands for the one disk that a proof may do without. So it must come from the member's own host, and a node that has rebooted has no map to tell which that is.
+We first went by the addresses that a node stores to find its cluster. Those had [no keys](bugs/new-key-proves-old-disk.md), and [left out a voter](bugs/nodes-never-ready-in-rare-seeds.md) whose place was going to another.
+
+The roster now has each voter's **seat**, which is its key and address, as of one map. Replies pass it on, and the later map wins.
+We first built a set of all keys that had ever had a member ID, which needs no epoch. It lost, since addresses change back and forth, and needed the same cure.
 
 ## What we got wrong on the way
 
@@ -49,13 +58,14 @@ The model in `internal/core/rejoin` has a second process with node 0's number, o
 
 | scope | worlds |
 |---|---|
-| one of two: 2 elections, 1 restart, 1 refused process that comes back | 439,145 |
-| one of three: 2 elections, 1 that comes back | 182,126 |
-| the same with a further entry, run once | 2,613,635 |
-| one of three: 1 election, 1 restart | 576,056 |
-| a pair that become three: 2 elections | 633,512 |
+| one of two: 2 elections, 1 restart, 1 refused process that comes back | 721,118 |
+| one of three: 2 elections, 1 that comes back | 124,805 |
+| one of three: 1 election, 1 restart | 423,351 |
+| a pair that become three: 2 elections | 638,869 |
+| one of three, and a peer's disk is put back: 2 elections, 1 restart | 2,162,305 |
 
-It has to refute three simpler rules: no tenures, grants in memory only, and grants that are not passed on. The twin counts as the one disk that may be lost, so no other is old in these scopes.
+It has to refute five simpler rules: no tenures, grants in memory only, grants that are not passed on, grants that the note leaves out, and counting an empty stranger.
+The twin counts as the one disk that may be lost, except in the last scope: there a peer's may be put back while the twin is empty, or once it has its proof and has caught up.
 The model has no keys, and no cluster that begins with one voter. The simulation has both.
 
 ## The simulation

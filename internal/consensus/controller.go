@@ -222,15 +222,17 @@ func (o *leaderState) canSpare(memberID cluster.MemberID) bool {
 	return o.majorityRunsWithout(memberID)
 }
 
+// majorityRunsWithout counts no voter whose disk has stalled. It is false while nothing commits, since
+// a change would then wait in the log, until the return of the very voter that it removes.
 func (o *leaderState) majorityRunsWithout(memberID cluster.MemberID) bool {
 	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.MemberID) bool { return s == memberID })
 	running := 0
 	for _, s := range left {
-		if s == o.memberID || o.running(s) {
+		if (s == o.memberID || o.running(s)) && placement.Live(o.healthOf(s.Node())) {
 			running++
 		}
 	}
-	return running > len(left)/2
+	return running > len(left)/2 && o.logMoves()
 }
 
 // cutIndex returns the index up to which the log may be dropped. The log is the

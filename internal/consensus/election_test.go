@@ -68,7 +68,7 @@ func TestTheLeadIsHandedOnlyToARunningVoter(t *testing.T) {
 				m := leaderOfThree(t)
 				hear := func(memberIDs ...cluster.MemberID) {
 					for _, memberID := range memberIDs {
-						m.sight(memberID.Node(), "address", memberID)
+						m.addresses[memberID.Node()] = sighting{address: "address", memberID: memberID, at: time.Now()}
 					}
 				}
 				hear(one, two)

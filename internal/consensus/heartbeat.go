@@ -14,7 +14,8 @@ import (
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
-		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(), tenure: p.rejoin.Tenure(),
+		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
+		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
 	}
 	if p.member != nil {
 		m.report.Node.MemberID = p.member.memberID
@@ -62,7 +63,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.checkSoleVoter(max(m.committed.Index, m.report.Durable), m.report.Formed)
-	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID}) {
+	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID, m.wants}) {
 		p.refuse(&from)
 		return
 	}
@@ -120,7 +121,10 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		return
 	}
 	p.checkSoleVoter(e.committed.Index, e.roster.Formed)
-	if !p.admit(speaker{e.From, e.host, from, e.tenure, e.member}) {
+	if !p.admit(speaker{e.From, e.host, from, e.tenure, e.member, e.member != 0}) {
+		if e.tenure < p.latestTenure(e.From) { // a member sends no heartbeats to other nodes, and would never learn of it
+			p.refuse(&cluster.Node{ID: e.From, Host: e.host, Address: from, Incarnation: e.Incarnation})
+		}
 		return
 	}
 	p.extendRoster(e.roster)

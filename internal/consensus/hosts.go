@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -21,13 +20,15 @@ import (
 // refused may take a later tenure, but has to prove its disk again.
 //
 // That is safe whichever tenures a voter grants. To keep a working host in its place, it grants a later
-// one only to the address that it expects, or once the node has been silent.
+// one only to the address that it expects, or once the node has been silent, and only to a process
+// that runs Raft or is about to have its proof.
 
 // A sighting is where, when and under which member ID a node was last heard from.
 type sighting struct {
 	address  string
 	memberID cluster.MemberID // 0 if it was not running Raft
 	at       time.Time
+	holds    bool // the latest tenure that had been granted
 }
 
 // A speaker is the sender of a message.
@@ -37,6 +38,7 @@ type speaker struct {
 	address  string
 	tenure   cluster.Tenure
 	memberID cluster.MemberID
+	wants    bool // its tenure granted, as one that runs Raft does
 }
 
 // tenureAfter returns a tenure that no other process has. The clock only saves asking: with it a
@@ -67,7 +69,7 @@ func (p *Peer) reviewRoster() {
 		if n := known.Node(p.Self.ID); n != nil && n.Incarnation == p.Self.Incarnation {
 			p.placed = true
 		}
-		p.extendRoster(known.Roster())
+		p.extendRoster(known.Roster(func(id cluster.NodeID) bool { return p.rejoin.Voters().Of(id) != 0 }))
 	}
 }
 
@@ -117,19 +119,17 @@ func (p *Peer) admit(s speaker) bool {
 		})
 		return false
 	}
-	p.sight(s.node, s.address, s.memberID)
-	if voters := p.rejoin.Voters(); s.tenure > granted && s.node != p.Self.ID && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {
+	if voters := p.rejoin.Voters(); s.wants && s.tenure > granted && s.node != p.Self.ID && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {
 		p.grant(s.node, s.tenure)
+		granted = s.tenure
 	}
+	p.addresses[s.node] = sighting{s.address, s.memberID, time.Now(), s.tenure == granted}
 	return true
 }
 
-func (p *Peer) sight(id cluster.NodeID, address string, memberID cluster.MemberID) {
-	p.addresses[id] = sighting{address, memberID, time.Now()}
-}
-
 // occupied reports whether a speaker's node may be alive at another address. One that this
-// process has not heard from has as long to be heard as one that falls silent.
+// process has not heard from has as long to be heard as one that falls silent. The expected address
+// goes first, unless the other has the tenure and this speaker will not take it over.
 func (p *Peer) occupied(s speaker) bool {
 	last, sighted := p.addresses[s.node]
 	if last.address == s.address {
@@ -137,32 +137,29 @@ func (p *Peer) occupied(s speaker) bool {
 	}
 	expected, recorded := p.expects(s.node, s.address)
 	if sighted {
-		return !expected && time.Since(last.at) < timing.LiveWithin
+		return (!expected || last.holds && !s.wants) && time.Since(last.at) < timing.LiveWithin
 	}
 	return recorded && !expected && time.Since(p.started) < timing.LiveWithin
 }
 
 // expects reports whether the cluster has recorded a node at an address, and whether at any.
-// Until it has a map, a node knows the members' addresses from its disk.
 func (p *Peer) expects(id cluster.NodeID, address string) (expected, recorded bool) {
-	if known := p.Directory.Map(); known != nil {
-		n := known.Node(id)
-		return n != nil && n.Address == address, n != nil
+	if seat := p.roster.Load().Seat(id); seat != nil {
+		return seat.Address == address, true
 	}
-	contacts := p.Log.Contacts()
-	return slices.Contains(contacts, address), len(contacts) > 0 && p.rejoin.Voters().Of(id) != 0
+	known := p.Directory.Map()
+	if known == nil || known.Node(id) == nil {
+		return false, false
+	}
+	return known.Node(id).Address == address, true
 }
 
-// stray reports whether a reply comes from a host that has lost its place to another, or never had it:
-// it lacks its node's voter, and is not where the cluster has that node. The voter's own disk
-// may be sound, so this must not pass for the one that is lost, even if it is empty.
-func (p *Peer) stray(from string, e *heartbeatReply) bool {
-	voter := p.rejoin.Voters().Of(e.From)
-	expected, recorded := p.expects(e.From, from)
-	return voter != 0 && !slices.Contains(e.Kept, voter) && recorded && !expected
+// stranger reports whether the node's seat is on another host than this.
+func (p *Peer) stranger() bool {
+	return p.roster.Load().Stranger(p.Self.ID, p.Self.Host, p.Self.Address)
 }
 
-// refuse tells the sender of a heartbeat why it was not admitted.
+// refuse tells the sender of a message why it was not admitted.
 func (p *Peer) refuse(to *cluster.Node) {
 	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID), barred: string(p.barring(to.ID, to.Host))}
 	if last := p.addresses[to.ID]; last.address != to.Address && time.Since(last.at) < timing.LiveWithin {

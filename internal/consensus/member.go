@@ -84,7 +84,7 @@ func (m *member) retired(known *cluster.Map, granted cluster.MemberID) bool {
 func (p *Peer) onRaft(from string, e *envelope) {
 	msg := e.message
 	sender := cluster.MemberID(msg.GetFrom()).Node()
-	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, 0, from, e.tenure, cluster.MemberID(msg.GetFrom())}) {
+	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, 0, from, e.tenure, cluster.MemberID(msg.GetFrom()), true}) {
 		return
 	}
 	p.extendRoster(cluster.Roster{Grants: e.grants})

@@ -47,6 +47,7 @@ func (e *envelope) Fields(c *wire.Codec) {
 type heartbeat struct {
 	report     cluster.Report
 	tenure     cluster.Tenure
+	wants      bool // that tenure granted
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	round      uint64 // for the reply to repeat
@@ -55,6 +56,7 @@ type heartbeat struct {
 func (p *heartbeat) Fields(c *wire.Codec) {
 	p.report.Fields(c)
 	wire.Int(c, &p.tenure)
+	c.Bool(&p.wants)
 	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.round)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -62,12 +63,14 @@ func (p *Peer) beginSearch() {
 	if note != nil && disk.Lacks(note.Written) {
 		p.Logger.Warn("this disk is older than the node's last process left it")
 	}
-	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk)
+	// On another host the disk may be a copy, whose original runs on and makes later promises.
+	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk && !p.stranger())
 	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
-	p.beginTenure(note != nil && len(note.Covered) > 0)
+	noted := cmp.Or(note, new(rejoin.Note))
+	p.beginTenure(len(noted.Covered) > 0)
 	p.Log.Claim(p.rejoin.Claim())
 	p.enforceBars()
-	p.extendRoster(cluster.Roster{})
+	p.extendRoster(cluster.Roster{Grants: noted.Grants})
 	if err := p.awaitCallers(); err != nil {
 		p.Fatal(err)
 	}
@@ -84,14 +87,12 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 		p.outdate()
 	}
 	p.rejoin.SetMoved(p.mayHaveMoved())
-	if p.rejoin.Learn(e.Voters); p.stray(from, e) {
-		p.rejoin.Miss(e.From)
+	if e.Stranger = p.roster.Load().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
 		p.strays.Do(func() {
-			p.Logger.Warn("not counting a host that has a member's number, but neither its address nor its seat", "peer", e.From, "at", from)
+			p.Logger.Warn("not counting a host that has a member's number, but not its seat, and has another address or key", "peer", e.From, "at", from)
 		})
 		return
 	}
-	p.rejoin.Hear(e.Reply)
 	// Another host may have had this node's number for a while. A voter that has caught
 	// up since must not pass for an old disk at its next start.
 	if m := p.member; m != nil && m.leader() != 0 && p.Voting() && m.applied.stamp.Time >= e.stamp.Time {

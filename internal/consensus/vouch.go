@@ -47,7 +47,7 @@ func (p *Peer) reviewWait() {
 	}
 	var waiting *Waiting
 	if time.Since(p.search.led) > timing.StragglerWait {
-		waiting = explain(p.Self.ID, p.rejoin.Wait())
+		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger())
 		if p.rivalled() {
 			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
 			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
@@ -64,7 +64,7 @@ func (p *Peer) reviewWait() {
 	}
 }
 
-func explain(self cluster.NodeID, wait rejoin.Wait) *Waiting {
+func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool) *Waiting {
 	if len(wait.For) == 0 && !wait.Unproven {
 		return nil
 	}
@@ -72,6 +72,9 @@ func explain(self cluster.NodeID, wait rejoin.Wait) *Waiting {
 	var sentences []string
 	if len(wait.For) > 0 {
 		sentences = append(sentences, fmt.Sprintf("Node %d is waiting for %s.", self, nodesNamed(wait.For)))
+	}
+	if stranger && wait.Unproven && len(wait.For) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Node %d was last on another host. Before you vouch for it, make sure that no other host has its number, or there may be two clusters.", self))
 	}
 	if wait.Longer {
 		w.GiveUp = fmt.Sprint("readgate cluster vouch ", self, " --give-up-longer-log")

@@ -18,7 +18,6 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // These show that of two hosts with one number, only one votes and answers for it; see consensus/hosts.go.
@@ -237,24 +236,44 @@ func TestAnEmptySecondHostProvesNoOldDisk(t *testing.T) {
 	})
 }
 
-func TestAWaitingSecondHostTakesNoVoteAway(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		stays, member, absent := s.roles()
-		s.on(stays, "owner put plan 1 => accepted v1")
-		second := s.addHost(member, vfs.NewMem())
-		time.Sleep(5 * time.Second)
-		s.Crash(absent)
-		s.split(member)
-		time.Sleep(3 * time.Second)
-		s.Net.Heal()
-		time.Sleep(3 * time.Second)
-		s.Stop(second)
-		time.Sleep(20 * time.Second)
-		got := s.Do(fmt.Sprint("auditor get plan node=", stays))
-		knownbug.ByChance(s.t, "waiting-host-voids-proof", got == "v1 1", "two sound members of three answer %q", got)
-		s.Restart(absent)
-		s.awaitReady(stays, member, absent)
-		s.on(stays, "auditor get plan => v1 1")
+// The name by which the others call a member has been pointed at a new host, and the member still runs.
+func TestAnEmptyHostWithAnotherKeyAtAMembersAddressProvesNoOldDisk(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
+		forgets, member, misses := s.roles()
+		s.on(forgets, "owner put plan 1 => accepted v1", "sleep 1s")
+		s.Crash(misses)
+		old := s.copyOfDisk(forgets)
+		s.on(forgets, "owner put plan 2 => accepted v2")
+		s.Crash(forgets, member)
+		s.Disks[forgets] = old
+		s.startHost(member, member, vfs.NewMem(), withKey(7))
+		s.Restart(forgets)
+		s.Restart(misses)
+		s.refuse(forgets, misses)
+		s.Stop(member)
+		s.restart(member)
+		s.on(misses, "auditor get plan => v2 2")
+	})
+}
+
+// The map has given the member's place to another node, which has yet to get its vote.
+func TestAnEmptiedVoterCountsThoughItsPlaceIsGoingToAnother(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		leader, stays, emptied := s.roles()
+		spare := 0 + 1 + 2 + 3 - leader - stays - emptied
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(emptied)
+		for end := time.Now().Add(time.Minute); s.Nodes[leader].Status().Nodes[emptied].Sequencer; time.Sleep(hop) {
+			if time.Now().After(end) {
+				s.t.Fatal("it keeps its place")
+			}
+		}
+		s.Crash(spare)
+		time.Sleep(time.Second)
+		s.Crash(leader, stays)
+		s.Disks[emptied] = vfs.NewCrashableMem()
+		s.restart(s.all()...)
+		s.Run("auditor get plan => v1 1")
 	})
 }
 

@@ -1,12 +1,21 @@
 # nodes-never-ready-in-rare-seeds
 
-Status: open.
+Status: fixed.
 
-**Found by** the simulation, in 2 of 1,500 seeds at `4ba49ea`. It has not been shown on real processes.
+**Found by** the simulation: seeds 2016 and 2066 of 1,500 at `4ba49ea`, and seed 10536 of 588 at `e8db2c5`. None was shown on real processes.
 
-**How it shows.** No answer was wrong. In seed 2066, a host had been replaced, and a node that restarted afterwards waited for that number for ever, though the other three nodes served.
-In seed 2016, a cluster of five replicas that had grown from one node was left with four voters and an old disk, and elected no leader.
+**How it showed.** No answer was wrong, but a node or the whole cluster stayed unready for good. The three seeds had three causes, all in the product. The simulation and its operator are unchanged.
 
-**Cause.** Not traced. The first looks like a bug of the product. The second may be one of the waits of [KB21](KB21.md), which the simulated operator does not help with.
+| seed | cause | fix | test |
+|---|---|---|---|
+| 2066 | A member granted a tenure to a second host of the leader's number, and then lost its place. From then on it dropped the leader's replies in silence. Grants travel in replies, and nobody sends heartbeats to a node that is no member, so the leader never learned of it. | A reply under an earlier tenure gets a refusal, as a heartbeat does. | `TestAFormerMemberThatHasGrantedAwayTheLeadersTenureFindsALeader` |
+| 2016 | Of four voters, one was in a joint swap and another lost its disk. The first had caught up under its old ID, so its disk kept both, and the second took the outgoing voters for a majority without itself. But a node runs one ID at a time. | An outgoing ID that its node has replaced counts as absent, though not as lost. | `TestALossDuringTheSwapOfADiskThatKeepsBothIDs` in `internal/core/rejoin` |
+| 10536 | The map had given a silent member's place to another, and it was still a voter when all lost power and its disk was emptied. A node with no map knew only the addresses of the map's members, so each took that voter for a second host. | The roster has the [seat](../hosts.md#seats) of every voter. | `TestAnEmptiedVoterCountsThoughItsPlaceIsGoingToAnother` |
 
-**Test.** None but those seeds, which repeat only at that commit: `go run ./internal/verify/sim -seeds 1 -from 2066 -trace`.
+Each test failed before its fix. The others are in `internal/node`.
+
+**Attempts.** The first test for 10536 had one member miss a change of address, and passed on the old code: the other member proved its disk, and passed its map on.
+
+**Siblings.** A Raft message under an earlier tenure is still dropped in silence, but its sender also sends heartbeats or replies, which are answered. The exploration has no new member IDs, so it cannot reach the second cause.
+
+**Cost.** In the first case the leader steps down once, and takes a new member ID.

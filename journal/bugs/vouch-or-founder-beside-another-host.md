@@ -1,14 +1,31 @@
 # vouch-or-founder-beside-another-host
 
-Status: open.
+Status: narrowed, still open.
 
-**Found by** the author of [the fixes for hosts](../hosts.md), a model, by reasoning. None of the three has been run, and no fix has been tried.
+**Found by** the author of [the fixes for hosts](../hosts.md), a model, by reasoning. Tests of whole nodes have since shown all three cases.
 
-**How it would show.** Two clusters could both accept commits:
+**How it shows.** Two sides of a cut both serve, and one lacks the other's commits:
 - after a vouch for a new host, while the old one still runs and a second voter is away;
-- if a copy of node 0's directory from before any other node joined meets only new, empty nodes;
-- with `--trust-disks`, if a directory and its copy both run.
+- with `--trust-disks`, if a directory and its copy both run;
+- if a copy of node 0's directory from before any other node joined meets only new, empty nodes.
 
-**Cause.** In the first and the last, an operator's word takes the place of the proof that fences off the other process. In the second, the nodes see exactly what they see when a cluster is founded.
+**Cause.** In the first two an operator's word takes the place of the proof that fences off the other process. In the last, the nodes see exactly what they see when a cluster is founded.
 
-**Test.** None yet.
+**What is fixed.** `--trust-disks` now holds only on the host where the disk has its [seat](../hosts.md#seats). A copy at another address, or with another key, must prove its disk.
+So after a reboot in which a member's address changes while another is away, that member needs a vouch. A new host that asks for a vouch while a voter is away now says that the old one must be off, which helps and is no fix.
+
+**What remains.** In each row the serving side has the same disks and hears the same messages in both histories.
+
+| case | the history that must be served | the one that looks the same |
+|---|---|---|
+| vouch | The hosts of B and C are destroyed. A new host joins as B, and the operator vouches, so that it and A go on with what A has. | B and C are only cut off from A, and commit with each other. |
+| `--trust-disks` | B reboots while A is down, and serves with C. That is all that the flag is for. | A clone of B's machine boots under B's name on C's side of a cut, and B commits with A on the other. |
+| founder | `init` has made node 0, and two newly joined nodes call it. | The cluster was formed with two other nodes, which are out of reach, and node 0 runs on its image from before that. |
+
+**Attempts that lost.** These were weighed, and not built.
+- Refusing the vouch whenever the old host and the absent voters could be a majority would close the first case. It would also leave only a backup after the loss of two hosts, and so lose every commit since, where the vouch loses almost none.
+- Tenures cannot help there: B and C never hear from anyone who has granted one.
+- A mark outside node 0's directory that it has founded the cluster is put back with a machine's image. Its note does that job for one boot already.
+- Letting node 0 found a cluster only soon after `init`, or in the same boot, rests on a clock, or refuses an image that was built for later. The operator would then give a word that is as easily wrong.
+
+**Tests.** In `internal/node/words_test.go`. `TestATrustedCopyOnAnotherHostMustProveItsDisk` failed before the fix, and one test for each row is marked as expected to fail.

@@ -26,20 +26,61 @@ func (g *Grant) Fields(c *wire.Codec) {
 	wire.Int(c, &g.Tenure)
 }
 
-// A Roster says who may no longer speak for a node. It only grows, so any two can be merged.
+// A Seat is the host on which a map has a member.
+type Seat struct {
+	Node    NodeID
+	Host    HostID
+	Address string
+}
+
+// Fields implements wire.Message.
+func (s *Seat) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Node)
+	wire.Int(c, &s.Host)
+	c.String(&s.Address)
+}
+
+// A Roster says who speaks for a node, and who no longer may. It only moves forward, so any two can be merged.
 // It is never changed, so it can be shared.
 type Roster struct {
-	// Grants has one for each node that has been a voter, and has not been removed.
+	// Grants has one for each node that has been a voter, and has not been removed. The newest is last.
 	Grants []Grant
 	// The rest is from a committed map. Formed is kept for a founder whose disk is too old to know.
 	Replaced []HostID
 	Removed  []NodeID
 	Formed   bool
+	// Seats are those of the map of Epoch, for a node that has restarted and so has no map.
+	Epoch uint64
+	Seats []Seat
 }
 
-// Roster returns the map's.
-func (m *Map) Roster() Roster {
-	return Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: m.Formed}
+// Roster returns the map's. A voter has a seat though the map has taken its member ID away.
+func (m *Map) Roster(votes func(NodeID) bool) Roster {
+	r := Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: m.Formed}
+	if !m.Formed {
+		return r // it may be from a founder's first disk
+	}
+	r.Epoch = m.Epoch
+	for _, n := range m.Nodes {
+		if n.MemberID != 0 || votes(n.ID) {
+			r.Seats = append(r.Seats, Seat{n.ID, n.Host, n.Address})
+		}
+	}
+	return r
+}
+
+// Seat returns a node's seat, or nil.
+func (r Roster) Seat(node NodeID) *Seat {
+	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Node == node }); i >= 0 {
+		return &r.Seats[i]
+	}
+	return nil
+}
+
+// Stranger reports whether a node's seat is at another address, or has another key.
+func (r Roster) Stranger(node NodeID, host HostID, address string) bool {
+	seat := r.Seat(node)
+	return seat != nil && (seat.Address != address || seat.Host != 0 && host != 0 && seat.Host != host)
 }
 
 // Granted returns a node's latest tenure, or 0.
@@ -54,7 +95,10 @@ func (r Roster) Granted(node NodeID) Tenure {
 
 // Merged returns all that two rosters say, and whether any of it is only in other.
 func (r Roster) Merged(other Roster) (merged Roster, news bool) {
-	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed), r.Formed || other.Formed}
+	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed), r.Formed || other.Formed, r.Epoch, r.Seats}
+	if other.Epoch > r.Epoch {
+		merged.Epoch, merged.Seats, news = other.Epoch, other.Seats, true
+	}
 	removed := func(g Grant) bool { return slices.Contains(merged.Removed, g.Node) }
 	for _, g := range other.Grants {
 		if g.Tenure > merged.Granted(g.Node) && !removed(g) {
@@ -77,6 +121,8 @@ func (r *Roster) Fields(c *wire.Codec) {
 	wire.Ints(c, &r.Replaced)
 	wire.Ints(c, &r.Removed)
 	c.Bool(&r.Formed)
+	wire.Int(c, &r.Epoch)
+	wire.Slice(c, &r.Seats)
 }
 
 func union[T comparable](set, more []T) []T {

@@ -20,7 +20,7 @@ func (w *world) hash() uint64 {
 	b = appendDisk(appendLog(append(b, bits(w.hasCopy, w.putBack)), w.committed), w.copied)
 	for _, i := range w.processes() {
 		n, s := &w.node[i], w.node[i].state
-		remembers := n.remembersTheOld && (w.hasCopy || w.putBack && !w.node[0].running)
+		remembers := n.remembersTheOld && (w.hasCopy || w.putBack && !w.node[w.rewinds()].running)
 		b = append(appendDisk(b, n.modelDisk), n.synced, n.match[0], n.match[1], n.match[2], byte(s.voters.At.Index), byte(s.tenure))
 		b = append(b, bits(n.running, n.leads, remembers, len(s.onDisk) > 0, len(s.covered) > 0, s.forgot, s.outdated, s.resumed && s.forgot))
 		b = appendProgress(b, Progress{max(s.bound.Term, uint64(n.term)), s.bound.Last})

@@ -12,7 +12,7 @@ import (
 // exchange between two nodes. No step is ever forced, so every partition, pause and lost
 // message is among the orders in which steps can be taken.
 //
-// Node 0 is the one whose disk may be put back, which by symmetry covers the others. Node 2 is
+// Node 0 is the one whose disk may be put back, which by symmetry covers the others; but see twin_test.go. Node 2 is
 // the one that may leave the voter set and come back. The model has no new member IDs: one that
 // has promised nothing needs no bound, so a node that waits for one just stays out.
 
@@ -26,6 +26,8 @@ type rule struct {
 	unfenced       bool // a process is heard whatever its tenure
 	forgetsTenures bool // a voter forgets at its restart which tenure it has granted
 	keepsTenures   bool // it does not pass that on
+	notesNoTenures bool // its note does not keep that when its disk is put back
+	hearsStrangers bool // an empty twin passes for the node that has lost its disk
 }
 
 // A scope bounds the histories that are explored.
@@ -36,6 +38,7 @@ type scope struct {
 	changes                       int8 // of the voter set
 	twins                         bool // node 0 may get a twin
 	comebacks                     int8 // of a process whose tenure is refused
+	oldPeer                       bool // beside the twin, node 1's disk may be put back
 	rule
 }
 
@@ -180,8 +183,8 @@ func (w *world) edit(i int) *State {
 
 // meet notes that two nodes have exchanged messages.
 func (w *world) meet(i, j int) {
-	if w.hasCopy && i != j && min(i, j) == 0 && w.copied.progress().Lacks(w.node[0].progress()) {
-		w.node[max(i, j)].remembersTheOld = true
+	if r := w.rewinds(); w.hasCopy && i != j && (i == r || j == r) && w.copied.progress().Lacks(w.node[r].progress()) {
+		w.node[i+j-r].remembersTheOld = true
 	}
 }
 
@@ -347,12 +350,13 @@ func (w *world) ask(i, j int) bool {
 		return false
 	}
 	s := w.edit(i)
-	if i == 0 && w.putBack && peer.remembersTheOld && !asker.running && !s.forgot {
+	if i == w.rewinds() && w.putBack && peer.remembersTheOld && !asker.running && !s.forgot {
 		s.Outdate()
 	}
 	s.Hear(Reply{
 		From: cluster.NodeID(numberOf(j)), Incarnation: 1 + uint64(peer.incarnation), Round: w.roundOf(i, j),
 		Progress: peer.progress(), Kept: peer.state.Kept(), Voters: peer.state.Voters(),
+		Stranger: w.oldPeer && j == twin && !w.hearsStrangers,
 	})
 	if w.anyRound {
 		for k := range s.replies {
@@ -396,24 +400,24 @@ func (w *world) durable(i int) modelDisk {
 }
 
 func (w *world) copyDisk() bool {
-	if w.hasCopy || w.putBack || w.restarts == 0 || w.twins {
+	if w.hasCopy || w.putBack || w.restarts == 0 || w.twins && !w.oldPeer {
 		return false
 	}
-	w.copied, w.hasCopy = w.durable(0), true
+	w.copied, w.hasCopy = w.durable(w.rewinds()), true
 	return true
 }
 
 // restart ends a node's process or cuts its power, and starts it on one of three disks.
 func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	n := &w.node[i]
-	if w.restarts == 0 || disk != "its own" && (i != 0 || w.putBack || w.twins) || disk == "the old" && !w.hasCopy || disk == "an empty" && w.hasCopy {
+	if w.restarts == 0 || disk != "its own" && (i != w.rewinds() || w.putBack || !w.sparesADisk()) || disk == "the old" && !w.hasCopy || disk == "an empty" && w.hasCopy {
 		return false
 	}
 	var note *Note
 	if keepsNote && !w.trustDisks {
-		note = &Note{n.state.Claim(), w.durable(i).progress()}
+		note = &Note{Claim: n.state.Claim(), Written: w.durable(i).progress()}
 	}
-	found := w.durable(i)
+	found, noted := w.durable(i), n.granted
 	if disk != "its own" {
 		found, w.putBack = cmp.Or(w.copied, modelDisk{empty: true}), true
 	}
@@ -425,6 +429,9 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	n.state = Start(cluster.NodeID(numberOf(i)), w.diskOf(i), note, w.trustDisks)
 	if w.twins && numberOf(i) == 0 && note == nil {
 		n.state.Hold(w.newTenure())
+	}
+	if note != nil && !w.notesNoTenures {
+		n.granted = max(n.granted, noted)
 	}
 	if w.forgetsTenures {
 		n.granted = 0
@@ -445,7 +452,7 @@ func stepsOf(s scope) (steps []step) {
 		}
 		steps = append(steps, step{name: fmt.Sprintf(format, args...), take: started})
 	}
-	add((*world).copyDisk, "0's disk is copied")
+	add((*world).copyDisk, "%d's disk is copied", s.rewinds())
 	processes := []int{0, 1, 2}[:s.nodes]
 	if s.twins {
 		processes = append(processes, twin)
@@ -480,6 +487,9 @@ func stepsOf(s scope) (steps []step) {
 // heals reports whether a leader is elected, with no operator, once all nodes hear each other.
 // Of node 0 and its twin, either may be the one that is turned off.
 func (w world) heals() bool {
+	if w.oldPeer && w.node[twin].state != nil { // the one that has the seat stays
+		return w.healsWithout(map[bool]int{true: 0, false: twin}[w.node[twin].state.Resumable() != 0])
+	}
 	return w.healsWithout(twin) && (w.node[twin].state == nil || w.healsWithout(0))
 }
 

@@ -16,14 +16,22 @@ type Reply struct {
 	Progress
 	Kept   []cluster.MemberID
 	Voters VoterSet
+	// Stranger is set by the receiver if the cluster has recorded another address or key for the node.
+	Stranger bool
 }
 
 // Round returns the number that the node's heartbeats must name.
 func (s *State) Round() uint64 { return s.round }
 
-// Hear takes in a reply.
-func (s *State) Hear(r Reply) {
-	s.Learn(r.Voters)
+// Hear takes in a reply, and reports whether it counts.
+//
+// A stranger that lacks its node's voter has lost its place to another host, or never had it. The
+// voter's own disk may be sound, so the stranger must not pass for the one that is lost.
+func (s *State) Hear(r Reply) bool {
+	if s.Learn(r.Voters); r.Stranger && s.lacksPromises(r.From, r.Kept) {
+		s.Miss(r.From)
+		return false
+	}
 	i, known := slices.BinarySearchFunc(s.replies, r.From, func(r Reply, id cluster.NodeID) int { return cmp.Compare(r.From, id) })
 	if !known {
 		s.replies = slices.Insert(s.replies, i, Reply{})
@@ -33,6 +41,7 @@ func (s *State) Hear(r Reply) {
 	}
 	s.replies[i] = r
 	s.prove()
+	return true
 }
 
 // Miss takes in that a peer has fallen silent.
@@ -60,11 +69,21 @@ func (s *State) prove() {
 		}
 		return
 	}
-	if s.Forgetful() && (s.moved || !s.indispensable()) {
+	if s.standsAside() {
 		return
 	}
 	//sim:probe bound taken from every voter
 	s.adopt(bound)
+}
+
+// standsAside reports whether the node waits for a new ID or an operator, whatever bound the replies give.
+func (s *State) standsAside() bool { return s.Forgetful() && (s.moved || !s.indispensable()) }
+
+// WantsTenure reports whether the node has a use for its tenure before it runs Raft: it has a bound,
+// or lacks only the voters' grants for one. A grant ends the proof of any other process with the
+// node's number, so it must not go to one that cannot take that one's place.
+func (s *State) WantsTenure() bool {
+	return s.Resumable() != 0 || s.unsettled() && len(s.unheard(0)) == 0 && s.soundEnough() && !s.standsAside()
 }
 
 func (s *State) adopt(bound Bound) {
@@ -116,15 +135,15 @@ func (s *State) indispensable() bool {
 	half := func(members []cluster.MemberID) bool {
 		return len(members) > 0 && 2*s.forgetfulAmong(members) >= len(members)
 	}
-	// During a swap, a node that is sound under its new ID has still lost its outgoing one.
-	// If more than half of those are lost, a commit may have been on no disk that is left.
+	// During a swap, a node that is sound under its new ID does not run its outgoing one, and may have
+	// lost it. If more than half of those are lost, a commit may have been on no disk that is left.
+	lost := func(member cluster.MemberID, kept []cluster.MemberID) bool { return !slices.Contains(kept, member) }
+	idle := func(member cluster.MemberID, kept []cluster.MemberID) bool {
+		return lost(member, kept) || s.voters.Of(member.Node()) != member
+	}
 	outgoing := s.voters.Outgoing
-	return half(s.voters.Members) || half(outgoing) || len(outgoing) > 0 && 2*s.lostAmong(outgoing) == len(outgoing)
-}
-
-// lostAmong counts the member IDs whose promises their nodes say that they do not keep.
-func (s *State) lostAmong(members []cluster.MemberID) int {
-	return s.countWhere(members, func(member cluster.MemberID, kept []cluster.MemberID) bool { return !slices.Contains(kept, member) })
+	return half(s.voters.Members) || half(outgoing) ||
+		len(outgoing) > 0 && 2*s.countWhere(outgoing, idle) >= len(outgoing) && 2*s.countWhere(outgoing, lost) <= len(outgoing)
 }
 
 // countWhere counts the members that pass a test, given the IDs that their nodes say that they keep.

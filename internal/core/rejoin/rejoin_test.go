@@ -45,7 +45,7 @@ func play(t *testing.T, script string) {
 		case "start":
 			var note *Note
 			if has("note") {
-				note = &Note{s.Claim(), written}
+				note = &Note{Claim: s.Claim(), Written: written}
 			}
 			disk := Disk{Members: members[:1], Progress: p, Voters: votersOf(number, 1)}
 			if has("empty") {
@@ -249,6 +249,33 @@ func TestASecondLossDuringASwap(t *testing.T) {
 		for range 2 {
 			for _, peer := range set.Members[1:] {
 				s.Hear(Reply{From: peer.Node(), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: []cluster.MemberID{peer}})
+			}
+		}
+		if got := describe(s); got != want {
+			t.Errorf("with %d voters:\n got: %s\nwant: %s", voters, got, want)
+		}
+	}
+}
+
+// Node 1 has caught up under its old ID, but runs only one at a time, and the swap needs the new one.
+func TestALossDuringTheSwapOfADiskThatKeepsBothIDs(t *testing.T) {
+	for voters, want := range map[int]string{
+		3: "may resume after t3, votes from 2.9, forgetful",
+		4: "may resume after t3, votes from 2.9, forgetful",
+		5: "waits for [], forgetful", // the other three are a majority
+	} {
+		var set VoterSet
+		for i := range voters {
+			set.Members, set.Outgoing = append(set.Members, member(i)), append(set.Outgoing, member(i))
+		}
+		set.At, set.Members[1] = Entry{2, 9}, cluster.NewMemberID(1, 1<<20)
+
+		s := Start(0, Disk{}, nil, false)
+		s.Learn(set)
+		for range 2 {
+			for i := 1; i < voters; i++ {
+				kept := []cluster.MemberID{set.Outgoing[i], set.Members[i]}
+				s.Hear(Reply{From: cluster.NodeID(i), Incarnation: 1, Round: s.Round(), Progress: Progress{2, Entry{2, 9}}, Kept: kept})
 			}
 		}
 		if got := describe(s); got != want {

@@ -10,12 +10,29 @@ import (
 // This file adds to the model a second process with node 0's number, which runs beside the first:
 // a replacement on an empty disk, or a copy of the directory. It stands for the one disk that may
 // be lost. The peers grant tenures whenever they may, so the waits that they keep play no part.
+//
+// In one scope the twin is at another address, and node 1's disk may be put back too: while the twin
+// is empty and only waits, or once it has taken node 0's place and has all that its bound asks for.
 
 // twin is that process's place among the model's nodes.
 const twin = 3
 
 // numberOf returns the number of the node that a process speaks for.
 func numberOf(process int) int { return process % twin }
+
+// rewinds returns the node whose disk may be put back.
+func (s scope) rewinds() int {
+	if s.oldPeer {
+		return 1
+	}
+	return 0
+}
+
+// sparesADisk is false while a twin stands for the one disk that may be lost.
+func (w *world) sparesADisk() bool {
+	t := &w.node[twin]
+	return !w.twins || w.oldPeer && (t.state == nil || t.empty || t.state.Resumable() != 0 && !t.state.Behind())
+}
 
 // processes returns those that have started.
 func (w *world) processes() []int {
@@ -27,7 +44,7 @@ func (w *world) processes() []int {
 }
 
 func (w *world) startTwin(copied bool) bool {
-	if !w.twins || w.node[twin].state != nil || w.elections == 0 {
+	if !w.twins || w.node[twin].state != nil || w.elections == 0 || copied && w.putBack {
 		return false
 	}
 	found := modelDisk{empty: true}
@@ -37,6 +54,7 @@ func (w *world) startTwin(copied bool) bool {
 	w.node[twin] = modelNode{modelDisk: found, synced: found.log.length, incarnation: 100}
 	w.node[twin].state = Start(0, w.diskOf(twin), nil, false)
 	w.node[twin].state.Hold(w.newTenure())
+	w.node[twin].state.SetMoved(w.oldPeer)
 	return true
 }
 
@@ -65,7 +83,7 @@ func (w *world) admits(receiver, sender int) bool {
 	if tenure < n.granted {
 		return false
 	}
-	if n.state.Voters().Of(cluster.NodeID(receiver)) != 0 {
+	if from := &w.node[sender]; n.state.Voters().Of(cluster.NodeID(receiver)) != 0 && (from.running || from.state.WantsTenure()) {
 		n.granted = tenure
 	}
 	return true
@@ -95,6 +113,7 @@ var (
 	twinOfThree = scope{nodes: 3, twins: true, elections: 2, comebacks: 1}
 	twinReboots = scope{nodes: 3, twins: true, elections: 1, restarts: 1, appended: 1}
 	twinOfAPair = scope{nodes: 3, pair: true, twins: true, elections: 2, changes: 1}
+	twinAndOld  = scope{nodes: 3, twins: true, oldPeer: true, elections: 2, restarts: 1}
 )
 
 func TestNoSmallHistoryWithATwinIsUnsafe(t *testing.T) {
@@ -103,6 +122,7 @@ func TestNoSmallHistoryWithATwinIsUnsafe(t *testing.T) {
 		"one of three":             twinOfThree,
 		"and a restart":            twinReboots,
 		"a pair that become three": twinOfAPair,
+		"beside an old disk":       twinAndOld,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() {
@@ -128,6 +148,8 @@ func TestTheExplorationRefutesEverySimplerRuleForTwins(t *testing.T) {
 		"hear any process, in a pair":  {twinOfAPair, rule{unfenced: true}},
 		"keep a tenure in memory only": {twinReboots, rule{forgetsTenures: true}},
 		"pass on no tenure":            {twinOfAPair, rule{keepsTenures: true}},
+		"note no tenure":               {twinAndOld, rule{notesNoTenures: true}},
+		"count an empty stranger":      {twinAndOld, rule{hearsStrangers: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && c.scope != twinOfThree {

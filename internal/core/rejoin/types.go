@@ -69,6 +69,8 @@ type Note struct {
 	// Written is how far the disk had come. It is noted after each sync, and before any
 	// vote or acknowledgement that rests on that sync is sent.
 	Written Progress
+	// Grants are the latest tenures that it had stored for other nodes. They are promises too.
+	Grants []cluster.Grant
 }
 
 // Fields implements wire.Message.
@@ -79,6 +81,9 @@ func (n *Note) Fields(c *wire.Codec) {
 	n.Written.Fields(c)
 	if c.Added(1, n.Tenure != 0) {
 		wire.Int(c, &n.Tenure)
+	}
+	if c.Added(2, len(n.Grants) > 0) {
+		wire.Slice(c, &n.Grants)
 	}
 }
 

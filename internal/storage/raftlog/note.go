@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/wire"
 )
@@ -15,6 +16,9 @@ const (
 	noteHalfBytes   = 512
 	noteHeaderBytes = 6 // a checksum and a length
 	noteVersion     = 1
+	// noteGrants is how many fit. Before one drops out, so many other nodes have become voters
+	// that the process which it refused has too short a log for any vote.
+	noteGrants = 16
 )
 
 // A note is a rejoin.Note in memory that outlives the process. Writing it costs no system call.
@@ -57,6 +61,15 @@ func (n *note) write() {
 	binary.BigEndian.PutUint32(half, crc32.ChecksumIEEE(encoded))
 }
 
+// keep adds grants that are on the disk, or have been.
+func (n *note) keep(grants []cluster.Grant) {
+	if merged, news := (cluster.Roster{Grants: n.Grants}).Merged(cluster.Roster{Grants: newest(grants)}); news {
+		n.Grants = newest(merged.Grants)
+	}
+}
+
+func newest(grants []cluster.Grant) []cluster.Grant { return grants[max(0, len(grants)-noteGrants):] }
+
 // readNote returns the later of the halves that are whole. Its serial is 0 if neither is.
 func readNote(memory []byte) (latest note) {
 	for ; len(memory) >= noteHalfBytes; memory = memory[noteHalfBytes:] {
@@ -80,7 +93,8 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	found := readNote(memory)
 	record := l.note.record
 	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory}
-	if found.serial == 0 {
+	l.note.keep(found.Grants)
+	if l.note.keep(l.roster.Grants); found.serial == 0 {
 		return nil
 	}
 	// A kill can leave the log one record ahead. If it is further, it has run without this note, or the

@@ -105,6 +105,7 @@ func (l *Log) store(writes []write) (err error) {
 	if last != nil {
 		l.synced, l.durable, l.note.record = last.generation, last.progress, number
 		l.roster = last.roster
+		l.note.keep(l.roster.Grants)
 		l.writeNote()
 	}
 	for _, e := range record.Entries {

@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/placement"
+	"readgate/internal/node/nodetest"
+)
+
+// These show who is granted a tenure, and that a grant is neither forgotten nor kept secret; see consensus/hosts.go.
+
+func TestAWaitingSecondHostTakesNoVoteAway(t *testing.T) {
+	for name, diskOf := range map[string]func(*stage, int) *vfs.MemFS{
+		"on an empty disk": func(*stage, int) *vfs.MemFS { return vfs.NewMem() },
+		"on a copy":        (*stage).copyOfDisk,
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				stays, member, absent := s.roles()
+				s.on(stays, "owner put plan 1 => accepted v1")
+				s.addHost(member, diskOf(s, member))
+				time.Sleep(5 * time.Second)
+				s.Crash(absent)
+				time.Sleep(time.Second)
+				s.split(member)
+				time.Sleep(2 * timing.LiveWithin)
+				s.Net.Heal()
+				s.on(stays, "sleep 3s", "auditor get plan => v1 1")
+				s.Kill(member)
+				time.Sleep(2 * timing.LiveWithin)
+				s.Restart(member)
+				s.on(stays, "sleep 5s", "auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+// The empty host is at the recorded address, and has no use for a tenure while there is no leader.
+func TestAnEmptyOriginalDoesNotHoldUpTheProofsBesideItsCopy(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		a, original, b := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Crash(s.all()...)
+		twin := s.addHost(original, s.Disks[original])
+		s.Restart(a)
+		time.Sleep(5 * time.Second)
+		if err := s.vouch(twin, original); err != nil {
+			s.t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		s.Disks[original] = vfs.NewCrashableMem()
+		s.Restart(original)
+		time.Sleep(time.Second)
+		s.Restart(b)
+		s.awaitReady(a, b, twin)
+	})
+}
+
+// Nobody sends heartbeats to a node that is no member, so its replies cannot pass its grants on.
+func TestAFormerMemberThatHasGrantedAwayTheLeadersTenureFindsALeader(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		leader, former, _ := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		twin := len(s.Nodes)
+		s.split(former, twin)
+		s.addHost(leader, s.copyOfDisk(leader))
+		time.Sleep(5 * time.Second)
+		s.Net.Cut(nodetest.Address(former), nodetest.Address(twin)) // so the two elect nobody
+		if err := s.vouch(twin, leader); err != nil {
+			s.t.Fatal(err)
+		}
+		time.Sleep(200 * time.Millisecond)
+		s.Stop(twin)
+		s.Crash(former)
+		s.Net.Heal()
+		time.Sleep(placement.DefaultGoneAfter + 10*time.Second)
+		s.restart(former)
+		s.on(former, "auditor get plan => v1 1")
+	})
+}
+
+// The follower's disk loses no entry and no vote, only the grant.
+func TestAnOldDiskBesideANoteStillRefusesAnEarlierTenure(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		original, stays, forgets := s.roles()
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.split(original)
+		s.Net.Partition([]string{nodetest.Address(stays)}, []string{nodetest.Address(forgets)}) // so the copy's vote is needed
+		time.Sleep(3 * time.Second)
+		old := s.copyOfDisk(forgets)
+		twin := s.addHost(original, s.copyOfDisk(original))
+		time.Sleep(timing.ElectionWait / 2) // it has its proof, and has yet to resume
+		s.Kill(forgets)
+		s.split(original, forgets)
+		s.Disks[forgets] = old
+		s.Restart(forgets)
+		time.Sleep(20 * time.Second)
+		s.on(stays, "ann get plan => v1 1", "ann put plan 2 => accepted v2")
+		s.on(forgets, "bob get plan => unavailable")
+		s.Stop(original)
+		s.Net.Heal()
+		s.awaitReady(stays, forgets, twin)
+	})
+}
