@@ -181,6 +181,22 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 	})
 }
 
+func TestAQuestionInQuarantineLeavesASessionAsTheOtherReplicasHaveIt(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	id, h := readgate.SessionID("agent"), event.Header{MaxReads: 100, Restored: true}
+	h.Position = 1
+	s.happen(&h, event.New(event.KindDecision, id, &event.Decision{Effect: event.Reset}))
+	h.Position, h.Time = 2, 2*timing.CommitLifetime
+	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
+	if !s.view(id, true).Pruned {
+		t.Error("a session that has been forgotten is not in quarantine")
+	}
+	if s.view(id, false).Pruned {
+		t.Error("it stays pruned after the quarantine, only because this replica was asked")
+	}
+}
+
 func TestATombstoneOutlastsNewReadsUntilAReset(t *testing.T) {
 	s := newLoneStore(t)
 	defer func() { s.must(s.Close()) }()

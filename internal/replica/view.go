@@ -112,13 +112,17 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At
 		}
-		s := r.session(q.Session, m.Settings.Restored)
+		s := r.session(q.Session, false)
 		defer r.keepOrUnload(q.Session, s)
+		state := &s.State
+		if m.Settings.Restored && s.Active().Position == 0 {
+			state = new(session.Lost()) // only an event may change the session itself
+		}
 		//sim:plant ignored-fingerprint false
 		if r.marked(q.Session, s) {
 			v.Pruned, v.Changed, kept = true, s.Changed(), true
 		} else {
-			v.View, kept = s.Between(q.Arrival(v.At), v.At)
+			v.View, kept = state.Between(q.Arrival(v.At), v.At)
 		}
 		if held := &r.scratch.outcome; r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
