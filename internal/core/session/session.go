@@ -136,7 +136,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
 	}
 	if read.Fetch {
-		r.suspicion = s.suspicionOf(&r)
+		r.suspicion = s.suspicionOf(r.Subject)
 	}
 	s.insert(s.cancellable(r, read.Call))
 	if s.subjects > h.MaxReads {

@@ -1,12 +1,14 @@
 package session
 
 // A delivery is taken back if TCP shows that the answer was never taken. A reset of the connection shows
-// that without proving it, since some clients end every connection so. They must get through. So after
-// a fetch has been taken back without proof, the next of the same version is not.
+// that without proving it, since some clients end every connection so. They must get through. So once a commit
+// has been rejected with a fetch that was taken back without proof, that subject's fetches are spared until
+// a commit is accepted. Between two accepts, resets thus cost at most one rejection for each subject.
 
 import (
 	"slices"
 
+	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 )
@@ -16,26 +18,18 @@ type suspicion uint8
 
 const (
 	unsuspected suspicion = iota
-	suspected             // it was taken back without proof, and is the last fetch of its subject
+	suspected             // it was taken back without proof
 	spared                // it can be taken back only with proof
 )
 
-// suspicionOf returns the suspicion that a new fetch starts with.
-func (s *State) suspicionOf(fetch *record) (its suspicion) {
-	records := s.pages.of(fetch.Subject)
-	for i := range records {
-		old := &records[i]
-		// Each page of a listing has its own version, so there only a decision tells one listing from the next.
-		repeats := old.version == fetch.version || fetch.Listing && old.decided != 0
-		continues := old.decided == 0 && (old.version == fetch.version || fetch.Listing)
-		if old.suspicion == suspected && repeats || old.suspicion == spared && continues {
-			its = spared
-		}
-		if old.suspicion == suspected {
-			old.suspicion = unsuspected
-		}
+// suspicionOf returns the suspicion that a new fetch of a subject starts with.
+func (s *State) suspicionOf(subject readgate.Subject) suspicion {
+	if slices.ContainsFunc(s.pages.of(subject), func(old record) bool {
+		return old.suspicion == suspected && old.decided > s.accepted || old.suspicion == spared && old.first > s.accepted
+	}) {
+		return spared
 	}
-	return its
+	return unsuspected
 }
 
 // takeBack applies the news that a fetch never reached its agent, and reports whether it stands all the same.
