@@ -145,6 +145,26 @@ func (d *descriptor) Park(owner any) {
 			return errno
 		})
 	}
+	d.park(owner)
+}
+
+// ParkUntilOver implements Conn.
+func (d *descriptor) ParkUntilOver(owner any) error {
+	d.in.exhausted = false
+	err := d.try(&d.in, func(fd int) syscall.Errno {
+		if polls(uintptr(fd), unix.POLLHUP) {
+			return syscall.ENOTCONN
+		}
+		return syscall.EAGAIN
+	})
+	if !errors.Is(err, ErrWouldWait) {
+		return err
+	}
+	d.park(owner)
+	return nil
+}
+
+func (d *descriptor) park(owner any) {
 	d.owner = owner
 	if d.setTimer(&d.in); !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
 		d.poller.readyAtNextBeat(owner)

@@ -27,6 +27,11 @@ type Conn interface {
 	// Park leaves the connection with no goroutine until a read would not wait, and
 	// then gives owner to Pacing.Ready.
 	Park(owner any)
+	// ParkUntilOver is Park for a connection that is to be read no more. Owner is handed over by the time that
+	// it is reset, both sides have ended their streams, or its read deadline has passed. If that is so already, it fails.
+	ParkUntilOver(owner any) error
+	// CloseWrite ends this side's stream.
+	CloseWrite() error
 	// HasInput reports whether anything had come, at the last poll, that has not been read.
 	HasInput() bool
 	// Arrived returns when the bytes of the last read began to reach this host. If the

@@ -162,3 +162,21 @@ func TestCopyToDiscardTakesEveryByte(t *testing.T) {
 		}
 	})
 }
+
+func TestConnThatIsParkedUntilOverOutlastsTheEndOfItsStreamButNotAReset(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, ready <-chan any) {
+		_, err := c.Write([]byte("unread"))
+		must(t, errors.Join(err, client.(*net.TCPConn).CloseWrite()))
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("the stream ended with %v", err)
+		}
+		must(t, c.ParkUntilOver(c))
+		must(t, client.Close())
+		for <-ready; c.ParkUntilOver(c) == nil; {
+			<-ready
+		}
+		if _, reset := socket.Ending(c); !reset {
+			t.Error("it is over without a reset")
+		}
+	})
+}

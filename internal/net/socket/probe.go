@@ -49,10 +49,13 @@ func control(c net.Conn, f func(fd uintptr)) error {
 
 // pending reports whether c is a socket that has one of some events, or has been closed.
 func pending(c net.Conn, events int16) (has bool) {
-	return control(c, func(fd uintptr) {
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
-		for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
-			n, err = unix.Poll(fds[:], 0)
-		}
-	}) != nil || has
+	return control(c, func(fd uintptr) { has = polls(fd, events) }) != nil || has
+}
+
+func polls(fd uintptr, events int16) (has bool) {
+	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
+	for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
+		n, err = unix.Poll(fds[:], 0)
+	}
+	return has
 }

@@ -56,6 +56,7 @@ type conn struct {
 	followed  bool      // another had begun to arrive before its answer was complete
 	pending   []byte    // has been taken from the stream, and not yet used
 	answer    lastAnswer
+	ending    bool      // it takes no more requests, and is only being watched
 	ended     bool      // the stream has nothing after pending
 	ahead     [64]byte  // room for lookAhead
 	began     time.Time // when the request's first bytes were taken
@@ -157,6 +158,10 @@ func (c *conn) rest() bool {
 // receive takes the first bytes of a request: for most, that is all of them. If there
 // are none it parks or ends the connection, and reports false.
 func (c *conn) receive(in *bufio.Reader) bool {
+	if c.ending {
+		c.awaitEnd()
+		return false
+	}
 	in.Reset(c)
 	first, err := in.Peek(1)
 	for blank := 0; err == nil && (first[0] == '\r' || first[0] == '\n'); first, err = in.Peek(1) {

@@ -107,7 +107,7 @@ func (x *exchange) conclude() {
 	if keep {
 		c.park()
 	} else {
-		c.end()
+		c.endAfterAnswer()
 	}
 }
 

@@ -46,7 +46,7 @@ func (x *exchange) watchAnswer() {
 	if x.broken {
 		c.endWatch(syscall.ECONNRESET) // of the answers ahead of it
 	}
-	if x.broken || x.last || c.paced == nil || !x.caller.Unsettled() {
+	if x.broken || c.paced == nil || !x.caller.Unsettled() {
 		return
 	}
 	a := &c.answer
@@ -78,10 +78,37 @@ func (c *conn) endAfterWatch(err error) {
 		c.end()
 		return
 	}
-	time.AfterFunc(resetWithin, func() {
+	c.setReadDeadline(time.Now().Add(resetWithin))
+	c.awaitEnd()
+}
+
+// endAfterAnswer ends a connection that has had its last answer. TLS cannot be watched then:
+// clients leave its farewell unread, and so all reset the connection.
+func (c *conn) endAfterAnswer() {
+	if !c.answer.watched() || c.records != nil || c.surplus || c.server.draining.Load() || !c.rest() {
+		c.endWatch(nil)
+		c.end()
+		return
+	}
+	_ = c.paced.CloseWrite() // it fails if the connection is over
+	c.setReadDeadline(time.Now().Add(abandonedWithin))
+	c.awaitEnd()
+}
+
+// awaitEnd leaves a connection to wait for a reset, which the poller then reports ahead
+// of any request that the client sends afterwards. It is called again after each event.
+func (c *conn) awaitEnd() {
+	c.ending = true
+	if err := c.paced.ParkUntilOver(c); err != nil {
 		c.endWatch(err)
 		c.end()
-	})
+	}
+}
+
+func (a *lastAnswer) watched() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.receipts) > 0
 }
 
 // takeBackIfUntaken looks at a connection that has ended with an error. It reports whether nothing is left to watch.

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -161,4 +162,75 @@ func TestAnswerThatLiesUnreadInAnOpenSocketReplacesNothing(t *testing.T) {
 	<-g.settled
 	got := s.do("PUT", bobsPlan, "fly").status
 	knownbug.ByChance(t, "kb9-lost-answer", got == http.StatusConflict, "the stale plan got %d", got)
+}
+
+func TestClientThatResetsGetsThroughWithShardsThatItFirstReadAtDifferentTimes(t *testing.T) {
+	s, g := serveWatched(t)
+	const both = `{"writes": [{"shard": "budget", "content": ""}, {"shard": "rules", "content": ""}]}`
+	s.do("PUT", "/s/ann/v1/shards/rules", "").ok()
+	s.readAndReset(g, "/s/eve/v1/shards/budget").ok()
+	equal(t, "the first status", s.do("POST", "/s/eve/v1/commits", both).status, http.StatusConflict)
+	for _, want := range []int{http.StatusConflict, http.StatusOK} {
+		s.readAndReset(g, "/s/eve/v1/shards/budget").ok()
+		s.readAndReset(g, "/s/eve/v1/shards/rules").ok()
+		equal(t, "status", s.do("POST", "/s/eve/v1/commits", both).status, want)
+	}
+}
+
+func TestClientThatResetsGetsThroughOnAShardThatKeepsChanging(t *testing.T) {
+	s, g := serveWatched(t)
+	for _, want := range []int{http.StatusConflict, http.StatusOK} {
+		s.do("PUT", "/s/ann/v1/shards/budget", fmt.Sprint(want)).ok()
+		s.readAndReset(g, bobsBudget).ok()
+		equal(t, "status", s.do("PUT", bobsBudget, "200").status, want)
+	}
+}
+
+func TestAnswerThatIsDroppedAgainAndAgainReplacesNothing(t *testing.T) {
+	s, g := serveWatched(t)
+	for range 3 {
+		s.dropUnread(g, bobsBudget)
+	}
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+}
+
+func TestAnswerThatEndsItsConnectionIsTakenBackIfItIsDropped(t *testing.T) {
+	s, g := serveWatched(t)
+	w := s.dial(head("GET "+bobsBudget, "Connection: close"))
+	<-g.settled
+	equal(t, "the error of closing", w.Close(), nil)
+	equal(t, "proved", <-g.takenBack, false)
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+}
+
+func TestAnswerThatEndsItsConnectionStandsIfItIsRead(t *testing.T) {
+	s, _ := serveWatched(t)
+	w := s.dial(head("GET "+bobsBudget, "Connection: close"))
+	w.answer().ok()
+	_, err := w.in.ReadByte()
+	equal(t, "what follows the answer", err, io.EOF)
+	equal(t, "the error of closing", w.Close(), nil)
+	s.do("PUT", bobsBudget, "200").ok()
+}
+
+func TestCommitRightAfterAShutdownAndACloseGainsNothingFromTheDroppedAnswer(t *testing.T) {
+	s, g := serveWatched(t)
+	// A stall can outlast the node's wait for the reset, or let the commit overtake it. So it tries until there is none.
+	for try, inARow, began := 0, 0, time.Now(); inARow < 5; try++ {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("of %d blind writes, five in a row were never rejected", try)
+		}
+		path := fmt.Sprintf("/s/eve-%d/v1/shards/budget", try)
+		w := s.dial(head("GET " + path))
+		<-g.settled
+		equal(t, "the error of shutting down", w.CloseWrite(), nil)
+		time.Sleep(time.Millisecond)
+		equal(t, "the error of closing", w.Close(), nil)
+		if inARow++; s.do("PUT", path, "unseen").status != http.StatusConflict {
+			inARow = 0
+		}
+		for len(g.takenBack) > 0 {
+			<-g.takenBack
+		}
+	}
 }
