@@ -54,7 +54,7 @@ func (d *descriptor) beforeTaking() {
 }
 
 // dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
-func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
+func (c *pacedConn) dateOf(stamp time.Time, onePacket bool) time.Time {
 	now, since := time.Now(), c.poller.began.Add(time.Duration(c.unread.since))
 	latest := now
 	if !stamp.IsZero() {
@@ -63,7 +63,7 @@ func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	switch {
 	case latest.Before(since): // the stamp is on the wall clock, which may have been set
 		return since
-	case latest.Sub(since) <= timing.MaxBlindSpell, !stamp.IsZero() && !wallClockSet(since, now) && c.tookOnePacket(fd):
+	case latest.Sub(since) <= timing.MaxBlindSpell, onePacket && !stamp.IsZero() && !wallClockSet(since, now):
 		return latest
 	}
 	return since
@@ -74,11 +74,19 @@ func wallClockSet(from, to time.Time) bool {
 	return (to.Round(0).Sub(from.Round(0)) - to.Sub(from)).Abs() > timing.MaxDatingError
 }
 
-// tookOnePacket reports whether the last read is known to have had only one. Every read that emptied the socket
-// had at least one, so the kernel's count tells, for as long as the client sends each request in one piece.
-func (c *pacedConn) tookOnePacket(fd int) bool {
+// tookOnePacket follows each read that took some bytes, and reports whether they are known to have come in one packet.
+// The kernel counts only a connection's packets, so the count is noted whenever all of them have been read.
+func (c *pacedConn) tookOnePacket(fd, bytes int) bool {
+	c.takenBytes += uint64(bytes)
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Data_segs_in == c.emptied+1
+	if err != nil {
+		return false
+	}
+	one := info.Data_segs_in == c.takenPackets+1
+	if info.Bytes_received == c.takenBytes {
+		c.takenPackets = info.Data_segs_in
+	}
+	return one
 }
 
 func askForStamps(fd int) {

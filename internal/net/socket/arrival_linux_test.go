@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -82,8 +83,13 @@ func TestBytesThatWaitInAStalledProcessAreDatedByTheFirstOfThem(t *testing.T) {
 
 func TestOnePacketThatWaitsInAStalledProcessIsDatedExactly(t *testing.T) {
 	client, server, _, _ := pacedPair(t)
-	say(t, client)
-	arrivalOn(t, server)
+	const earlierPackets = 3
+	for range earlierPackets {
+		say(t, client)
+	}
+	if _, err := io.ReadAtLeast(server, make([]byte, 100), earlierPackets); err != nil {
+		t.Fatal(err)
+	}
 
 	server.poller.mu.Lock()
 	time.Sleep(3 * timing.MaxBlindSpell)

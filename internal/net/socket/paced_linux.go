@@ -111,7 +111,8 @@ type pacedConn struct {
 	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
 	unsentAtMost     int
 	watched, arrived time.Time
-	emptied          uint32 // reads that have taken all that there was
+	takenBytes       uint64
+	takenPackets     uint32 // as of the last read that left nothing
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -122,11 +123,9 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		var stamp time.Time
 		c.beforeTaking()
 		if n, stamp, errno = receiveStamped(fd, p); n > 0 {
-			c.arrived = c.dateOf(fd, stamp)
+			c.arrived = c.dateOf(stamp, c.tookOnePacket(fd, n))
 		}
-		if c.unread.left = n == len(p); n > 0 && n < len(p) {
-			c.emptied++
-		}
+		c.unread.left = n == len(p)
 		return errno
 	})
 	if err == nil && n == 0 {
