@@ -19,6 +19,10 @@ import (
 // agent that has had an answer is never told that its next request came first. Mostly the bounds are closer
 // together than any agent is quick, and the client takes the lower. Otherwise it stays near the upper,
 // but never more than timing.MaxDatingError above the lower.
+//
+// Log time never runs fast, from one leader to the next either. If it has gained on this node's clock, that
+// has stood still, as in a suspended host, and nothing says when. The positions that are news then keep the
+// old difference, so that none of them seems earlier than a request from before the standstill.
 
 const (
 	// driftShare is how much faster one clock may run than another: by one part in so many.
@@ -33,7 +37,7 @@ type dating struct {
 
 	mu        sync.RWMutex
 	timeline  protocol.Timeline
-	inherited readgate.Position // see protocol.Verdicts
+	inherited readgate.Position // the last that is not dated exactly; see protocol.Verdicts
 	// The clock of term's leader was ahead of this one by between least and most, at the time measured.
 	term                  uint64
 	least, most, measured time.Duration
@@ -46,15 +50,17 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	drift := (now - d.measured).Abs() / driftShare
-	// Bounds that contradict each other mean that a clock has stood still, as in a suspended host.
-	if d.term == v.Term && d.least-drift <= most && least <= d.most+drift {
+	stoodStill := d.term != 0 && least > d.most+drift
+	if d.term == v.Term && d.least-drift <= most && !stoodStill { // or the leader's clock has
 		least, most = max(least, d.least-drift), min(most, d.most+drift)
 	}
-	d.term, d.least, d.most, d.measured = v.Term, least, most, now
-	d.inherited = max(d.inherited, v.Inherited)
 	ahead := min(max(least, most-quickestTurn), least+timing.MaxDatingError)
+	if d.inherited = max(d.inherited, v.Inherited); stoodStill {
+		ahead, d.inherited = d.least, max(d.inherited, v.Timeline.End())
+	}
+	d.term, d.least, d.most, d.measured = v.Term, least, most, now
 	for _, mark := range v.Timeline {
-		mark.Time -= ahead
+		mark.Time = min(mark.Time-ahead, now)
 		d.timeline.Add(mark)
 	}
 }

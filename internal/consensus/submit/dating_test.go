@@ -5,8 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus/protocol"
+	"readgate/internal/core/cluster"
 )
 
 func TestPositionIsDatedNeitherMuchTooLateNorMuchTooEarly(t *testing.T) {
@@ -26,6 +28,40 @@ func TestPositionIsDatedNeitherMuchTooLateNorMuchTooEarly(t *testing.T) {
 			}, d.epoch)
 			if early := c.out - d.timeline[0].Time; early != c.early {
 				t.Errorf("after %s it is dated %v early, want %v", name, early, c.early)
+			}
+		})
+	}
+}
+
+func TestPositionGivenOutWhileTheHostWasSuspendedIsLaterThanARequestFromBefore(t *testing.T) {
+	const ms, suspended = time.Millisecond, 10 * time.Second
+	for _, nextTerm := range []uint64{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := Client{dating: dating{epoch: time.Now()}}
+			d, ahead := &c.dating, time.Hour // of the leader's clock
+			reachedBy := func(t time.Time) readgate.Position { return d.timeline.ReachedBy(t.Sub(d.epoch)) }
+			// exchange gets a position, and word of some earlier ones.
+			exchange := func(term uint64, position readgate.Position, earlier ...cluster.Stamp) {
+				sent := time.Now()
+				now := ahead + time.Since(d.epoch) + ms
+				time.Sleep(2 * ms)
+				d.hear(&protocol.Verdicts{
+					Stream: protocol.Stream{Term: term}, Received: now, Released: now, Timeline: append(earlier, cluster.Stamp{Position: position, Time: now}),
+				}, sent)
+				time.Sleep(ms)
+			}
+			exchange(1, 7)
+			arrived := time.Now()
+			fetch := cluster.Stamp{Position: 8, Time: ahead + time.Since(d.epoch) + suspended/2}
+			ahead += suspended
+			exchange(nextTerm, 9, fetch)
+			if got := reachedBy(arrived); got != 7 || c.DatesExactly(got) {
+				t.Errorf("in term %d a request from before is dated at %d, exactly: %v", nextTerm, got, c.DatesExactly(got))
+			}
+			arrived = time.Now()
+			exchange(nextTerm, 10)
+			if got, last := reachedBy(arrived), reachedBy(time.Now()); got != 9 || last != 10 || !c.DatesExactly(got) {
+				t.Errorf("in term %d later requests are dated at %d and %d, exactly: %v", nextTerm, got, last, c.DatesExactly(got))
 			}
 		})
 	}
