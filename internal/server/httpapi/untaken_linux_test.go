@@ -226,7 +226,7 @@ func TestCommitRightAfterAShutdownAndACloseGainsNothingFromTheDroppedAnswer(t *t
 		equal(t, "the error of shutting down", w.CloseWrite(), nil)
 		time.Sleep(time.Millisecond)
 		equal(t, "the error of closing", w.Close(), nil)
-		if inARow++; s.do("PUT", path, "unseen").status != http.StatusConflict {
+		if inARow++; s.do("PUT", path, "unseen", "Idempotency-Key: k").status != http.StatusConflict {
 			inARow = 0
 		}
 		for len(g.takenBack) > 0 {
