@@ -17,6 +17,7 @@ import (
 type descriptor struct {
 	poller      *poller
 	hungUp      atomic.Bool
+	reset       atomic.Bool // the kernel says so only once, and afterwards that the stream has ended
 	nonBlocking bool
 	onWait      func() // or nil
 	owner       any    // for the poller's handler
@@ -115,6 +116,9 @@ func (d *descriptor) try(w *direction, call func(fd int) syscall.Errno) error {
 	case syscall.EAGAIN:
 		w.exhausted = true
 		return ErrWouldWait
+	case syscall.ECONNRESET:
+		d.reset.Store(true)
+		return errno
 	default:
 		return errno
 	}

@@ -129,6 +129,9 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		return errno
 	})
 	if err == nil && n == 0 {
+		if c.reset.Load() {
+			return 0, syscall.ECONNRESET
+		}
 		return 0, io.EOF
 	}
 	// A short read has emptied the socket, so there is no need to ask again and be told so.

@@ -180,3 +180,19 @@ func TestConnThatIsParkedUntilOverOutlastsTheEndOfItsStreamButNotAReset(t *testi
 		}
 	})
 }
+
+func TestResetIsNeverTakenForTheEndOfTheStream(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, ready <-chan any) {
+		must(t, errors.Join(client.(*net.TCPConn).SetLinger(0), client.Close()))
+		for !socket.Readable(c) {
+			time.Sleep(time.Millisecond)
+		}
+		c.Park(c) // which looks at the socket
+		<-ready
+		for range 2 {
+			if _, err := c.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
+				t.Errorf("a read got %v", err)
+			}
+		}
+	})
+}
