@@ -16,7 +16,7 @@ but a request's headers are gone by the time of its round, and keeping them woul
 
 **Siblings.** Listings, diffs, commits, resets, `GET /v1/session` and MCP's cancellations all had the bug. The last two are no reads or commits, and no client sends a cancellation twice. So for those the node asks the leader for the settings, and names the session again.
 Three things are left as they were. A node that has missed the change gives 400 `no_session` to a request that only the new naming can name. It replays a key's outcome from its own replica, without the leader, if the old session used the same key.
-And a cancellation that a cut-off node can only keep for later goes to the old session, so it is lost, as in [KB11](KB11.md).
+And a cancellation that a cut-off node can only keep for later goes to the old session, so it is lost, as in [kb11-lost-cancellation](kb11-lost-cancellation.md).
 
 **Cost.** Requests that are in flight during a change of the naming get one 503, unless the URL, `Agent-Session` or the token names their session. For the same sessions, `GET /v1/session` and a cancellation take one more round. Each result has one more byte.
 
