@@ -155,15 +155,9 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
 	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
-	rpc.OnCallAsync(p.RPC, rpc.Remove, func(r *nodeRequest, answer func(wire.Message, error)) {
-		p.post(func() { answer(&rpc.None{}, p.onRemoval(r)) })
-	})
-	rpc.OnCallAsync(p.RPC, rpc.Advance, func(s *RestoreStep, answer func(wire.Message, error)) {
-		p.post(func() { answer(&rpc.None{}, p.onRestoreStep(*s)) })
-	})
-	rpc.OnCallAsync(p.RPC, rpc.Rules, func(r *ruleChange, answer func(wire.Message, error)) {
-		p.post(func() { answer(&rpc.None{}, p.onRuleChange(r)) })
-	})
+	onChange(p, rpc.Remove, (*leaderState).onRemoval)
+	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
+	onChange(p, rpc.Rules, (*leaderState).onRuleChange)
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
 	})

@@ -20,11 +20,7 @@ const (
 	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
 )
 
-func (p *Peer) onRemoval(r *nodeRequest) error {
-	o := p.leaderState()
-	if o == nil {
-		return errNotLeader
-	}
+func (o *leaderState) onRemoval(r *nodeRequest) error {
 	m, staying := cmp.Or(o.next, o.current), 0
 	for _, n := range m.Nodes {
 		if !n.Leaving && n.ID != r.node {
@@ -51,9 +47,7 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
 			return nil
 		}
-		leader, _ := p.Directory.Leader()
-		err = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Remove, &nodeRequest{id}, &rpc.None{})
-		if err == ErrNoSuchNode || err == ErrTooFew || ctx.Err() != nil { //nolint:errorlint // they arrive unwrapped
+		if err := cmp.Or(askForChange(ctx, p, rpc.Remove, &nodeRequest{id}), ctx.Err()); err != nil {
 			return err
 		}
 		time.Sleep(timing.ReportTicks * timing.RaftTick)

@@ -37,11 +37,7 @@ func (s RestoreStep) applyTo(settings cluster.Settings) cluster.Settings {
 	return next
 }
 
-func (p *Peer) onRestoreStep(step RestoreStep) error {
-	o := p.leaderState()
-	if o == nil {
-		return errNotLeader
-	}
+func (o *leaderState) onRestoreStep(step *RestoreStep) error {
 	next := o.amend()
 	next.Settings = step.applyTo(next.Settings)
 	return nil
@@ -54,8 +50,9 @@ func (p *Peer) Advance(ctx context.Context, step RestoreStep) error {
 		if err != nil || step.applyTo(m.Settings) == m.Settings {
 			return err
 		}
-		leader, _ := p.Directory.Leader()
-		_ = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Advance, &step, &rpc.None{}) // the map will tell
+		if err := askForChange(ctx, p, rpc.Advance, &step); err != nil {
+			return err
+		}
 		time.Sleep(timing.ReportTicks * timing.RaftTick)
 	}
 	return ctx.Err()

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"time"
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
@@ -21,11 +20,7 @@ func (r *ruleChange) Fields(c *wire.Codec) {
 	r.choices.Fields(c)
 }
 
-func (p *Peer) onRuleChange(r *ruleChange) error {
-	o := p.leaderState()
-	if o == nil {
-		return errNotLeader
-	}
+func (o *leaderState) onRuleChange(r *ruleChange) error {
 	next := o.amend()
 	if next.Settings.Rules.Version != r.version {
 		return nil
@@ -36,7 +31,7 @@ func (p *Peer) onRuleChange(r *ruleChange) error {
 }
 
 // ProposeRules asks the leader to change the rules from a version. Only the map tells whether it did.
-func (p *Peer) ProposeRules(ctx context.Context, version uint64, choices cluster.Choices) {
-	leader, _ := p.Directory.Leader()
-	_ = p.RPC.Call(ctx, time.Second, leader.Address, rpc.Rules, &ruleChange{version, choices}, &rpc.None{})
+// It fails if the right in ctx has ended; see WithRight.
+func (p *Peer) ProposeRules(ctx context.Context, version uint64, choices cluster.Choices) error {
+	return askForChange(ctx, p, rpc.Rules, &ruleChange{version, choices})
 }

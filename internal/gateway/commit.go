@@ -62,7 +62,7 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	c := g.newCommit(CommitRequest{
 		Session: request.Session, Named: request.Named, Key: request.Key, ProxyKey: request.ProxyKey,
-		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet,
+		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, true)
 	if c.retractable() {
 		c.beforeWaiting() // for the barrier; see retract.go
@@ -121,6 +121,8 @@ type commit struct {
 	checked bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
+	// allowedBy is the claim of the right that it was made with.
+	allowedBy sequencer.Right
 	// findings are those of the last judgement in observe mode.
 	findings *observe.Findings
 	// leaveQueue is set once it has entered one of observedQueues.
@@ -287,6 +289,8 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 		return c.awaitSentSets(ctx, answer.Moved)
 	case sequencer.Outdated:
 		return c.awaitRules(ctx)
+	case sequencer.Lapsed, sequencer.Doubted:
+		return c.Right.Recheck(ctx, answer.Result)
 	case sequencer.Restage:
 		//sim:probe blob staged again
 		for _, t := range c.targets {

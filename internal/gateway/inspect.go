@@ -89,6 +89,10 @@ var errVersionGone = &readgate.Refusal{
 
 // Peek returns a version of a shard, or the current one if version is 0.
 func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error) {
+	if version == 0 {
+		doc, _, err := g.Latest(ctx, shard)
+		return doc, err
+	}
 	doc, err := g.peek(ctx, readgate.ShardID(shard), version)
 	if errors.Is(err, replica.ErrGone) {
 		err = errVersionGone
@@ -102,11 +106,6 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
 	if err := g.formed(ctx); err != nil {
 		return nil, err
-	}
-	if version == 0 {
-		r := Reading{g: g, shard: shard}
-		err := r.run(ctx)
-		return r.doc, err
 	}
 	if version > g.Directory.Stamp().Position {
 		at, err := g.barrier(ctx)
@@ -137,4 +136,17 @@ func (g *Gateway) Names(ctx context.Context, prefix, after string, limit int) (p
 		page.Shards, page.More, err = g.Partitions.Names(ctx, prefix, after, limit, at)
 	}
 	return page, refusal(err)
+}
+
+// Latest returns the current version of a shard, and a position at which it was current.
+func (g *Gateway) Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error) {
+	r := Reading{g: g, shard: readgate.ShardID(shard)}
+	err := g.formed(ctx)
+	if err == nil {
+		err = r.run(ctx)
+	}
+	if err != nil {
+		return readgate.Document{}, 0, refusal(err)
+	}
+	return g.bodies.whole(r.shard, r.doc), r.result.Position, nil
 }

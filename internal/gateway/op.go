@@ -16,7 +16,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
 	}
 	decision := c.decision(j)
-	evidence.Seen = c.seen(evidence)
+	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
 	evidence.Divides = c.reset || c.precedesReset()
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
@@ -28,7 +28,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 		Began:   c.began,
 		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
-		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy),
+		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {

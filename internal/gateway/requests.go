@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 )
 
@@ -72,16 +74,10 @@ type CommitRequest struct {
 	HungUp func() bool
 	// Quiet is set, with HungUp, if the request's connection had been silent for long before it.
 	Quiet Connection
-	// Right, if set, must still hold whenever the commit has been judged, which may be long after it arrived.
-	Right Right
-}
-
-// A Right is what allows a request, for as long as it lasts.
-type Right interface {
-	// Holds reports, without waiting, whether it is known to last.
-	Holds() bool
-	// Check finds out, and returns a *readgate.Refusal if it does not.
-	Check(context.Context) error
+	// Right, if set, must still hold at the commit's place in the order.
+	Right submit.Right
+	// Revokes are the tokens that the writes withdraw. No change that one of them allows is placed afterwards.
+	Revokes []sequencer.Token
 }
 
 // A Connection is one on which the network may have held a request back.
@@ -102,6 +98,7 @@ type ResetRequest struct {
 	Arrival  *Arrival
 	HungUp   func() bool
 	Quiet    Connection
+	Right    submit.Right
 }
 
 // A SessionState is what counts for a session now.

@@ -50,6 +50,13 @@ func (g *Gateway) HoldCommits() (release func()) {
 // judgeByRules judges the commit by the latest rules that the gateway knows.
 func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	c.judgedBy = c.rules()
+	if c.Right != nil {
+		var err error
+		c.allowedBy, err = c.Right.Claim()
+		if refusal, ended := errors.AsType[*readgate.Refusal](err); ended {
+			return &judgement{refusal: refusal}, nil
+		}
+	}
 	if c.held.Load() {
 		if c.fenced {
 			wait.For(ctx, rulesInterval)
@@ -65,14 +72,7 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	if c.onlyRejects {
 		return c.judgeForRejection(ctx)
 	}
-	j, err := c.judge(ctx)
-	if err == nil && c.Right != nil && !c.Right.Holds() {
-		c.beforeWaiting()
-		if refusal, ended := errors.AsType[*readgate.Refusal](c.Right.Check(ctx)); ended {
-			return &judgement{refusal: refusal}, nil
-		}
-	}
-	return j, err
+	return c.judge(ctx)
 }
 
 // awaitRules gives the map a moment to bring rules that the sequencer already has.

@@ -63,7 +63,9 @@ func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster
 		if err != nil || next == current {
 			return current, err
 		}
-		n.peer.ProposeRules(ctx, current.Rules.Version, choices)
+		if err := n.peer.ProposeRules(ctx, current.Rules.Version, choices); err != nil {
+			return current, err
+		}
 		wait.For(ctx, proposeEvery)
 	}
 }

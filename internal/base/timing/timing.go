@@ -34,6 +34,14 @@ const (
 	RetellEvery = 100 * time.Millisecond
 )
 
+// A node's copy of the table of tokens.
+const (
+	// RefreshTableEvery is the age at which it is replaced, if the cluster answers.
+	RefreshTableEvery = time.Second
+	// MaxTableAge is how long the node shows anything on its word. A revocation waits so long for a silent node.
+	MaxTableAge = 2500 * time.Millisecond
+)
+
 // Ticks and submissions.
 const (
 	// MaxTick is the longest tick that a gateway chooses by itself.

@@ -34,6 +34,10 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{2 * RetellEvery, HoldReadsAfter, "one lost sent set makes a slow upload fail as unread"},
 		{2 * AskTimeout, MinHistoryAge, "a version is gone before the gateway that has recorded its read can fetch it"},
 
+		// Tokens.
+		{RefreshTableEvery + FailoverWithin, MaxTableAge, "a failover makes every request wait for the table of tokens"},
+		{FailoverWithin + ResendAfter + MaxTableAge, RequestTimeout, "a revocation gets 503 because the leader is lost"},
+
 		// Ticks and submissions.
 		{MaxTick, TickSlack, "a gateway that keeps its longest tick does not count as ticking"},
 		{TickSlack + MaxAskedTick, TickingFor, "a gateway that keeps the longest tick is not waited for"},

@@ -60,6 +60,9 @@ type Commit struct {
 	Divides bool
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
+	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
+	Right   Right
+	Revokes []Token
 }
 
 // Under returns the claim that some rules are in force.
@@ -88,6 +91,8 @@ const (
 	Shed            // the log is at its budget
 	Unheard         // no sent set bears out some fetches
 	Outdated        // the cluster has other rules
+	Lapsed          // the token has expired
+	Doubted         // the token has been revoked, or the window cannot tell
 )
 
 // A Result answers an Op. It is true only once its batch has committed.
@@ -95,7 +100,7 @@ type Result struct {
 	Status Status
 	// Position is the Op's own if it placed events, or else the one before it.
 	Position readgate.Position
-	Version  readgate.Position // that a Read found
+	Version  readgate.Position // that a Read found; see also Allows
 	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
 	// For a read: whether its session may have any read that it could replace, and
 	// a position after which the session has had no decision.
@@ -144,6 +149,8 @@ func (m *Commit) Fields(c *wire.Codec) {
 	c.Bool(&m.Retires)
 	c.Bool(&m.Divides)
 	wire.Int(c, &m.Rules)
+	m.Right.Fields(c)
+	wire.Slice(c, &m.Revokes)
 }
 
 // Fields implements wire.Message.

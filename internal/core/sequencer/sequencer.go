@@ -28,6 +28,7 @@ import (
 type Sequencer struct {
 	writes   *Window // shards and folders
 	keys     *Window
+	revoked  *Window // tokens
 	sessions *window[past]
 	recent   recentWrites
 	// pruned has each partition's last prune in this term.
@@ -53,6 +54,7 @@ func New(position readgate.Position, writes *Window, sentSets event.SentSets, ac
 	return &Sequencer{
 		writes: writes, keys: NewWindow(activitySize, position), sessions: newWindow[past](activitySize, position),
 		recent: newRecentWrites(activitySize/2, position), position: position, sentSets: slices.Clone(sentSets),
+		revoked: NewWindow(revokedSize, position),
 	}
 }
 
@@ -149,6 +151,9 @@ func (s *Sequencer) check(c *Commit) Result {
 	if c.Rules != 0 && c.Rules != Under(&s.cluster.Settings.Rules) {
 		return Result{Status: Outdated}
 	}
+	if r := s.Allows(c.Right, s.header.WallMillis); r.Status != Placed {
+		return r
+	}
 	var moved []int
 	for i, check := range c.Checks {
 		if !s.writes.proves(check) {
@@ -191,6 +196,9 @@ func (s *Sequencer) place(op *Op, r *Result) {
 		p.emptied, p.decided = c.Retires && p.decided <= c.Session.AsOf, s.position
 		if c.Divides {
 			p.failed = s.position
+		}
+		for _, token := range c.Revokes {
+			s.revoked.Write(readgate.ID(token), s.position)
 		}
 	}
 	for i := range op.Events {

@@ -41,13 +41,13 @@ func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.O
 
 var errDown = errors.New("no quorum")
 
-func (c *cluster) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
+func (c *cluster) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.peeks++; c.down {
-		return readgate.Document{}, errDown
+		return readgate.Document{}, 0, errDown
 	}
-	return c.doc, nil
+	return c.doc, c.doc.Version, nil
 }
 
 func issue(t *testing.T, s *access.Store, holder string) (access.Token, string) {

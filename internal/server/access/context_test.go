@@ -31,11 +31,11 @@ type timedCluster struct {
 	timed []context.Context
 }
 
-func (c *timedCluster) Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error) {
+func (c *timedCluster) Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error) {
 	if _, timed := ctx.Deadline(); timed {
 		c.timed = append(c.timed, ctx)
 	}
-	return c.cluster.Peek(ctx, shard, version)
+	return c.cluster.Latest(ctx, shard)
 }
 
 // A timer that has fired asks its context's parent for a value, whenever its goroutine gets to run.

@@ -7,10 +7,11 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/sequencer"
 )
 
-// A request may wait, be held or stream for long after its token was looked up. So whatever is
-// about to show or change something for it first asks whether its grant still holds.
+// A request may wait, be held or stream for long after its token was looked up. So whatever is about to
+// show something for it first asks whether its grant still holds. A change carries a claim of that, for the leader to check.
 
 // Unauthorized is the code of a refusal for want of a token.
 const Unauthorized readgate.Code = "unauthorized"
@@ -43,19 +44,48 @@ func (g *Grant) Check(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(context.Background(), refreshTimeout)
 		defer cancel()
 	}
-	for time.Since(s.cache.Load().asOf) >= MaxTableAge {
-		if s.refresh(ctx, time.Now()) != nil {
+	if now := time.Now(); now.Sub(s.cache.Load().asOf) >= MaxTableAge && s.refresh(ctx, now) != nil {
+		return errUnchecked
+	}
+	_, err := g.Claim()
+	return err
+}
+
+// Claim implements submit.Right.
+func (g *Grant) Claim() (claim sequencer.Right, _ error) {
+	if g.source.store == nil {
+		return claim, nil
+	}
+	cached := g.source.store.cache.Load()
+	switch _, err := cached.lookUp(g.source.sum, time.Now()); {
+	case errors.Is(err, ErrExpiredToken):
+		return claim, errExpiredMeanwhile
+	case err != nil:
+		return claim, errRevokedMeanwhile
+	}
+	claim.Subject, claim.AsOf = readgate.ID(tokenOf(g.source.sum)), cached.upTo
+	if !g.Expires.IsZero() {
+		claim.ExpiresMillis = g.Expires.UnixMilli()
+	}
+	return claim, nil
+}
+
+// Recheck implements submit.Right.
+func (g *Grant) Recheck(ctx context.Context, r sequencer.Result) error {
+	if r.Status == sequencer.Lapsed {
+		return errExpiredMeanwhile
+	}
+	if s := g.source.store; s.cache.Load().upTo < r.Version {
+		wait.Before(ctx)
+		if s.refreshUnless(ctx, func(cached *snapshot) bool { return cached.upTo >= r.Version }) != nil {
 			return errUnchecked
 		}
 	}
-	switch _, err := s.cache.Load().lookUp(g.source.sum, time.Now()); {
-	case errors.Is(err, ErrExpiredToken):
-		return errExpiredMeanwhile
-	case err != nil:
-		return errRevokedMeanwhile
-	}
 	return nil
 }
+
+// tokenOf returns the sequencer's name for a token.
+func tokenOf(sum digest) sequencer.Token { return sequencer.Token(sum[:]) }
 
 var (
 	errExpiredMeanwhile = &readgate.Refusal{Code: Unauthorized, Detail: "Your token has expired since this request began: stop and ask your operator for a new one."}

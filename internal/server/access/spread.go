@@ -24,7 +24,7 @@ func (s *Store) Join(peers Peers) {
 
 var errNotSpread = &readgate.Refusal{
 	Code:   readgate.Unavailable,
-	Detail: "The token has been revoked, but a node that does not answer may honour it for a few more seconds.",
+	Detail: "The token is not in force and can change nothing, but a node that does not answer may show it data for a few more seconds.",
 }
 
 // spread returns once no node goes by a copy of the table from before the call. One

@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 )
 
 const (
 	// MaxTableAge bounds how old a copy of the table a node will trust.
-	MaxTableAge = 5 * time.Second
+	MaxTableAge = timing.MaxTableAge
 	// refreshAge is the age at which a copy is replaced, if the cluster answers.
-	refreshAge = time.Second
+	refreshAge = timing.RefreshTableEvery
 	// minFetchGap bounds the load that unknown secrets can put on the cluster.
 	minFetchGap = 50 * time.Millisecond
 	// refreshTimeout bounds the delay to a request that has no need to wait.
@@ -36,7 +37,7 @@ var ErrExpiredToken = errors.New("the token has expired")
 // Shards is the part of the gateway that keeps the table.
 type Shards interface {
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
-	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
+	Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error)
 }
 
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed
@@ -56,9 +57,10 @@ type Store struct {
 	peers   Peers // nil for a store that is alone
 }
 
-// A snapshot has every change to the table that was acknowledged before asOf.
+// A snapshot has every change to the table that was acknowledged before asOf, and every one up to a position.
 type snapshot struct {
 	asOf    time.Time
+	upTo    readgate.Position
 	version readgate.Position
 	content []byte
 	grants  map[digest]*Grant
@@ -151,13 +153,18 @@ func briefly(ctx context.Context, d time.Duration) (context.Context, context.Can
 
 // refresh returns once the cache is as of since or later. All who wait share a fetch.
 func (s *Store) refresh(ctx context.Context, since time.Time) error {
+	return s.refreshUnless(ctx, func(cached *snapshot) bool { return cached.asOf.After(since) })
+}
+
+// refreshUnless fetches the table, unless the cache will do once the fetches before have ended.
+func (s *Store) refreshUnless(ctx context.Context, willDo func(*snapshot) bool) error {
 	select {
 	case s.fetching <- struct{}{}:
 		defer func() { <-s.fetching }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if s.cache.Load().asOf.After(since) {
+	if willDo(s.cache.Load()) {
 		return nil
 	}
 	time.Sleep(time.Until(s.fetched.Add(minFetchGap)))
@@ -166,20 +173,20 @@ func (s *Store) refresh(ctx context.Context, since time.Time) error {
 
 func (s *Store) fetch(ctx context.Context) error {
 	s.fetched = time.Now()
-	doc, err := s.shards.Peek(ctx, s.shard, 0)
+	doc, at, err := s.shards.Latest(ctx, s.shard)
 	if err != nil {
 		return err
 	}
-	return s.adopt(doc, s.fetched)
+	return s.adopt(doc, at, s.fetched)
 }
 
-// adopt takes a version of the table that was current at asOf or later. The copy
+// adopt takes a version of the table that was current at a position, and at asOf or later. The copy
 // never goes back, since a slow fetch may end after a revocation that began later.
-func (s *Store) adopt(doc readgate.Document, asOf time.Time) error {
+func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Time) error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
 	next := *s.cache.Load()
-	if asOf.After(next.asOf) {
+	if next.upTo = max(next.upTo, at); asOf.After(next.asOf) {
 		next.asOf = asOf
 	}
 	if doc.Version > next.version {
@@ -198,7 +205,7 @@ func (s *Store) adopt(doc readgate.Document, asOf time.Time) error {
 
 // List returns the tokens in force and those that have lately expired, oldest first.
 func (s *Store) List(ctx context.Context) ([]Token, error) {
-	doc, err := s.shards.Peek(ctx, s.shard, 0)
+	doc, _, err := s.shards.Latest(ctx, s.shard)
 	if err != nil {
 		return nil, err
 	}

@@ -5,13 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway"
 )
 
@@ -32,10 +32,11 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 
 // Revoke withdraws a token, and returns once no node honours it. That takes MaxTableAge if one is silent.
 func (s *Store) Revoke(ctx context.Context, id string) error {
-	if err := s.update(&change{ctx: ctx, revoked: id}); err != nil {
+	err := s.update(&change{ctx: ctx, revoked: id})
+	if err != nil && !errors.Is(err, ErrUnknownToken) { // which the repeat of a revocation gets
 		return err
 	}
-	return s.spread(ctx)
+	return cmp.Or(s.spread(ctx), err)
 }
 
 // A change is a request's wish to issue a token or, if issued is nil, to revoke one.
@@ -133,16 +134,16 @@ func (s *Store) writeChanges() {
 func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals map[*change]error, err error) {
 	began := time.Now()
 	if fetch {
-		doc, err := s.shards.Peek(ctx, s.shard, 0)
+		doc, at, err := s.shards.Latest(ctx, s.shard)
 		if err == nil {
-			err = s.adopt(doc, began)
+			err = s.adopt(doc, at, began)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	base := s.cache.Load()
-	content, refusals, err := base.with(all)
+	content, revoked, refusals, err := base.with(all)
 	switch {
 	case err != nil:
 		return nil, err
@@ -152,7 +153,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		return refusals, nil
 	}
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true,
+		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true, Revokes: revoked,
 		Writes: []readgate.Write{{
 			Shard: s.shard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
 		}},
@@ -162,7 +163,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	} else if err != nil {
 		return nil, err
 	}
-	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, began)
+	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began)
 }
 
 var errTableFull = &readgate.Refusal{
@@ -170,11 +171,11 @@ var errTableFull = &readgate.Refusal{
 	Detail: "The table of tokens is full, so none was issued: revoke some, or let one token serve many sessions.",
 }
 
-// with returns the table's content after some changes, and why it left out any of them.
-func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]error, err error) {
+// with returns the table's content after some changes, the tokens that they revoke, and why it left out any of them.
+func (s *snapshot) with(all []*change) (content []byte, revoked []sequencer.Token, refusals map[*change]error, err error) {
 	t, err := decodeTable(readgate.Document{Exists: s.content != nil, Content: s.content})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	refusals = map[*change]error{}
 	for _, c := range all {
@@ -185,7 +186,11 @@ func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]err
 			}
 		}
 		if c.revokes() && refusals[c] == nil {
-			refusals[c] = t.remove(c.revoked)
+			if sum, found := t.remove(c.revoked); found {
+				revoked = append(revoked, tokenOf(sum))
+			} else {
+				refusals[c] = ErrUnknownToken
+			}
 		}
 	}
 	longAgo := time.Now().Add(-expiredRetention)
@@ -206,15 +211,15 @@ func (s *snapshot) with(all []*change) (content []byte, refusals map[*change]err
 	if err == nil {
 		content, err = json.Marshal(t)
 	}
-	maps.DeleteFunc(refusals, func(_ *change, err error) bool { return err == nil })
-	return content, refusals, err
+	return content, revoked, refusals, err
 }
 
-func (t *table) remove(id string) error {
+func (t *table) remove(id string) (sum digest, found bool) {
 	i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
 	if i < 0 {
-		return ErrUnknownToken
+		return sum, false
 	}
+	sum = digest(t.Entries[i].SHA256)
 	t.Entries = slices.Delete(t.Entries, i, i+1)
-	return nil
+	return sum, true
 }

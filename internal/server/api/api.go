@@ -21,6 +21,7 @@ import (
 // Gateway is the part of a *gateway.Gateway that serves agents.
 type Gateway interface {
 	access.Shards
+	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
 	Announce(...gateway.Receipt)
 	Settle(r gateway.Receipt, delivered bool)

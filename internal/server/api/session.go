@@ -81,7 +81,7 @@ func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Probl
 	}
 	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{
 		Session: c.Session, Named: c.Named, Key: key, ProxyKey: c.nextProxyKey(),
-		Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet,
+		Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 	})
 	if err != nil {
 		return false, c.unanswered(err)

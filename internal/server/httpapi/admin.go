@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/access"
@@ -33,7 +34,7 @@ func (s *Server) mountAdmin() {
 	s.MountJSON("DELETE /v1/cluster/nodes/{id}", s.removeNode)
 	s.MountJSON("GET /v1/admin/tokens", s.listTokens)
 	s.MountJSON("POST /v1/admin/tokens", s.issueToken)
-	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", s.clock.Timeout+access.MaxTableAge, s.revokeToken)
+	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", max(s.clock.Timeout, timing.RequestTimeout), s.revokeToken)
 	// Not /cmdline: the admin token may have been given as a flag.
 	s.admin.HandleFunc("/debug/pprof/", pprof.Index)
 	s.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)

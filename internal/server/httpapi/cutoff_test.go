@@ -9,7 +9,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/operator"
-	"readgate/internal/verify/knownbug"
 )
 
 // withAFollowerToCut runs a test on the leader and a follower of three nodes.
@@ -33,7 +32,7 @@ func acrossARevocation(t *testing.T, line, body string) (status int, observes bo
 		cut()
 		waiting := cutOff.send(line, body, bearer)
 		revoke()
-		time.Sleep(7 * time.Second) // a revocation waits so long for a node that does not answer
+		time.Sleep(7 * time.Second)
 		c.Net.Heal()
 		status = answerOn(t, waiting).status
 		time.Sleep(time.Second)
@@ -50,5 +49,5 @@ func TestAChangeOfTheSettingsDoesNotOutliveItsToken(t *testing.T) {
 
 func TestAResetDoesNotOutliveItsToken(t *testing.T) {
 	status, _ := acrossARevocation(t, "DELETE /s/a/v1/session", "")
-	knownbug.ByChance(t, "revoked-token-sets-observe", status != http.StatusNoContent, "the reset got %d", status)
+	equal(t, "the reset's status", status, http.StatusUnauthorized)
 }

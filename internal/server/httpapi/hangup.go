@@ -3,6 +3,9 @@ package httpapi
 import (
 	"context"
 	"net/http"
+
+	"readgate/internal/consensus"
+	"readgate/internal/server/access"
 )
 
 // An operator who has stopped a command plans afresh, as an agent does. So what the command asked for
@@ -15,8 +18,9 @@ func HungUp(ctx context.Context) func() bool { return ctx.Value(hungUpKey{}).(fu
 
 // WhileWanted returns the context for a change of the cluster. Its Err looks at the client, and
 // ends it if that has gone. So whatever asks Err before each message sends none after a hang-up.
+// It also has the request's right, which the leader checks.
 func WhileWanted(r *http.Request) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, cancel := context.WithCancel(consensus.WithRight(r.Context(), access.GrantOf(r.Context())))
 	return wanted{ctx, cancel}, cancel
 }
 

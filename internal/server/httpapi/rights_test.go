@@ -29,7 +29,7 @@ type pipedNode struct {
 }
 
 func pipeNode(t *testing.T, n *node.Node, timeout time.Duration) *pipedNode {
-	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: timeout})
+	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Remove: n.Remove, Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: timeout})
 	operator.Mount(server, n)
 	return &pipedNode{server, t, listenOnPipes(t, server)}
 }

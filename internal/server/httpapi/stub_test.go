@@ -106,6 +106,10 @@ func (s *stub) Peek(context.Context, string, readgate.Position) (readgate.Docume
 	return readgate.Document{}, s.err
 }
 
+func (s *stub) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
+	return readgate.Document{}, 0, s.err
+}
+
 func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error) {
 	return gateway.Page{}, gateway.Receipt{}, s.err
 }

@@ -129,13 +129,13 @@ type tokenTable struct {
 	deadlines chan time.Time
 }
 
-func (g *tokenTable) Peek(context.Context, string, readgate.Position) (readgate.Document, error) {
+func (g *tokenTable) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
 	if time.Sleep(g.delay); g.down.Load() {
-		return readgate.Document{}, errors.New("no quorum")
+		return readgate.Document{}, 0, errors.New("no quorum")
 	}
 	sum := sha256.Sum256([]byte("rg_secret"))
 	table := fmt.Appendf(nil, `{"format": 1, "tokens": [{"holder": "a", %s, "sha256": %q}]}`, g.rights, base64.StdEncoding.EncodeToString(sum[:]))
-	return readgate.Document{Version: 1, Exists: true, Content: table}, nil
+	return readgate.Document{Version: 1, Exists: true, Content: table}, 1, nil
 }
 
 func (g *tokenTable) BeginCommit(ctx context.Context, round *gateway.Round, r gateway.CommitRequest) gateway.Committing {

@@ -121,7 +121,9 @@ func (o *routes) open(r *http.Request) (any, error) {
 	case shards != b.Shards || bytes != b.Bytes:
 		return nil, api.Problemf(readgate.PreconditionFailed, "The cluster has %d shards of %d bytes, and the backup %d of %d: run the restore again.", shards, bytes, b.Shards, b.Bytes)
 	}
-	return nil, o.node.Advance(r.Context(), consensus.Open)
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	return nil, o.node.Advance(ctx, consensus.Open)
 }
 
 func (o *routes) liftQuarantine(r *http.Request) (any, error) {
@@ -129,7 +131,7 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 		return nil, err
 	}
 	// What the leader has been sent cannot be called back, so first see that it can be reached.
-	if _, err := o.reach(r.Context()); err != nil {
+	if _, err := o.Settings(r.Context()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := httpapi.WhileWanted(r)

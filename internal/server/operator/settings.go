@@ -1,12 +1,10 @@
 package operator
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -17,22 +15,12 @@ type Changed struct {
 	After  cluster.Choices `json:"after"`
 }
 
-// reach returns the cluster's settings once its leader has answered. That may be long after
-// the request began, so its token is checked again.
-func (o *routes) reach(ctx context.Context) (cluster.Settings, error) {
-	settings, err := o.Settings(ctx)
-	if err != nil {
-		return settings, err
-	}
-	return settings, access.GrantOf(ctx).Check(ctx)
-}
-
 func (o *routes) changeSettings(r *http.Request) (any, error) {
 	var choices cluster.Choices
 	if err := json.NewDecoder(r.Body).Decode(&choices); err != nil {
 		return nil, api.Problemf(api.BadRequest, `Send the settings as one object of strings, such as {"read-scope": "commit"}.`)
 	}
-	before, err := o.reach(r.Context())
+	before, err := o.Settings(r.Context())
 	if err != nil {
 		return nil, err
 	}
