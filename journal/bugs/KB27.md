@@ -8,11 +8,10 @@ Status: narrowed, still open.
 
 **Cause.** Each node goes by a copy of the table of tokens, and nothing told it of a revocation.
 
-**Fix.** The revoking node asks every node to fetch the table, and answers once all have. If one does not reply, it waits out the 5 s after which that node no longer trusts its copy.
+**Fix.** The revoking node asks every node to fetch the table, and answers once all have. If one does not reply, it waits out the 2.5 s after which that node no longer trusts its copy.
+That was 5 s at first, which was [too long](revocation-takes-five-seconds.md). Changes do not rest on this wait, since [the leader checks their tokens](revoked-token-sets-observe.md).
 
-**Not done.** Having the sequencer check the table's version with every read and commit would need no wait, but would send all work in flight back at each token that is issued.
-
-**Cost.** A revocation takes up to 50 ms longer, and 5 s while any node is down.
+**Cost.** A revocation takes up to 50 ms longer, and 2.5 s while any node is down.
 
 **Test.** `TestARevocationReturnsOnlyWhenNoNodeHonoursTheToken` in `internal/server/httpapi`.
 

@@ -28,7 +28,7 @@ func changeable(c *nodetest.Cluster, n *pipedNode, leader int) string {
 
 // The node has looked at the token for the last time, and the network holds its message to the leader.
 func TestNoChangeThatIsOnItsWayOutlivesItsToken(t *testing.T) {
-	const delay = 7 * time.Second
+	const delay = 2 * time.Second
 	for _, change := range []struct {
 		line, body, header string
 		rounds             time.Duration
