@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/zeebo/xxh3"
@@ -98,11 +99,25 @@ type bodies struct {
 	misses     misses
 }
 
+// How long a shard stays in the cache unused. A cached version is followed by its successors,
+// so without a limit every local shard that was ever in demand would stay, and the cache would
+// grow for as long as its budget let it. A remote one saves a call however seldom it is read.
+const (
+	maxLocalIdle  = 30 * time.Second
+	maxRemoteIdle = 24 * time.Hour
+)
+
 func newBodies(partitions *replica.Store, budgetBytes int64) *bodies {
 	const overheadBytes = 256
 	return &bodies{partitions: partitions, cache: otter.Must(&otter.Options[readgate.ID, *document]{
 		MaximumWeight: uint64(budgetBytes),
 		Weigher:       func(_ readgate.ID, d *document) uint32 { return uint32(d.body.MemoryBytes() + overheadBytes) },
+		ExpiryCalculator: otter.ExpiryAccessingFunc(func(e otter.Entry[readgate.ID, *document]) time.Duration {
+			if partitions.Remote(e.Key) {
+				return maxRemoteIdle
+			}
+			return maxLocalIdle
+		}),
 	})}
 }
 

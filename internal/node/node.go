@@ -228,6 +228,7 @@ func (n *Node) stop() error {
 	n.stopRules()
 	n.stopWatching()
 	n.watchers.Wait()
+	n.gateway.Cache().Stop()
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()
