@@ -107,8 +107,11 @@ func (o *leaderState) flightLimit() int {
 	return fewBatchesFlying
 }
 
-// full reports whether the next batch has to wait for one that is in Raft.
-func (o *leaderState) full() bool { return len(o.flying) >= o.flightLimit() }
+// full reports whether the next batch has to wait for one that is in Raft. It never waits long
+// while there is room: on slow disks that would add a third sync to the two that a round can take.
+func (o *leaderState) full() bool {
+	return len(o.flying) >= maxBatchesFlying || len(o.flying) >= o.flightLimit() && time.Since(o.proposed) < timing.IdleBatchEvery
+}
 
 // propose orders the waiting operations into a batch, if one is due.
 func (o *leaderState) propose() {

@@ -47,11 +47,22 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 		submitted := time.Now()
 		err := g.Sequencer.SubmitAll(ctx, &ops, false)
 		took := time.Since(submitted)
-		if err != nil || took <= timing.PromptAnswer+usual {
+		if err != nil || took <= timing.PromptAnswer+usual*roundsVaryBy(ctx, took) {
 			return err
 		}
 		usual = took
 	}
+}
+
+// roundsVaryBy returns how many times as long as the last a round may take, and still pass for a usual one.
+// On steady disks one takes a sync or two, by whether it meets another. Only a request
+// that may have no time for a further round is given the benefit of that doubt.
+func roundsVaryBy(ctx context.Context, took time.Duration) time.Duration {
+	const mostSyncs = 2
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < mostSyncs*took {
+		return mostSyncs
+	}
+	return 1
 }
 
 // Announce says that some reads' answers have been written. Only then does a fetch let its

@@ -25,10 +25,15 @@ func (d *syncTimes) set(takes time.Duration, nodes ...int) {
 
 // playOnDisks is play with disks that can be slowed.
 func playOnDisks(t *testing.T, nodes int, test func(*stage, *syncTimes)) {
+	playOnDisksWith(t, nodes, 16<<20, test)
+}
+
+// playOnDisksWith sets each node's memory, and with it the size of the log's files.
+func playOnDisksWith(t *testing.T, nodes int, memoryBytes int64, test func(*stage, *syncTimes)) {
 	disks := new(syncTimes)
 	configure := func(cfg *node.Config) {
 		takes := &disks[cfg.ID]
-		cfg.MemoryBytes = 16 << 20
+		cfg.MemoryBytes = memoryBytes
 		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 				for began := time.Now(); time.Since(began) < time.Duration(takes.Load()); {
