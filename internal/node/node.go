@@ -3,12 +3,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"readgate/internal/consensus"
@@ -97,7 +99,7 @@ func open(cfg Config) (*Node, error) {
 	}()
 	select {
 	case <-done:
-		return opened.node, opened.err
+		return opened.node, noteUnreadable(cfg.FS, cfg.Dir, opened.err)
 	case err := <-broken:
 		return nil, err
 	}
@@ -114,7 +116,10 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if cfg.ExitsOnFailure {
 		env.Stopped = nil
 	}
-	if err := claim(env, labelOf(cfg.ClusterID, cfg.ID)); err != nil {
+	if err = claim(env, labelOf(cfg.ClusterID, cfg.ID)); err == nil || errors.Is(err, syscall.EIO) { // or it may be another's
+		err = cmp.Or(checkReadable(env), err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := checkWhole(env); err != nil {
@@ -161,7 +166,7 @@ func (n *Node) fail(err error) {
 		if errors.Is(err, pebbledb.ErrDamaged) {
 			err = errors.Join(err, writeFile(n.cfg.FS, n.cfg.Dir, damageFile, []byte(err.Error())))
 		}
-		n.failed <- err
+		n.failed <- noteUnreadable(n.cfg.FS, n.cfg.Dir, err)
 	})
 	// The device may fail after damage was found, while the stores are being closed.
 	if !errors.Is(err, pebbledb.ErrDamaged) {

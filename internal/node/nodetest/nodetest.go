@@ -91,6 +91,13 @@ func Start(t testing.TB, options Options) *Cluster {
 // Restart starts node i on its disk, without waiting for it to be ready.
 func (c *Cluster) Restart(i int) {
 	c.t.Helper()
+	if err := c.TryRestart(i); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// TryRestart is Restart for a start that may fail.
+func (c *Cluster) TryRestart(i int) (err error) {
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("READGATE_TEST_LOG") != "" {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", i)
@@ -105,10 +112,10 @@ func (c *Cluster) Restart(i int) {
 	if c.options.Configure != nil {
 		c.options.Configure(&cfg)
 	}
-	var err error
 	if c.Nodes[i], err = node.Start(cfg); err != nil {
-		c.t.Fatal(err)
+		c.Net.Crash(Address(i))
 	}
+	return err
 }
 
 // Stop closes node i, if it is up.

@@ -136,8 +136,14 @@ func (s *Store) load() (last uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for i, name := range names {
-		seg, entries, err := s.dir.recover(name, i == len(names)-1)
+	for _, name := range names {
+		last = name.number
+		seg, entries, err := s.dir.recover(name)
+		if errors.Is(err, errUnreadable) && !s.opts.Sequential {
+			// The file stays as it is, since the fault may pass and it may have the last copies.
+			s.opts.Logger.Warn("going on without a file of blobs, which count as missing", "error", err)
+			continue
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -146,7 +152,6 @@ func (s *Store) load() (last uint64, err error) {
 			s.place(e.id, location{seg.number, e.extent})
 		}
 		s.markSealed(seg)
-		last = seg.number
 	}
 	return last, nil
 }
