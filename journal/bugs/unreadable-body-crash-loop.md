@@ -13,8 +13,7 @@ Status: fixed.
 **The option that lost.** The report suggested dropping such a blob like a damaged one. But EIO can pass, as when a network disk is away for a moment, and the scrub would then drop one blob after another.
 With one replica, or one such disk under all three, the compactor would destroy the last copies. So a marked blob keeps its place, and counts again once a read of it succeeds.
 
-**Siblings.** A start failed for ever on an index that could not be read; that is now rebuilt. If the segment itself must be scanned at a start and cannot be read, the files count as damaged, and the node copies from its peers.
-EIO from the database's tables, or from the log while the node runs, still stops the node.
+**Siblings.** A start failed for ever on an index that could not be read; that is now rebuilt. A segment that a start must scan, the database and the log were left to [bad-sector-crash-loop](bad-sector-crash-loop.md).
 
 **Cost.** A segment with a blob that no peer can replace stays on disk whole.
 

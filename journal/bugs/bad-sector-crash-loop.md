@@ -1,0 +1,22 @@
+# bad-sector-crash-loop
+
+Status: fixed.
+
+**Found by** an independent test of disks and hosts, by a model.
+
+**How it showed.** A node was killed, and reads of its newest segment of bodies then failed with EIO. It exited at every start, and each start set a sound database aside. An unreadable table of the database stopped every start too.
+
+**Cause.** A segment that could not be scanned counted as damage to the database, but setting that aside leaves the bodies where they are. EIO from any other file did not count as damage at all.
+
+**Fix.** A start passes over a segment of bodies that it cannot scan, and leaves the file alone. Its bodies count as missing, and are fetched from peers.
+When a read of any other file stops a node, the node writes that file's name to `UNREADABLE`. The next start reads the whole file. If that fails again, its store is set aside like a damaged one.
+
+**The option that lost.** Taking every EIO for damage is simpler. But a disk that is away for a moment, under all nodes, would have them all set their logs aside. An unreadable segment of the log did count as damage at once, and now gets the second try too.
+
+**Siblings.** The manifest, Pebble's options, the count of flushes, the log's high-water mark and `node.json` all stopped every start. A table that only a compaction reads would have stopped the node some time after each.
+A segment that was passed over is no longer the newest when it is read again, so the end of every segment that is scanned is now made durable, and not only the newest one's.
+
+**Cost.** An unreadable log costs one exit more. A segment that is passed over stays on disk until an operator deletes it. With one replica, its shards get 503 until a start can read it, where the node used not to start.
+
+**Test.** `TestABadSectorStopsANodeOnceAtMost` in `internal/node` has eight kinds of file, of which seven failed before. `TestATableThatGoesBadUnderARunningNodeStopsItOnce` and `TestAReadThatFailsOnlyForAWhileCostsNoFile` have the rest.
+With the report's script the node was ready at its first start for a segment, and at its second for a table and for the log.
