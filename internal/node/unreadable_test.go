@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"path"
@@ -55,7 +56,10 @@ func (s *stage) runs() bool { return s.TryRestart(0) == nil && s.lasts(time.Minu
 // lasts reports whether node 0 goes on for some time.
 func (s *stage) lasts(span time.Duration) bool {
 	select {
-	case <-s.Nodes[0].Failed():
+	case err := <-s.Nodes[0].Failed():
+		if !errors.Is(err, syscall.EIO) {
+			s.t.Error("it stopped with", err)
+		}
 		_ = s.Nodes[0].Close() // its disk has failed
 		s.Nodes[0] = nil
 		return false
@@ -79,8 +83,10 @@ func TestABadSectorStopsANodeOnceAtMost(t *testing.T) {
 			sector := new(badSector)
 			play(t, nodetest.Options{Nodes: 3, Configure: sector.configure}, func(s *stage) {
 				sector.strike(s, pattern)
-				if !s.runs() && !s.runs() {
-					s.t.Fatal("it stopped twice")
+				for stops := 1; !s.runs(); stops++ {
+					if stops == 2 {
+						s.t.Fatal("it stopped twice")
+					}
 				}
 				s.AwaitReady()
 				names, _ := s.Disks[0].List("/data/damaged") // which may be missing
