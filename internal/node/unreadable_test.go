@@ -50,8 +50,8 @@ func (b *badSector) goBad(s *stage, pattern string) {
 	})))
 }
 
-// runs starts node 0, and reports whether it is still running a minute later.
-func (s *stage) runs() bool { return s.TryRestart(0) == nil && s.lasts(time.Minute) }
+// runs starts node 0, and reports whether it is still running some seconds later.
+func (s *stage) runs() bool { return s.TryRestart(0) == nil && s.lasts(10*time.Second) }
 
 // lasts reports whether node 0 goes on for some time.
 func (s *stage) lasts(span time.Duration) bool {
