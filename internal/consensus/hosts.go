@@ -161,7 +161,7 @@ func (p *Peer) stranger() bool {
 
 // refuse tells the sender of a message why it was not admitted.
 func (p *Peer) refuse(to *cluster.Node) {
-	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID), barred: string(p.barring(to.ID, to.Host))}
+	r := &refusal{asker: to.Incarnation, granted: p.latestTenure(to.ID), barred: string(p.barring(to.ID, to.Host)), yours: p.Log.Remembered()[to.ID]}
 	if last := p.addresses[to.ID]; last.address != to.Address && time.Since(last.at) < timing.LiveWithin {
 		r.live = last.address
 	}
@@ -177,6 +177,7 @@ func (p *Peer) onRefusal(r *refusal) {
 		return
 	}
 	p.grant(p.Self.ID, r.granted)
+	p.compareDisk(r.yours) // or a copy that waits would later answer for an original that has gone on
 	if r.live != "" {
 		p.search.rival = sighting{address: r.live, at: time.Now()}
 		p.refusals.Do(func() {

@@ -109,10 +109,11 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 
 // A refusal answers a heartbeat whose sender may not speak for its node.
 type refusal struct {
-	asker   uint64         // the asker's incarnation
-	granted cluster.Tenure // the latest of that node
-	barred  string         // why the asker is, if it is
-	live    string         // another address at which the node is alive, if any
+	asker   uint64             // the asker's incarnation
+	granted cluster.Tenure     // the latest of that node
+	barred  string             // why the asker is, if it is
+	live    string             // another address at which the node is alive, if any
+	yours   raftlog.Generation // as in a reply
 }
 
 func (r *refusal) Fields(c *wire.Codec) {
@@ -120,6 +121,7 @@ func (r *refusal) Fields(c *wire.Codec) {
 	wire.Int(c, &r.granted)
 	c.String(&r.barred)
 	c.String(&r.live)
+	r.yours.Fields(c)
 }
 
 // A nodeRequest names the node that an operator's command is about.

@@ -68,6 +68,9 @@ func (p *Peer) beginSearch() {
 	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
 	noted := cmp.Or(note, new(rejoin.Note))
 	p.beginTenure(len(noted.Covered) > 0)
+	if p.Log.Outdated() {
+		p.outdate()
+	}
 	p.Log.Claim(p.rejoin.Claim())
 	p.enforceBars()
 	p.extendRoster(cluster.Roster{Grants: noted.Grants})
@@ -82,10 +85,7 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 	if e.follows {
 		p.search.leaderless = time.Now()
 	}
-	//sim:plant trusted-old-disk false
-	if p.member == nil && p.Log.Noted().Before(e.yours) {
-		p.outdate()
-	}
+	p.compareDisk(e.yours)
 	p.rejoin.SetMoved(p.mayHaveMoved())
 	if e.Stranger = p.roster.Load().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
 		p.strays.Do(func() {
@@ -100,12 +100,21 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 	}
 }
 
+// compareDisk takes in how far a peer has known this node's disk to be.
+func (p *Peer) compareDisk(known raftlog.Generation) {
+	//sim:plant trusted-old-disk false
+	if p.member == nil && p.Log.Noted().Before(known) {
+		p.outdate()
+	}
+}
+
 func (p *Peer) outdate() {
 	news := p.rejoin.Outdate()
 	if news {
 		//sim:probe old disk noticed
 		p.Logger.Warn("this disk is older than peers remember")
 		p.Log.Claim(p.rejoin.Claim())
+		p.Log.Outdate()
 	}
 }
 

@@ -236,6 +236,38 @@ func TestAnEmptySecondHostProvesNoOldDisk(t *testing.T) {
 	})
 }
 
+// The copy is taken after the third member has gone down, so only the disk that is put back knew it to be old.
+func TestAWaitingCopyProvesNoOldDisk(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		t.Run(fmt.Sprint("it reboots: ", reboots), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				forgets, member, misses := s.roles()
+				s.on(forgets, "owner put plan 1 => accepted v1", "sleep 1s")
+				s.Crash(misses)
+				time.Sleep(time.Second)
+				old, copied := s.copyOfDisk(forgets), s.copyOfDisk(member)
+				second := s.addHost(member, copied)
+				s.on(forgets, "sleep 3s", "owner put plan 2 => accepted v2")
+				s.split(member)
+				s.Crash(forgets)
+				if reboots {
+					copied = copied.CrashClone(vfs.CrashCloneCfg{})
+					s.Stop(second)
+					s.startHost(second, member, copied)
+				}
+				s.Disks[forgets] = old
+				s.Restart(forgets)
+				s.Restart(misses)
+				s.refuse(forgets, misses)
+				s.Stop(second)
+				s.Net.Heal()
+				s.awaitReady(forgets, misses, member)
+				s.on(misses, "auditor get plan => v2 2")
+			})
+		})
+	}
+}
+
 // The name by which the others call a member has been pointed at a new host, and the member still runs.
 func TestAnEmptyHostWithAnotherKeyAtAMembersAddressProvesNoOldDisk(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {

@@ -13,7 +13,7 @@ With no vouch the cluster served an old version, though the third's disk was sou
 
 **Siblings.** An empty directory with the member's own key and address is the member that has lost its disk, and counts. Nodes that `up` starts have no keys, and go by the address.
 A directory of format 4 or 5 has no seats until its node has seen a map, so the first start after the upgrade takes replies as the releases did.
-A waiting *copy* of the member's directory counts too, since it cannot be told from a directory that has moved. Beside another old disk that makes two old copies of three, which is [KB4](KB4.md).
+A waiting *copy* of the member's directory is [twin-proves-old-disk](twin-proves-old-disk.md).
 
 **Cost.** If a member is joined anew at its old address, and the others reboot before it has got its seat, they need a vouch. They already did if its address was new.
 The seats add about 30 bytes for each voter to every heartbeat reply and log record, and each node syncs once more for each new map.

@@ -43,6 +43,7 @@ func (l *Log) TakeMemberID(memberID cluster.MemberID, epoch uint64, former []clu
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.meta.memberID, l.meta.former, l.meta.generation = memberID, former, Generation{Epoch: epoch}
+	l.meta.outdated = false
 	l.enqueue(write{})
 }
 
@@ -53,13 +54,30 @@ func (l *Log) MemberIDs() []cluster.MemberID {
 	return append(slices.Clone(l.meta.former), l.meta.memberID)
 }
 
+// Outdate stores that the log lacks promises of its member IDs, until it next takes or resumes one.
+func (l *Log) Outdate() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.meta.memberID != 0 && !l.meta.outdated {
+		l.meta.outdated = true
+		l.enqueue(write{unmarked: true})
+	}
+}
+
+// Outdated returns what Outdate stored.
+func (l *Log) Outdated() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meta.outdated
+}
+
 // Resume goes back to an earlier member ID. It gives up the right to vote in any term up
 // to the one given, since a disk may have lost the record of such a vote.
 func (l *Log) Resume(memberID cluster.MemberID, term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	others := slices.DeleteFunc(append(slices.Clone(l.meta.former), l.meta.memberID), func(s cluster.MemberID) bool { return s == memberID || s == 0 })
-	l.meta.memberID, l.meta.former = memberID, others
+	l.meta.memberID, l.meta.former, l.meta.outdated = memberID, others, false
 	if term > l.meta.term || l.meta.vote == raft.None {
 		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(memberID)
 	}
@@ -133,7 +151,7 @@ func (l *Log) Contacts() []string {
 	return l.meta.contacts
 }
 
-// SetRoster stores who may no longer speak for a node.
+// SetRoster stores who speaks for each node.
 func (l *Log) SetRoster(roster cluster.Roster) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

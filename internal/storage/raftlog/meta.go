@@ -52,6 +52,7 @@ type meta struct {
 	contacts           []string
 	successors         rejoin.VoterSet // the voters when the log was last discarded
 	roster             cluster.Roster
+	outdated           bool // its member IDs have come further on another disk
 }
 
 func newMeta() meta { return meta{peers: map[cluster.NodeID]Generation{}} }
@@ -77,5 +78,8 @@ func (m *meta) Fields(c *wire.Codec) {
 	}
 	if c.Added(2, !m.roster.IsZero()) {
 		m.roster.Fields(c)
+	}
+	if c.Added(3, m.outdated) {
+		c.Bool(&m.outdated)
 	}
 }
