@@ -40,6 +40,16 @@ type commit struct {
 	// pending is when the attempt that was judged is known to have been in the server's hands,
 	// unanswered: at some time within this span. Without such knowledge it is all of time.
 	pending span
+	// earliest is where its span of doubt begins: the server cannot take it to have arrived before then.
+	earliest int64
+	// bounded is set if the history itself shows that.
+	bounded bool
+}
+
+// A reset is one request too. It arrived between earliest and arrivedBy, as far as the server can tell.
+type reset struct {
+	span
+	earliest, arrivedBy int64
 }
 
 // everywhere returns the commit's span by the reference clock.
@@ -84,7 +94,8 @@ func (c *checker) gatherCommits(s *session) {
 		c.checkForm(id)
 		switch r := c.row(id); r.kind {
 		case history.Commit:
-			a := &commit{c.spanOf(s, id), c.detail(id), id, c.verdictOf(id), r.version, s, c.pendingOf(s, id)}
+			a := &commit{span: c.spanOf(s, id), detail: c.detail(id), op: id, verdict: c.verdictOf(id), position: r.version, session: s, pending: c.pendingOf(s, id)}
+			a.earliest, a.bounded = c.earliestOf(s, id)
 			attempts = append(attempts, a)
 			if a.verdict == pruned {
 				prunings = append(prunings, a)
@@ -108,19 +119,23 @@ func (c *checker) gatherCommits(s *session) {
 	}
 }
 
-// foldResets returns a span for each reset that may have taken effect. Those
+// foldResets returns each reset that may have taken effect. Those
 // with the same key are one, so a replay cannot excuse a forgotten read.
-func (c *checker) foldResets(s *session, ids []opID) (resets []span) {
+func (c *checker) foldResets(s *session, ids []opID) (resets []reset) {
 	byKey := map[string]int{}
 	for _, id := range ids {
 		if r := c.row(id); r.status != http.StatusNoContent && !r.unknown() {
 			continue
 		}
-		during, key := c.spanOf(s, id), c.detail(id).key
+		this, key := reset{span: c.spanOf(s, id)}, c.detail(id).key
+		this.earliest, _ = c.earliestOf(s, id)
+		this.arrivedBy = min(c.pendingOf(s, id).end, this.end)
 		if i, ok := byKey[key]; ok && key != "" {
-			resets[i] = span{min(resets[i].start, during.start), min(resets[i].end, during.end)}
+			all := &resets[i]
+			all.span = span{min(all.start, this.start), min(all.end, this.end)}
+			all.earliest, all.arrivedBy = min(all.earliest, this.earliest), max(all.arrivedBy, this.arrivedBy)
 		} else {
-			byKey[key], resets = len(resets), append(resets, during)
+			byKey[key], resets = len(resets), append(resets, this)
 		}
 	}
 	return resets
@@ -128,6 +143,7 @@ func (c *checker) foldResets(s *session, ids []opID) (resets []span) {
 
 // foldKey adds the commits of one key's attempts, which are in order of start.
 func (c *checker) foldKey(s *session, attempts []*commit) {
+	c.dateByFirstCopies(attempts)
 	decided := c.checkOneOutcome(attempts)
 	var open []*commit // different requests, any of which may have taken the key
 	for _, a := range attempts {

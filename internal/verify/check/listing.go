@@ -217,10 +217,12 @@ func lastGap(gaps []gap) (last *gap) {
 
 // canBeStale reports whether another session may have created or deleted a
 // shard between a listing and a commit. The session's own change is another's
-// if a reset may have come between its arrival and the commit's (rule 7).
+// if a reset may have come between its arrival and the commit's (rule 7), or if the earlier agent's
+// commit may have been accepted since the listing.
 func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	between := span{listing.start, cm.end}.widen(m.clock.uncertaintyNanos)
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
-		return ch.by.session != m.session || m.resets.has(span{min(ch.by.start, cm.start) - m.doubtOf(cm), cm.end}, anything)
+		return ch.by.session != m.session || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
+			m.deciding.has(span{listing.start, cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })
 	})
 }

@@ -131,10 +131,11 @@ func (m *memory) subject(id subjectID) *subject {
 func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 	between := span{r.start, cm.arrivedBy()} // what comes later takes no read from it (rule 11)
 	validated := func(d *commit) bool {      // d may have been accepted with r among its reads
-		if d == cm || d == r.write {
+		if d == cm || d == r.write || r.write == nil && m.tooLate(r, d) {
 			return false
 		}
-		return d.verdict == accepted && d.position <= stale.position || d.verdict == unknown && d.start <= stale.nanos
+		return d.verdict == accepted && (d.position <= stale.position || m.mayOverlook(sub, stale.position, d)) ||
+			d.verdict == unknown && d.start <= stale.nanos
 	}
 	replaces := func(g *read) bool {
 		return g != r && g.whole && !m.tooLate(g, cm) && m.mayReach(sub, g, r, between.end) &&
@@ -143,32 +144,30 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 	return !m.retiring.has(between, validated) && // rule 8
 		!sub.writes.has(between, func(w *read) bool { return validated(w.write) }) && // rule 5
 		!sub.reads.has(between, replaces) && // rule 4
-		!m.resets.has(span{r.start, cm.end}, anything) // rule 7
+		!m.resets.has(span{r.start, cm.end}, func(x reset) bool { return r.write != nil || r.start <= x.arrivedBy }) // rule 7
 }
 
 // unretired returns the span that a read of the subject must touch if it is to
 // count for cm. Those that ended earlier were surely reset or retired.
 func (m *memory) unretired(sub *subject, cm *commit) span {
-	s, arrival := span{dawn, cm.end}, cm.start-m.doubtOf(cm)
-	if reset, ok := m.resets.lastBefore(arrival, anything); ok {
-		s.start = reset.start
+	// Each ends only what came before its own arrival. Doubt can justify a rejection, and never an accept.
+	from := func(earliest, start int64) int64 {
+		if cm.verdict == accepted {
+			return start
+		}
+		return min(earliest, start)
+	}
+	s, arrival := span{dawn, cm.end}, from(cm.earliest, cm.start)
+	if x, ok := m.resets.lastBefore(arrival, anything); ok {
+		s.start = from(x.earliest, x.start)
 	}
 	if d, ok := m.retiring.lastBefore(arrival, anything); ok {
-		s.start = max(s.start, d.start)
+		s.start = max(s.start, from(d.earliest, d.start))
 	}
 	if w, ok := sub.writes.lastBefore(arrival, func(w *read) bool { return w.sure }); ok {
-		s.start = max(s.start, w.start)
+		s.start = max(s.start, from(w.write.earliest, w.start))
 	}
-	s.start -= m.doubtOf(cm) // they end only what came before their own arrivals
 	return s
-}
-
-// doubtOf returns the nanoseconds of Options.Doubt that can justify a commit's verdict.
-func (m *memory) doubtOf(cm *commit) int64 {
-	if cm.verdict == accepted {
-		return 0
-	}
-	return int64(m.Doubt)
 }
 
 // mayCount reports whether a read that passes the test may count for cm under

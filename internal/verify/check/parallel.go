@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"readgate"
+)
 
 // A commit is judged by what its session had been told when the commit's first byte arrived
 // (rule 11), and the session's own commits that were decided since do not count against it
@@ -23,19 +27,27 @@ func (m *memory) tooLate(r *read, cm *commit) bool {
 	return r.start > cm.arrivedBy() || r.write == nil && m.pendingOf(m.session, r.op).start >= cm.arrivedBy()
 }
 
-// mayBeParallel reports whether the session itself may have made a version after cm arrived.
-func (m *memory) mayBeParallel(sh *shard, v *version, cm *commit) bool {
+// mayBeParallel reports whether the session itself may have made a version after a commit's arrival.
+func (m *memory) mayBeParallel(sh *shard, v *version, arrivalNanos int64) bool {
 	own := func(d *commit) bool { return d.session == m.session }
 	if v.by != nil && !own(v.by) || v.by == nil && !slices.ContainsFunc(sh.doubtful, own) {
 		return false
 	}
-	return v.position > 0 && m.order.settled(v.position, m.clock).nanos >= cm.start
+	return v.position > 0 && m.order.settled(v.position, m.clock).nanos >= arrivalNanos
+}
+
+// mayOverlook reports whether rule 12 may let a commit be accepted in spite of a subject's version.
+func (m *memory) mayOverlook(sub *subject, version readgate.Position, cm *commit) bool {
+	sh := &m.shards[sub.id.name()]
+	i, found := sh.search(version)
+	return !sub.id.listing() && found && m.mayBeParallel(sh, &sh.versions[i], cm.doubt().start)
 }
 
 // firstAgainst returns the first of a subject's moves that rule 12 cannot excuse for cm, or nil.
+// A server takes the session's own commits in the whole span of doubt for parallel ones.
 func (m *memory) firstAgainst(cm *commit, id subjectID, moves []version) *version {
 	for i := range moves {
-		if id.listing() || !m.mayBeParallel(&m.shards[id.name()], &moves[i], cm) || cm.replacesWhole(id.name()) {
+		if id.listing() || !m.mayBeParallel(&m.shards[id.name()], &moves[i], cm.doubt().start) || cm.replacesWhole(id.name()) {
 			return &moves[i]
 		}
 	}
@@ -46,7 +58,7 @@ func (m *memory) firstAgainst(cm *commit, id subjectID, moves []version) *versio
 func (m *memory) beforeParallel(cm *commit, sh *shard) *version {
 	i, _ := sh.search(cm.position)
 	i = max(i-1, 0)
-	for i > 0 && m.mayBeParallel(sh, &sh.versions[i], cm) {
+	for i > 0 && m.mayBeParallel(sh, &sh.versions[i], cm.start) {
 		i--
 	}
 	return &sh.versions[i]

@@ -10,7 +10,7 @@ type session struct {
 	scope readgate.Scope
 
 	commits []*commit
-	resets  timeline[span]
+	resets  timeline[reset]
 	pruned  timeline[*commit] // attempts refused with session_pruned
 	counts  Counts
 }

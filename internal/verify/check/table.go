@@ -20,11 +20,12 @@ const noOp = ^opID(0)
 // A table holds the history compactly. Most ops are reads, and each of those is
 // one row without pointers, which the garbage collector need not scan.
 type table struct {
-	chunks   [][]row // a slice that doubled would need twice the memory
-	rowCount int
-	details  []*detail
-	sources  []history.Header
-	pending  map[opID]int64 // PendingNanos, of the few ops that have it
+	chunks    [][]row // a slice that doubled would need twice the memory
+	rowCount  int
+	details   []*detail
+	sources   []history.Header
+	pending   map[opID]int64 // PendingNanos, of the few ops that have it
+	notBefore map[opID]int64 // likewise
 
 	names, sessionNames, codes dictionary
 }
@@ -139,7 +140,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}}
+	t := table{pending: map[opID]int64{}, notBefore: map[opID]int64{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -179,6 +180,9 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	default:
 		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
 	}
+	if op.NotBeforeNanos != 0 {
+		t.notBefore[opID(t.rowCount)] = op.NotBeforeNanos
+	}
 	if op.PendingNanos != 0 {
 		t.pending[opID(t.rowCount)] = op.PendingNanos
 	}
@@ -211,7 +215,7 @@ func (t *table) op(id opID) history.Op {
 	r := t.row(id)
 	op := history.Op{
 		Kind: r.kind, Session: t.sessionNames.text[r.session], StartNanos: r.start, EndNanos: r.end,
-		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id],
+		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id], NotBeforeNanos: t.notBefore[id],
 	}
 	switch r.kind {
 	case history.Get, history.Head:

@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 	"sort"
-	"time"
 )
 
 // checkRead checks that a read was current when it was made, and that every
@@ -219,40 +218,15 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 		switch {
 		case !ok || !m.mustCount(sub, r, step{nanos: never, position: beyond}, cm):
 			needed = true
+		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
+			needed = true // it counts, but may be the earlier agent's
 		case unproved:
-		case m.Strict || r.write != nil && r.end < cm.start-m.doubtOf(cm): // word of a GET can be lost at any time
+		case r.end < cm.earliest && (m.Strict || r.write != nil): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}
 	}
 	return needed
 }
-
-// mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads
-// at the commit's arrival. It then names every target as unread.
-func (m *memory) mayBeUnproved(cm *commit) bool {
-	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
-		return false
-	}
-	took := time.Duration(cm.end - cm.start)
-	switch {
-	case m.Doubt > 0 && took > shortestOutage: // nodes that have all restarted may know nothing of its arrival
-		return true
-	case m.Doubt == 0 && !m.Evicts && took <= readsKeptFor:
-		return false
-	}
-	since := span{cm.start - m.doubtOf(cm), cm.end}
-	return slices.ContainsFunc(m.ops, func(id opID) bool {
-		other := m.spanOf(m.session, id)
-		return id != cm.op && other.start <= since.end && other.end >= since.start
-	})
-}
-
-const (
-	// readsKeptFor is how long docs/guarantees.md says that replaced reads are known.
-	readsKeptFor = time.Second
-	// shortestOutage is less than a cluster takes to restart.
-	shortestOutage = 100 * time.Millisecond
-)
 
 // checkUnreadNamed checks that a verdict which does not outrank unread_target
 // hides no target that was surely unread.

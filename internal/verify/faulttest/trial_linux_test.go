@@ -25,6 +25,8 @@ type trial struct {
 	// gentle is set by faults that may cost no agent an answer, and impatient as well
 	// if nodes close idle connections before all agents have had time to use them.
 	gentle, impatient bool
+	// direct is set if no proxy stands before the nodes.
+	direct bool
 }
 
 // onEach runs faults on a new cluster of each shape, under load, and then holds
@@ -36,7 +38,7 @@ func onEach(t *testing.T, shapes []shape, workload string, faults func(*trial), 
 			t.Parallel()
 			// The log's budget is small, so that absent nodes get left behind.
 			usual := []string{fmt.Sprint("--replicas=", s.replicas), "--memory=256MiB", "--log-budget=4MiB", "--procs=4"}
-			c := &trial{cluster: startCluster(t, s, append(usual, flags...)...)}
+			c := &trial{cluster: startCluster(t, s, append(usual, flags...)...), direct: true}
 			c.run(workload, faults)
 		})
 	}
@@ -47,7 +49,7 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	record, err := os.Create(filepath.Join(c.dir, "history"))
 	must(t, err)
 	defer record.Close()
-	config := swarm.Config{History: record}
+	config := swarm.Config{History: record, Direct: c.direct}
 	for _, n := range c.nodes {
 		config.Cluster.Nodes = append(config.Cluster.Nodes, swarm.Member{URL: n.URL})
 	}

@@ -24,7 +24,7 @@ var (
 			Writes: []Write{{Shard: "a", After: Sum(nil)}, {Shard: "b", Delete: true}},
 			Stale:  []Stale{{Shard: "d/", Listing: true, Read: 1, Current: 9}},
 		},
-		{Kind: Reset, Session: "ann", Key: "r"},
+		{Kind: Reset, Session: "ann", Key: "r", StartNanos: 9, EndNanos: 12, NotBeforeNanos: 5},
 	}
 )
 

@@ -52,10 +52,14 @@ type Op struct {
 	StartNanos, EndNanos int64
 	// PendingNanos is a time at which the server had the request's first byte and had not
 	// answered it yet, or 0 if the sender knows of none. Rules 11 and 12 turn on it. The
-	// earliest such time tells most of a Commit, and the latest of a Get.
+	// earliest such time tells most of a Commit or a Reset, and the latest of a Get.
 	PendingNanos int64
-	Status       int    // the HTTP status, or NoAnswer
-	Code         string // the problem's code, if any
+	// NotBeforeNanos is the earliest time at which the server can take a Commit or a Reset to have
+	// arrived, or 0 if the sender knows of none. A node's doubt goes back no further than
+	// the start of a read that it had answered by then, in the same process.
+	NotBeforeNanos int64
+	Status         int    // the HTTP status, or NoAnswer
+	Code           string // the problem's code, if any
 
 	// Shard is what a Get or a Head asked for, or the prefix of a List.
 	Shard string
@@ -156,6 +160,11 @@ func (op *Op) Fields(c *wire.Codec) {
 	default:
 		if c.Reading() {
 			c.Fail()
+		}
+	}
+	if beforeNanos := op.StartNanos - op.NotBeforeNanos; c.Added(1, op.NotBeforeNanos != 0) {
+		if wire.Int(c, &beforeNanos); c.Reading() {
+			op.NotBeforeNanos = op.StartNanos - beforeNanos
 		}
 	}
 }

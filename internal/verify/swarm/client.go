@@ -127,6 +127,9 @@ func (c *client) try(n *node, r *request) {
 	op.StartNanos = c.clock.Nanos()
 	reusable, err := c.exchange(r)
 	op.EndNanos, c.lastErr = c.clock.Nanos(), err
+	if c.Direct {
+		c.conn.date(op)
+	}
 	c.release(reusable)
 	if c.history != nil {
 		c.history.record(op)

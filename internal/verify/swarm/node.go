@@ -15,6 +15,7 @@ import (
 
 	"readgate/internal/base/wait"
 	"readgate/internal/net/socket"
+	"readgate/internal/verify/history"
 )
 
 const (
@@ -48,6 +49,22 @@ type connection struct {
 	node   *node
 	hungUp func() bool
 	used   time.Time // when its last request began
+	// readNanos are the starts of the last two GETs that were answered on it, the older first.
+	readNanos [2]int64
+}
+
+// lookMargin allows for a node that was slow to look at a socket again.
+const lookMargin = time.Second
+
+// date bounds the node's doubt of when a request on the connection arrived. A stall that began
+// before the older GET was sent must have ended, and the node has heard of all that came before.
+func (c *connection) date(op *history.Op) {
+	switch {
+	case op.Kind == history.Get && answered(op):
+		c.readNanos = [2]int64{c.readNanos[1], op.StartNanos}
+	case op.Kind >= history.Commit && c.readNanos[0] != 0:
+		op.NotBeforeNanos = c.readNanos[0] - int64(lookMargin)
+	}
 }
 
 // closedByServer looks for the end of a connection that has lain idle, as HTTP

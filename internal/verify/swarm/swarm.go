@@ -38,6 +38,9 @@ type Config struct {
 	// History, if set, receives the record of all requests.
 	History          io.Writer
 	ClockUncertainty time.Duration
+	// Direct says that no proxy stands before the nodes, so a connection always leads to one process.
+	// The history then bounds each node's doubt of when a request arrived.
+	Direct bool
 	// Progress, if set, is given a line of text about once a second.
 	Progress func(line string)
 }

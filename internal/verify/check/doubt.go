@@ -1,0 +1,81 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"readgate/internal/verify/history"
+)
+
+// A server that cannot tell when a commit arrived judges it by the whole span in which it may
+// have. So a rejection may rest on any read that counted in that span, and on no other.
+
+// These are from docs/guarantees.md.
+const (
+	// readsKeptFor is how long replaced reads are known.
+	readsKeptFor = time.Second
+	// emptyKeptFor is how long a session that has no reads left is known.
+	emptyKeptFor = 30 * time.Second
+	// shortestOutage is less than a cluster takes to restart.
+	shortestOutage = 100 * time.Millisecond
+)
+
+// earliestOf returns where the span of doubt of one attempt begins, and whether its op says so.
+func (c *checker) earliestOf(s *session, id opID) (nanos int64, bounded bool) {
+	start := c.spanOf(s, id).start
+	if notBefore, ok := c.notBefore[id]; ok && !c.Strict {
+		return start - max(0, c.row(id).start-notBefore), true
+	}
+	return start - int64(c.Doubt), false
+}
+
+// dateByFirstCopies gives each attempt of a key the spans of the copies that a node may have kept: those with
+// no answer or a 429. Any of them may have been judged, or have dated the one that was.
+func (c *checker) dateByFirstCopies(attempts []*commit) {
+	if len(attempts) == 1 {
+		return
+	}
+	kept := slices.DeleteFunc(slices.Clone(attempts), func(a *commit) bool {
+		return a.verdict != unknown && c.row(a.op).status != http.StatusTooManyRequests
+	})
+	for _, a := range attempts {
+		for _, other := range kept {
+			if other.start <= a.end {
+				a.earliest, a.bounded = min(a.earliest, other.earliest), a.bounded && other.bounded
+			}
+		}
+	}
+}
+
+// doubt returns the span in which a server may have taken the commit to arrive, and judged it.
+func (cm *commit) doubt() span { return span{min(cm.earliest, cm.start), cm.end} }
+
+// straddlesReset reports whether a commit may have been taken for that of an earlier memory (rule 7).
+func (m *memory) straddlesReset(cm *commit) bool { return m.resets.has(cm.doubt(), anything) }
+
+// mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads at the
+// commit's arrival. It then names every target as unread. Reads that have not changed since are always known.
+func (m *memory) mayBeUnproved(cm *commit) bool {
+	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
+		return false
+	}
+	doubt, took := cm.doubt(), time.Duration(cm.end-cm.start)
+	switch {
+	case !cm.bounded && m.Doubt > 0 && took > shortestOutage: // nodes that have all restarted may know nothing of its arrival
+		return true
+	case cm.bounded && time.Duration(doubt.end-doubt.start) > emptyKeptFor:
+		return true
+	case m.Doubt == 0 && !m.Evicts && time.Duration(doubt.end-doubt.start) <= readsKeptFor:
+		return false
+	}
+	reads := func(id opID) bool {
+		r, during := m.row(id), m.spanOf(m.session, id)
+		if r.kind == history.Get && r.flag {
+			during.end = never // the history does not say when it was cancelled
+		}
+		return r.kind <= history.List && during.start <= doubt.end && during.end >= doubt.start
+	}
+	writes := func(d *commit) bool { return d != cm && (d.verdict == accepted || d.verdict == unknown) }
+	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
+}

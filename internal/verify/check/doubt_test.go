@@ -1,0 +1,115 @@
+package check_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/verify/check"
+	"readgate/internal/verify/history"
+)
+
+const ms = int64(time.Millisecond)
+
+func (o op) sent(startMs, tookMs int64) op {
+	o.StartNanos, o.EndNanos = startMs*ms, (startMs+tookMs)*ms
+	return o
+}
+
+func (o op) notBefore(atMs int64) op { o.NotBeforeNanos = atMs * ms; return o }
+func (o op) pendingAt(atMs int64) op { o.PendingNanos = atMs * ms; return o }
+
+type timedCase struct {
+	options check.Options
+	scope   readgate.Scope
+	fine    bool
+	script  []op
+}
+
+func checkTimed(t *testing.T, want check.Kind, cases map[string]timedCase) {
+	for name, c := range cases {
+		var ops []history.Op
+		for _, o := range c.script {
+			ops = append(ops, o.Op)
+		}
+		report := check.Ops(history.Header{Scope: c.scope}, ops, c.options)
+		if report.OK() != c.fine || !c.fine && report.Found[want] == 0 {
+			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
+var (
+	calm    = check.Options{Strict: true}
+	pressed = check.Options{Strict: true, Evicts: true}
+	faulty  = check.Options{Doubt: check.LongestStall}
+)
+
+func TestUnreadTargetForAShardThatWasWrittenNeedsAReasonToHaveForgottenIt(t *testing.T) {
+	wrote, unread := put("ann", 1, "x").sent(1000, 1), put("ann", 2, "x").key("k").fails(http.StatusConflict, "unread_target", "x")
+	read, lost := get("ann", "y", 0), put("ann", 2, "x").key("k").fails(http.StatusServiceUnavailable, "unavailable")
+	rejected := put("ann", 2, "z").fails(http.StatusConflict, "not_your_turn", "z")
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"a quick commit":                  {options: calm, script: []op{wrote, unread.sent(9000, 10), read.sent(9001, 1)}},
+		"one under pressure":              {options: pressed, fine: true, script: []op{wrote, unread.sent(9000, 10), read.sent(9001, 1)}},
+		"but of an idle session":          {options: pressed, script: []op{wrote, unread.sent(9000, 10)}},
+		"a long one":                      {options: calm, fine: true, script: []op{wrote, unread.sent(9000, 2000), read.sent(9001, 1)}},
+		"a long one, in an idle session":  {options: calm, script: []op{wrote, unread.sent(9000, 2000)}},
+		"beside a rejection":              {options: calm, script: []op{wrote, unread.sent(9000, 2000), rejected.sent(9001, 1)}},
+		"beside its own replay":           {options: calm, script: []op{wrote, unread.sent(9000, 2000), unread.replayed().sent(9001, 2000)}},
+		"one that waited in a fault":      {options: faulty, fine: true, script: []op{wrote, unread.sent(99_000, 2000)}},
+		"a quick one, despite faults":     {options: faulty, script: []op{wrote, unread.sent(99_000, 10)}},
+		"a wait with nothing in its span": {options: faulty, script: []op{wrote, read.sent(7000, 1), unread.sent(9000, 2000).notBefore(8000)}},
+		"a read in its span":              {options: faulty, fine: true, script: []op{wrote, read.sent(8500, 1), unread.sent(9000, 10).notBefore(8000)}},
+		"the write in its span":           {options: faulty, fine: true, script: []op{wrote, unread.sent(9000, 10).notBefore(900)}},
+		"a retry, with nothing between":   {options: faulty, script: []op{wrote, lost.sent(5000, 10).notBefore(4000), unread.sent(9000, 10).notBefore(8000)}},
+		"a retry, with a read between": {options: faulty, fine: true, script: []op{
+			wrote, lost.sent(5000, 10).notBefore(4000), read.sent(6000, 1), unread.sent(9000, 10).notBefore(8000),
+		}},
+	})
+}
+
+func TestARejectionMayRestOnAReadThatEndedOnlyWithinItsSpanOfDoubt(t *testing.T) {
+	rejected := put("ann", 5, "y").key("k").stale("x", 1, 3).sent(9000, 10)
+	busy := put("ann", 5, "y").key("k").fails(http.StatusTooManyRequests, "overloaded")
+	for name, c := range map[string]struct {
+		scope  readgate.Scope
+		ender  op
+		leaves readgate.Position // as the version of x
+	}{
+		"a reset":       {readgate.ScopeSession, reset("ann"), 1},
+		"an accept":     {readgate.ScopeCommit, put("ann", 2, "z"), 1},
+		"a write of it": {readgate.ScopeSession, put("ann", 2, "x"), 2},
+	} {
+		after := func(fine bool, options check.Options, enderNotBeforeMs int64, last ...op) timedCase {
+			return timedCase{options, c.scope, fine, append([]op{
+				put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1), c.ender.sent(5000, 1).notBefore(enderNotBeforeMs),
+				get("cy", "x", c.leaves).sent(5100, 1), put("cy", 3, "x").sent(5200, 1),
+			}, last...)}
+		}
+		checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+			name + " before the span":             after(false, faulty, 4000, rejected.notBefore(8000)),
+			name + " in the span":                 after(true, faulty, 4000, rejected.notBefore(4500)),
+			name + " in that of a first copy":     after(true, faulty, 4000, busy.sent(4900, 1).notBefore(4500), rejected.notBefore(8000)),
+			name + " before that of a first copy": after(false, faulty, 4000, busy.sent(7000, 1).notBefore(6000), rejected.notBefore(8000)),
+			name + " whose own span has the read": after(true, faulty, 1500, rejected.notBefore(8000)),
+			name + " and a span that is unknown":  after(true, faulty, 4000, rejected),
+			name + " and no faults":               after(false, calm, 1500, rejected.notBefore(4500)),
+		})
+	}
+}
+
+func TestARequestEndsNoReadThatWasAnsweredAfterItArrived(t *testing.T) {
+	around := func(scope readgate.Scope, fine bool, crossing ...op) timedCase {
+		return timedCase{faulty, scope, fine, append(crossing,
+			put("bob", 1, "x").sent(1000, 1), get("bob", "x", 1).sent(4000, 1), put("bob", 3, "x").sent(5000, 1), put("ann", 4, "y").sent(6000, 1))}
+	}
+	fetch, accept := get("ann", "x", 1), put("ann", 2, "z")
+	checkTimed(t, check.StaleAccepted, map[string]timedCase{
+		"a reset that may have come later":  around(readgate.ScopeSession, true, reset("ann").sent(2000, 900), fetch.sent(2500, 1)),
+		"one that had come":                 around(readgate.ScopeSession, false, reset("ann").sent(2000, 900).pendingAt(2020), fetch.sent(2500, 1)),
+		"a commit that may have come later": around(readgate.ScopeCommit, true, fetch.sent(2000, 900), accept.sent(2100, 50).pendingAt(2120)),
+		"one that came before the answer":   around(readgate.ScopeCommit, false, fetch.sent(2000, 900).pendingAt(2800), accept.sent(2100, 50).pendingAt(2120)),
+	})
+}
