@@ -21,6 +21,7 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	}
 	isIt := func(r record) bool { return r.requestID == receipt.RequestID }
 	again := receipt.Again
+	//sim:plant late-answer-stays-ended false 1
 	if again != nil && again.First > s.reset && !s.pruned && !slices.ContainsFunc(s.pages.of(receipt.Subject), isIt) {
 		s.insert(s.cancellable(record{
 			Subject: receipt.Subject, version: again.Version, first: again.First, last: at, late: at,

@@ -23,6 +23,7 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 		s.pruned, s.floor = false, at
 	}
 	s.reset, s.changed = at, at
+	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
 	for p := range s.pages.all() {
 		for i := range p.records {

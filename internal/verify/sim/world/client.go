@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -27,6 +28,8 @@ type client struct {
 	flakiness float64
 	// slow is set if it always takes its time over an answer, and over an upload by put.
 	slow bool
+	// deadline, if set, is all the time that a node has for its requests.
+	deadline time.Duration
 }
 
 // An exchange is one request, as the server's side fills it in.
@@ -49,13 +52,18 @@ func (c *client) send(op history.Op, handle func(context.Context, *gateway.Gatew
 		timeout = spread(100*time.Microsecond, time.Second)
 	}
 	op.Session, op.StartNanos = c.session, c.clock.Nanos()
+	h.noteDoubt(&op)
+	process := h.incarnation
 	x := &exchange{Op: op, arrived: time.Now(), answered: make(chan struct{})}
-	done, ended := h.serve(serverDeadline, func(ctx context.Context, n *node.Node) {
+	done, ended := h.serve(cmp.Or(c.deadline, serverDeadline), func(ctx context.Context, n *node.Node) {
 		receipt, err := handle(ctx, n.Gateway(), x)
 		if err != nil {
 			c.refuse(x, err)
 		}
 		intact, shows := !x.hungUp && !chance(c.flakiness), err == nil && receipt != nil
+		if shows {
+			process.lastReadNanos = max(process.lastReadNanos, x.StartNanos)
+		}
 		if intact && shows {
 			intact = c.dawdle(n.Gateway(), x, *receipt) == nil && !x.hungUp && !chance(c.flakiness/2)
 		}
@@ -102,7 +110,7 @@ func (c *client) refuse(x *exchange, err error) {
 	}
 	x.Op = history.Op{
 		Kind: x.Kind, Session: x.Session, StartNanos: x.StartNanos, Shard: x.Shard, Cursor: x.Cursor, Key: x.Key, Writes: x.Writes,
-		PendingNanos: x.PendingNanos, Unseen: x.Unseen, Status: statuses[r.Code], Code: string(r.Code),
+		PendingNanos: x.PendingNanos, NotBeforeNanos: x.NotBeforeNanos, Unseen: x.Unseen, Status: statuses[r.Code], Code: string(r.Code),
 	}
 }
 
@@ -189,7 +197,9 @@ func (c client) commit(p plan) history.Op {
 
 func (c *client) reset(key string) history.Op {
 	op, _ := c.send(history.Op{Kind: history.Reset, Key: key}, func(ctx context.Context, g *gateway.Gateway, x *exchange) (_ *gateway.Receipt, err error) {
-		x.Status = http.StatusNoContent
+		if x.Status = http.StatusNoContent; c.slow {
+			time.Sleep(spread(50*time.Millisecond, time.Second)) // it lies in the socket
+		}
 		x.Replayed, err = g.Reset(ctx, gateway.ResetRequest{Session: x.Session, Key: key, Arrived: x.arrived, HungUp: func() bool { return x.hungUp }})
 		return nil, err
 	})

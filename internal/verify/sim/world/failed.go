@@ -15,7 +15,9 @@ func (w *world) runChancer() {
 	shard, c := w.unique("quiet"), &client{world: w}
 	for ; !w.stopping; time.Sleep(spread(w.pace/30, w.pace)) {
 		c.session = w.unique("chancer")
-		if op, _ := c.read(history.Get, shard); op.Status != http.StatusOK {
+		hurried := *c // so that some fail once they have been recorded
+		hurried.deadline = pick(0, spread(100*time.Microsecond, 20*time.Millisecond))
+		if op, _ := hurried.read(history.Get, shard); op.Status != http.StatusOK {
 			c.put(shard)
 		}
 	}

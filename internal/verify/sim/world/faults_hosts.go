@@ -29,7 +29,7 @@ func (h *host) barred(err error) bool {
 	if errors.Is(err, consensus.ErrRemoved) {
 		return h.removed
 	}
-	if !errors.Is(err, consensus.ErrReplaced) || !h.rivalled {
+	if !errors.Is(err, consensus.ErrReplaced) || !h.mayBeReplaced() {
 		return false
 	}
 	if slices.Contains(h.hosts, h) && !slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.id == h.id }) {
@@ -41,9 +41,8 @@ func (h *host) barred(err error) bool {
 
 // twinOf returns a second host for a node's number, with an empty disk.
 func (w *world) twinOf(h *host) *host {
-	h.rivalled = true
 	return &host{
-		world: w, id: h.id, name: w.unique(h.name + "-twin"), key: w.newKey(), rivalled: true,
+		world: w, id: h.id, name: w.unique(h.name + "-twin"), key: w.newKey(),
 		disk: disk{files: vfs.NewCrashableMem()}, images: h.images, joined: h.joined, lost: true,
 	}
 }

@@ -22,8 +22,8 @@ type host struct {
 	name   string
 	key    cluster.HostID
 	disk   disk
-	// rivalled is set once another host has had its number, and removed once an operator has asked for that.
-	rivalled, removed bool
+	// removed is set once an operator has asked for that.
+	removed bool
 	// note is memory that outlives a process, and not a loss of power.
 	note        [raftlog.NoteBytes]byte
 	incarnation *incarnation // nil while no process runs
@@ -42,8 +42,10 @@ type incarnation struct {
 	process
 	node     *node.Node // nil until it has started, and once it is shutting down
 	requests int
-	ended    chan struct{}
-	excused  bool // its disk has failed it, so it may stop
+	// lastReadNanos is the latest start of a read that it has answered.
+	lastReadNanos int64
+	ended         chan struct{}
+	excused       bool // its disk has failed it, so it may stop
 }
 
 func (h *host) String() string { return h.name }
@@ -58,6 +60,7 @@ func (h *host) start() {
 	h.logf("%v starts", h)
 	cfg := h.config
 	cfg.Host = h.key
+	h.noteKey()
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }
 	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process}
@@ -201,6 +204,9 @@ func (h *host) ready() bool {
 	l, ready := h.incarnation, false
 	ready = h.call(2*time.Second, func(_ context.Context, n *node.Node) { ready = n.Ready() }) && ready && h.incarnation == l
 	h.joined = h.joined || ready
+	if k := h.keyInUse(); ready && k != nil {
+		k.admitted = true
+	}
 	if ready && h.lost {
 		h.logf("%v has recovered", h)
 		h.lost = false

@@ -1,9 +1,7 @@
 package world
 
 import (
-	"cmp"
 	"context"
-	"net/http"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -16,25 +14,25 @@ import (
 // These functions do for them what the HTTP server does, and record when each was pending.
 // They excuse the two windows that docs/guarantees.md states, and nothing that the product says of itself.
 
-// checkOptions allows a rejection for the span in which a commit may have arrived, if there are faults.
-// A gateway is told the exact time here. The span may then begin too early by the length of
-// the request, and of an outage before it, whose end is all that restarted nodes can date.
+// checkOptions is strict if there are no faults.
 func (w *world) checkOptions() check.Options {
 	if w.faults == nil {
 		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown}
 	}
-	var outage, last int64
-	for _, op := range w.ops { // in the order of their ends
-		if op.Status == http.StatusOK && !op.Replayed {
-			outage, last = max(outage, op.EndNanos-cmp.Or(last, op.EndNanos)), op.EndNanos
-		}
-	}
-	return check.Options{Doubt: clientTimeout + time.Duration(outage)}
+	return check.Options{Evicts: true}
 }
 
-// notePending records by when a commit has to count as arrived.
+// noteDoubt records how early a host may take a request to have arrived. A gateway is told the exact time here.
+// It may not know how far the order had come by then, but knows of all that came before a read that it has answered.
+func (h *host) noteDoubt(op *history.Op) {
+	if l := h.incarnation; l != nil && op.Kind >= history.Commit {
+		op.NotBeforeNanos = max(h.began.UnixNano(), l.lastReadNanos)
+	}
+}
+
+// notePending records by when a commit or a reset has to count as arrived.
 func notePending(op *history.Op) {
-	if by := op.StartNanos + int64(timing.MaxDatingError); op.Kind == history.Commit && by < op.EndNanos {
+	if by := op.StartNanos + int64(timing.MaxDatingError); op.Kind >= history.Commit && by < op.EndNanos {
 		op.PendingNanos = by
 	}
 }

@@ -38,8 +38,9 @@ type world struct {
 	nextID cluster.NodeID
 	// missing counts the hosts that are gone for good and not yet made up for.
 	missing int
-	leaving bool // a removal is under way
-	twinned bool // two hosts have one number, or have had until lately
+	leaving bool   // a removal is under way
+	twinned bool   // two hosts have one number, or have had until lately
+	keys    []*key // in the order of their first use
 	// firstDisk is node 0's from before it first ran, if the cluster began with it alone.
 	firstDisk *vfs.MemFS
 	tormented bool // no more faults will begin
@@ -77,6 +78,7 @@ func run(seed uint64, trace bool) {
 		w.background.Go(w.runChancer)
 	}
 	w.background.Go(w.runUnseeing)
+	w.background.Go(w.runCrossing)
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}
