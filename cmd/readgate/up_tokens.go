@@ -32,5 +32,6 @@ func keepTokensRequired(c *local.Cluster, t *tuning) error {
 			return err
 		}
 	}
-	return c.Keep(slices.DeleteFunc(givenArguments(t.flags), func(argument string) bool { return !guards(argument) }))
+	c.Keep = slices.DeleteFunc(givenArguments(t.flags), func(argument string) bool { return !guards(argument) })
+	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -33,6 +34,11 @@ func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
 	run("in a directory of format 5", http.StatusUnauthorized)
 	must(t, os.Remove(filepath.Join(dir, "cluster.json")))
 	run("after a start that failed", http.StatusUnauthorized)
+	busy, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	must(t, err)
+	upFails(t, dir, fmt.Sprint(port), "--tokens", "optional")
+	must(t, busy.Close())
+	run("after a start that was told otherwise, and failed", http.StatusUnauthorized)
 	run("when told otherwise", http.StatusOK, "--tokens", "auto")
 	run("after that", http.StatusOK)
 }

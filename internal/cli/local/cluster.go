@@ -74,6 +74,8 @@ type Cluster struct {
 	Env []string
 	// FirstArguments follow each node's Command when Run starts it.
 	FirstArguments []string
+	// Keep is arguments of the nodes that Run stores, for the next run to find with Kept.
+	Keep []string
 	// StopTimeout is how long a node has between SIGTERM and SIGKILL.
 	StopTimeout time.Duration
 	// Backup is the ID of the backup for which the cluster was, or is to be, founded.
@@ -167,6 +169,9 @@ func (c *Cluster) establish() error {
 		if err := c.found(c.old.Version != 0); err != nil {
 			return err
 		}
+	}
+	if err := c.writeJSON(keptFile, c.Keep); err != nil {
+		return err
 	}
 	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, c.replicasChosen, c.Backup})
 }

@@ -11,10 +11,7 @@ import (
 
 const keptFile = "kept.json"
 
-// Keep stores arguments of the nodes, for the next run to find with Kept.
-func (c *Cluster) Keep(arguments []string) error { return c.writeJSON(keptFile, arguments) }
-
-// Kept returns what the last run gave to Keep. Format 5 kept nothing, so
+// Kept returns what the last run had in Keep. Format 5 kept nothing, so
 // for a directory of that it returns the last command of a node, if there is one.
 func (c *Cluster) Kept() (arguments []string, err error) {
 	if found, err := c.readJSON(keptFile, &arguments); found || err != nil {
