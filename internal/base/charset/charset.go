@@ -124,6 +124,25 @@ func Guess(contentType string, content []byte) string {
 	return mediaType
 }
 
+// Refit returns a shard's type for new content from a file, without a charset that the content contradicts.
+func Refit(contentType string, content []byte) string {
+	var fits bool
+	switch name, marked := of(contentType), Marked(content); {
+	case marked != "":
+		fits = name == "" || strings.HasPrefix(name, marked)
+	case name == "utf-16", name == "utf-32": // these say that a mark gives the byte order
+	case Foreign(contentType):
+		fits = isASCII(content) || !utf8.Valid(content)
+	default:
+		fits = name == "" || utf8.Valid(content)
+	}
+	if fits {
+		return contentType
+	}
+	mediaType, _, _ := strings.Cut(contentType, ";")
+	return Guess(mediaType+utf8Parameter, content)
+}
+
 // Label returns the type under which clients read UTF-8 content as it was meant. Many take
 // text without a charset for Latin-1. A type that cannot mislead them is returned as it is.
 func Label(contentType string, content []byte) string {

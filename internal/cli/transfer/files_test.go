@@ -199,3 +199,18 @@ func TestImportClaimsNoCharsetThatAFileLacks(t *testing.T) {
 		equal(t, name, s.want("", "a", "GET", name, "").contentType, want)
 	}
 }
+
+func TestAFileThatIsImportedAgainLosesACharsetThatItNoLongerHas(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	for _, step := range [][2]string{
+		{"\xff\xfe\xe9\x00", "text/markdown; charset=utf-16"},
+		{"café", "text/markdown; charset=utf-8"},
+		{"\xff\xfe\xe8\x00", "text/markdown; charset=utf-16"},
+		{"tea", "text/markdown; charset=utf-8"},
+		{"caf\xe9", "text/markdown"},
+	} {
+		writeTree(t, dir, map[string]string{"notes.md": step[0]})
+		s.importDir(dir, "")
+		equal(t, step[0], s.want("", "a", "GET", "notes.md", "").contentType, step[1])
+	}
+}

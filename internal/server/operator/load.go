@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/server/api"
 	"readgate/internal/storage/archive"
 )
@@ -146,7 +147,7 @@ func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite 
 				return err
 			}
 			if doc.Exists {
-				w.ContentType = "" // it keeps its own, since a file says little of that
+				w.ContentType = charset.Refit(doc.ContentType, w.Content) // a file says little of the rest of its type
 			}
 			var theirs *Change
 			if !overwrite {
