@@ -85,7 +85,9 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 	}
 	secret.add(inURL, token)
 
-	x.readCredentials(secret, session, naming.From, tokenRequired)
+	if p := x.readCredentials(secret, session, naming.From, tokenRequired); p != nil {
+		return p
+	}
 	for _, header := range [...]string{sessionHeader, naming.Header} {
 		if header == "" {
 			continue
@@ -121,7 +123,13 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 // or the connection names the session, the agent's own user name is the one that its whole
 // fleet had for the service that was here before. That holds also before the proxy's
 // credentials have come, since some clients send those only when they are asked.
-func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionSource, tokenRequired bool) {
+func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionSource, tokenRequired bool) (p *api.Problem) {
+	addUser := func(source, user, password string) {
+		if user != "" && strings.Contains(password, ":") && !x.server.tokens.Resembles(password) { // it may be the rest of the name
+			p = api.Problemf(api.AmbiguousSession, "With a second colon it is not clear where %s ends: leave colons out of it and of the password, or name the session in /s/{session}.", source)
+		}
+		session.add(source, user)
+	}
 	addSecret := func(source, password string, mustBeOurs bool) {
 		if password != "" && (mustBeOurs || x.server.tokens.Resembles(password)) {
 			secret.add(source, password)
@@ -130,17 +138,18 @@ func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionS
 	proxied := x.target.authority != ""
 	if proxied {
 		proxyUser, proxyPassword := parseAuthorization(x.proxyAuthorization())
-		session.add("the proxy's user name", proxyUser)
+		addUser("the proxy's user name", proxyUser, proxyPassword)
 		addSecret("the proxy's credentials", proxyPassword, tokenRequired && secret.value == "")
 	}
 	mustBeOurs := tokenRequired && secret.value == "" && !proxied
 	for _, value := range x.header.PeekAll("Authorization") {
 		user, password := parseAuthorization(value)
 		if !proxied && from == cluster.FromRequest {
-			session.add("the Basic user name", user)
+			addUser("the Basic user name", user, password)
 		}
 		addSecret("the Authorization header", password, mustBeOurs)
 	}
+	return p
 }
 
 // parseAuthorization returns a Bearer token as a password without a user.

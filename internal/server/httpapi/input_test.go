@@ -231,3 +231,10 @@ func TestGatewaysRefusalsHaveTheirStatus(t *testing.T) {
 		equal(t, "has Retry-After", a.header.Get("Retry-After") == "1", status == 429 || status == 503)
 	}
 }
+
+func TestAUserNameWithAColonIsNotCutShort(t *testing.T) {
+	s := serve(t, httpapi.Config{Gateway: newStub(), ShardMounts: mounts(t, "wiki.test/=")})
+	s.do("GET", "/v1/shards/a", "", basic("task:17", "")).want(400, api.AmbiguousSession)
+	s.dial(head("GET http://wiki.test/a", "Proxy-"+basic("task:17", "x"))).answer().want(400, api.AmbiguousSession)
+	s.do("GET", "/s/task:17/v1/shards/a", "", basic("", "pass:word")).ok()
+}
