@@ -16,6 +16,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -416,4 +417,19 @@ func TestMCPCommitTakesANumberForAShard(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	s.call(1, "commit", `{"writes": [{"shard": 2027, "content": "x"}]}`, "")
 	equal(t, "content", s.do("GET", annsShards+"2027", "").body, "x")
+}
+
+// A proxy cannot see a refusal inside a 200, and a node cannot see that a request is a repeat.
+func TestAnMCPCommitThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone(t *testing.T) {
+	g := newStub()
+	g.err = admission.ErrOverloaded
+	s := serve(t, httpapi.Config{Gateway: g})
+	s.call(1, "write", writePlan, readgate.Overloaded)
+	s.call(2, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 1")
+}
+
+func TestAnEmptyKeyIsLeftOut(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.call(1, "write", `{"shard": "a", "content": "", "idempotency_key": ""}`, "")
+	s.call(2, "write", `{"shard": "b", "content": "", "idempotency_key": ""}`, "")
 }

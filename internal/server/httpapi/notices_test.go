@@ -58,6 +58,17 @@ func TestANoticeRefusesOneWriteOnly(t *testing.T) {
 	s.call(1, "write", writePlan, "")
 }
 
+func TestANoticeRefusesOneWriteOnlyBehindAProxy(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	s.cancel(1)
+	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
+	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
+	code := decode[toolResponse](s.postMCP(toolCall(1, "write", writePlan), "Proxy-Idempotency-Key: 2").ok()).code()
+	knownbug.Open(t, "proxy-keeps-notice-unspent", code == "", "a new call got %s", code)
+	s.call(1, "read", `{"shard": "absent"}`, api.NotFound)
+	s.call(1, "write", writePlan, "", "Proxy-Idempotency-Key: 3")
+}
+
 func TestANoticeUndoesOneEarlierReadOnly(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	s.do("PUT", annsShards+"budget", "900").ok()

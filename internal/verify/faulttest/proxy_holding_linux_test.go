@@ -48,7 +48,7 @@ func (c *cluster) standIn() (address string, queue chan<- http.HandlerFunc) {
 	must(c.t, err)
 	relay, handlers := httputil.NewSingleHostReverseProxy(node), make(chan http.HandlerFunc, 10)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.Contains(r.URL.Path, "/v1/shards/") {
+		if strings.Contains(r.URL.Path, "/shard") {
 			select {
 			case handle := <-handlers:
 				handle(w, r)
@@ -147,6 +147,20 @@ func TestProxyTakesLittleOfAnAnswerThatIsDropped(t *testing.T) {
 	})
 }
 
+// With segments as large as its buffer, each waited for a delayed acknowledgment, and this always took over 2 s.
+func TestProxyDoesNotThrottleAnAgentOnItsOwnHost(t *testing.T) {
+	behindEachProxy(t, func(c *cluster, start func(...string) *proxy) {
+		p := start(c.nodes[0].URL, c.nodes[0].URL, c.nodes[0].URL)
+		c.expect(http.StatusOK, 0, "PUT", "/s/ann/v1/shards/large", "1", strings.Repeat("n", 4<<20))
+		for range 10 {
+			if began := time.Now(); p.ask("GET", "/s/bob/v1/shards/large", "").status == http.StatusOK && time.Since(began) < time.Second {
+				return
+			}
+		}
+		c.t.Error("no fetch of 4 MiB took under a second")
+	})
+}
+
 func TestProxyRepeatsAgentsUsualRequests(t *testing.T) {
 	behindEachProxy(t, func(c *cluster, start func(...string) *proxy) {
 		node, queue := c.standIn()
@@ -177,6 +191,9 @@ func TestProxyRepeatsAgentsUsualRequests(t *testing.T) {
 			queue <- refuse
 			p.expectOn(p.send(put(shard, "")), http.StatusServiceUnavailable)
 		}
+		queue <- die
+		queue <- func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) }
+		p.expectOn(p.send(put("/v1/admin/shard?name=plan", "")), http.StatusServiceUnavailable)
 	})
 }
 
@@ -193,7 +210,11 @@ func TestProxyWaitsForAWatcherAndNotForAFrozenNode(t *testing.T) {
 		node, queue := c.standIn()
 		p := start(node, node, node)
 		c.expect(http.StatusNotFound, 0, "GET", "/s/ann/v1/shards/plan", "", "")
-		watcher := p.send(get("/s/ann/v1/session?wait=11"))
+		c.expect(http.StatusNotFound, 0, "GET", "/s/team%2Fann/v1/shards/plan", "", "")
+		var watchers []net.Conn
+		for _, base := range []string{"/s/ann", "/s/ann/", "/s/team%2Fann"} {
+			watchers = append(watchers, p.send(get(base+"/v1/session?wait=11")))
+		}
 
 		thaw := make(chan struct{})
 		queue <- func(http.ResponseWriter, *http.Request) { <-thaw }
@@ -208,6 +229,8 @@ func TestProxyWaitsForAWatcherAndNotForAFrozenNode(t *testing.T) {
 		if took := time.Since(began); took >= time.Minute {
 			c.t.Errorf("an upload to a frozen node took %v", took)
 		}
-		p.expectOn(watcher, http.StatusOK)
+		for _, watcher := range watchers {
+			p.expectOn(watcher, http.StatusOK)
+		}
 	})
 }
