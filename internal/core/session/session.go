@@ -92,6 +92,8 @@ type State struct {
 	// events change no view from their own positions on, but only what earlier ones meant.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
+	// resetsAlways is set once the client has shown that it resets connections which it has read.
+	resetsAlways bool
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -320,7 +322,7 @@ func (s *State) Lose() { s.prune() }
 func (s *State) prune() {
 	//sim:probe session pruned
 	//sim:plant silent-prune false
-	s.pages, s.subjects, s.ended, s.pruned = pages{}, 0, nil, true
+	s.pages, s.subjects, s.ended, s.pruned, s.resetsAlways = pages{}, 0, nil, true, false
 }
 
 func (s *State) advance(h *event.Header, at readgate.Position) {
@@ -362,7 +364,7 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 		s.ended[i].retired = true
 	}
 	s.pages.dropEmpty()
-	s.subjects = s.pages.countSubjects()
+	s.subjects, s.resetsAlways = s.pages.countSubjects(), false
 }
 
 // insert puts a record in its place among those of its subject, which is mostly the last.

@@ -4,6 +4,7 @@ package session
 // that without proving it, since some clients end every connection so. They must get through. So once a commit
 // has been rejected with a fetch that was taken back without proof, that subject's fetches are spared until
 // a commit is accepted. Between two accepts, resets thus cost at most one rejection for each subject.
+// If a fetch that was spared is reset too, that is the client's habit, and resets cost its memory nothing more.
 
 import (
 	"slices"
@@ -44,7 +45,7 @@ func (s *State) takeBack(receipt *event.Receipt) (stands bool) {
 	}
 	fetch := &records[i]
 	if receipt.Again.Unproved {
-		if fetch.suspicion == spared {
+		if s.resetsAlways = s.resetsAlways || fetch.suspicion == spared; s.resetsAlways {
 			return true
 		}
 		fetch.suspicion = suspected
@@ -58,11 +59,15 @@ func (s *State) takeBack(receipt *event.Receipt) (stands bool) {
 
 // suspicionFields codes the records' suspicions. They are left out if there are none.
 func (s *State) suspicionFields(c *wire.Codec) {
-	present := false
+	if c.Reading() {
+		s.resetsAlways = false
+	}
+	present := s.resetsAlways
 	for p := range s.pages.all() {
 		present = present || slices.ContainsFunc(p.records, func(r record) bool { return r.suspicion != unsuspected })
 	}
 	if c.Added(4, present) {
+		c.Bool(&s.resetsAlways)
 		for p := range s.pages.all() {
 			for i := range p.records {
 				wire.Int(c, &p.records[i].suspicion)

@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 // fetch reads a version. It returns what resets the connection that the answer came on.
@@ -26,41 +25,37 @@ func (a *agent) fetch(shard string, version readgate.Position) (reset func()) {
 
 // mayWrite reports whether the session may overwrite a version.
 func (a *agent) mayWrite(shard string, version readgate.Position) bool {
-	reads := slices.DeleteFunc(a.view().Reads, func(r Counted) bool { return r.Name != shard })
-	return slices.ContainsFunc(reads, func(r Counted) bool { return r.Fetched }) &&
-		!slices.ContainsFunc(reads, func(r Counted) bool { return r.Version != version })
+	reads := slices.DeleteFunc(a.view().Reads, func(c Counted) bool { return c.Name != shard })
+	return slices.ContainsFunc(reads, func(c Counted) bool { return c.Fetched }) &&
+		!slices.ContainsFunc(reads, func(c Counted) bool { return c.Version != version })
 }
 
 func TestResetsCostAtMostOneRejectionForEachShard(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	rapid.Check(t, func(r *rapid.T) {
 		a, shards := newAgent(), []string{"a", "b", "c"}
 		a.now = 1000
 		lost := map[string]int{}
 		for version := range readgate.Position(8) {
 			for _, shard := range shards {
 				var resets []func()
-				for range rapid.IntRange(1, 3).Draw(t, "fetches") {
-					if reset := a.fetch(shard, version+1); rapid.Bool().Draw(t, "reset") {
+				for range rapid.IntRange(1, 3).Draw(r, "fetches") {
+					if reset := a.fetch(shard, version+1); rapid.Bool().Draw(r, "reset") {
 						resets = append(resets, reset)
 					}
 				}
-				for _, reset := range rapid.Permutation(resets).Draw(t, "order") {
+				for _, reset := range rapid.Permutation(resets).Draw(r, "order") {
 					reset()
 				}
 				if !a.mayWrite(shard, version+1) {
 					lost[shard]++
 				}
 				if lost[shard] > 1 {
-					t.Fatalf("%s has failed twice: %+v", shard, a.view().Reads)
+					r.Fatalf("%s has failed twice: %+v", shard, a.view().Reads)
 				}
 			}
 			a.decide(event.Rejected, a.now)
-			if rapid.Bool().Draw(t, "stored") {
-				stored := wire.Marshal(&a.State)
-				a.State = State{}
-				if err := wire.Unmarshal(stored, &a.State); err != nil {
-					t.Fatal(err)
-				}
+			if rapid.Bool().Draw(r, "stored") {
+				a.reload(t)
 			}
 		}
 	})
@@ -79,5 +74,35 @@ func TestAcceptedCommitEndsTheSparingOfFetches(t *testing.T) {
 		if a.fetch("plan", 2)(); a.mayWrite("plan", 2) {
 			t.Errorf("with a rejection first: %v, a fetch that was dropped permits a write", rejectedFirst)
 		}
+	}
+}
+
+func TestClientThatAlwaysResetsIsRejectedOnceUntilItsMemoryEnds(t *testing.T) {
+	a := newAgent()
+	a.now = 1000
+	for _, end := range []event.Effect{event.Reset, event.AcceptedOnly, event.Reset} {
+		if a.fetch("plan", 1)(); a.mayWrite("plan", 1) {
+			t.Fatal("a new memory's first reset takes nothing back")
+		}
+		a.decide(event.Rejected, a.now)
+		for _, shard := range []string{"plan", "spec", "notes"} {
+			if a.fetch(shard, 1)(); !a.mayWrite(shard, 1) {
+				t.Fatalf("it may not write %s", shard)
+			}
+			a.decide(event.Accepted, a.now)
+			a.reload(t)
+		}
+		a.decide(end, a.now)
+	}
+}
+
+func TestReadThatStandsInIsNotCalledCarried(t *testing.T) {
+	a := newAgent()
+	a.now = 1000
+	a.fetch("plan", 1)
+	a.decide(event.Rejected, a.now)
+	a.fetch("plan", 2)()
+	if reads := a.view().Reads; len(reads) != 2 || reads[0].Carried {
+		t.Errorf("%+v", reads)
 	}
 }

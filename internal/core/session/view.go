@@ -111,7 +111,7 @@ func merge(many, few []Counted) []Counted {
 }
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
-	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: r.first <= s.accepted}
+	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
 	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, RequestID: r.requestID, Crowd: r.crowd.size()}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {

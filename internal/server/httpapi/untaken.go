@@ -23,8 +23,8 @@ import (
 const (
 	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
 	acknowledgedWithin = 500 * time.Millisecond
-	// abandonedWithin is more than clients wait for an answer. Later resets are of idle connections, by firewalls.
-	abandonedWithin = time.Minute
+	// abandonedWithin is less than balancers and firewalls let a connection idle, which is mostly 30 s or more, before they reset it.
+	abandonedWithin = 25 * time.Second
 	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
 	resetWithin = 10 * time.Millisecond
 	// maxWatchedReads bounds those of a pipeline. The oldest are the likeliest to have been taken.
