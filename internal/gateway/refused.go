@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/recent"
 	"readgate/internal/core/event"
 )
 
@@ -22,8 +22,6 @@ import (
 // Both are lost with the process, and the second may come too late.
 
 const (
-	// maxRefusedKeys is how many first arrivals are sure to be remembered.
-	maxRefusedKeys = 1 << 15
 	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
 	maxPursuedWrites = 1 << 10
 	// pursueFor is the longest outage that they wait for.
@@ -35,51 +33,34 @@ type firstArrival struct {
 	time     time.Time
 	earliest readgate.Position
 	digest   [16]byte // zero if the body was not read
+	pursued  bool
+}
+
+// matches reports whether a request with a digest may be a copy of the one that arrived.
+func (f *firstArrival) matches(digest [16]byte) bool {
+	var unread [16]byte
+	return f.digest == digest || f.digest == unread || digest == unread
 }
 
 // refusals is what a gateway knows of the commits that it has refused.
 type refusals struct {
-	any     atomic.Bool  // young or old has a key
+	keys    recent.Map[readgate.ID, firstArrival]
 	pursued atomic.Int64 // writes
-
-	mu         sync.Mutex
-	young, old map[readgate.ID]firstArrival
 }
 
-// add reports whether the key was new.
-func (r *refusals) add(key readgate.ID, first firstArrival) bool {
-	if _, known := r.find(key, first.digest); known {
-		return false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.young == nil || len(r.young) >= maxRefusedKeys {
-		r.young, r.old = map[readgate.ID]firstArrival{}, r.young
-	}
-	r.young[key] = first
-	r.any.Store(true)
-	return true
-}
-
-func (r *refusals) find(key readgate.ID, digest [16]byte) (first firstArrival, known bool) {
-	if !r.any.Load() {
-		return first, false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if first, known = r.young[key]; !known {
-		first, known = r.old[key]
-	}
-	var unread [16]byte
-	return first, known && (first.digest == digest || first.digest == unread || digest == unread)
-}
-
-func (r *refusals) remove(key readgate.ID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.young, key)
-	delete(r.old, key)
-	r.any.Store(len(r.young)+len(r.old) > 0)
+// add keeps the earliest of a commit's copies, and reports whether any before this one was pursued.
+func (r *refusals) add(key readgate.ID, this firstArrival) (wasPursued bool) {
+	r.keys.Update(key, func(first firstArrival, known bool) firstArrival {
+		if !known || !first.matches(this.digest) {
+			return this
+		}
+		if this.time.Before(first.time) {
+			first.time, first.earliest = this.time, min(first.earliest, this.earliest)
+		}
+		wasPursued, first.pursued = first.pursued, first.pursued || this.pursued
+		return first
+	})
+	return wasPursued
 }
 
 // Refused notes that a commit with a key was turned away before it reached the gateway.
@@ -92,7 +73,7 @@ func (c *commit) recallFirstCopy() {
 	if c.Key == "" || c.reset || c.Blind {
 		return
 	}
-	if first, known := c.refused.find(c.key, c.digest); known && first.time.Before(c.Arrived) {
+	if first, known := c.refused.keys.Get(c.key); known && first.matches(c.digest) && first.time.Before(c.Arrived) {
 		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
 	}
 }
@@ -103,11 +84,12 @@ func (c *commit) noteEnd(err error) {
 	switch {
 	case c.Key == "" || c.Blind:
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
-		if first := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest}); first && r.Code == readgate.Unavailable {
+		pursue := r.Code == readgate.Unavailable
+		if wasPursued := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, pursue}); pursue && !wasPursued {
 			c.pursue()
 		}
 	case c.retried:
-		c.refused.remove(c.key)
+		c.refused.keys.Delete(c.key)
 	}
 }
 

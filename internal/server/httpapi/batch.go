@@ -155,6 +155,9 @@ func (b *batch) handOverCleared() {
 
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *exchange, p *api.Problem) {
+	if p != nil {
+		x.noteRefusal(p)
+	}
 	if p == overloaded {
 		x.turnAway()
 		return

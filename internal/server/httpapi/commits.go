@@ -63,6 +63,7 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	if x.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
+	x.recallFirstCopy(nil)
 	x.writes, x.mayBeRepeat = writes, x.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
 	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).beginCommit)

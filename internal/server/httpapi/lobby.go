@@ -79,14 +79,6 @@ func (x *exchange) afterQueue(err error) *api.Problem {
 
 // turnAway gives back all that a refused request holds, and leaves its answer to a later batch.
 func (x *exchange) turnAway() {
-	if x.event.Kind == KindCommit {
-		if x.parser != nil {
-			x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
-		}
-		if x.key != "" {
-			x.server.cfg.Gateway.Refused(x.caller.Session, x.key, x.caller.Arrived)
-		}
-	}
 	if x.parser != nil && x.unread && x.skippable() { // or returnInput would copy the body
 		skipped, _ := x.in.Discard(min(x.in.Buffered(), x.length))
 		x.length -= skipped

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"net/http"
+	"slices"
 
 	"readgate"
 	"readgate/internal/server/api"
@@ -56,12 +57,13 @@ func (x *exchange) takeNotice(refusal *api.Problem) *api.Problem {
 }
 
 func (x *exchange) servePost(body []byte) *api.Problem {
-	key, p := x.idempotencyKey()
-	if p != nil {
+	var p *api.Problem
+	if x.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
+	x.recallFirstCopy(body)
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
-		Caller: &x.caller, Body: body, Key: key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
+		Caller: &x.caller, Body: body, Key: x.key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
 		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.
@@ -86,6 +88,12 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 }
 
 func (x *exchange) sendMCP(answer *mcpapi.Answer) {
+	// A batch may have run out of time before some of its calls were made.
+	if slices.ContainsFunc(answer.Calls, func(c mcpapi.Call) bool {
+		return c.Action == mcpapi.Commit && c.Problem != nil && retryable(c.Problem.Status)
+	}) {
+		x.noteFirstCopy(x.postSoFar())
+	}
 	x.afterAnswer = func() {
 		x.observeCalls(answer.Calls)
 		answer.Release()

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/base/recent"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
@@ -106,6 +107,7 @@ type Server struct {
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	ticker    schedule.Ticker
+	unnamed   recent.Map[uint64, time.Time] // see firstcopy.go
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
