@@ -23,8 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/base/timing"
 	"readgate/internal/base/recent"
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"

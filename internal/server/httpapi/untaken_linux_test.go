@@ -171,8 +171,8 @@ func TestClientThatResetsGetsThroughWithShardsThatItFirstReadAtDifferentTimes(t 
 	s.readAndReset(g, "/s/eve/v1/shards/budget").ok()
 	equal(t, "the first status", s.do("POST", "/s/eve/v1/commits", both).status, http.StatusConflict)
 	for _, want := range []int{http.StatusConflict, http.StatusOK} {
-		s.readAndReset(g, "/s/eve/v1/shards/budget").ok()
 		s.readAndReset(g, "/s/eve/v1/shards/rules").ok()
+		s.readAndReset(g, "/s/eve/v1/shards/budget").ok()
 		equal(t, "status", s.do("POST", "/s/eve/v1/commits", both).status, want)
 	}
 }
