@@ -19,7 +19,7 @@ import (
 const (
 	idleTimeout    = 30 * time.Minute      // between requests
 	stallTimeout   = 4 * time.Second       // between two bytes of a request
-	receiveTimeout = time.Minute           // for a whole request
+	receiveTimeout = time.Minute           // for a whole request, unless it is an operator's
 	sendTimeout    = time.Minute           // for a whole answer
 	lingerTimeout  = 4 * time.Second       // for the rest of a refused body
 	hangUpDelay    = 50 * time.Millisecond // for a client to read a refusal and close
@@ -60,6 +60,7 @@ type conn struct {
 	ended     bool      // the stream has nothing after pending
 	ahead     [64]byte  // room for lookAhead
 	began     time.Time // when the request's first bytes were taken
+	unhurried bool      // the request has no receiveTimeout
 	stall     admission.Stall
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
@@ -299,7 +300,11 @@ func (c *conn) Read(p []byte) (int, error) {
 
 // expectBytes gives the client its time for the next bytes of the request.
 func (c *conn) expectBytes() {
-	c.setReadDeadline(time.Now().Add(min(stallTimeout, receiveTimeout-time.Since(c.began))))
+	patience := stallTimeout
+	if !c.unhurried {
+		patience = min(patience, receiveTimeout-time.Since(c.began))
+	}
+	c.setReadDeadline(time.Now().Add(patience))
 }
 
 func (c *conn) setReadDeadline(t time.Time) {

@@ -41,6 +41,8 @@ func (x *exchange) serveAdmin() *api.Problem {
 	if !x.mayOperate() && !asLauncher {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
+	x.conn.unhurried = x.mayOperate() // a restore sends several batches at once, over any link
+	defer func() { x.conn.unhurried = false }()
 	if p := x.attachBody(r); p != nil {
 		return p
 	}

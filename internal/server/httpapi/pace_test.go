@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
 )
 
 func TestSlowHeadersDoNotUseUpARequestsTime(t *testing.T) {
@@ -56,4 +58,24 @@ func TestAnUploadUnderTLSIsTooSlowOnlyIfItsBytesStop(t *testing.T) {
 			upload.Wait()
 		})
 	}
+}
+
+// The batches of a restore or an import share a link, so each may take many minutes.
+func TestAnOperatorsUploadTakesAsLongAsItNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], httpapi.DefaultTimeout)
+		link := &thinLink{Conn: n.dial(""), bytes: 100, pause: time.Second}
+		var uploads sync.WaitGroup
+		upload := func(line string) answer {
+			uploads.Wait()
+			uploads.Go(func() {
+				fmt.Fprint(link, head(line, "Authorization: Bearer root", "Content-Length: 20000"), strings.Repeat("x", 20_000))
+			})
+			return answerOn(t, link)
+		}
+		upload("PUT " + operator.ShardPath + "?name=a").ok()
+		upload("PUT /s/ann/v1/shards/b").want(http.StatusRequestTimeout, api.TooSlow)
+		link.Close()
+		uploads.Wait()
+	})
 }

@@ -1,0 +1,19 @@
+# slow-link-never-restores
+
+Status: fixed.
+
+**Found by** the independent test of the operator's tools, by a model.
+
+**How it showed.** A restore of 40 MB over a steady link of 400 kB/s failed after 60 s with `too_slow`, and loaded nothing. A second run did the same.
+
+**Cause.** The command sends eight batches of 4 MiB at once, and a node gave every request a minute. All eight shared the link, and ran out of time together.
+
+**Fix.** An operator's upload ends only if its bytes stop for 4 s. The minute exists because an agent's commit is judged by the reads at its first byte, which are not kept for ever. An operator's write rests on no reads.
+
+**What lost.** Sending one batch at a time after a 408 would only have moved the limit, to about 100 kB/s.
+
+**Siblings.** `import` and `put` use the same routes. A backup's download was already timed by its progress.
+
+**Cost.** An operator's slow upload holds its buffer for longer. It is charged to the node's budget as before.
+
+**Test.** `TestAnOperatorsUploadTakesAsLongAsItNeeds` in `internal/server/httpapi`, which failed before.
