@@ -34,7 +34,7 @@ func newRuleFlags() ruleFlags {
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
-	f.Var(new(choiceOf(cluster.SourceNames...)), cluster.SessionFrom, "what names the session of a request that names none, on every node: nothing, the client's IP address, or its certificate")
+	f.Var(new(choiceOf(cluster.SourceNames...)), cluster.SessionFrom, "what names the session of a request that names none, on every node: nothing, the client's IPv4 address, its certificate, its IPv6 address, or either address if no agent has both")
 	return ruleFlags{f}
 }
 

@@ -23,13 +23,15 @@ type SessionSource uint8
 
 // The sources of a session's name.
 const (
-	FromRequest     SessionSource = iota // nothing does
-	FromAddress                          // the client's IP address
-	FromCertificate                      // the client's certificate, if the node has verified one
+	FromRequest       SessionSource = iota // nothing does
+	FromAddress                            // the client's IPv4 address
+	FromCertificate                        // the client's certificate, if the node has verified one
+	FromIPv6Address                        // the client's IPv6 address
+	FromEitherAddress                      // whichever of the two it comes from, on the operator's word that no agent has both
 )
 
 // SourceNames is in the order of the sources.
-var SourceNames = []string{"request", "address", "certificate"}
+var SourceNames = []string{"request", "address", "certificate", "ipv6-address", "either-address"}
 
 // The names of the rules that make up Naming. They have no entry in Defaults, and stay
 // unstored until they are chosen, so the first node that is given one brings it to all.
@@ -69,7 +71,7 @@ var (
 	sessionFromRule   = rule{SessionFrom, func(s *Settings) string { return SourceNames[s.Rules.Naming.From] }, func(s *Settings, text string) error {
 		i := slices.Index(SourceNames, text)
 		if i < 0 {
-			return errors.New("choose request, address or certificate")
+			return errors.New("choose one of " + strings.Join(SourceNames, ", "))
 		}
 		s.Rules.Naming.From = SessionSource(i)
 		return nil

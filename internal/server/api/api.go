@@ -7,6 +7,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,6 +52,7 @@ type Caller struct {
 	Grant   *access.Grant
 	Session string // qualified by the grant; empty if the request named none
 	Named   gateway.Named
+	Unnamed string // what to tell a request that has no session, if there is more to say than usual
 	Scope   readgate.Scope
 	// LinkPrefix and LinkQuery repeat what the request's URL said of its token
 	// and session, so that a link in the answer is followed as the same caller.
@@ -102,7 +104,7 @@ func (c *Caller) Clear() { *c = Caller{receipts: c.receipts} }
 // HasSession refuses a request that names no session.
 func (c *Caller) HasSession() *Problem {
 	if c.Session == "" {
-		return Problemf(NoSession, "Name your session with an Agent-Session header, or put /s/{session} before the path, and send the request again.")
+		return Problemf(NoSession, "%s", cmp.Or(c.Unnamed, "Name your session with an Agent-Session header, or put /s/{session} before the path, and send the request again."))
 	}
 	return nil
 }

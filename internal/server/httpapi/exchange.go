@@ -45,9 +45,10 @@ type exchange struct {
 	ctx    context.Context // has both of those
 	date   []byte
 	target target
-	token  presentedToken
+	token  claim   // kept so that it can be checked again
 	body   *[]byte // see readBody
 	event  Event
+	waited time.Duration // for the cluster's naming, and for the table of tokens
 
 	// resume is the rest of a handler that has added an operation to the batch's round.
 	resume handler
@@ -187,9 +188,9 @@ func (x *exchange) setDeadline(ctx context.Context) {
 }
 
 // restartClock gives it a new one after its upload. The time that its client took does not
-// count against the gateway's, but the time that it waited to be admitted does.
+// count against the gateway's, but the time that it waited to be identified and admitted does.
 func (x *exchange) restartClock() {
-	moment := x.server.clock.Before(x.pass.Waited())
+	moment := x.server.clock.Before(x.pass.Waited() + x.waited)
 	x.date = moment.Date
 	x.setDeadline(moment.Deadline)
 }

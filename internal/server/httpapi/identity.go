@@ -176,6 +176,6 @@ func (x *exchange) authenticate(secret *claim, required bool) (*access.Grant, *a
 	case secret.value == "":
 		return x.server.anyone, x.checkHost()
 	}
-	x.token.claim = *secret
+	x.token = *secret
 	return x.lookUpToken()
 }

@@ -1,14 +1,14 @@
 package httpapi_test
 
 import (
-	"net"
-	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 func named(naming cluster.Naming) func() (cluster.Naming, bool) {
@@ -28,19 +28,15 @@ func TestNoSessionIsNamedBeforeTheClustersWayIsKnown(t *testing.T) {
 	equal(t, "session", (<-g.reads).Session, "127.0.0.1")
 }
 
-func TestAnAgentWithTwoAddressesHasOneSession(t *testing.T) {
-	s := serveNode(t, httpapi.Config{Naming: named(cluster.Naming{From: cluster.FromAddress})})
-	second, err := net.Listen("tcp6", "[::1]:0")
-	if err != nil {
-		t.Skip("this host has no IPv6:", err)
-	}
-	go func() { _ = s.Serve(second) }() // until the server is shut down
-	overIPv6 := *s
-	overIPv6.url = "http://" + second.Addr().String()
-
-	s.do("PUT", annsShards+"budget", "900").ok()
-	overIPv6.do("GET", "/v1/shards/budget", "").ok()
-	s.do("PUT", annsShards+"budget", "300").ok()
-	a := s.do("PUT", "/v1/shards/plan", "spend 900")
-	knownbug.Open(t, "dual-stack-splits-session", a.status != http.StatusOK, "the stale plan got %d", a.status)
+func TestTheWaitForTheNamingCountsAgainstTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := &tokenTable{stub: newStub(), deadlines: make(chan time.Time, 1)}, time.Now()
+		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensOptional, Naming: func() (cluster.Naming, bool) {
+			return cluster.Naming{}, time.Since(began) > 3*time.Second
+		}})
+		answerOn(t, dial(head("PUT /s/a/v1/shards/a", "Content-Length: 4")+"text")).ok()
+		if allowed := (<-g.deadlines).Sub(began); allowed > timing.AnswerWithin {
+			t.Errorf("the commit could have taken %v", allowed)
+		}
+	})
 }

@@ -35,7 +35,7 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 		return api.Memory{}, p
 	}
 	x.GoAlone()
-	began := time.Now().Add(-x.token.waited)
+	began := time.Now().Add(-x.waited)
 	waiting, stop := context.WithDeadline(x.server.streams, began.Add(wait))
 	defer stop()
 	answering, cancel := context.WithDeadline(context.Background(), began.Add(max(timeout, wait+timeout/4)))

@@ -22,9 +22,11 @@ func (x *exchange) naming() (cluster.Naming, *api.Problem) {
 		if naming, known := x.server.cfg.Naming(); known || x.event.Kind == KindAdmin {
 			return naming, nil
 		}
+		began := time.Now()
 		if x.GoAlone(); !wait.For(x.ctx, namingInterval) {
 			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet, and did nothing: send the same request again, to any node.")
 		}
+		x.waited += time.Since(began)
 	}
 	return cluster.Naming{}, nil
 }
@@ -51,11 +53,8 @@ func (x *exchange) connectionsSession(from cluster.SessionSource) string {
 	if x.cameThroughProxy() {
 		return "" // the proxy's address or certificate would put all of its agents in one session
 	}
-	if from == cluster.FromAddress {
-		if address, ok := x.conn.socket.RemoteAddr().(*net.TCPAddr); ok {
-			return address.IP.String()
-		}
-		return ""
+	if from != cluster.FromCertificate {
+		return x.addressSession(from)
 	}
 	secure, ok := x.conn.stream.(*tls.Conn)
 	if !ok {
@@ -66,6 +65,24 @@ func (x *exchange) connectionsSession(from cluster.SessionSource) string {
 		return ""
 	}
 	return subjectOf(chain[0])
+}
+
+// addressSession returns the client's address, if sessions are named by those of its family. A client that has both
+// families may choose anew for each connection. It would have two sessions, each without the other's reads.
+func (x *exchange) addressSession(from cluster.SessionSource) string {
+	address, ok := x.conn.socket.RemoteAddr().(*net.TCPAddr)
+	if !ok {
+		return ""
+	}
+	switch isIPv4 := address.IP.To4() != nil; {
+	case from == cluster.FromAddress && !isIPv4:
+		x.caller.Unnamed = "Sessions here are named by IPv4 address, and this request came over IPv6: send it over IPv4, or have your operator run readgate cluster set --session-from ipv6-address."
+	case from == cluster.FromIPv6Address && isIPv4:
+		x.caller.Unnamed = "Sessions here are named by IPv6 address, and this request came over IPv4: send it over IPv6."
+	default:
+		return address.IP.String()
+	}
+	return ""
 }
 
 // subjectOf returns the name of a certificate's holder. A URI comes first, since issuers

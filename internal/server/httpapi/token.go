@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"path"
 	"strings"
@@ -10,12 +9,6 @@ import (
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
-
-// A presentedToken is a request's token, kept so that it can be checked again.
-type presentedToken struct {
-	claim
-	waited time.Duration // for the table of tokens
-}
 
 // lookUpToken returns what the request's token allows now, which may be long after its first byte.
 func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
@@ -33,7 +26,7 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 	}
 	asked := time.Now()
 	grant, err := authenticate(x.ctx, x.token.value, now)
-	x.token.waited += time.Since(asked)
+	x.waited += time.Since(asked)
 	switch {
 	case errors.Is(err, access.ErrUnknownToken):
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", x.token.source)
@@ -67,13 +60,6 @@ func (x *exchange) mayOperate() bool {
 func (x *exchange) confirmToken() *api.Problem {
 	if x.token.value == "" {
 		return nil
-	}
-	// The upload's time is the client's, but the wait for the table was ours.
-	if x.token.waited > 0 {
-		deadline, _ := x.ctx.Deadline()
-		ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(-x.token.waited))
-		_ = cancel // the deadline frees the context, as it does the clock's
-		x.setDeadline(ctx)
 	}
 	_, p := x.lookUpToken()
 	return p
