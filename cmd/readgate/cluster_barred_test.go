@@ -2,12 +2,16 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"readgate/internal/cli/credentials"
+	"readgate/internal/net/transport"
 	"readgate/internal/verify/ports"
 )
 
@@ -30,6 +34,8 @@ func TestABarredHostIsRefusedAndExits(t *testing.T) {
 		if out, err := program(t, node(host)...).CombinedOutput(); err == nil || !strings.Contains(string(out), reason) {
 			t.Errorf("host %d ended with %v, and said:\n%s", host, err, out)
 		}
+		// It would exit on a refused heartbeat too. But its key must not get as far as sending one.
+		expectKeyRefused(t, home(host, "node.pem"), fmt.Sprint("127.0.0.1:", port+100), reason)
 	}
 	enrol(0, 0, "cluster", "init")
 	join(1, 1, 1)
@@ -48,4 +54,33 @@ func TestABarredHostIsRefusedAndExits(t *testing.T) {
 	must(t, stopSuccessor(syscall.Signal(0)))                       // which sends nothing, and waits
 	exits(3, "this node has been removed")
 	expectPlan(t, urlOf(port+2))
+}
+
+// A knocker is a peer that only notes why its key is refused.
+type knocker struct{ told atomic.Value }
+
+func (*knocker) Bars(transport.Key) string { return "" }
+func (k *knocker) Barred(reason string)    { k.told.Store(reason) }
+func (*knocker) Receive(string, []byte)    {}
+func (*knocker) Lost(string)               {}
+
+// expectKeyRefused connects to a node as a peer, with the key in a file.
+func expectKeyRefused(t *testing.T, keyFile, address, reason string) {
+	t.Helper()
+	pem, err := os.ReadFile(keyFile)
+	must(t, err)
+	identity, err := credentials.ParseIdentity(pem)
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	var k knocker
+	peer := transport.NewTCP(listener, transport.Config{ClusterID: identity.ClusterID, Address: listener.Addr().String(), TLS: identity.TLS})
+	peer.SetGuard(&k)
+	peer.Listen(&k)
+	defer peer.Close()
+	eventually(t, "the key is refused", func() bool {
+		peer.Send(address, transport.Control, nil)
+		told, _ := k.told.Load().(string)
+		return strings.Contains(told, reason)
+	})
 }
