@@ -220,7 +220,7 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 	for _, url := range o.urls {
 		c.Cluster.Nodes = append(c.Cluster.Nodes, swarm.Member{URL: url})
 	}
-	if len(o.urls) == 0 {
+	if c.Direct = len(o.urls) == 0; c.Direct { // a URL may be a proxy's
 		if c.Cluster, err = swarm.ReadCluster(o.clusterFile); err != nil {
 			return c, fmt.Errorf("%w; start a cluster with readgate up, or name one with --cluster or --url", err)
 		}

@@ -24,7 +24,7 @@ const (
 // earliestOf returns where the span of doubt of one attempt begins, and whether its op says so.
 func (c *checker) earliestOf(s *session, id opID) (nanos int64, bounded bool) {
 	start := c.spanOf(s, id).start
-	if notBefore, ok := c.notBefore[id]; ok && !c.Strict {
+	if notBefore := c.detail(id).notBeforeNanos; notBefore != 0 && !c.Strict {
 		return start - max(0, c.row(id).start-notBefore), true
 	}
 	return start - int64(c.Doubt), false

@@ -20,12 +20,11 @@ const noOp = ^opID(0)
 // A table holds the history compactly. Most ops are reads, and each of those is
 // one row without pointers, which the garbage collector need not scan.
 type table struct {
-	chunks    [][]row // a slice that doubled would need twice the memory
-	rowCount  int
-	details   []*detail
-	sources   []history.Header
-	pending   map[opID]int64 // PendingNanos, of the few ops that have it
-	notBefore map[opID]int64 // likewise
+	chunks   [][]row // a slice that doubled would need twice the memory
+	rowCount int
+	details  []*detail
+	sources  []history.Header
+	pending  map[opID]int64 // PendingNanos, of the few ops that have it
 
 	names, sessionNames, codes dictionary
 }
@@ -52,6 +51,8 @@ type detail struct {
 	writes []write
 	stale  []staleEntry
 	shards []nameID
+
+	notBeforeNanos int64
 }
 
 type write struct {
@@ -140,7 +141,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}, notBefore: map[opID]int64{}}
+	t := table{pending: map[opID]int64{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -180,9 +181,6 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	default:
 		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
 	}
-	if op.NotBeforeNanos != 0 {
-		t.notBefore[opID(t.rowCount)] = op.NotBeforeNanos
-	}
 	if op.PendingNanos != 0 {
 		t.pending[opID(t.rowCount)] = op.PendingNanos
 	}
@@ -195,7 +193,7 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 
 func (t *table) addDetail(key string, op *history.Op) uint32 {
 	t.details = append(t.details, &detail{
-		key:    key,
+		key: key, notBeforeNanos: op.NotBeforeNanos,
 		shards: convert(op.Shards, t.names.id),
 		writes: convert(op.Writes, func(w history.Write) write {
 			if w.Delete {
@@ -215,7 +213,7 @@ func (t *table) op(id opID) history.Op {
 	r := t.row(id)
 	op := history.Op{
 		Kind: r.kind, Session: t.sessionNames.text[r.session], StartNanos: r.start, EndNanos: r.end,
-		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id], NotBeforeNanos: t.notBefore[id],
+		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id],
 	}
 	switch r.kind {
 	case history.Get, history.Head:
@@ -227,7 +225,7 @@ func (t *table) op(id opID) history.Op {
 		op.Key, op.Position, op.Replayed = t.detail(id).key, r.version, r.flag
 	}
 	d := t.detail(id)
-	op.Shards = convert(d.shards, t.name)
+	op.NotBeforeNanos, op.Shards = d.notBeforeNanos, convert(d.shards, t.name)
 	op.Writes = convert(d.writes, func(w write) history.Write {
 		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content}
 	})
