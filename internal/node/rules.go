@@ -95,18 +95,20 @@ func (n *Node) startRules() (stop func()) {
 
 // agreeOnRules fails if the node was started with a rule for which the cluster has stored another value.
 func (n *Node) agreeOnRules(ctx context.Context) error {
-	if len(n.cfg.Rules) == 0 {
-		return n.awaitCurrentRules(ctx)
-	}
 	if n.cfg.ReplaceRules {
-		_, err := n.change(ctx, func(cluster.Settings) cluster.Choices { return n.cfg.Rules }) // to give up would stop the node
+		if _, err := n.change(ctx, func(cluster.Settings) cluster.Choices { return n.cfg.Rules }); err != nil { // to give up would stop the node
+			return err
+		}
+	}
+	naming, rest := n.cfg.Rules.SplitNaming()
+	if err := n.agreeOnNaming(ctx, naming); err != nil || len(rest) == 0 || n.cfg.ReplaceRules {
 		return err
 	}
-	settings, err := n.chooseUnstored(ctx, n.cfg.Rules)
+	settings, err := n.chooseUnstored(ctx, rest)
 	if err != nil {
 		return err
 	}
-	wanted, err := settings.With(n.cfg.Rules)
+	wanted, err := settings.With(rest)
 	if err != nil || wanted == settings {
 		return err
 	}
@@ -116,26 +118,13 @@ func (n *Node) agreeOnRules(ctx context.Context) error {
 			ours[name], theirs[name] = value, stored
 		}
 	}
+	return errDisagrees(ours, theirs)
+}
+
+func errDisagrees(ours, theirs cluster.Choices) error {
 	given := strings.Join(ours.Flags(), " ")
 	return fmt.Errorf("it was started with %s, but the cluster has %s: take that out of the node's flags, environment or config file; "+
 		"to change it for the whole cluster, then run: readgate cluster set %s", given, strings.Join(theirs.Flags(), " "), given)
-}
-
-// awaitCurrentRules returns once the node's map has the cluster's rules, and not just those on its disk.
-func (n *Node) awaitCurrentRules(ctx context.Context) error {
-	for {
-		if _, err := n.gateway.Settings(ctx); err == nil || !wait.For(ctx, proposeEvery) {
-			return err
-		}
-	}
-}
-
-// Naming returns how the cluster names sessions. It reports false until the node has heard that since its start.
-func (n *Node) Naming() (cluster.Naming, bool) {
-	if !n.rulesAgree.Load() {
-		return cluster.Naming{}, false
-	}
-	return n.directory.Map().Settings.Rules.Naming, true
 }
 
 // storeDefaults completes the rules of a cluster that has come from format 4.

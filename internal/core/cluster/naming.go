@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,8 +15,9 @@ type Naming struct {
 	// A session can also be named by this header, cookie or query parameter.
 	Header, Cookie, Query string
 	From                  SessionSource
-	// Changes counts the changes of the others. A name that rests on them is good only under the same count.
+	// Changes counts the changes of those four. A name that rests on them is good only under the same count.
 	Changes uint64
+	Origin  NamingOrigin
 }
 
 // A SessionSource says what names the session of a request that names none itself.
@@ -33,8 +35,20 @@ const (
 // SourceNames is in the order of the sources.
 var SourceNames = []string{"request", "address", "certificate", "ipv6-address", "either-address"}
 
-// The names of the rules that make up Naming. They have no entry in Defaults, and stay
-// unstored until they are chosen, so the first node that is given one brings it to all.
+// A NamingOrigin says where a cluster has its naming from.
+//
+// Up to format 5 each node named sessions by its own flags, so there a flag that is left out says as much as
+// one that is given. A node that took over another's naming would part its agents from their reads.
+type NamingOrigin uint8
+
+// The origins, in the order in which a cluster passes through them.
+const (
+	NamingUnknown  NamingOrigin = iota // no node has said yet, and none serves agents
+	NamingOfNodes                      // the flags of the first node to start, which every node must have
+	NamingOfChoice                     // the founder or a later change, so that no node needs flags
+)
+
+// The names of the rules that make up Naming. They have no entry in Defaults.
 const (
 	SessionHeader = "session-header"
 	SessionCookie = "session-cookie"
@@ -49,6 +63,7 @@ func (n *Naming) Fields(c *wire.Codec) {
 	c.String(&n.Query)
 	wire.Int(c, &n.From)
 	wire.Int(c, &n.Changes)
+	wire.Int(c, &n.Origin)
 }
 
 const maxFieldNameBytes = 128
@@ -77,3 +92,42 @@ var (
 		return nil
 	}}
 )
+
+var namingRules = []rule{sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule}
+
+// SplitNaming returns the choices that are of the naming, and the rest.
+func (ch Choices) SplitNaming() (naming, rest Choices) {
+	naming, rest = Choices{}, maps.Clone(ch)
+	for _, r := range namingRules {
+		if value, given := ch[r.name]; given {
+			naming[r.name] = value
+			delete(rest, r.name)
+		}
+	}
+	return naming, rest
+}
+
+// WithNodesNaming returns the settings once a node has said which flags of the naming it has. Only the first to do so changes them.
+func (s Settings) WithNodesNaming(flags Choices) (Settings, error) {
+	if s.Rules.Naming.Origin != NamingUnknown {
+		return s, nil
+	}
+	next, err := s.With(flags)
+	next.Rules.Naming.Origin, next.Rules.Version = NamingOfNodes, s.Rules.Version+1
+	return next, err
+}
+
+// CompareNaming returns the rules in which a node with some flags would name sessions otherwise than the cluster does, with the values of both.
+func (s Settings) CompareNaming(flags Choices) (nodes, clusters Choices) {
+	nodes, clusters = Choices{}, Choices{}
+	for _, r := range namingRules {
+		value, given := flags[r.name]
+		if !given {
+			value = r.show(&Settings{})
+		}
+		if (given || s.Rules.Naming.Origin == NamingOfNodes) && value != r.show(&s) {
+			nodes[r.name], clusters[r.name] = value, r.show(&s)
+		}
+	}
+	return nodes, clusters
+}

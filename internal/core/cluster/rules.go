@@ -165,13 +165,16 @@ func (s Settings) With(choices Choices) (Settings, error) {
 		}
 		next.Rules.stored |= 1 << i
 	}
-	if maps.Equal(next.Stored(), s.Stored()) {
-		return s, nil
-	}
-	next.Rules.Version++
 	if next.Rules.Naming != s.Rules.Naming {
 		next.Rules.Naming.Changes++
 	}
+	if naming, _ := choices.SplitNaming(); len(naming) > 0 {
+		next.Rules.Naming.Origin = NamingOfChoice
+	}
+	if maps.Equal(next.Stored(), s.Stored()) && next.Rules.Naming.Origin == s.Rules.Naming.Origin {
+		return s, nil
+	}
+	next.Rules.Version++
 	return next, nil
 }
 
