@@ -18,23 +18,11 @@ func (n *Node) Naming() (cluster.Naming, bool) {
 	return n.directory.Map().Settings.Rules.Naming, true
 }
 
-// agreeOnNaming fails if the node's flags would name sessions otherwise than the cluster does.
-// Otherwise it returns once the node's map has the cluster's rules, and not just those on its disk.
-func (n *Node) agreeOnNaming(ctx context.Context, flags cluster.Choices) error {
-	settings, err := n.awaitNaming(ctx, flags)
-	if err != nil {
-		return err
-	}
-	switch ours, theirs := settings.CompareNaming(flags); {
-	case len(ours) == 0:
-		return nil
-	case settings.Rules.Naming.Origin == cluster.NamingOfChoice:
-		return errDisagrees(ours, theirs)
-	default:
-		return fmt.Errorf("it names sessions by %s, but the cluster has %s from another node's flags, and an agent whose session gets another name leaves its reads behind: "+
-			"stop this node's agents, and start it with the cluster's values; once they are stored with readgate cluster set, no node needs these flags",
-			strings.Join(ours.Flags(), " "), strings.Join(theirs.Flags(), " "))
-	}
+// errRenames is for a node whose flags differ from those that the cluster took its naming from.
+func errRenames(ours, theirs cluster.Choices) error {
+	return fmt.Errorf("it names sessions by %s, but the cluster has %s from another node's flags, and an agent whose session gets another name leaves its reads behind: "+
+		"start it with the cluster's values, and its agents afresh; readgate cluster set then changes them for all, and no node needs these flags afterwards",
+		strings.Join(ours.Flags(), " "), strings.Join(theirs.Flags(), " "))
 }
 
 // awaitNaming returns the cluster's settings once they have a naming. It offers the node's until then.

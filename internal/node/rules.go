@@ -94,6 +94,7 @@ func (n *Node) startRules() (stop func()) {
 }
 
 // agreeOnRules fails if the node was started with a rule for which the cluster has stored another value.
+// Otherwise it returns once the node's map has the cluster's rules, and not just those on its disk.
 func (n *Node) agreeOnRules(ctx context.Context) error {
 	if n.cfg.ReplaceRules {
 		if _, err := n.change(ctx, func(cluster.Settings) cluster.Choices { return n.cfg.Rules }); err != nil { // to give up would stop the node
@@ -101,27 +102,31 @@ func (n *Node) agreeOnRules(ctx context.Context) error {
 		}
 	}
 	naming, rest := n.cfg.Rules.SplitNaming()
-	if err := n.agreeOnNaming(ctx, naming); err != nil || len(rest) == 0 || n.cfg.ReplaceRules {
-		return err
-	}
-	settings, err := n.chooseUnstored(ctx, rest)
+	settings, err := n.awaitNaming(ctx, naming)
 	if err != nil {
 		return err
 	}
-	wanted, err := settings.With(rest)
-	if err != nil || wanted == settings {
-		return err
+	ours, theirs := settings.CompareNaming(naming)
+	if len(ours) > 0 && settings.Rules.Naming.Origin == cluster.NamingOfNodes {
+		return errRenames(ours, theirs)
 	}
-	ours, theirs := cluster.Choices{}, cluster.Choices{}
-	for name, value := range wanted.Stored() {
-		if stored := settings.Stored()[name]; stored != value {
-			ours[name], theirs[name] = value, stored
+	if len(rest) > 0 && !n.cfg.ReplaceRules {
+		if settings, err = n.chooseUnstored(ctx, rest); err != nil {
+			return err
+		}
+		wanted, err := settings.With(rest)
+		if err != nil {
+			return err
+		}
+		for name, value := range wanted.Stored() {
+			if stored := settings.Stored()[name]; stored != value {
+				ours[name], theirs[name] = value, stored
+			}
 		}
 	}
-	return errDisagrees(ours, theirs)
-}
-
-func errDisagrees(ours, theirs cluster.Choices) error {
+	if len(ours) == 0 {
+		return nil
+	}
 	given := strings.Join(ours.Flags(), " ")
 	return fmt.Errorf("it was started with %s, but the cluster has %s: take that out of the node's flags, environment or config file; "+
 		"to change it for the whole cluster, then run: readgate cluster set %s", given, strings.Join(theirs.Flags(), " "), given)
