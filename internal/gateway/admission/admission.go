@@ -100,8 +100,7 @@ const (
 	// assumedTransferRate is the bytes a second of large bodies that a node is taken to move, until that has been measured.
 	assumedTransferRate = 384 << 20
 
-	// sessionSlots is the number of accounts among which sessions are spread by a hash.
-	// Two that meet in one slot have one share between them, which is rare and costs only time.
+	// sessionSlots is the number of accounts for the sessions that have requests on the node; see slots.go.
 	sessionSlots = 1 << 14
 	attemptSlots = 1 << 18
 	// The low bits of an entry of Controller.attempts count reads.
@@ -135,7 +134,8 @@ type Controller struct {
 	// heldBuffers is what has been granted. The pool's demand also counts a request that is only asking.
 	heldBuffers atomic.Int64
 
-	seed maphash.Seed
+	seed  maphash.Seed
+	slots slots
 	// attempts holds part of the hash of each session that has read, and has yet to commit,
 	// and a count of its reads.
 	// A session whose entry another has overwritten only loses its place in a queue.

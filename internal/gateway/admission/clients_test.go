@@ -59,7 +59,7 @@ func burstOfUploads(t *testing.T, storing time.Duration, mayBeLate int32) {
 			m.Enter(&p, "", names[i])
 			defer p.Leave()
 			began := time.Now()
-			err := p.HoldUpload(ctx, bytes, nil)
+			err := p.HoldUpload(ctx, bytes, bytes, nil)
 			if err == nil {
 				time.Sleep(200 * time.Millisecond) // it arrives
 				err = p.Work(ctx, bytes, nil)
@@ -87,7 +87,7 @@ func TestSlowUploadsAreInNobodysWay(t *testing.T) {
 		upload := func(session int) error {
 			p := new(Pass)
 			c.Enter(p, "", fmt.Sprint(session))
-			return p.HoldUpload(t.Context(), 4<<20, nil)
+			return p.HoldUpload(t.Context(), 4<<20, 4<<20, nil)
 		}
 		admitted := 0
 		for upload(admitted) == nil {

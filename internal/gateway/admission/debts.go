@@ -19,10 +19,15 @@ const (
 	maxDebtors = 16
 )
 
-// debts has an account for each slot of sessions.
+// debts has accounts, among which sessions are spread by a hash. A new debtor takes one over.
 type debts [sessionSlots]struct {
-	paid    atomic.Pointer[time.Time] // when its debt is, or nil
+	owed    atomic.Pointer[debt] // or nil
 	waiting atomic.Int32
+}
+
+type debt struct {
+	debtor uint64 // the hash of the session's name
+	paid   time.Time
 }
 
 // Logged says that a commit has put so many bytes in the log besides those that its client sent,
@@ -31,13 +36,13 @@ func (p *Pass) Logged(bytes int) {
 	if p.free() || bytes <= freeLogBytes {
 		return
 	}
-	debt := min(maxDebtPerCommit, time.Duration(bytes-freeLogBytes)*time.Second/logBytesPerSecond)
-	for slot := &p.controller.debts[p.slot()].paid; ; {
-		paid, earlier := time.Now().Add(debt), slot.Load()
-		if earlier != nil && time.Until(*earlier) > 0 {
-			paid = earlier.Add(debt)
+	more := min(maxDebtPerCommit, time.Duration(bytes-freeLogBytes)*time.Second/logBytesPerSecond)
+	for account := &p.controller.debts[p.home()].owed; ; {
+		owed, earlier := debt{p.hash, time.Now().Add(more)}, account.Load()
+		if earlier != nil && earlier.debtor == p.hash && time.Until(earlier.paid) > 0 {
+			owed.paid = earlier.paid.Add(more)
 		}
-		if slot.CompareAndSwap(earlier, &paid) {
+		if account.CompareAndSwap(earlier, &owed) {
 			return
 		}
 	}
@@ -48,14 +53,14 @@ func (p *Pass) AwaitDebt(ctx context.Context, beforeWaiting func()) error {
 	if p.free() {
 		return nil
 	}
-	account := &p.controller.debts[p.slot()]
-	paid := account.paid.Load()
-	if paid == nil {
+	account := &p.controller.debts[p.home()]
+	owed := account.owed.Load()
+	if owed == nil || owed.debtor != p.hash {
 		return nil
 	}
-	left := time.Until(*paid)
+	left := time.Until(owed.paid)
 	if left <= 0 {
-		account.paid.CompareAndSwap(paid, nil)
+		account.owed.CompareAndSwap(owed, nil)
 		return nil
 	}
 	p.Rest()

@@ -18,6 +18,8 @@ type Pass struct {
 	carrier    carrier
 	holder     string
 	hash       uint64 // of the session's name
+	slot       int    // in which the session's shares are counted
+	ownsSlot   bool
 	commit     bool
 	waited     time.Duration
 	waiter     *waiter // while it is in a queue
@@ -34,9 +36,10 @@ type Pass struct {
 // Call Leave when the request has been answered.
 func (c *Controller) Enter(p *Pass, holder, session string) bool {
 	*p = Pass{controller: c, holder: holder, hash: maphash.String(c.seed, session)}
+	p.slot, p.ownsSlot = c.slots.take(p.hash)
 	p.present = c.present.chargeOf(requestBytes)
-	if !c.present.try(p.slot(), p.present) {
-		*p = Pass{}
+	if !c.present.try(p.slot, p.present) {
+		p.end()
 		return false
 	}
 	return true
@@ -52,13 +55,21 @@ func (p *Pass) Leave() {
 	if p.buffers.node > 0 {
 		p.Holding(0)
 	}
-	p.controller.present.give(p.slot(), p.present)
+	p.controller.present.give(p.slot, p.present)
+	p.end()
+}
+
+func (p *Pass) end() {
+	if p.ownsSlot {
+		p.controller.slots.release(p.slot)
+	}
 	*p = Pass{}
 }
 
 func (p *Pass) free() bool { return p == nil || p.controller == nil }
 
-func (p *Pass) slot() int { return int(p.hash % sessionSlots) }
+// home is where the node notes what outlasts the session's requests.
+func (p *Pass) home() int { return int(p.hash % sessionSlots) }
 
 // Committing says that the request ends an attempt, so that it goes before those that start one.
 func (p *Pass) Committing() {
@@ -85,10 +96,10 @@ func (p *Pass) tryWork(cost int) bool {
 	if p.cost > 0 && sizeOf(p.cost) == sizeOf(cost) {
 		// It has had its turn among requests of this size.
 		c = charge{max(c.session, p.work.session), max(c.node, p.work.node)}
-		pool.force(p.slot(), charge{c.session - p.work.session, c.node - p.work.node})
+		pool.force(p.slot, charge{c.session - p.work.session, c.node - p.work.node})
 	} else {
 		p.Rest()
-		if !pool.try(p.slot(), c) {
+		if !pool.try(p.slot, c) {
 			return false
 		}
 	}
@@ -162,7 +173,7 @@ func (p *Pass) Rest() {
 	if p.free() || p.cost == 0 {
 		return
 	}
-	p.controller.work[sizeOf(p.cost)].give(p.slot(), p.work)
+	p.controller.work[sizeOf(p.cost)].give(p.slot, p.work)
 	p.work, p.cost = charge{}, 0
 }
 
@@ -200,7 +211,7 @@ func (p *Pass) Reads() int {
 }
 
 func (p *Pass) notedReads() int {
-	entry := p.controller.reads[p.slot()].Load()
+	entry := p.controller.reads[p.home()].Load()
 	if _, mark := p.attempt(); uint32(entry>>32) != mark {
 		return 0
 	}
@@ -232,7 +243,7 @@ func (p *Pass) NoteReads(n int) {
 		p.controller.attempts[slot].Store(mark)
 	}
 	if n != p.notedReads() {
-		p.controller.reads[p.slot()].Store(uint64(mark)<<32 | uint64(n))
+		p.controller.reads[p.home()].Store(uint64(mark)<<32 | uint64(n))
 	}
 }
 
@@ -312,7 +323,7 @@ func (p *Pass) Reserve(ctx context.Context, bytes int) error {
 
 func (p *Pass) tryMore(pool *pool, held *charge, more charge) error {
 	more.session = min(more.session, max(0, pool.share-held.session))
-	if !pool.try(p.slot(), more) {
+	if !pool.try(p.slot, more) {
 		return ErrOverloaded
 	}
 	held.add(more)
@@ -331,8 +342,8 @@ func (p *Pass) Holding(bytes int) {
 	pool, before := &p.controller.buffers, p.buffers
 	p.buffers = pool.chargeOf(int64(bytes))
 	p.controller.heldBuffers.Add(p.buffers.node - before.node)
-	pool.force(p.slot(), charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
-	pool.give(p.slot(), charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
+	pool.force(p.slot, charge{max(0, p.buffers.session-before.session), max(0, p.buffers.node-before.node)})
+	pool.give(p.slot, charge{max(0, before.session-p.buffers.session), max(0, before.node-p.buffers.node)})
 }
 
 func (c *charge) add(more charge) {

@@ -108,7 +108,7 @@ func (p *pool) dispatchSession(slot int) {
 
 // take waits for a charge. It takes nothing if it fails.
 func (p *pool) take(ctx context.Context, pass *Pass, c charge, beforeWaiting func()) error {
-	slot := pass.slot()
+	slot := pass.slot
 	var err error
 	if p.bySession[slot].Add(c.session) > p.share {
 		err = p.wait(ctx, pass, c.session, true, beforeWaiting)
@@ -160,18 +160,18 @@ func (p *pool) join(ctx context.Context, pass *Pass, cost int64, forSession bool
 	defer p.mu.Unlock()
 	q, key := &p.node, pass.lineKey()
 	if forSession {
-		q, key = p.queueOf(pass.slot()), lineKey{}
+		q, key = p.queueOf(pass.slot), lineKey{}
 	}
 	if p.turnsAway(q, key, cost, longest) {
 		return nil, ErrOverloaded
 	}
 	w := q.join(key, cost)
 	q.dispatch()
-	p.dispatchSession(pass.slot())
+	p.dispatchSession(pass.slot)
 	if w.line == nil {
 		return nil, nil
 	}
-	w.queue, w.slot, w.sleeper, pass.waiter = q, pass.slot(), s, w
+	w.queue, w.slot, w.sleeper, pass.waiter = q, pass.slot, s, w
 	w.timer = time.AfterFunc(min(reviewWaitAfter, time.Until(giveUp)), func() { p.review(w, giveUp) })
 	s.BeforeSleep()
 	return w, nil
@@ -214,7 +214,7 @@ func (p *pool) expectedWait(pass *Pass, cost int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait := p.node.expectedWait(pass.lineKey(), cost)
-	if own := p.sessions[pass.slot()]; own != nil {
+	if own := p.sessions[pass.slot]; own != nil {
 		wait += own.expectedWait(lineKey{}, cost)
 	}
 	return wait

@@ -47,8 +47,8 @@ func (p *Pass) Hopeless(ctx context.Context, cost int) bool {
 // with no charge, and waits in Work.
 func (p *Pass) Queue(ctx context.Context, cost int, s Sleeper) (asleep bool, err error) {
 	pool, c := &p.controller.work[light], p.queuedWork(cost)
-	if pool.bySession[p.slot()].Add(c.session) > pool.share {
-		pool.give(p.slot(), charge{session: c.session})
+	if pool.bySession[p.slot].Add(c.session) > pool.share {
+		pool.give(p.slot, charge{session: c.session})
 		return false, nil
 	}
 	p.cost, p.work = cost, c

@@ -3,26 +3,52 @@ package admission_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"readgate/internal/gateway/admission"
-	"readgate/internal/verify/knownbug"
 )
+
+// manySessions is so many that some are all but sure to have a hash that leads to another's slot.
+const manySessions = 500_000
 
 func TestASessionThatHasUsedItsShareCostsNoOtherARefusal(t *testing.T) {
 	node := admission.New(admission.Config{})
 	for node.Enter(new(admission.Pass), "", "hog") {
 	}
-	const sessions = 500_000 // so many that some are all but sure to meet it in a slot
-	refused := 0
-	for i := range sessions {
+	for i := range manySessions {
 		var p admission.Pass
 		if !node.Enter(&p, "", fmt.Sprint(i)) {
-			refused++
+			t.Fatalf("session %d was refused", i)
 		}
 		p.Leave()
 	}
-	if refused > sessions/1000 {
-		t.Errorf("%d of %d other sessions were refused", refused, sessions)
+	if node.Enter(new(admission.Pass), "", "hog") {
+		t.Error("the hog has been given another share")
 	}
-	knownbug.Open(t, "KB20", refused == 0, "%d of %d other sessions were refused", refused, sessions)
+}
+
+func TestNoSessionWaitsForTheDebtOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := admission.New(admission.Config{})
+		waits := func(session string) bool {
+			var p admission.Pass
+			node.Enter(&p, "", session)
+			defer p.Leave()
+			began := time.Now()
+			return p.AwaitDebt(t.Context(), func() {}) != nil || time.Since(began) > 0
+		}
+		var debtor admission.Pass
+		node.Enter(&debtor, "", "debtor")
+		debtor.Logged(1 << 20)
+		debtor.Leave()
+		for i := range manySessions {
+			if waits(fmt.Sprint(i)) {
+				t.Fatalf("session %d waited", i)
+			}
+		}
+		if !waits("debtor") {
+			t.Error("the debtor did not wait")
+		}
+	})
 }

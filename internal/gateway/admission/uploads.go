@@ -41,7 +41,8 @@ func (p *Pass) HoldSoFar(bytes int) bool {
 }
 
 // HoldUpload is Hold for the whole body of a commit. Only the first call counts.
-func (p *Pass) HoldUpload(ctx context.Context, bytes int, beforeWaiting func()) error {
+// One of unknown length gets memory for the most that it may take, but is expected to bring only the likely work.
+func (p *Pass) HoldUpload(ctx context.Context, bytes, likelyBytes int, beforeWaiting func()) error {
 	if p.free() || p.promised {
 		return nil
 	}
@@ -51,7 +52,7 @@ func (p *Pass) HoldUpload(ctx context.Context, bytes int, beforeWaiting func()) 
 	p.Holding(0)
 	p.Committing()
 	c, pool := p.controller, &p.controller.work[sizeOf(bytes)]
-	cost := pool.workOf(bytes).node
+	cost := pool.workOf(likelyBytes).node
 	_, longest := p.timeout(ctx, cost)
 	pool.uploading.Lock()
 	if c.buffers.expectedWait(p, int64(bytes))+pool.expectedUploadWait(p, cost) > longest {
@@ -59,7 +60,7 @@ func (p *Pass) HoldUpload(ctx context.Context, bytes int, beforeWaiting func()) 
 		return c.refuse(ctx)
 	}
 	// One that waits for its own session's share is in nobody's way, and nor is one that comes slowly.
-	if c.buffers.bySession[p.slot()].Load() < c.buffers.share {
+	if c.buffers.bySession[p.slot].Load() < c.buffers.share {
 		pool.coming.Add(cost)
 		arrived := sync.OnceFunc(func() { pool.coming.Add(-cost) })
 		slow := time.AfterFunc(minSample, arrived)

@@ -154,7 +154,7 @@ func (x *exchange) growBody(n, mostBytes int) *api.Problem {
 	case x.length == chunked && x.pass.HoldSoFar(1<<class):
 	default:
 		x.restartClock() // the part that has come may have taken long
-		err = x.pass.HoldUpload(x.ctx, max(1<<class, mostBytes), x.arrive)
+		err = x.pass.HoldUpload(x.ctx, max(1<<class, mostBytes), 1<<class, x.arrive)
 	}
 	if err != nil {
 		return api.ProblemOf(err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/server/httpapi"
 )
 
@@ -48,6 +49,30 @@ func TestAChunkedUploadIsNotChargedForWhatItMightHaveSent(t *testing.T) {
 		}
 		clients.Wait()
 	})
+}
+
+func TestABurstOfChunkedUploadsFaresAsIfTheirLengthsWereKnown(t *testing.T) {
+	const size = 1280 << 10
+	content := strings.Repeat("x", size)
+	for framing, body := range map[string]string{
+		"Transfer-Encoding: chunked":         fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", size, content),
+		fmt.Sprint("Content-Length: ", size): content,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dial := servePipes(t, httpapi.Config{Gateway: newStub(), Admission: admission.Config{MemoryBytes: 4 << 30}})
+			var clients sync.WaitGroup
+			for i := range 30 {
+				c := dial(head(fmt.Sprintf("PUT /s/%d/v1/shards/a", i), framing))
+				clients.Go(func() {
+					fmt.Fprint(c, body[:size-1000])
+					time.Sleep(10 * time.Millisecond) // so that all are on their way at once
+					fmt.Fprint(c, body[size-1000:])
+					answerOn(t, c).ok()
+				})
+			}
+			clients.Wait()
+		})
+	}
 }
 
 func TestLargeChunkedUploadsTakeTurnsAndAllFinish(t *testing.T) {
