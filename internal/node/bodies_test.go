@@ -220,6 +220,23 @@ func TestOldVersionsGoWithTheirPartition(t *testing.T) {
 	}
 }
 
+func TestAnOldVersionIsFetchedOnceItsOnlyHolderIsBack(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("agent put plan " + marked("old") + " => accepted v1 \n agent put plan " + marked("new") + " => accepted v2 \n sleep 25s")
+		for _, i := range []int{0, 1} {
+			s.rot(i, "old")
+		}
+		s.Stop(2)
+		for _, i := range []int{0, 1} {
+			s.Stop(i)
+			s.Restart(i)
+		}
+		s.Run("sleep 1m") // in which both find the damage, and ask each other in vain
+		s.restart(2)
+		s.eventually("both have it again", func() bool { return s.copies(0, "old") > 0 && s.copies(1, "old") > 0 })
+	})
+}
+
 // snapshot begins one on node 0. Its result reads it, and returns each shard's content.
 func (s *stage) snapshot() (read func() map[string]string) {
 	s.t.Helper()

@@ -1,9 +1,7 @@
 package node_test
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestNodesServeButAreNotReadyWhileTheyRebuildAnother(t *testing.T) {
@@ -52,38 +49,5 @@ func TestANodeThatHasLostTheOnlyCopySaysSo(t *testing.T) {
 		if reasons := s.Nodes[loser].Check(node.Unready); !reasons.Has(node.PartitionLost) {
 			s.t.Error("it says:", reasons)
 		}
-	})
-}
-
-// The log cannot be cut behind a partition that has lost its majority, and in the end it fills.
-func TestTheRestAreServedWhileAPartitionLacksAMajority(t *testing.T) {
-	smallLog := func(cfg *node.Config) { cfg.LogBytes = 400 << 10 }
-	play(t, nodetest.Options{Nodes: 6, Configure: smallLog}, func(s *stage) {
-		leader, a, b := s.roles()
-		others := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
-		// fill commits more than twice the budget, at a pace that checkpoints keep up with.
-		fill := func(round string) (got string) {
-			for i := range 6 {
-				time.Sleep(10 * time.Second)
-				if got = s.Do(fmt.Sprint(bulkyCommit(fmt.Sprint(round, i)), " node=", leader)); !strings.HasPrefix(got, "accepted") {
-					return got
-				}
-			}
-			return ""
-		}
-		if got := fill("sound"); got != "" {
-			s.t.Fatal("with all nodes up a commit got", got)
-		}
-		s.Crash(others[0], others[1])
-		got := fill("short")
-		if got != "" {
-			s.unserving(leader, node.LogFull)
-		}
-		knownbug.Open(s.t, "one-short-partition-stops-all", got == "", "a commit got %s", got)
-
-		s.Disks[others[0]] = vfs.NewCrashableMem()
-		s.Restart(others[0])
-		s.eventually("the log is cut", func() bool { return !s.Nodes[leader].Reasons().Has(node.LogFull) })
-		s.mustAccept(fmt.Sprint("owner put plan 1 node=", leader))
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/cluster"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
 )
@@ -104,6 +103,10 @@ func (s *Store) repair(ctx context.Context) {
 		}
 		var jobs []repairJob
 		for _, r := range s.replicas() {
+			if r.hasShelved.Load() {
+				s.bells.repair.ring()
+				r.unshelve()
+			}
 			if r.earliestMissing.Load() != 0 {
 				s.bells.repair.ring() // so that it looks again, until none is missing
 				jobs = r.stillMissing(jobs)
@@ -146,10 +149,33 @@ func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.W
 	if _, err := s.blobs.Get(job.id); err == nil {
 		return nil // the disk reads it again
 	}
-	others := len(slices.DeleteFunc(slices.Clone(s.Directory.Map().Partitions[job.number].Replicas), func(id cluster.NodeID) bool { return id == s.Self.ID }))
+	replicas, down := s.attendance(job.number, sources)
 	denied := errors.Is(err, staging.ErrNoBlob)
-	job.failed(denied && (len(sources) > 0 || others == 0), denied && len(sources) == others)
+	job.failed(denied && (len(sources) > 0 || down == 0) && 2*down <= replicas, denied && down == 0)
 	return err
+}
+
+// attendance counts a partition's replicas, and those of them that are neither this node nor among some sources.
+func (s *Store) attendance(partition int, sources []string) (replicas, down int) {
+	all := s.Directory.Map().Partitions[partition].Replicas
+	if down = len(all) - len(sources); slices.Contains(all, s.Self.ID) {
+		down--
+	}
+	return len(all), down
+}
+
+// unshelve counts the shelved blobs as missing again, if every replica can now be asked.
+func (r *replica) unshelve() {
+	if _, down := r.store.attendance(r.number, r.store.router.Sources(r.number, true)); down > 0 {
+		return
+	}
+	_ = r.with(func() { // a replica that has gone misses nothing
+		for _, b := range r.shelved {
+			r.miss(b)
+		}
+		clear(r.shelved)
+		r.hasShelved.Store(false)
+	})
 }
 
 func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
@@ -165,7 +191,8 @@ func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
 }
 
 // failed puts off the next try. It is told whether all the other replicas that are up have said that they lack
-// the blob, and whether none is down. Each trims history by itself, so an old version may be gone for good.
+// the blob, with no majority down, and whether none is down. Each trims history by itself, so an old version may
+// be gone for good. If one that is down may have it, it is shelved: that holds up no move, since the node may never be back.
 func (job repairJob) failed(denied, byAll bool) {
 	r := job.replica
 	_ = r.with(func() { // a replica that has gone misses nothing
@@ -174,7 +201,10 @@ func (job repairJob) failed(denied, byAll bool) {
 			return
 		}
 		if denied && job.ended != 0 {
-			delete(r.missing, b.id)
+			if delete(r.missing, b.id); !byAll {
+				r.shelved[b.id] = b
+				r.hasShelved.Store(true)
+			}
 			return
 		}
 		b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)

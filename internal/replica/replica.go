@@ -48,7 +48,8 @@ type replica struct {
 	nameLog      nameLog
 	folders      [16]*recentFolder // by their IDs
 	missing      map[blob.ID]missingBlob
-	loaded       byte // keeps the compiler from dropping the loads that only fill the cache
+	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
+	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed bool // see usedkeys.go
 
@@ -60,6 +61,8 @@ type replica struct {
 	tenure atomic.Pointer[tenure]
 	// earliestMissing is no later than any version in missing, or 0 if that is empty.
 	earliestMissing atomic.Uint64
+	// hasShelved is set if shelved may not be empty.
+	hasShelved atomic.Bool
 
 	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool
@@ -77,7 +80,7 @@ type replica struct {
 
 // loadReplica returns the partition as the database has it, or nil if it has none.
 func (s *Store) loadReplica(number int) (*replica, error) {
-	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[blob.ID]missingBlob{}}
+	r := &replica{store: s, number: number, batch: s.db.NewIndexedBatch(), missing: map[blob.ID]missingBlob{}, shelved: map[blob.ID]missingBlob{}}
 	r.backlog.buckets = new([backlogBuckets]bucket)
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err

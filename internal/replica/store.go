@@ -309,10 +309,16 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if report.Stored.Add(r.number); report.Durable == 0 || saved < report.Durable {
 			report.Durable = saved
 		}
-		if t := r.tenure.Load(); m != nil && t.answers(&m.Partitions[r.number], s.Self.ID) && r.whole(t.since) {
+		if m != nil && r.vouches(&m.Partitions[r.number]) {
 			report.Whole.Add(r.number)
 		}
 	}
+}
+
+// vouches reports whether a newcomer has all that was staged without it, or another replica all that it knows of.
+func (r *replica) vouches(p *cluster.Partition) bool {
+	t, self := r.tenure.Load(), r.store.Self.ID
+	return t.answers(p, self) && r.whole(t.since) && (p.Incoming == self || r.whole(r.position()))
 }
 
 // whole reports whether the replica has every event and blob up to a position.

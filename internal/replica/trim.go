@@ -121,6 +121,7 @@ func (t *trimming) drop() {
 		t.set(t.key(horizon), wire.Marshal(&trimmed{endOf(t.lastTrimmed)}))
 		for _, id := range t.blobs {
 			delete(t.missing, id)
+			delete(t.shelved, id)
 			t.store.blobs.Delete(id)
 		}
 	})

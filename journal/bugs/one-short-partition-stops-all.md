@@ -11,10 +11,19 @@ Status: narrowed, still open.
 
 **What was fixed.** The members log it and give the reason `log_full`, with the nodes that are silent. They fail `/readyz` and `/routez`, and `cluster status` says "Not serving" on any node. A node that is no member still answers 200 there.
 
-**Why the outage is left.** We weighed three ways to end it, and built none.
-- Cutting the log behind the one live replica would leave acknowledged commits on a single disk.
-- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it.
-- Copying the partition from its one live replica is right if that replica lacks no body. It may lack one that only the two absent nodes have, and the move would then have to wait for them without giving their copies up. That needs a change to the rules for moves, and its own tests in the simulation.
+**The partition is now rebuilt.** Placement used to wait for half of a partition's replicas, since fewer might lack a body. It now also replaces a node that is gone if a live replica reports that it lacks none.
+The move ends as any other, once the new copy has every event and body, and the old copy is kept until then. One move gives a partition of three its majority back, and the log is cut again.
 
-**Test.** `TestTheRestAreServedWhileAPartitionLacksAMajority` in `internal/node` asserts the reason, and that one of the two nodes ends the outage even on an empty disk. It has the outage itself marked as expected to fail.
-Its first version stopped no node, by a mistake, and filled the log by writing too fast. It now first shows that the same writes pass with all nodes up.
+A copy used to give up an old version that the live replicas lacked. With a majority down it now waits, since that majority may be just the one that stored it.
+A replica that lacks a body starts no move, or moves that cannot end would take the places of those that can.
+
+**Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return. If the log fills within those 20 s and the time that the copies take, all requests are still refused until then.
+
+**What is left.** If no replica of a partition is up, or those that are lack a body, the log fills as before. We weighed three ways to end that, and built none.
+- Cutting the log behind the live replicas would leave acknowledged commits on a single disk, or on none.
+- Counting an unfinished copy toward the cut fails if its source is then lost, since no node copies from it, and the absent ones could no longer catch up from the log.
+- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it.
+
+**Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy` in `internal/core/placement` has the rule.
+`TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts the reason and that the body survives, and has the remaining outage marked as expected to fail.
+With the tester's script all 40 reads were served 25 s after the log had filled, and the two nodes held no partition.

@@ -117,11 +117,10 @@ func (p *plan) tallyMove(i int) {
 }
 
 // mend starts a move if partition i lacks a replica, has one on a node that will
-// not stay, or has two in one zone for no need. If a majority is not live, a copy
-// might miss what was acknowledged, so then the partition waits for its nodes. Half is enough.
+// not stay, or has two in one zone for no need.
 func (p *plan) mend(i int) {
 	holders := p.holders[i]
-	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && 2*count(holders, isLive) < len(holders) {
+	if p.Partitions[i].Incoming != cluster.NoNode || !p.founding && !copiable(i, holders) {
 		return
 	}
 	if len(holders) < p.Settings.Replicas {
@@ -140,6 +139,15 @@ func (p *plan) mend(i int) {
 	if to := p.bestHolder(holders, rest); to != nil && (!from.staying() || neighbours(to, rest) < neighbours(from, rest)) {
 		p.move(i, from, to)
 	}
+}
+
+// copiable reports whether a move of partition i can be expected to end. Half of the replicas have
+// all that was acknowledged between them. Fewer may lack a body, so one of them must say that it
+// does not. That is worth it only in place of a node that is gone, which keeps the log from being cut.
+func copiable(i int, holders []*member) bool {
+	return 2*count(holders, isLive) >= len(holders) ||
+		slices.ContainsFunc(holders, func(m *member) bool { return m.gone }) &&
+			slices.ContainsFunc(holders, func(m *member) bool { return m.live && m.whole.Has(i) })
 }
 
 // bestHolder returns the node outside holders that best joins rest, or nil.

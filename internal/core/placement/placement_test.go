@@ -191,6 +191,20 @@ func TestANodeIsReplacedOnlyOnceItIsGone(t *testing.T) {
 	}
 }
 
+func TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy(t *testing.T) {
+	w := newWorld(t, 6, 3, cluster.MaxPartitions)
+	w.settle()
+	holders := w.m.Partitions[slices.IndexFunc(w.m.Partitions, func(p cluster.Partition) bool { return !slices.Contains(p.Replicas, w.members()[0]) })].Replicas
+	w.hosts[holders[0]].lacking, w.hosts[holders[1]].down, w.hosts[holders[2]].down = true, true, true
+	if w.settle(); w.loads()[holders[1]] == 0 || w.loads()[holders[2]] == 0 {
+		t.Fatalf("while the last replica lacks bodies, the loads are %v", w.loads())
+	}
+	w.hosts[holders[0]].lacking = false
+	if w.settle(); w.loads()[holders[1]]+w.loads()[holders[2]] > 0 {
+		t.Errorf("once it is whole, the loads are %v", w.loads())
+	}
+}
+
 func TestAMoveThatIsStuckOnAFullNodeHoldsUpNoRebuild(t *testing.T) {
 	w := newWorld(t, 5, 3, cluster.MaxPartitions)
 	cramped := w.add("")

@@ -35,6 +35,7 @@ type host struct {
 	silent  time.Duration
 	down    bool
 	stalled bool // it reports, but gets no further with its copies
+	lacking bool // each of its replicas lacks a body
 }
 
 // zones gives each node's zone by ID, repeating.
@@ -133,7 +134,7 @@ func (w *world) follow(h *host) {
 	}
 	r.Whole = cluster.PartitionSet{}
 	for i, p := range w.m.Partitions {
-		if slices.Contains(p.Replicas, r.Node.ID) || p.Incoming == r.Node.ID && !h.stalled {
+		if slices.Contains(p.Replicas, r.Node.ID) && !h.lacking || p.Incoming == r.Node.ID && !h.stalled {
 			r.Whole.Add(i)
 		}
 	}
@@ -219,8 +220,14 @@ func (w *world) checkPartition(i int, next *cluster.Map) {
 		if h := w.hosts[p.Incoming]; h.report.Full && !h.down && w.m.Formed {
 			w.t.Fatalf("partition %d moves to a full node", i)
 		}
-		// Any half of the replicas has a node of each majority.
-		if p.Incoming != old.Incoming && 2*live < len(p.Replicas) {
+		// Any half of the replicas has a node of each majority. Fewer must have a whole copy, and replace only one that is gone.
+		rescued := func() bool {
+			whole := func(id cluster.NodeID) bool {
+				return w.hosts[id].silent <= tickInterval && w.hosts[id].report.Whole.Has(i)
+			}
+			return slices.ContainsFunc(p.Replicas, whole) && (p.Outgoing == cluster.NoNode || w.hosts[p.Outgoing].silent >= placement.DefaultGoneAfter)
+		}
+		if p.Incoming != old.Incoming && 2*live < len(p.Replicas) && !rescued() {
 			w.t.Fatalf("partition %d moves with %d replicas live", i, live)
 		}
 	}

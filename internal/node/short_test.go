@@ -1,0 +1,98 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
+)
+
+// These are about partitions that have lost a majority of their replicas, while the sequencer is whole.
+
+// A shortage is three nodes that are no members, and a shard that they hold.
+type shortage struct {
+	*stage
+	leader, survivor int
+	lost             []int
+	shard            string
+}
+
+func playShortage(t *testing.T, test func(shortage)) {
+	smallLog := func(cfg *node.Config) { cfg.LogBytes = 400 << 10 }
+	play(t, nodetest.Options{Nodes: 6, Configure: smallLog}, func(s *stage) {
+		leader, a, b := s.roles()
+		others := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
+		short, m := shortage{s, leader, others[0], others[1:], "doc"}, s.Nodes[leader].Gateway().Directory.Map()
+		for slices.ContainsFunc(others, func(i int) bool {
+			return !m.Partitions[m.PartitionOf(readgate.ShardID(short.shard))].Holds(cluster.NodeID(i))
+		}) {
+			short.shard += "x"
+		}
+		test(short)
+	})
+}
+
+// fill commits more than twice the log's budget, at a pace that checkpoints keep up with. It returns the first refusal.
+func (s shortage) fill(round string) string {
+	for i := range 6 {
+		time.Sleep(10 * time.Second)
+		if got := s.Do(fmt.Sprint(bulkyCommit(fmt.Sprint(round, i)), " node=", s.leader)); !strings.HasPrefix(got, "accepted") {
+			return got
+		}
+	}
+	return ""
+}
+
+// rotOnSurvivor leaves a body on the other two alone, and cuts their power.
+func (s shortage) rotOnSurvivor(mark string) {
+	time.Sleep(time.Second)
+	s.Crash(s.lost...)
+	s.rot(s.survivor, mark)
+}
+
+func TestAPartitionIsRebuiltFromItsLastReplica(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.Run("owner put " + s.shard + " " + marked("body") + " => accepted v1 \n sleep 1s")
+		s.Crash(s.lost...)
+		if got := s.fill("short"); got != "" {
+			s.t.Fatal("a commit got", got)
+		}
+		s.AwaitReady()
+		s.Crash(s.survivor)
+		s.on(s.leader, "auditor get "+s.shard+" => v1 "+marked("body"))
+		s.mustAccept(fmt.Sprint("auditor put ", s.shard, " ", marked("next"), " node=", s.leader))
+	})
+}
+
+func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
+	for name, superseded := range map[string]bool{"of a current version": false, "of an old version": true} {
+		t.Run(name, func(t *testing.T) {
+			playShortage(t, func(s shortage) {
+				s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v1")
+				if superseded {
+					s.on(s.survivor, "owner put "+s.shard+" small => accepted v2")
+				}
+				s.rotOnSurvivor("body")
+				got := s.fill("short")
+				if got != "" {
+					s.unserving(s.leader, node.LogFull)
+				}
+				knownbug.Open(s.t, "one-short-partition-stops-all", got == "", "a commit got %s", got)
+
+				s.Restart(s.lost[0])
+				s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
+				s.mustAccept(fmt.Sprint("owner put plan 1 node=", s.leader))
+				s.eventually("the body has three copies", func() bool {
+					return len(slices.DeleteFunc(s.all(), func(i int) bool { return i == s.lost[1] || s.copies(i, "body") == 0 })) >= 3
+				})
+			})
+		})
+	}
+}
