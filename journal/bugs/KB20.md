@@ -14,10 +14,15 @@ No row had an election, a 503, a violation or an answer that took over 3 s.
 | `one-session-rejections` | 503s | A session that had been written whole gave no view from before its last event. | no 503, and no bystander refused | `TestACommitThatWaitsIsJudgedAfterItsSessionIsWrittenWhole` in `internal/replica` |
 | `trickling-sessions` | the node was locked out | Stalled requests could take all the room for requests. | bystanders' p99s of 16 and 44 ms, and two of their requests got 429 | `TestStalledSessionsLeaveRoomForOthers` in `internal/gateway/admission` |
 
-**What is left.** A bystander can still get a needless 429 beside a flood: twice here, and 16 times in an earlier run of `one-session-rejections`. The cause of those was not traced.
-One cause is known. Sessions' shares are kept in 16,384 slots by a hash, so that a charge needs no lock, and a session that meets a flooding one in its slot shares its refusals.
-The hash differs from node to node. No fix was tried: an account for each session needs a shared table on every request's path. Nothing is applied by a 429, and the request can be sent again.
+**Sessions that met in a slot.** Shares were kept in 16,384 slots by a hash, so a session that met a flooding one in its slot shared its refusals, and its debts for the log.
+A session now takes a free slot among eight for as long as it has requests, and a debt names its debtor. That costs a request two more atomic operations.
+`TestASessionThatHasUsedItsShareCostsNoOtherARefusal` and `TestNoSessionWaitsForTheDebtOfAnother` in `internal/gateway/admission` both failed before.
+
+**What is left.** A bystander can still get 429 beside a flood from thousands of sessions: twice in the run above. It also did 16 times in an earlier run of `one-session-rejections`.
+Both rows were run once more on a build that logged the cause of each such refusal, at a load average of about 150. `one-session-rejections` had none, though one of the flood's own requests got 503 after 4.6 s.
+`trickling-sessions` had one: the room for requests was full, with 191 of 192 MiB, of which stalled requests had their 95. The rest must have been requests that had just come, or had been cut off and had yet to run.
+That memory is really in use, and a new request of the flood looks like a bystander's until it stalls. So no fix was tried. Nothing is applied by a 429, and the request can be sent again.
 
 [The manual](../../docs/overload.md#measured) also marks the rows that miss a target of speed.
 
-**Test.** `TestASessionThatHasUsedItsShareCostsNoOtherARefusal` in `internal/gateway/admission`, expected to fail.
+**Test.** `TestRequestsThatWereCutOffCostNoOtherARefusal` in `internal/gateway/admission`, expected to fail.

@@ -2,11 +2,13 @@ package admission_test
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate/internal/gateway/admission"
+	"readgate/internal/verify/knownbug"
 )
 
 // manySessions is so many that some are all but sure to have a hash that leads to another's slot.
@@ -51,4 +53,15 @@ func TestNoSessionWaitsForTheDebtOfAnother(t *testing.T) {
 			t.Error("the debtor did not wait")
 		}
 	})
+}
+
+// On a busy node, thousands of requests can have been cut off, and not yet have run to their ends.
+func TestRequestsThatWereCutOffCostNoOtherARefusal(t *testing.T) {
+	node := admission.New(admission.Config{})
+	for i := range 10_000 {
+		if p := new(admission.Pass); node.Enter(p, "", fmt.Sprint("trickler", i)) {
+			node.BeginStall(new(admission.Stall), p, io.NopCloser(nil))
+		}
+	}
+	knownbug.Open(t, "KB20", node.Enter(new(admission.Pass), "", "bystander"), "a bystander was refused")
 }
