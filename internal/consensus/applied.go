@@ -56,7 +56,8 @@ func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 	return a, nil
 }
 
-func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
+// apply takes the next entry. Its positions enter the timeline no earlier than a log time.
+func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration) error {
 	assert.That(e.GetIndex() == a.index+1, "each entry is applied once, in order")
 	a.index, a.term = e.GetIndex(), e.GetTerm()
 	if e.GetType() != pb.EntryNormal {
@@ -69,7 +70,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode) error {
 	assert.That(batch.Header.Position >= a.stamp.Position, "no position is given out twice")
 	assert.That(batch.Header.Time >= a.stamp.Time, "log time never goes back")
 	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
-	a.timeline.Add(a.stamp)
+	a.timeline.Add(cluster.Stamp{Position: a.stamp.Position, Time: max(a.stamp.Time, notBefore)})
 	if len(batch.Header.Map) > 0 {
 		a.cluster = new(cluster.Map)
 		if err := wire.Unmarshal(batch.Header.Map, a.cluster); err != nil {

@@ -237,8 +237,13 @@ func (m *member) store(msg *pb.Message) error {
 
 func (m *member) apply(msg *pb.Message) error {
 	m.reviewLeaderState()
+	// No verdict on these entries has left yet, so a request that has arrived by now does not follow from their answers.
+	var unanswered time.Duration
+	if m.leaderState != nil {
+		unanswered = m.leaderState.logTime(time.Now()) - timing.DatingSlack
+	}
 	for _, e := range msg.GetEntries() {
-		if err := m.applied.apply(e, m.raft); err != nil {
+		if err := m.applied.apply(e, m.raft, unanswered); err != nil {
 			return fmt.Errorf("apply log entry %d: %w", e.GetIndex(), err)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 // A commit is judged by the reads that its session had when its first byte arrived (rule 11).
 //
 // Where the order stood at that time is known only as a span. The span begins at the last position
-// that had been given out by the earliest time at which the request may have arrived; see
+// that can have been answered by the earliest time at which the request may have arrived; see
 // submit.Client.ReachedBy. It ends at a barrier that was asked for after the request had arrived.
 //
 // The invariant is that a read counts for a commit if it did anywhere in the span, and permits a

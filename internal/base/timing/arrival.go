@@ -7,6 +7,9 @@ import "time"
 const (
 	// MaxDatingError is the most by which a request is taken to have arrived later than it did.
 	MaxDatingError = 20 * time.Millisecond
+	// DatingSlack is how much later than the leader says a gateway may take a position to have been reached.
+	// The leader allows for that, so an agent's next request never seems to come before its last answer.
+	DatingSlack = 250 * time.Microsecond
 	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
 	MaxBlindSpell = 100 * time.Millisecond
 	// PromptAnswer is how soon after its read was submitted an answer must be complete to need no second record.

@@ -57,7 +57,7 @@ type Verdicts struct {
 	MaxReads       int // of the batch's header
 
 	// These are on the leader's clock: when the submission reached it, when this message was
-	// ready to leave, and when it gave out the positions after the submission's Dated.
+	// ready to leave, and when the positions after the submission's Dated were reached.
 	Received, Released time.Duration
 	Timeline           Timeline
 	// Inherited is the last position of earlier terms. Of those it knows only times by which they had been given out.

@@ -20,6 +20,7 @@ const (
 
 // A Timeline says how far the order had come at past times, on one clock. Each mark is a position
 // that had been given out by its time. It forgets detail with age, which only makes it name earlier positions.
+// A leader dates its own positions by when a majority had stored them, since no answer can be earlier.
 type Timeline []cluster.Stamp
 
 // Add appends a mark, unless its position is no news.

@@ -10,7 +10,7 @@ import (
 )
 
 // A request must be placed in the order by when it arrived, and nodes share no clock. So with its
-// verdicts the leader says when it gave out each position, and the client translates those times to
+// verdicts the leader says when each position was reached, and the client translates those times to
 // its own monotonic clock.
 //
 // Each exchange bounds the difference between the two clocks from both sides, since a message arrives
@@ -24,12 +24,8 @@ import (
 // has stood still, as in a suspended host, and nothing says when. The positions that are news then keep the
 // old difference, so that none of them seems earlier than a request from before the standstill.
 
-const (
-	// driftShare is how much faster one clock may run than another: by one part in so many.
-	driftShare = 2000
-	// quickestTurn is less than it takes to store a position, answer an agent, and get its next request.
-	quickestTurn = 250 * time.Microsecond
-)
+// driftShare is how much faster one clock may run than another: by one part in so many.
+const driftShare = 2000
 
 // A dating is the order's timeline on this node's clock.
 type dating struct {
@@ -54,7 +50,7 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
 	if d.term == v.Term && d.least-drift <= most && !stoodStill { // or the leader's clock has
 		least, most = max(least, d.least-drift), min(most, d.most+drift)
 	}
-	ahead := min(max(least, most-quickestTurn), least+timing.MaxDatingError)
+	ahead := min(max(least, most-timing.DatingSlack), least+timing.MaxDatingError)
 	if d.inherited = max(d.inherited, v.Inherited); stoodStill {
 		ahead, d.inherited = d.least, max(d.inherited, v.Timeline.End())
 	}
@@ -80,8 +76,8 @@ func (c *Client) DatesExactly(after readgate.Position) bool {
 	return after >= d.inherited
 }
 
-// ReachedBy returns a position that had been given out by some time, or 0. It is the last such
-// position once the client has had the answer to an operation that was submitted after that time.
+// ReachedBy returns a position that had been given out by some time, or 0. It is the last that may have
+// been answered by then, once the client has had the answer to an operation that was submitted after that time.
 func (c *Client) ReachedBy(t time.Time) readgate.Position {
 	d := &c.dating
 	d.mu.RLock()

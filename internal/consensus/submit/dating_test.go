@@ -15,8 +15,8 @@ func TestPositionIsDatedNeitherMuchTooLateNorMuchTooEarly(t *testing.T) {
 	const ms, ahead = time.Millisecond, time.Hour // of the leader's clock
 	for name, c := range map[string]struct{ out, back, early time.Duration }{
 		"a very quick trip":   {ms / 10, ms / 10, -ms / 10},
-		"a quick trip":        {ms, ms, ms - quickestTurn},
-		"a slow way back":     {ms, 15 * ms, ms - quickestTurn},
+		"a quick trip":        {ms, ms, ms - timing.DatingSlack},
+		"a slow way back":     {ms, 15 * ms, ms - timing.DatingSlack},
 		"a way out that hung": {time.Second, 0, timing.MaxDatingError},
 	} {
 		synctest.Test(t, func(t *testing.T) {
