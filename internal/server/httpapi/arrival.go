@@ -17,6 +17,8 @@ import (
 func (c *conn) dateRequest() {
 	switch {
 	case c.followed: // it was sent before the last answer was complete, and perhaps with that request
+	case c.records != nil && !c.records.began.IsZero(): // a record may take several reads
+		c.arrived = c.records.began
 	case c.paced != nil:
 		c.arrived = c.paced.Arrived()
 	default:
@@ -58,8 +60,12 @@ func (x *exchange) lookBehind() {
 	if x.last || x.unread {
 		return
 	}
-	c := x.conn
 	x.returnInput()
+	x.conn.lookForRequest()
+}
+
+// lookForRequest notes whether the next request has begun to arrive. It then keeps the connection's date.
+func (c *conn) lookForRequest() {
 	c.lookAhead()
 	// Some clients send a blank line after a body.
 	c.followed = len(bytes.TrimLeft(c.pending, "\r\n")) > 0 || len(c.pending) >= lookAheadBytes || c.records.midRecord()

@@ -100,11 +100,9 @@ func (c *conn) start() {
 			c.end()
 			return
 		}
-		c.lookAhead()              // a request may have come with the handshake's end
-		if c.records.midRecord() { // or part of one, which must not be dated by its rest
-			c.dateRequest()
-			c.followed = true
-		}
+		c.records.began = time.Time{}
+		c.dateRequest() // of any that began with the handshake's end
+		c.lookForRequest()
 		c.park()
 	}()
 }
@@ -162,6 +160,9 @@ func (c *conn) receive(in *bufio.Reader) bool {
 	if c.ending {
 		c.awaitEnd()
 		return false
+	}
+	if c.records != nil {
+		c.records.began = time.Time{}
 	}
 	in.Reset(c)
 	first, err := in.Peek(1)

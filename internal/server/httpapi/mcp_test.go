@@ -15,8 +15,8 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
-	"readgate/internal/node/nodetest"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )

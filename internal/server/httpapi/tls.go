@@ -41,6 +41,7 @@ const (
 type records struct {
 	net.Conn
 	gathered *bufio.Writer // during send
+	began    time.Time     // when the first bytes came that have been read since it was cleared
 	reader   *conn         // while it waits for more of a request. Part of a record is progress too
 
 	header       [recordHeaderBytes]byte
@@ -50,6 +51,9 @@ type records struct {
 
 func (r *records) Read(p []byte) (int, error) {
 	n, err := r.Conn.Read(p)
+	if paced, ok := r.Conn.(socket.Conn); ok && n > 0 && r.began.IsZero() {
+		r.began = paced.Arrived()
+	}
 	if n > 0 && r.reader != nil {
 		r.reader.expectBytes()
 	}
