@@ -42,6 +42,7 @@ and accept their creates. Switching a restriction *on* also races with gateways 
 
 So a restore starts at the founding (`--for-restore`). The cluster is born closed, in quarantine and at a high position. The only
 changes ever made lift a restriction, so an old map errs on the strict side, and the sequencer needs no jump.
+It has since been given one, while the cluster is still closed: see [standby-restored-later-goes-back](bugs/standby-restored-later-goes-back.md).
 
 **Sessions.** Backing up read logs would not help. Reads after the backup are lost anyway, and a session that began after it
 cannot be told from a new one. We found no design that is both safe and open to new names without some word from outside:

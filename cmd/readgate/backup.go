@@ -53,6 +53,7 @@ can be run again.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	verifyOnly := cmd.Flags().Bool("verify", false, "only check that the file is whole and can be restored; needs no cluster")
+	trustClock := cmd.Flags().Bool("trust-clock", false, "your word that this host's clock is right, though the node's or the backup's date disagrees")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		progress := newProgress(cmd.ErrOrStderr())
 		if *verifyOnly {
@@ -62,7 +63,7 @@ can be run again.`,
 			}
 			return err
 		}
-		contents, err := transfer.Restore(ctx, client, args[0], progress)
+		contents, err := transfer.Restore(ctx, client, args[0], *trustClock, progress)
 		if took := progress.end(); err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s in %v.\n%s", describeBackup(contents), took, quarantineAdvice)
 		}

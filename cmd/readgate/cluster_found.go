@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/pflag"
@@ -44,7 +43,7 @@ func (f *founding) settings(replicas int) (cluster.Settings, error) {
 		if err != nil {
 			return settings, err
 		}
-		operator.Await(&settings, header, time.Now())
+		operator.Await(&settings, header)
 		maps.Copy(choices, header.Settings)
 	}
 	given, err := f.rules.choices()

@@ -183,7 +183,7 @@ func diffCommand() *cobra.Command {
 		if len(args) == 1 && len(history.Versions) == 1 && !history.Versions[0].Only {
 			return fmt.Errorf("version_gone: no earlier version of %s is kept, so its last change cannot be shown; readgate get prints it whole", plain(shard))
 		}
-		kept := append(history.Versions, operator.Change{Deleted: true}) // version 0
+		kept := append(history.Versions, operator.Change{Version: history.Floor, Deleted: true}, operator.Change{Deleted: true}) // its absence
 		versions := [2]readgate.Position{kept[1].Version, kept[0].Version}
 		for i, arg := range args[1:] {
 			version, err := strconv.ParseUint(arg, 10, 64)

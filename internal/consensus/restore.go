@@ -2,33 +2,56 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
 
-// A RestoreStep ends one of the restrictions that a restored cluster is founded
-// with. None is ever put back. Each step is a new version of the rules, so a commit
+// A RestoreStep raises the floor of a restored cluster, or ends one of the restrictions that it is
+// founded with. None is ever undone. Each step is a new version of the rules, so a commit
 // that was judged before it is not placed after it.
-type RestoreStep uint8
+type RestoreStep struct {
+	kind  uint8
+	floor readgate.Position
+}
 
-// The steps, in their order.
 const (
-	Open           RestoreStep = iota // the backup is loaded: serve agents
-	LiftQuarantine                    // no earlier agent is left: trust new sessions
+	begin = iota
+	open
+	liftQuarantine
 )
 
+// Begin raises the floor, and with it the sequencer's position, unless the cluster has opened.
+func Begin(floor readgate.Position) RestoreStep { return RestoreStep{begin, floor} }
+
+// Open has the cluster serve agents, if all of the backup has been loaded above the floor that it still has.
+func Open(floor readgate.Position) RestoreStep { return RestoreStep{open, floor} }
+
+// LiftQuarantine has the cluster trust new sessions, since no earlier agent is left.
+func LiftQuarantine() RestoreStep { return RestoreStep{kind: liftQuarantine} }
+
+// ErrBegunAgain refuses to open a cluster whose floor has risen, perhaps above shards that were loaded before.
+var ErrBegunAgain = errors.New("the restore has begun again")
+
 // Fields implements wire.Message.
-func (s *RestoreStep) Fields(c *wire.Codec) { wire.Int(c, s) }
+func (s *RestoreStep) Fields(c *wire.Codec) {
+	wire.Int(c, &s.kind)
+	wire.Int(c, &s.floor)
+}
 
 func (s RestoreStep) applyTo(settings cluster.Settings) cluster.Settings {
 	next := settings
-	if s == Open {
+	switch {
+	case s.kind == begin && next.Awaits != 0:
+		next.Floor = max(next.Floor, s.floor)
+	case s.kind == open && next.Floor == s.floor:
 		next.Awaits = 0
-	} else {
+	case s.kind == liftQuarantine:
 		next.Restored = false
 	}
 	if next != settings {
@@ -47,8 +70,14 @@ func (o *leaderState) onRestoreStep(step *RestoreStep) error {
 func (p *Peer) Advance(ctx context.Context, step RestoreStep) error {
 	for ctx.Err() == nil {
 		m, err := p.Directory.Serving(ctx)
-		if err != nil || step.applyTo(m.Settings) == m.Settings {
+		if err != nil {
 			return err
+		}
+		switch closed := step.kind == open && m.Settings.Awaits != 0; {
+		case closed && m.Settings.Floor > step.floor:
+			return ErrBegunAgain
+		case !closed && step.applyTo(m.Settings) == m.Settings:
+			return nil
 		}
 		if err := askForChange(ctx, p, rpc.Advance, &step); err != nil {
 			return err

@@ -30,10 +30,10 @@ type target struct {
 // compose works out each shard's new content, or why there is none.
 func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	for _, t := range c.targets {
-		if !holds(t.Condition, &t.base.Document) {
+		if shown := c.shown(t.base.Version); !holds(t.Condition, &t.base.Document, shown) {
 			return &readgate.Refusal{
 				Code:   readgate.PreconditionFailed,
-				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, t.base.Version),
+				Detail: fmt.Sprintf("The condition does not hold for %q, which is at version %d; read it again and decide afresh.", t.Shard, shown),
 			}, nil
 		}
 	}
@@ -106,12 +106,13 @@ func tooLarge(format string, args ...any) *readgate.Refusal {
 	return &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(format, args...)}
 }
 
-func holds(condition *readgate.Condition, doc *readgate.Document) bool {
+// holds takes the version that agents are shown for the document as another name for its own.
+func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate.Position) bool {
 	if condition == nil {
 		return true
 	}
 	matches := func(v *readgate.Versions) bool {
-		return (doc.Exists || v.Absent) && (v.Any || slices.Contains(v.List, doc.Version))
+		return (doc.Exists || v.Absent) && (v.Any || slices.Contains(v.List, doc.Version) || slices.Contains(v.List, shown))
 	}
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -187,8 +188,11 @@ func Verify(ctx context.Context, file string, progress Progress) (contents Conte
 
 // Restore loads a backup file into the cluster that was founded for it, and then
 // opens that to agents. A cluster that has part of a backup stays closed.
-func Restore(ctx context.Context, client *admin.Client, file string, progress Progress) (contents Contents, err error) {
+// With trustClock it goes by this host's clock even if the node's, or the backup's date, speaks against that.
+func Restore(ctx context.Context, client *admin.Client, file string, trustClock bool, progress Progress) (contents Contents, err error) {
 	var header archive.Header
+	var begun operator.Begun
+	var refused error
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	next, size := new(batch), 0
@@ -209,6 +213,12 @@ func Restore(ctx context.Context, client *admin.Client, file string, progress Pr
 			return err
 		}
 		header = in.Header
+		begin := func() string {
+			return fmt.Sprintf("%s?now=%d&trust-clock=%t", operator.BeginPath, time.Now().UnixMilli(), trustClock)
+		}
+		if refused = new(batch).sendTo(ctx, client, begin, header, &begun); refused != nil {
+			return refused
+		}
 		progress.Begin("Restoring", header.Shards, header.Bytes)
 		contents, err = eachRecord(in, func(record archive.Record) error {
 			shards, bytes := measure(record)
@@ -229,9 +239,9 @@ func Restore(ctx context.Context, client *admin.Client, file string, progress Pr
 	if err == nil {
 		flush()
 	}
-	if err = cmp.Or(group.Wait(), ctx.Err(), unreadable(file, err)); err != nil {
+	if err = cmp.Or(refused, group.Wait(), ctx.Err(), unreadable(file, err)); err != nil {
 		return contents, err
 	}
-	_, err = new(batch).send(ctx, client, operator.OpenPath, header)
+	_, err = new(batch).send(ctx, client, fmt.Sprint(operator.OpenPath, "?floor=", begun.Floor), header)
 	return contents, err
 }

@@ -33,7 +33,7 @@ func (s *site) backup() (file string, contents transfer.Contents) {
 }
 
 func (s *site) restore(file string) error {
-	_, err := transfer.Restore(s.t.Context(), s.admin, file, quiet{})
+	_, err := transfer.Restore(s.t.Context(), s.admin, file, false, quiet{})
 	return err
 }
 
@@ -273,7 +273,7 @@ func TestEveryRouteNeedsAnAdmin(t *testing.T) {
 	for method, paths := range map[string][]string{
 		"GET":    {operator.ShardPath, operator.NamesPath, operator.HistoryPath, operator.ExportPath, operator.BackupPath},
 		"PUT":    {operator.ShardPath},
-		"POST":   {operator.ImportPath, operator.RestorePath, operator.OpenPath},
+		"POST":   {operator.ImportPath, operator.BeginPath, operator.RestorePath, operator.OpenPath},
 		"DELETE": {operator.QuarantinePath},
 	} {
 		for _, path := range paths {

@@ -122,7 +122,7 @@ func TestABackupGoesWhereItsLinkPoints(t *testing.T) {
 
 func TestALateBatchOfARestoreIsRefusedThoughItsNodeThinksTheClusterClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Found: func(s *cluster.Settings) { operator.Await(s, archive.Header{ID: 1}, time.Now()) }})
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Found: func(s *cluster.Settings) { operator.Await(s, archive.Header{ID: 1}) }})
 		leader := c.Leader()
 		late := (leader + 1) % 3
 		restore := func() error {
@@ -133,7 +133,7 @@ func TestALateBatchOfARestoreIsRefusedThoughItsNodeThinksTheClusterClosed(t *tes
 		}
 		must(t, restore())
 		c.Net.Pause(nodetest.Address(late))
-		must(t, c.Nodes[leader].Advance(t.Context(), consensus.Open))
+		must(t, c.Nodes[leader].Advance(t.Context(), consensus.Open(c.Nodes[leader].Map().Settings.Floor)))
 		script := c.Script()
 		script.Run(fmt.Sprintf(`
 			ann reset node=%[1]d          => done
@@ -163,11 +163,11 @@ func TestVersionsRiseAcrossEveryOrderOfRestores(t *testing.T) {
 	}
 	restore := func(backup archive.Header, clock time.Time) archive.Header {
 		t.Helper()
-		var settings cluster.Settings
-		if operator.Await(&settings, backup, clock); settings.Floor <= reached || settings.Floor >= 1<<52 {
-			t.Fatalf("a restore begins at %d, and an earlier cluster has reached %d", settings.Floor, reached)
+		floor := operator.FloorAt(clock, backup)
+		if floor <= reached || floor >= 1<<52 {
+			t.Fatalf("a restore begins at %d, and an earlier cluster has reached %d", floor, reached)
 		}
-		return run(settings.Floor)
+		return run(floor)
 	}
 	backups := []archive.Header{run(0)}
 	for _, i := range []int{0, 1, 1, 0, 3, 2, 5, 5, 1} {
@@ -179,7 +179,7 @@ func TestVersionsRiseAcrossEveryOrderOfRestores(t *testing.T) {
 	restore(backups[0], now)
 	last := restore(ahead, now)
 
-	// A founder's clock may be wrong.
+	// A clock may be wrong, and trusted all the same.
 	last = restore(last, time.Unix(0, 0))
 	restore(last, now)
 	restore(last, now)
@@ -192,14 +192,7 @@ func TestTokensCannotChangeUntilARestoreIsOver(t *testing.T) {
 	s := foundFor(t, file, nodetest.Options{})
 	err := s.admin.Call(t.Context(), http.MethodPost, "/v1/admin/tokens", access.Grant{Holder: "new", Reset: true}, nil)
 	equal(t, "issuing before the restore", codeOf(err), readgate.Unavailable)
-	whole, err := os.ReadFile(file)
-	must(t, err)
-	unzipper, err := zstd.NewReader(nil)
-	must(t, err)
-	defer unzipper.Close()
-	batch, err := unzipper.DecodeAll(whole, nil)
-	must(t, err)
-	s.want("", "-", "POST", operator.RestorePath, string(batch)) // a restore that is cut short after the tokens
+	s.want("", "-", "POST", operator.RestorePath, asBatch(t, file)) // a restore that is cut short after the tokens
 	tokens := decode[httpapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
 	s.want(readgate.Unavailable, "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")
 	must(t, s.restore(file))

@@ -55,7 +55,7 @@ func foundFor(t *testing.T, file string, options nodetest.Options) *site {
 	t.Helper()
 	header, err := transfer.ReadHeader(file)
 	must(t, err)
-	options.Found = func(s *cluster.Settings) { operator.Await(s, header, time.Now()) }
+	options.Found = func(s *cluster.Settings) { operator.Await(s, header) }
 	return newSite(t, options)
 }
 

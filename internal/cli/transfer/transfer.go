@@ -48,6 +48,12 @@ type batch struct {
 
 // send posts a batch until it is taken, and returns what came of it.
 func (b *batch) send(ctx context.Context, client *admin.Client, path string, header archive.Header) (loaded operator.Loaded, err error) {
+	err = b.sendTo(ctx, client, func() string { return path }, header, &loaded)
+	return loaded, err
+}
+
+// sendTo is send, with a path for each attempt, and a place for the answer.
+func (b *batch) sendTo(ctx context.Context, client *admin.Client, path func() string, header archive.Header, result any) error {
 	var body bytes.Buffer
 	body.Grow(int(b.bytes) + 64<<10)
 	out := archive.NewWriter(&body, header)
@@ -57,25 +63,25 @@ func (b *batch) send(ctx context.Context, client *admin.Client, path string, hea
 	_ = out.End(nil)
 	client = client.Once()
 	for attempt := 1; ; attempt++ {
-		loaded, err = post(ctx, client, path, body.Bytes())
+		err := post(ctx, client, path(), body.Bytes(), result)
 		p, refused := errors.AsType[*api.Problem](err)
 		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
-			return loaded, err
+			return err
 		}
 		if !wait.For(ctx, resendAfter) {
-			return loaded, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
 
-func post(ctx context.Context, client *admin.Client, path string, body []byte) (loaded operator.Loaded, err error) {
+func post(ctx context.Context, client *admin.Client, path string, body []byte, result any) error {
 	answer, err := client.Open(ctx, http.MethodPost, path, http.Header{"Content-Type": {archive.ContentType}}, bytes.NewReader(body))
 	if err != nil {
-		return loaded, err
+		return err
 	}
 	defer answer.Body.Close()
-	if answer.StatusCode != http.StatusNoContent {
-		err = json.NewDecoder(answer.Body).Decode(&loaded)
+	if answer.StatusCode == http.StatusNoContent {
+		return nil
 	}
-	return loaded, err
+	return json.NewDecoder(answer.Body).Decode(result)
 }

@@ -98,8 +98,8 @@ type Settings struct {
 	// Awaits is the ID of the backup that the cluster was founded for, until that
 	// has been loaded. Meanwhile it serves no agent.
 	Awaits uint64
-	// Floor is the position at which the cluster began. A restored one begins above
-	// every position of the cluster that it replaces.
+	// Floor is 0, or the position at which the last run of the cluster's restore began.
+	// That is above every position of the clusters that it replaces.
 	Floor readgate.Position
 	// Rules are the settings that an operator may change while the cluster runs.
 	Rules Rules

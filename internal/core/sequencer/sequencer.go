@@ -86,6 +86,7 @@ func (s *Sequencer) Horizon() readgate.Position { return s.writes.horizon }
 func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	assert.That(header.Time >= s.header.Time, "log time never goes back")
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
+	s.position = max(s.position, m.Settings.Floor)
 	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
 	for i := range s.news {
 		e := event.New(event.KindSentSet, readgate.ID{}, &s.news[i])

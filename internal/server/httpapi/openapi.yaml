@@ -356,11 +356,25 @@ paths:
       responses:
         "200": {description: What became of the shards., content: {application/json: {schema: {type: object}}}}
         default: *refusal
+  /v1/admin/restore/begin:
+    post:
+      operationId: beginRestore
+      tags: *operators
+      summary: Begin a run of a restore, so that its versions are above those of every earlier cluster.
+      parameters:
+        - {name: now, in: query, required: true, description: "The time, in milliseconds since 1970.", schema: {type: integer}}
+        - {name: trust-clock, in: query, description: Take that time even if the node's clock or the backup's date disagrees., schema: {type: boolean}}
+      requestBody: *archive
+      responses:
+        "200": {description: The floor., content: {application/json: {schema: {type: object}}}}
+        default: *refusal
   /v1/admin/restore/open:
     post:
       operationId: endRestore
       tags: *operators
       summary: Say that the backup is loaded, so that agents are served.
+      parameters:
+        - {name: floor, in: query, required: true, description: What the run's beginning answered., schema: {type: integer}}
       responses: *done
   /v1/admin/quarantine:
     delete:

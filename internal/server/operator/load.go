@@ -143,7 +143,7 @@ func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite 
 	for _, w := range batch {
 		group.Go(func() error {
 			doc, err := o.Peek(ctx, w.Shard, 0)
-			if err != nil || doc.Exists && w.Kind == readgate.Put && bytes.Equal(doc.Content, w.Content) {
+			if err != nil || doc.Exists && bytes.Equal(doc.Content, w.Content) {
 				return err
 			}
 			if doc.Exists {

@@ -21,19 +21,20 @@ import (
 
 // The routes. Names go in the query, where any text is safe.
 const (
-	ShardPath      = "/v1/admin/shard"   // GET ?name=&version=, PUT and DELETE ?name=&if-version=
-	RevertPath     = "/v1/admin/revert"  // POST ?name=&version=&if-version=
-	NamesPath      = "/v1/admin/names"   // GET ?prefix=&after=
-	HistoryPath    = "/v1/admin/history" // GET ?name=
-	SessionPath    = "/v1/admin/session" // GET ?name=
-	ImportPath     = "/v1/admin/import"  // POST an archive, ?overwrite=true
-	ExportPath     = "/v1/admin/export"  // GET ?prefix=
-	BackupPath     = "/v1/admin/backup"  // GET
-	RestorePath    = "/v1/admin/restore" // POST an archive
-	OpenPath       = "/v1/admin/restore/open"
-	QuarantinePath = "/v1/admin/quarantine" // DELETE
-	SettingsPath   = "/v1/admin/settings"   // PATCH
-	ObservedPath   = "/v1/admin/observed"   // GET
+	ShardPath      = "/v1/admin/shard"         // GET ?name=&version=, PUT and DELETE ?name=&if-version=
+	RevertPath     = "/v1/admin/revert"        // POST ?name=&version=&if-version=
+	NamesPath      = "/v1/admin/names"         // GET ?prefix=&after=
+	HistoryPath    = "/v1/admin/history"       // GET ?name=
+	SessionPath    = "/v1/admin/session"       // GET ?name=
+	ImportPath     = "/v1/admin/import"        // POST an archive, ?overwrite=true
+	ExportPath     = "/v1/admin/export"        // GET ?prefix=
+	BackupPath     = "/v1/admin/backup"        // GET
+	RestorePath    = "/v1/admin/restore"       // POST an archive
+	BeginPath      = "/v1/admin/restore/begin" // POST an archive's header, ?now=&trust-clock=true
+	OpenPath       = "/v1/admin/restore/open"  // POST the same, ?floor=
+	QuarantinePath = "/v1/admin/quarantine"    // DELETE
+	SettingsPath   = "/v1/admin/settings"      // PATCH
+	ObservedPath   = "/v1/admin/observed"      // GET
 )
 
 // timeout is the deadline of a request that streams nothing. People can wait
@@ -60,6 +61,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"POST " + RestorePath:      o.restoreBatch,
 		"DELETE " + ShardPath:      o.remove,
 		"POST " + RevertPath:       o.revert,
+		"POST " + BeginPath:        o.begin,
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
 		"PATCH " + SettingsPath:    o.changeSettings,

@@ -2,8 +2,8 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"net/http"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,38 +16,12 @@ import (
 	"readgate/internal/storage/archive"
 )
 
-// A restore begins when its cluster is founded, so there is no moment at which an
-// earlier agent could find that cluster empty, unguarded or at a low position.
+// A cluster is founded for its restore, so there is no moment at which an
+// earlier agent could find it empty, unguarded or at a low position.
 
-const (
-	// positionsPerMilli is faster than any cluster, and reaches 2^53 in 2095.
-	positionsPerMilli = 4000
-	// clockStartMillis is when 2024 began. Format 5 counted from 2025, and could
-	// add 51 days for each restore in a row. The year between covers seven of those.
-	clockStartMillis = 1_704_067_200_000
-	// clockSkewMillis is how far apart two clocks that are right may be.
-	clockSkewMillis = 60_000
-	// floorGap is the positions that the old cluster may have used after its
-	// backup: four years' worth at 140,000 a second.
-	floorGap = 1 << 44
-)
-
-// Await makes settings those of a cluster that is to be loaded from a backup.
-//
-// Its positions begin at the time, on a clock that runs faster than any cluster. So they are above those of every
-// cluster before it, whichever backups those came from. To add anything would put this one ahead of the next.
-// Only if the backup shows that some clock was wrong does the floor go by the backup's position.
-func Await(settings *cluster.Settings, backup archive.Header, now time.Time) {
-	floor := clockPosition(now.UnixMilli())
-	if floor <= backup.Position || now.UnixMilli()+clockSkewMillis < backup.WallMillis {
-		sinceBackup := floor - min(floor, clockPosition(backup.WallMillis))
-		floor = max(floor, backup.Position+floorGap+sinceBackup)
-	}
-	settings.Restored, settings.Awaits, settings.Floor = true, backup.ID, floor
-}
-
-func clockPosition(wallMillis int64) readgate.Position {
-	return readgate.Position(max(0, wallMillis-clockStartMillis) * positionsPerMilli)
+// Await makes settings those of a cluster that is to be loaded from a backup. The restore raises its floor.
+func Await(settings *cluster.Settings, backup archive.Header) {
+	settings.Restored, settings.Awaits, settings.Floor = true, backup.ID, backup.Position+1
 }
 
 // settings returns the cluster's, or those of a moment ago.
@@ -102,14 +76,21 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	if err := spending.Wait(); err != nil {
 		return nil, err
 	}
-	return o.load(r.Context(), author{session: gateway.RestoreSession}, b.writes, true)
+	if len(b.writes) > 0 { // also those that an earlier run has loaded, since their versions are below the floor
+		_, err = o.overwrite(r.Context(), author{session: gateway.RestoreSession}, b.writes)
+	}
+	return Loaded{Written: len(b.writes)}, err
 }
 
-// open ends a restore, if the cluster has as much as the backup's header says.
+// open ends a run of a restore, if no other has begun since, and the cluster has as much as the backup's header says.
 func (o *routes) open(r *http.Request) (any, error) {
 	b, err := o.awaitedBatch(r)
 	if err != nil {
 		return nil, err
+	}
+	floor, err := parseVersion(r.URL.Query().Get("floor"))
+	if err != nil {
+		return nil, api.Problemf(api.BadRequest, "Give the floor that %s answered with, as this version's readgate restore does.", BeginPath)
 	}
 	snapshot, err := o.Snapshot(r.Context())
 	if err != nil {
@@ -123,7 +104,11 @@ func (o *routes) open(r *http.Request) (any, error) {
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
-	return nil, o.node.Advance(ctx, consensus.Open)
+	err = o.node.Advance(ctx, consensus.Open(floor))
+	if errors.Is(err, consensus.ErrBegunAgain) {
+		err = api.Problemf(readgate.PreconditionFailed, "Another restore of this cluster has begun since this one did: let that finish, or run the restore again.")
+	}
+	return nil, err
 }
 
 func (o *routes) liftQuarantine(r *http.Request) (any, error) {
@@ -136,5 +121,5 @@ func (o *routes) liftQuarantine(r *http.Request) (any, error) {
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
-	return nil, o.node.Advance(ctx, consensus.LiftQuarantine)
+	return nil, o.node.Advance(ctx, consensus.LiftQuarantine())
 }

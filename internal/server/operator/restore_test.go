@@ -19,7 +19,7 @@ import (
 func TestABatchOfKeysIsRestoredInTimeWhenRoundsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		header := archive.Header{ID: 1}
-		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Found: func(s *cluster.Settings) { Await(s, header, time.Now()) }})
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Found: func(s *cluster.Settings) { Await(s, header) }})
 		n := c.Nodes[(c.Leader()+1)%3]
 		header.Partitions = len(n.Map().Partitions)
 		var body bytes.Buffer

@@ -133,6 +133,8 @@ func (o *routes) names(r *http.Request) (any, error) {
 // History is the versions of a shard that are kept, newest first.
 type History struct {
 	Versions []Change `json:"versions"`
+	// Floor is the version that a restored cluster shows for a shard that it has never had, in place of 0.
+	Floor readgate.Position `json:"floor,omitzero"`
 }
 
 // A Change is a readgate.Change as people are told it.
@@ -160,7 +162,10 @@ func (o *routes) history(r *http.Request) (any, error) {
 	if err == nil && changes == nil {
 		err = errNoShard(name)
 	}
-	return History{changes}, err
+	if err != nil {
+		return nil, err
+	}
+	return History{changes, o.Directory.Map().Settings.Floor}, nil
 }
 
 func (o *routes) changesAfter(ctx context.Context, shard string, version readgate.Position) (changes []Change, err error) {

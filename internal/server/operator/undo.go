@@ -54,7 +54,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	to, err := revertTarget(r, name, history)
+	to, err := revertTarget(r, name, history, o.Directory.Map().Settings.Floor)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 }
 
 // revertTarget returns the earlier version that a request names, from a shard's history.
-func revertTarget(r *http.Request, name string, history []readgate.Change) (readgate.Change, error) {
+func revertTarget(r *http.Request, name string, history []readgate.Change, floor readgate.Position) (readgate.Change, error) {
 	if len(history) == 0 {
 		return readgate.Change{}, errNoShard(name)
 	}
@@ -97,8 +97,8 @@ func revertTarget(r *http.Request, name string, history []readgate.Change) (read
 		return readgate.Change{}, api.Problemf(api.BadRequest, "%q is at version %d already: take an earlier one from readgate history.", name, version)
 	case i > 0:
 		return history[i], nil
-	case version == 0:
-		return readgate.Change{}, api.Problemf(api.BadRequest, "Version 0 of %q is its absence: use readgate rm.", name)
+	case version == 0, version == floor:
+		return readgate.Change{}, api.Problemf(api.BadRequest, "Version %d of %q is its absence: use readgate rm.", version, name)
 	default:
 		return readgate.Change{Version: version}, nil // a long history is cut short, so it may be kept all the same
 	}

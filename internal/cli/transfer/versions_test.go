@@ -1,0 +1,97 @@
+package transfer_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"readgate"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
+)
+
+// asBatch returns all of a backup as the body of one request.
+func asBatch(t *testing.T, file string) string {
+	t.Helper()
+	whole, err := os.ReadFile(file)
+	must(t, err)
+	unzipper, err := zstd.NewReader(nil)
+	must(t, err)
+	defer unzipper.Close()
+	batch, err := unzipper.DecodeAll(whole, nil)
+	must(t, err)
+	return string(batch)
+}
+
+func TestAStandbyThatIsRestoredLastHasTheHighestVersions(t *testing.T) {
+	old := newSite(t, nodetest.Options{})
+	old.want("", "ann", "PUT", "budget", "50")
+	old.want("", "ann", "PUT", "gone", "")
+	old.want("", "ann", "DELETE", "gone", "")
+	file, _ := old.backup()
+
+	empty, loaded := foundFor(t, file, nodetest.Options{Nodes: 3}), foundFor(t, file, nodetest.Options{})
+	loaded.want("", "-", http.MethodPost, operator.RestorePath, asBatch(t, file)) // a restore that is cut short
+	var seen readgate.Position
+	for _, s := range []*site{foundFor(t, file, nodetest.Options{}), loaded, empty} {
+		must(t, s.restore(file))
+		for shard, code := range map[string]readgate.Code{"budget": "", "gone": api.NotFound, "never": api.NotFound} {
+			if version := s.want(code, "bob", "GET", shard, "").version; version <= seen {
+				t.Fatalf("%s has version %d, after %d in the cluster before", shard, version, seen)
+			}
+		}
+		shown := s.want("", "bob", "GET", "budget", "").version
+		equal(t, "the stored version", s.want("", "-", "GET", operator.ShardPath+"?name=budget", "").version, shown)
+		s.want("", "bob", "DELETE", "/v1/session", "")
+		seen = s.want("", "bob", "PUT", "never", "").version
+	}
+}
+
+// begin starts a run of a restore, as a command whose clock says some time.
+func (s *site) begin(code readgate.Code, file string, now time.Time, trustClock bool) answer {
+	s.t.Helper()
+	return s.want(code, "-", http.MethodPost, fmt.Sprintf("%s?now=%d&trust-clock=%t", operator.BeginPath, now.UnixMilli(), trustClock), asBatch(s.t, file))
+}
+
+func TestARunOfARestoreOpensNoClusterThatALaterOneHasBegun(t *testing.T) {
+	old := newSite(t, nodetest.Options{})
+	old.want("", "ann", "PUT", "budget", "50")
+	file, _ := old.backup()
+	s, now := foundFor(t, file, nodetest.Options{}), time.Now()
+	begin := func(at time.Time) readgate.Position {
+		return decode[operator.Begun](t, s.begin("", file, at, true)).Floor
+	}
+	open := func(code readgate.Code, floor readgate.Position) {
+		s.want(code, "-", http.MethodPost, fmt.Sprint(operator.OpenPath, "?floor=", floor), asBatch(t, file))
+	}
+	first := begin(now)
+	s.want("", "-", http.MethodPost, operator.RestorePath, asBatch(t, file))
+	second := begin(now.Add(time.Second))
+	equal(t, "the floor after a late copy of the first request", begin(now), second)
+	open(readgate.PreconditionFailed, first)
+	s.want("", "-", http.MethodPost, operator.RestorePath, asBatch(t, file))
+	open("", second)
+	equal(t, "the shard is above the floor", s.want("", "bob", "GET", "budget", "").version > second, true)
+	s.begin(readgate.PreconditionFailed, file, now.Add(time.Minute), true)
+}
+
+func TestARestoreRefusesAClockThatSeemsWrong(t *testing.T) {
+	file, _ := newSite(t, nodetest.Options{}).backup()
+	s := foundFor(t, file, nodetest.Options{})
+	floor := s.Nodes[0].Map().Settings.Floor
+	for complaint, now := range map[string]time.Time{
+		"the backup is dated": time.Unix(0, 0), "the node's says": time.Now().AddDate(1, 0, 0), "cannot start so late": time.Now().AddDate(100, 0, 0),
+	} {
+		if detail := decode[api.Problem](t, s.begin(readgate.PreconditionFailed, file, now, false)).Detail; !strings.Contains(detail, complaint) {
+			t.Errorf("a clock at %v got %q", now, detail)
+		}
+	}
+	equal(t, "the floor", s.Nodes[0].Map().Settings.Floor, floor)
+	s.begin("", file, time.Unix(0, 0), true)
+}

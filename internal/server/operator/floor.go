@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"readgate"
+	"readgate/internal/consensus"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/storage/archive"
+)
+
+const (
+	// positionsPerMilli is faster than any cluster.
+	positionsPerMilli = 4000
+	// clockStartMillis is when 2024 began. Format 5 counted from 2025, and could
+	// add 51 days for each restore in a row. The year between covers seven of those.
+	clockStartMillis = 1_704_067_200_000
+	// clockEndMillis, in 2095, leaves floorGap positions below 2^53.
+	clockEndMillis = clockStartMillis + (1<<53-floorGap)/positionsPerMilli
+	// clockSkew is how far apart two clocks that are right may be.
+	clockSkew = time.Minute
+	// floorGap is the positions that the old cluster may have used after its
+	// backup: four years' worth at 140,000 a second.
+	floorGap = 1 << 44
+)
+
+// FloorAt returns the position above which a restore that begins at some time puts all versions.
+//
+// That is the time, on a clock that runs faster than any cluster. So it is above the positions of every
+// cluster before, whichever backups those came from. To add anything would put this one ahead of the next.
+// Only if the backup shows that some clock was wrong does the floor go by the backup's position.
+func FloorAt(now time.Time, backup archive.Header) readgate.Position {
+	floor := clockPosition(now.UnixMilli())
+	if floor <= backup.Position || precedes(now, backup) {
+		sinceBackup := floor - min(floor, clockPosition(backup.WallMillis))
+		floor = max(floor, backup.Position+floorGap+sinceBackup)
+	}
+	return floor
+}
+
+func clockPosition(wallMillis int64) readgate.Position {
+	return readgate.Position(max(0, wallMillis-clockStartMillis) * positionsPerMilli)
+}
+
+func precedes(now time.Time, backup archive.Header) bool {
+	return now.Add(clockSkew).UnixMilli() < backup.WallMillis
+}
+
+// checkClock refuses the command's time if anything speaks against it.
+func checkClock(now time.Time, backup archive.Header, trusted bool) error {
+	const (
+		says   = "The clock of this command's host says %s, but "
+		advice = ". Versions start from that time, and a wrong one can make them go back: set the clocks, or add --trust-clock if this one is right."
+	)
+	show := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+	switch {
+	case now.UnixMilli() > clockEndMillis:
+		return api.Problemf(readgate.PreconditionFailed, says+"versions cannot start so late: set it.", show(now))
+	case trusted:
+	case precedes(now, backup):
+		return api.Problemf(readgate.PreconditionFailed, says+"the backup is dated %s"+advice, show(now), show(time.UnixMilli(backup.WallMillis)))
+	case time.Since(now).Abs() > clockSkew:
+		return api.Problemf(readgate.PreconditionFailed, says+"the node's says %s"+advice, show(now), show(time.Now()))
+	}
+	return nil
+}
+
+// Begun is the answer to the first request of a restore.
+type Begun struct {
+	Floor readgate.Position `json:"floor"`
+}
+
+// begin raises the floor for a run of a restore, however long ago the cluster was founded.
+// It goes by the command's time, so that a copy of the request that comes late changes nothing.
+func (o *routes) begin(r *http.Request) (any, error) {
+	b, err := o.awaitedBatch(r)
+	if err != nil {
+		return nil, err
+	}
+	millis, err := strconv.ParseInt(r.URL.Query().Get("now"), 10, 64)
+	if err != nil {
+		return nil, api.Problemf(api.BadRequest, "Give the time as now, in milliseconds since 1970.")
+	}
+	now := time.UnixMilli(millis)
+	if err := checkClock(now, b.Header, r.URL.Query().Get("trust-clock") == "true"); err != nil {
+		return nil, err
+	}
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	if err := o.node.Advance(ctx, consensus.Begin(FloorAt(now, b.Header))); err != nil {
+		return nil, err
+	}
+	return Begun{o.Directory.Map().Settings.Floor}, nil
+}
