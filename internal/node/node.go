@@ -188,7 +188,13 @@ func (n *Node) Left() <-chan struct{} { return n.peer.Left() }
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 
 // Remove asks the cluster to move everything off a node and forget it.
-func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error { return n.peer.Remove(ctx, id) }
+func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error {
+	// What the leader has been sent cannot be called back, so first see that it can be reached.
+	if _, err := n.sequencer.Barrier(ctx); err != nil {
+		return err
+	}
+	return n.peer.Remove(ctx, id)
+}
 
 // Vouch gives an operator's word for the disk of a node that is waiting to prove it.
 func (n *Node) Vouch(ctx context.Context, id cluster.NodeID) error { return n.peer.Vouch(ctx, id) }

@@ -13,6 +13,7 @@ With the default `--tokens auto`, a request needs a token if `X-Forwarded-For`, 
 
 **What is left.** A proxy that adds no such header sends the same bytes, from the same address, as a local client, who must be served without a token.
 And `up` promises a cluster that needs no token, so unless it is told otherwise it runs its nodes with `--tokens optional`, and a proxy in front of it still opens it to the network.
+Running `up`'s nodes with `--tokens auto` would close that for proxies that send a header. But `up` would then refuse requests that it promises to serve without a token, so that was considered again and left.
 
 **Cost.** A node on loopback that is meant to serve the network through a proxy without tokens now needs `--tokens optional`.
 

@@ -19,6 +19,7 @@ That was 5 s at first, which was [too long](revocation-takes-five-seconds.md). C
 
 The API says that the link may be added to the host, and an agent whose token is only in its base URL then has no other way to send it. Without the token that documented use would get 401.
 An agent that sends its token in a header is never shown it. A link with a signed capability of its own would mend this, but is a new kind of credential, and was not tried.
+Leaving the link out, or only its token, would break programs that follow the API. And the token goes back only to the client that has just sent it, so both were considered and left.
 
 **Test.** `TestARejectionDoesNotShowTheToken` in `internal/server/httpapi`, which is expected to fail.
 

@@ -12,6 +12,8 @@ Status: fixed.
 A change of settings, the lifting of a quarantine and the removal of a node look at the client before each message to the leader.
 
 **Siblings.** `revert`, `import` and `lift-quarantine` did the same, and are in the test. A revocation still goes ahead after a hang-up, which is the safe side, and so does the issue of a token whose secret nobody then has.
+The removal of a node at first had no barrier, so a message that it had sent into a failing link could be delivered after the hang-up. An independent test of the commands, by a model, gave that as a lead,
+and `TestARemovalThatWasGivenUpIsNotMadeLater` in `internal/node` showed it. It now waits for a barrier too.
 
 **Cost.** An operator's commit takes two rounds. As for agents, one that had left for the leader just before the hang-up cannot be called back.
 

@@ -39,7 +39,7 @@ func TestNoChangeThatIsOnItsWayOutlivesItsToken(t *testing.T) {
 		{"PUT " + operator.ShardPath + "?name=a", "", "Accept: */*", 2},
 		{"PATCH " + operator.SettingsPath, `{"observe": "true"}`, "Accept: */*", 2},
 		{"DELETE " + operator.QuarantinePath, "", "Accept: */*", 2},
-		{"DELETE /v1/cluster/nodes/3", "", "Accept: */*", 1},
+		{"DELETE /v1/cluster/nodes/3", "", "Accept: */*", 2},
 	} {
 		for _, fate := range []string{"lasts", "is revoked", "expires"} {
 			t.Run(fmt.Sprint(change.line, " in ", int(change.rounds), " rounds, whose token ", fate), func(t *testing.T) {
