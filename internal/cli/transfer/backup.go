@@ -195,12 +195,13 @@ func Restore(ctx context.Context, client *admin.Client, file string, trustClock 
 	var refused error
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
+	over := &link{client: client}
 	next, size := new(batch), 0
 	flush := func() {
 		b := next
 		next, size = new(batch), 0
 		group.Go(func() error {
-			_, err := b.send(running, client, operator.RestorePath, header)
+			_, err := b.send(running, over, operator.RestorePath, header)
 			if err == nil {
 				progress.Add(b.shards, b.bytes)
 			}
@@ -216,7 +217,7 @@ func Restore(ctx context.Context, client *admin.Client, file string, trustClock 
 		begin := func() string {
 			return fmt.Sprintf("%s?now=%d&trust-clock=%t", operator.BeginPath, time.Now().UnixMilli(), trustClock)
 		}
-		if refused = new(batch).sendTo(ctx, client, begin, header, &begun); refused != nil {
+		if refused = new(batch).sendTo(ctx, &link{client: client}, begin, header, &begun); refused != nil {
 			return refused
 		}
 		progress.Begin("Restoring", header.Shards, header.Bytes)
@@ -242,6 +243,6 @@ func Restore(ctx context.Context, client *admin.Client, file string, trustClock 
 	if err = cmp.Or(refused, group.Wait(), ctx.Err(), unreadable(file, err)); err != nil {
 		return contents, err
 	}
-	_, err = new(batch).send(ctx, client, fmt.Sprint(operator.OpenPath, "?floor=", begun.Floor), header)
+	_, err = new(batch).send(ctx, over, fmt.Sprint(operator.OpenPath, "?floor=", begun.Floor), header)
 	return contents, err
 }

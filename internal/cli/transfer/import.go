@@ -106,6 +106,7 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool,
 	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
+	over := &link{client: client}
 	for rest := t.files; len(rest) > 0 && running.Err() == nil; {
 		files := rest[:batchLength(rest)]
 		rest = rest[len(files):]
@@ -114,7 +115,7 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool,
 			if err != nil {
 				return err
 			}
-			loaded, err := b.send(running, client, fmt.Sprint(operator.ImportPath, "?overwrite=", overwrite), archive.Header{})
+			loaded, err := b.send(running, over, fmt.Sprint(operator.ImportPath, "?overwrite=", overwrite), archive.Header{})
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

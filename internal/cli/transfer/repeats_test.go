@@ -11,7 +11,10 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"readgate"
 	"readgate/internal/cli/admin"
@@ -124,4 +127,34 @@ func TestAnOperatorsChangeIsNotMadeOnceItsCommandHasHungUp(t *testing.T) {
 	settings, err := s.Nodes[0].Gateway().Settings(t.Context())
 	must(t, err)
 	equal(t, "observing, and in quarantine", fmt.Sprint(settings.Rules.Observe, settings.Restored), "false true")
+}
+
+// On a slow link a node has room for only some of the batches, and those that it refuses take the link from the rest.
+func TestABatchThatWasRefusedForLoadIsSentAgainAlone(t *testing.T) {
+	var seen sync.Map
+	var inFlight atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inFlight.Add(1)
+		defer inFlight.Add(-1)
+		body, _ := io.ReadAll(r.Body)
+		if _, again := seen.LoadOrStore(string(body), true); !again {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusTooManyRequests)
+			fmt.Fprint(w, `{"status": 429, "code": "overloaded", "detail": "Busy."}`)
+			return
+		}
+		time.Sleep(200 * time.Millisecond)
+		equal(t, "batches in flight", inFlight.Load(), 1)
+		fmt.Fprint(w, `{"written": 1}`)
+	}))
+	defer node.Close()
+	client, err := admin.New(node.URL, adminToken, "")
+	must(t, err)
+	dir, large := t.TempDir(), strings.Repeat("x", readgate.MaxShardBytes)
+	writeTree(t, dir, map[string]string{"a": large, "b": large, "c": large})
+	tree, err := transfer.Scan(t.Context(), dir, "", nil)
+	must(t, err)
+	loaded, err := tree.Import(t.Context(), client, false, quiet{})
+	must(t, err)
+	equal(t, "batches", loaded.Written, 3)
 }

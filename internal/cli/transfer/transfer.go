@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"readgate/internal/base/wait"
@@ -46,14 +47,21 @@ type batch struct {
 	bytes   int64
 }
 
+// A link is the way to a node that a transfer's batches share. If it is slow, the node has room for only some
+// of them, and those that it refuses take the link from the rest. So one that was refused is sent again alone.
+type link struct {
+	client *admin.Client
+	use    sync.RWMutex
+}
+
 // send posts a batch until it is taken, and returns what came of it.
-func (b *batch) send(ctx context.Context, client *admin.Client, path string, header archive.Header) (loaded operator.Loaded, err error) {
-	err = b.sendTo(ctx, client, func() string { return path }, header, &loaded)
+func (b *batch) send(ctx context.Context, over *link, path string, header archive.Header) (loaded operator.Loaded, err error) {
+	err = b.sendTo(ctx, over, func() string { return path }, header, &loaded)
 	return loaded, err
 }
 
 // sendTo is send, with a path for each attempt, and a place for the answer.
-func (b *batch) sendTo(ctx context.Context, client *admin.Client, path func() string, header archive.Header, result any) error {
+func (b *batch) sendTo(ctx context.Context, over *link, path func() string, header archive.Header, result any) error {
 	var body bytes.Buffer
 	body.Grow(int(b.bytes) + 64<<10)
 	out := archive.NewWriter(&body, header)
@@ -61,12 +69,17 @@ func (b *batch) sendTo(ctx context.Context, client *admin.Client, path func() st
 		_ = out.Write(r) // a buffer does not fail
 	}
 	_ = out.End(nil)
-	client = client.Once()
+	client, use := over.client.Once(), over.use.RLocker()
 	for attempt := 1; ; attempt++ {
+		use.Lock()
 		err := post(ctx, client, path(), body.Bytes(), result)
+		use.Unlock()
 		p, refused := errors.AsType[*api.Problem](err)
 		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
 			return err
+		}
+		if p.Status == http.StatusTooManyRequests {
+			use = &over.use
 		}
 		if !wait.For(ctx, resendAfter) {
 			return ctx.Err()
