@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"readgate"
 	"readgate/internal/verify/history"
 )
 
@@ -15,6 +16,10 @@ func (w *world) runCrossing() {
 	for ; !w.stopping; time.Sleep(spread(w.pace, 10*w.pace)) {
 		c := &client{world: w, session: w.unique("crossing")}
 		teammate := &client{world: w, session: w.unique("teammate")}
+		if chance(0.25) {
+			c.appendAcrossWrites(teammate, shard, notes)
+			continue
+		}
 		if !pick(c.fetchAcrossReset, c.fetchAcrossCommit)(shard) {
 			continue
 		}
@@ -47,4 +52,24 @@ func (c *client) fetchAcrossCommit(shard string) (answered bool) {
 	fetching.Go(func() { slow.read(history.Get, shard) })
 	time.Sleep(spread(time.Millisecond, 20*time.Millisecond))
 	return c.put(shard)
+}
+
+// appendAcrossWrites uploads an append while a teammate writes its shard, and then the session
+// itself. Rule 12 excuses only the second of those writes.
+func (c *client) appendAcrossWrites(teammate *client, shard, notes string) {
+	var uploading sync.WaitGroup
+	defer uploading.Wait()
+	p := plan{
+		session: c.session, upload: spread(200*time.Millisecond, time.Second),
+		writes:   []readgate.Write{{Shard: shard, Kind: readgate.Append, Content: []byte(c.unique("line"))}},
+		expected: []history.Write{{Shard: shard, Partial: true}},
+	}
+	c.contents.note(p)
+	c.read(history.Get, shard)
+	uploading.Go(func() { c.commit(p) })
+	teammate.read(history.Get, shard)
+	teammate.put(shard)
+	c.put(notes) // its rejection lets the next fetch replace the first
+	c.read(history.Get, shard)
+	c.put(shard)
 }
