@@ -141,6 +141,7 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
 	c.Arrived = orNow(c.Arrived)
+	//sim:plant arrival-too-early insert c.Arrived = c.Arrived.Add(-2 * time.Second)
 	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.Arrived, request.Arrival = time.Now(), nil }
 	if request.Arrival != nil {
 		c.arrival, c.Arrived = request.Arrival, request.Arrival.began
