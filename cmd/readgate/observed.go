@@ -29,8 +29,8 @@ func observedCommand() *cobra.Command {
 
 It covers the commits that were applied under readgate cluster set --observe, or
 with a token that was issued with --observe. The count starts anew with the first
-such commit after any change of the cluster's settings. Each node keeps its part
-in memory, so a restart takes that part out.`,
+such commit after any change of the cluster's settings. Each node saves its part
+once a second, so one that is killed loses the last second's commits.`,
 		Example: "  readgate cluster set --observe\n  readgate observed    # once the agents have worked for a while",
 		Args:    cobra.NoArgs,
 	}

@@ -28,6 +28,9 @@ const maxObservedStale = 20
 // Observed returns the count of the commits that this gateway has applied in observe mode.
 func (g *Gateway) Observed() observe.Report { return g.observed.Report() }
 
+// AddObserved adds the count of the node's earlier processes to it.
+func (g *Gateway) AddObserved(earlier *observe.Report) { g.observed.Add(earlier) }
+
 // isObserved reports whether the commit is to be applied whatever its reads were.
 func (c *commit) isObserved() bool {
 	return !c.Blind && !c.reset && (c.Observe || c.judgedBy.Observe)

@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/observe"
 	"readgate/internal/net/rpc"
@@ -14,6 +18,40 @@ import (
 
 // observedTimeout is how long a node has to send its count of observed commits.
 const observedTimeout = 2 * time.Second
+
+// observedFile has the node's own count, as it was at most saveObservedEvery before its process ended.
+const (
+	observedFile      = "observed.json"
+	saveObservedEvery = time.Second
+)
+
+// keepObserved takes up the count of the node's last process, and saves it as it changes, until ctx ends.
+// The count decides nothing, so the node goes on without a file that it cannot read or write.
+func (n *Node) keepObserved(ctx context.Context) {
+	var encoded bytes.Buffer
+	var saved observe.Report
+	err := readInto(&encoded, n.cfg.FS, n.cfg.FS.PathJoin(n.cfg.Dir, observedFile))
+	if err == nil {
+		err = json.Unmarshal(encoded.Bytes(), &saved)
+	}
+	if err == nil {
+		n.gateway.AddObserved(&saved)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		n.cfg.Logger.Warn("the commits that this node observed before its start are not counted", "error", err)
+	}
+	for running := true; running; {
+		running = wait.For(ctx, saveObservedEvery)
+		now := n.gateway.Observed()
+		if now.Version == saved.Version && now.ScopeSession == saved.ScopeSession && now.ScopeCommit == saved.ScopeCommit {
+			continue
+		}
+		content, _ := json.Marshal(now) // our own types always encode
+		if err := writeFile(n.cfg.FS, n.cfg.Dir, observedFile, content); err != nil {
+			n.cfg.Logger.Warn("cannot save the count of observed commits", "error", err)
+		}
+		saved = now
+	}
+}
 
 // Observed is what all the nodes have counted in observe mode.
 type Observed struct {

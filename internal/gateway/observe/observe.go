@@ -1,8 +1,8 @@
 // Package observe counts what the read rules would have done to the commits that were
 // applied in observe mode, and keeps those of one shard from racing.
 //
-// Each node counts the commits that it served, in memory. The counts are evidence for an
-// operator and decide nothing, so they are lost with the node's process.
+// Each node counts the commits that it served. The counts are evidence for an
+// operator and decide nothing, so they are not replicated.
 package observe
 
 import (
