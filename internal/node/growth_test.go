@@ -27,3 +27,40 @@ func TestTheCacheLevelsOffUnderASteadyLoad(t *testing.T) {
 		knownbug.Open(s.t, "KB18", means[2] <= means[1]*105/100, "the cache has %d bytes in the middle third, and %d in the last", means[1], means[2])
 	})
 }
+
+// Shards come into demand a few at a time, as by chance in the soak, and go on being written.
+func TestTheCacheHoldsOnlyTheLocalShardsThatAreInDemand(t *testing.T) {
+	play(t, nodetest.Options{}, func(s *stage) {
+		const thirds, perThird, bytes = 3, 10, 2000
+		s.create(0, thirds*perThird, bytes)
+		cache := s.Nodes[0].Gateway().Cache()
+		var means [thirds]int64
+		for i := range thirds * perThird {
+			for range 10 {
+				read(s.t, s.Nodes[0], fmt.Sprint("agent", i), fmt.Sprint("doc", i))
+			}
+			s.mustAccept(fmt.Sprintf("agent%d append doc%[1]d more", i))
+			time.Sleep(7 * time.Second) // so that no sample falls just as a shard leaves
+			means[i/perThird] += cache.Bytes() / perThird
+		}
+		if means[1] < 3*bytes || means[2] > means[1]*105/100 {
+			s.t.Errorf("the cache has %d bytes in the middle third, and %d in the last", means[1], means[2])
+		}
+	})
+}
+
+func TestARemoteShardStaysCachedThoughItIsNotRead(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Replicas: 1}, func(s *stage) {
+		const shards = 20
+		s.create(0, shards, 2000)
+		for i := range shards {
+			read(s.t, s.Nodes[0], "reader", fmt.Sprint("doc", i))
+		}
+		cache := s.Nodes[0].Gateway().Cache()
+		time.Sleep(5 * time.Second)
+		before := cache.Bytes()
+		if time.Sleep(time.Minute); before == 0 || cache.Bytes() != before {
+			s.t.Errorf("the cache went from %d bytes to %d", before, cache.Bytes())
+		}
+	})
+}
