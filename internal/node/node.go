@@ -82,6 +82,7 @@ func Start(cfg Config) (*Node, error) {
 	n.stopWatching = cancel
 	n.watchers.Go(func() { n.markOnceFormed(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
+	n.watchers.Go(func() { n.keepObserved(ctx) })
 	return n, nil
 }
 
