@@ -17,3 +17,6 @@ To drop the wait, every 64 KiB of a stream would need a round of its own.
 **Cost.** A node that is cut off answers 503 to issued tokens after 2.5 s, where it took 5 s. That matters only for what it can serve alone. The revocation of an unknown ID takes 2.5 s too while a node is down.
 
 **Test.** `TestARevocationIsAnsweredInTimeThoughTheLeaderIsLost` in `internal/server/httpapi`.
+The finder's check then had no failed revocation and no use of a revoked token, in two runs of over 530,000 requests each. Both runs, on a very busy machine, still failed for other reasons.
+The first had 11 late answers, of which those that were looked at came from a node that had just started, as in [second-deadline-after-start](second-deadline-after-start.md). The second, after that fix, had one of 4.4 s from such a node, whose cause was not found.
+They also had three needless rejections just after a fault, which fit none of the check's cases.

@@ -25,3 +25,4 @@ A token whose time has run out on the leader's clock changes nothing, even if th
 
 **Tests.** `TestNoChangeThatIsOnItsWayOutlivesItsToken` holds each kind of change in the network while its token is revoked or expires. It, `TestAResetDoesNotOutliveItsToken` and `TestANewLeaderTellsARevokedTokenFromOneInForce`
 are in `internal/server/httpapi`, and fail without the leader's check. `TestACommitIsPlacedOnlyWhileItsTokenLasts` is in `internal/core/sequencer`.
+The finder's scripts, on real processes, had `cluster set`, `put`, an agent's commit and a reset all refused, once each.

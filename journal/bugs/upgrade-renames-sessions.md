@@ -21,3 +21,4 @@ Comparing only at a node's first start after the upgrade fails under a superviso
 The first start of a cluster takes one more change of the map before a node is ready.
 
 **Tests.** Those in `internal/node/naming_test.go`.
+The finder's script was adapted to expect an exit. In two upgrades the odd node exited once, and the stale plan got 409; the other two exited once. With the restart, the odd node exited and the plan got 409.
