@@ -92,8 +92,8 @@ type State struct {
 	// events change no view from their own positions on, but only what earlier ones meant.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
-	// resetsAlways is set once the client has shown that it resets connections which it has read.
-	resetsAlways bool
+	// habit is for how many more accepted commits the client is taken to reset connections that it has read.
+	habit uint8
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -226,7 +226,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 			p.decide(at, validated)
 		}
 		if d.Effect == event.Accepted && !s.pruned {
-			s.accepted = at
+			s.accepted, s.habit = at, max(s.habit, 1)-1
 			s.wrote(at, d, validated)
 		}
 	}
@@ -322,7 +322,7 @@ func (s *State) Lose() { s.prune() }
 func (s *State) prune() {
 	//sim:probe session pruned
 	//sim:plant silent-prune false
-	s.pages, s.subjects, s.ended, s.pruned, s.resetsAlways = pages{}, 0, nil, true, false
+	s.pages, s.subjects, s.ended, s.pruned, s.habit = pages{}, 0, nil, true, 0
 }
 
 func (s *State) advance(h *event.Header, at readgate.Position) {
@@ -364,7 +364,7 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 		s.ended[i].retired = true
 	}
 	s.pages.dropEmpty()
-	s.subjects, s.resetsAlways = s.pages.countSubjects(), false
+	s.subjects, s.habit = s.pages.countSubjects(), 0
 }
 
 // insert puts a record in its place among those of its subject, which is mostly the last.

@@ -4,7 +4,7 @@ package session
 // that without proving it, since some clients end every connection so. They must get through. So once a commit
 // has been rejected with a fetch that was taken back without proof, that subject's fetches are spared until
 // a commit is accepted. Between two accepts, resets thus cost at most one rejection for each subject.
-// If a fetch that was spared is reset too, that is the client's habit, and resets cost its memory nothing more.
+// If a fetch that was spared is reset too, that is the client's habit, and all its fetches are spared while that lasts.
 
 import (
 	"slices"
@@ -22,6 +22,9 @@ const (
 	suspected             // it was taken back without proof
 	spared                // it can be taken back only with proof
 )
+
+// habitAccepts is how many accepted commits with no reset end a habit. A client may make several from one fetch.
+const habitAccepts = 4
 
 // suspicionOf returns the suspicion that a new fetch of a subject starts with.
 func (s *State) suspicionOf(subject readgate.Subject) suspicion {
@@ -45,7 +48,8 @@ func (s *State) takeBack(receipt *event.Receipt) (stands bool) {
 	}
 	fetch := &records[i]
 	if receipt.Again.Unproved {
-		if s.resetsAlways = s.resetsAlways || fetch.suspicion == spared; s.resetsAlways {
+		if s.habit > 0 || fetch.suspicion == spared {
+			s.habit = habitAccepts
 			return true
 		}
 		fetch.suspicion = suspected
@@ -60,14 +64,14 @@ func (s *State) takeBack(receipt *event.Receipt) (stands bool) {
 // suspicionFields codes the records' suspicions. They are left out if there are none.
 func (s *State) suspicionFields(c *wire.Codec) {
 	if c.Reading() {
-		s.resetsAlways = false
+		s.habit = 0
 	}
-	present := s.resetsAlways
+	present := s.habit > 0
 	for p := range s.pages.all() {
 		present = present || slices.ContainsFunc(p.records, func(r record) bool { return r.suspicion != unsuspected })
 	}
 	if c.Added(4, present) {
-		c.Bool(&s.resetsAlways)
+		wire.Int(c, &s.habit)
 		for p := range s.pages.all() {
 			for i := range p.records {
 				wire.Int(c, &p.records[i].suspicion)

@@ -106,3 +106,17 @@ func TestReadThatStandsInIsNotCalledCarried(t *testing.T) {
 		t.Errorf("%+v", reads)
 	}
 }
+
+func TestTwoDropsDoNotSpareALaterOneOnceTheClientHasStoppedResetting(t *testing.T) {
+	a := newAgent()
+	a.now = 1000
+	a.fetch("plan", 1)()
+	a.decide(event.Rejected, a.now)
+	a.fetch("plan", 1)()
+	for range habitAccepts {
+		a.decide(event.Accepted, a.now)
+	}
+	if a.fetch("spec", 1)(); a.mayWrite("spec", 1) {
+		t.Error("a fetch that was dropped permits a write")
+	}
+}
