@@ -172,6 +172,7 @@ func (c *commit) awaitHangUp(ctx context.Context) error {
 
 // fenceAt has the commit judged by the span that ends at a barrier, by a replica that has applied a position.
 func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
+	c.recallFirstCopy()
 	c.dateArrival()
 	c.fenced, c.fence, c.early = true, barrier, c.earliest < barrier && !c.Blind
 	if c.vague = c.isVague(c.Arrived, c.earliest); c.arrival.known() {

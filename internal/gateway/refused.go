@@ -12,10 +12,10 @@ import (
 	"readgate/internal/core/event"
 )
 
-// A commit that gets 429 or 503 is sent again with its key. Its plan is as old as its first copy, but
-// its session may have fetched a newer version meanwhile. So a gateway that refuses a commit does two things:
+// A commit that gets 429, 503 or no answer in time is sent again with its key. Its plan is as old as its
+// first copy, but its session may have fetched a newer version meanwhile. So a gateway does two things:
 //
-//   - It remembers when the key first came, and dates any later copy by that.
+//   - It remembers when a key first came until a copy has ended otherwise, and dates every copy by that.
 //   - After a 503 it goes on judging the commit, and stores the outcome if that is a rejection. That is
 //     for a copy that goes to another node. It never applies the commit, whose client may have given up.
 //
@@ -28,7 +28,7 @@ const (
 	pursueFor = 10 * time.Minute
 )
 
-// A firstArrival is when a key came with a commit that was refused.
+// A firstArrival is when a key came with a commit that is in flight, or was refused.
 type firstArrival struct {
 	time     time.Time
 	earliest readgate.Position
@@ -48,32 +48,39 @@ type refusals struct {
 	pursued atomic.Int64 // writes
 }
 
-// add keeps the earliest of a commit's copies, and reports whether any before this one was pursued.
-func (r *refusals) add(key readgate.ID, this firstArrival) (wasPursued bool) {
-	r.keys.Update(key, func(first firstArrival, known bool) firstArrival {
-		if !known || !first.matches(this.digest) {
+// add keeps the earliest of a commit's copies. It returns what was known of them before this one.
+func (r *refusals) add(key readgate.ID, this firstArrival) (before firstArrival, known bool) {
+	r.keys.Update(key, func(first firstArrival, found bool) firstArrival {
+		if before, known = first, found && first.matches(this.digest); !known {
 			return this
 		}
-		if this.time.Before(first.time) {
-			first.time, first.earliest = this.time, min(first.earliest, this.earliest)
+		switch {
+		case this.time.Before(first.time):
+			first.time, first.earliest = this.time, this.earliest
+		case this.time.Equal(first.time):
+			first.earliest = max(first.earliest, this.earliest)
 		}
-		wasPursued, first.pursued = first.pursued, first.pursued || this.pursued
+		first.pursued = first.pursued || this.pursued
 		return first
 	})
-	return wasPursued
+	return before, known
 }
 
-// Refused notes that a commit with a key was turned away before it reached the gateway.
+// Refused notes that a commit with a key has been turned away, or held up, before it reached the gateway.
 func (g *Gateway) Refused(session, key string, arrived time.Time) {
 	g.refused.add(readgate.KeyID(readgate.SessionID(session), key), firstArrival{time: arrived, earliest: g.Sequencer.ReachedBy(arrived)})
 }
 
-// recallFirstCopy dates the commit by an earlier copy that was refused, if there was one.
+// hasCopies reports whether the commit's client may send it again.
+func (c *commit) hasCopies() bool { return c.Key != "" && !c.reset && !c.Blind && !c.onlyRejects }
+
+// recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
+// Copies that have waited in a stalled node begin in any order, so it is called again when the span is fixed.
 func (c *commit) recallFirstCopy() {
-	if c.Key == "" || c.reset || c.Blind {
+	if !c.hasCopies() {
 		return
 	}
-	if first, known := c.refused.keys.Get(c.key); known && first.matches(c.digest) && first.time.Before(c.Arrived) {
+	if first, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, false}); known && first.time.Before(c.Arrived) {
 		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
 	}
 }
@@ -82,13 +89,13 @@ func (c *commit) recallFirstCopy() {
 func (c *commit) noteEnd(err error) {
 	r, _ := errors.AsType[*readgate.Refusal](err)
 	switch {
-	case c.Key == "" || c.Blind:
+	case !c.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
 		pursue := r.Code == readgate.Unavailable
-		if wasPursued := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, pursue}); pursue && !wasPursued {
+		if before, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, pursue}); pursue && (!known || !before.pursued) {
 			c.pursue()
 		}
-	case c.retried:
+	default:
 		c.refused.keys.Delete(c.key)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/mcpapi"
 )
@@ -12,22 +13,33 @@ import (
 // A commit that gets no outcome is sent again with its key, and its plan is as old as its first copy.
 // The gateway dates the retry by that, so it must hear of the copies that never reached it.
 //
-// Some are refused before their session is known, which may take the cluster's settings and its tokens.
-// Those are filed under what the request says of its sender, until a copy comes whose session is known.
+// Some wait, or are refused, before their session is known, which may take the cluster's settings and its tokens.
+// Some are MCP posts whose keys have not been read. Those are filed under what is known of them, until a copy
+// comes that shows the rest. That may be another request, which is then rejected once.
 
-// keepUnnamedFor bounds the harm of two senders that say the same and choose the same key: one rejection each.
-const keepUnnamedFor = time.Hour
+const (
+	// keepUnnamedFor is how long they wait for that copy.
+	keepUnnamedFor = time.Hour
+	// maxPostGrowth is by how many bytes a call's IDs may have grown when it is made again.
+	maxPostGrowth = 4
+)
 
 // noteRefusal takes the problem with which a request ends.
 func (x *exchange) noteRefusal(p *api.Problem) {
-	if x.event.Kind != KindCommit && x.event.Kind != KindMCP {
-		return
-	}
 	switch {
 	case retryable(p.Status):
-		x.noteFirstCopy(x.postSoFar())
-	case x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
-		x.noteFirstCopy(nil)
+		x.noteFirstCopy()
+	case x.mayCommit() && x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
+		x.noteCopyWith(nil)
+	}
+}
+
+func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
+
+// noteFirstCopy files a request that has been refused, or is about to wait to be identified.
+func (x *exchange) noteFirstCopy() {
+	if x.mayCommit() {
+		x.noteCopyWith(x.postSoFar())
 	}
 }
 
@@ -43,48 +55,90 @@ func (x *exchange) postSoFar() (body []byte) {
 	return body
 }
 
-// noteFirstCopy files the request's own key, and those of the calls in an MCP post.
-func (x *exchange) noteFirstCopy(post []byte) {
+// noteCopyWith files the request's own key, and those of the calls in an MCP post.
+func (x *exchange) noteCopyWith(post []byte) {
 	if x.parser != nil {
 		x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
 	}
-	arrived := x.caller.Arrived
 	for _, key := range append(mcpapi.Keys(post), x.key) {
 		switch {
 		case key == "":
 		case x.caller.Session != "":
-			x.server.cfg.Gateway.Refused(x.caller.Session, key, arrived)
-		case x.parser != nil:
-			x.server.unnamed.Update(x.copyID(key), func(first time.Time, _ bool) time.Time {
-				if time.Since(first) < keepUnnamedFor {
-					return first
-				}
-				return arrived
-			})
+			x.server.cfg.Gateway.Refused(x.caller.Session, key, x.caller.Arrived)
+		default:
+			x.fileUnnamed(copyID{key: xxh3.HashString(key)})
 		}
+	}
+	if x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length) {
+		x.fileUnnamed(copyID{length: x.length})
 	}
 }
 
-// recallFirstCopy tells the gateway of the copies that were refused before their session was known.
+// A copyID is the same for all copies of a request. It has the hash of a key, or else the length of an MCP post.
+type copyID struct {
+	sender, key uint64
+	length      int
+}
+
+func (x *exchange) fileUnnamed(id copyID) {
+	if x.parser == nil {
+		return
+	}
+	id.sender = x.sender(x.namingSoFar())
+	x.server.unnamed.Update(id, func(first time.Time, _ bool) time.Time {
+		if time.Since(first) < keepUnnamedFor && first.Before(x.caller.Arrived) {
+			return first
+		}
+		return x.caller.Arrived
+	})
+}
+
+// recallFirstCopy tells the gateway of the copies of this request that were filed unnamed.
 func (x *exchange) recallFirstCopy(post []byte) {
 	if x.server.unnamed.Empty() {
 		return
 	}
-	if len(post) > MaxHeaderBytes { // none so long was read then
-		post = nil
-	}
-	for _, key := range append(mcpapi.Keys(post), x.key) {
-		if first, ok := x.server.unnamed.Get(x.copyID(key)); ok && time.Since(first) < keepUnnamedFor {
-			x.server.cfg.Gateway.Refused(x.caller.Session, key, first)
+	keys := mcpapi.Keys(post)
+	// A node that had just started did not know the cluster's naming.
+	for _, sender := range [...]uint64{x.sender(x.namingSoFar()), x.sender(cluster.Naming{})} {
+		for _, key := range append(keys, x.key) {
+			x.spend(copyID{sender: sender, key: xxh3.HashString(key)}, key)
+		}
+		for shorter := 0; shorter <= maxPostGrowth && post != nil; shorter++ {
+			x.spend(copyID{sender: sender, length: x.length - shorter}, keys...)
 		}
 	}
 }
 
-// copyID is the same for all copies of a request with a key.
-func (x *exchange) copyID(key string) uint64 {
-	id := xxh3.HashSeed(x.header.RequestURI(), xxh3.HashString(key))
-	for _, header := range [...]string{"Agent-Session", "Authorization", "Proxy-Authorization"} {
-		id = xxh3.HashSeed(x.header.Peek(header), id)
+func (x *exchange) spend(id copyID, keys ...string) {
+	first, filed := x.server.unnamed.Get(id)
+	if !filed || len(keys) == 0 && !first.Equal(x.caller.Arrived) { // a post without keys spends only its own wait
+		return
 	}
-	return id
+	for _, key := range keys {
+		if time.Since(first) < keepUnnamedFor {
+			x.server.cfg.Gateway.Refused(x.caller.Session, key, first)
+		}
+	}
+	x.server.unnamed.Delete(id) // only now, so that another copy finds it in one place or the other
+}
+
+// namingSoFar returns the cluster's naming, or none if that is not known yet.
+func (x *exchange) namingSoFar() cluster.Naming {
+	if x.server.cfg.Naming != nil {
+		if naming, known := x.server.cfg.Naming(); known {
+			return naming
+		}
+	}
+	return cluster.Naming{}
+}
+
+// sender is a hash of the request's path, its token, and the session that it names.
+func (x *exchange) sender(naming cluster.Naming) uint64 {
+	var secret, session claim
+	_ = x.readClaims(&secret, &session, &naming, x.server.cfg.Tokens.requiresToken(x.fromLoopback())) // each copy fails alike
+	if session.value == "" && naming.From != cluster.FromRequest {
+		session.value = x.connectionsSession(naming.From)
+	}
+	return xxh3.HashStringSeed(x.target.path, xxh3.HashStringSeed(session.value, xxh3.HashString(secret.value)))
 }

@@ -2,12 +2,15 @@ package httpapi_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -22,8 +25,8 @@ func (n *pipedNode) leaveStale(bob string) {
 
 func TestRetryIsDatedByAFirstCopyThatNeverReachedTheGateway(t *testing.T) {
 	const key = "Idempotency-Key: k"
-	call := func(key string) string {
-		return toolCall(1, "write", fmt.Sprintf(`{"shard": "budget", "content": "stale", "idempotency_key": %q}`, key))
+	call := func(content string) string {
+		return toolCall(1, "write", fmt.Sprintf(`{"shard": "budget", "content": %q, "idempotency_key": "k"}`, content))
 	}
 	for name, c := range map[string]struct {
 		line, body string
@@ -32,11 +35,12 @@ func TestRetryIsDatedByAFirstCopyThatNeverReachedTheGateway(t *testing.T) {
 	}{
 		"for want of the tokens":     {"PUT " + bobsBudget, "stale", true, []string{key}},
 		"before it is told to go on": {"PUT " + bobsBudget, "stale", false, []string{key, "Expect: 100-continue"}},
-		"in a call of MCP":           {"POST /s/bob/mcp", call("k"), true, nil},
+		"in a call of MCP":           {"POST /s/bob/mcp", call("stale"), true, nil},
+		"in a long call of MCP":      {"POST /s/bob/mcp", call(strings.Repeat("stale", 5000)), true, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAFollowerToCut(t, func(t *testing.T, cluster *nodetest.Cluster, _, follower int, cut func()) {
-				n, bearer := pipeNode(t, cluster.Nodes[follower], 0), asAdmin
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
+				n, bearer := pipeNode(t, nodes.Nodes[follower], 0), asAdmin
 				if c.issued {
 					bearer, _ = n.issue(0)
 				}
@@ -44,7 +48,7 @@ func TestRetryIsDatedByAFirstCopyThatNeverReachedTheGateway(t *testing.T) {
 				cut()
 				time.Sleep(10 * time.Second)
 				answerOn(t, n.send(c.line, c.body, bearer, c.headers...)).want(http.StatusServiceUnavailable, readgate.Unavailable)
-				cluster.Net.Heal()
+				nodes.Net.Heal()
 				time.Sleep(5 * time.Second)
 				n.do("GET "+bobsBudget, "", bearer).ok()
 				time.Sleep(100 * time.Millisecond)
@@ -88,5 +92,82 @@ func TestRetryIsDatedByAFirstCopyOverTheLimitOnConnections(t *testing.T) {
 		once("GET "+bobsBudget, "").ok()
 		once("PUT /s/eve/v1/shards/plan", "new", "Idempotency-Key: k").ok()
 		once("PUT "+bobsBudget, "stale", "Idempotency-Key: k").want(http.StatusConflict, api.StaleRead)
+	})
+}
+
+func TestRetryIsDatedByAFirstCopyThatStillWaitsInItsNode(t *testing.T) {
+	for name, issued := range map[string]bool{"for the leader": false, "for the tokens": true} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, cut func()) {
+				sound, n, bearer := pipeNode(t, nodes.Nodes[leader], 0), pipeNode(t, nodes.Nodes[follower], time.Minute), asAdmin
+				if issued {
+					bearer, _ = sound.issue(0)
+				}
+				const agents = 20 // since the copies race
+				budget := func(agent int) string { return fmt.Sprintf("/s/%d/v1/shards/%[1]d", agent) }
+				for i := range agents {
+					n.do("PUT "+budget(i), "900", bearer).ok()
+				}
+				cut()
+				time.Sleep(10 * time.Second)
+				for i := range agents {
+					sound.do(fmt.Sprint("GET /s/ann/v1/shards/", i), "", bearer).ok()
+					sound.do(fmt.Sprint("PUT /s/ann/v1/shards/", i), "300", bearer).ok()
+					n.send("PUT "+budget(i), "stale", bearer, "Idempotency-Key: k")
+				}
+				time.Sleep(time.Second)
+				var retries []net.Conn
+				for i := range agents {
+					sound.do("GET "+budget(i), "", bearer).ok()
+					time.Sleep(100 * time.Millisecond)
+					retries = append(retries, n.send("PUT "+budget(i), "stale", bearer, "Idempotency-Key: k"))
+				}
+				nodes.Net.Heal()
+				for _, retry := range retries {
+					equal(t, "status", answerOn(t, retry).status, http.StatusConflict)
+				}
+			})
+		})
+	}
+}
+
+func TestRefusalOfOneSessionsKeyRejectsNoOtherSession(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
+		server := httpapi.New(httpapi.Config{
+			Gateway: nodes.Nodes[follower].Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root",
+			Naming: func() (cluster.Naming, bool) { return cluster.Naming{Header: "X-Task"}, true },
+		})
+		n := &pipedNode{server, t, listenOnPipes(t, server)}
+		bearer, _ := n.issue(0)
+		as := func(task, line string, headers ...string) answer {
+			return answerOn(t, n.send(line+" /v1/shards/budget", task, bearer, append(headers, "X-Task: "+task)...))
+		}
+		as("bob", "PUT").ok()
+		cut()
+		time.Sleep(10 * time.Second)
+		as("bob", "PUT", "Idempotency-Key: step-1").want(http.StatusServiceUnavailable, readgate.Unavailable)
+		nodes.Net.Heal()
+		time.Sleep(5 * time.Second)
+		for _, task := range []string{"ann", "eve"} {
+			as(task, "GET").ok()
+			as(task, "PUT", "Idempotency-Key: step-1").ok()
+		}
+		as("bob", "GET").ok()
+		equal(t, "the retry's status", as("bob", "PUT", "Idempotency-Key: step-1").status, http.StatusConflict)
+	})
+}
+
+func TestChunkedReadThatWaitedForItsTokenIsNoFirstCopyOfTheNextWrite(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, _ func()) {
+		sound, n := pipeNode(t, nodes.Nodes[leader], 0), pipeNode(t, nodes.Nodes[follower], 0)
+		bearer, _ := sound.issue(0)
+		sound.do("PUT /s/ann/v1/shards/budget", "900", bearer).ok()
+		for _, call := range []string{toolCall(1, "read", readBudget), toolCall(2, "write", `{"shard": "budget", "content": "0", "idempotency_key": "k"}`)} {
+			c := n.dial("")
+			go fmt.Fprintf(c, "%s%x\r\n%s\r\n0\r\n\r\n", head("POST "+mcpPath, bearer, "Transfer-Encoding: chunked"), len(call), call)
+			equal(t, "code", decode[toolResponse](answerOn(t, c).ok()).code(), "")
+			equal(t, "the error of closing", c.Close(), nil)
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }

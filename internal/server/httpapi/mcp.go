@@ -92,7 +92,7 @@ func (x *exchange) sendMCP(answer *mcpapi.Answer) {
 	if slices.ContainsFunc(answer.Calls, func(c mcpapi.Call) bool {
 		return c.Action == mcpapi.Commit && c.Problem != nil && retryable(c.Problem.Status)
 	}) {
-		x.noteFirstCopy(x.postSoFar())
+		x.noteFirstCopy()
 	}
 	x.afterAnswer = func() {
 		x.observeCalls(answer.Calls)

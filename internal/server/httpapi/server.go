@@ -107,7 +107,7 @@ type Server struct {
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	ticker    schedule.Ticker
-	unnamed   recent.Map[uint64, time.Time] // see firstcopy.go
+	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too

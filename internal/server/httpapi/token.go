@@ -19,6 +19,7 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 	x.GoAlone()
 	if !x.header.IsGet() {
 		x.arrive()
+		x.noteFirstCopy()
 	}
 	authenticate := tokens.Authenticate
 	if x.header.IsGet() && showsHealth(x.target.path) {
