@@ -29,7 +29,8 @@ A commit's span begins at the last position that had been given out by its first
 - A span is not cautious by itself. A read that ended in it, by a reset or in scope `commit`, still permitted a write. That is right for a parallel commit and wrong in doubt, so the gateway tells the two apart.
 - A session that was read back from disk gave no view from before its last event. That was often the receipt of a quick agent's fetch, just after its commit had arrived. It now stores its last change.
 
-## What the checker allows
+## What the checker allowed
+This has [since been narrowed](strictness.md) to each commit's own span.
 A stored rejection can name a read that had ended before its commit was sent, which the checker had called groundless. Without `--strict` it now allows that for a minute, and the simulation for 5 s and its longest outage.
 It also allows an `unread_target` that names every write. A strict check does so only if the session was active meanwhile, and the commit took over a second or the run declares that memory was short.
 With faults it is enough that the commit took 100 ms: a leader that has restarted from a snapshot can date nothing before that, so one seed's span began 9 s early. Its tests of accepts are unchanged. The simulation's are stricter: it holds a commit to 20 ms from its start, and excuses no failed fetch.

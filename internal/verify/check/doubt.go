@@ -31,13 +31,14 @@ func (c *checker) earliestOf(s *session, id opID) (nanos int64, bounded bool) {
 }
 
 // dateByFirstCopies gives each attempt of a key the spans of the copies that a node may have kept: those with
-// no answer or a 429. Any of them may have been judged, or have dated the one that was.
+// no answer, a 5xx, a 429 or a 408. Any of them may have been judged, or have dated the one that was.
 func (c *checker) dateByFirstCopies(attempts []*commit) {
 	if len(attempts) == 1 {
 		return
 	}
 	kept := slices.DeleteFunc(slices.Clone(attempts), func(a *commit) bool {
-		return a.verdict != unknown && c.row(a.op).status != http.StatusTooManyRequests
+		status := c.row(a.op).status
+		return a.verdict != unknown && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
 	})
 	for _, a := range attempts {
 		for _, other := range kept {

@@ -1,0 +1,108 @@
+# A review of the tests that changed with the fixes
+
+Many fixes since `6f358d0` changed a test, the checker or the simulation. A model that had written none of those changes reviewed them, and tightened what was loose.
+Nobody has reviewed its own changes in turn. All runs were on a machine that other work kept very busy.
+
+## The checker's allowance for doubt
+
+It was too loose in three ways.
+
+| it allowed | now |
+|---|---|
+| Every rejection could rest on reads that had ended a minute before, and on a minute more before whatever had ended them. In the simulation that was twice 5 s and the longest outage. | Each commit and reset has its own span, and a retry has that of its first copy. |
+| Any `unread_target` that named every write, if it took 100 ms. Most commits have one write, so that was nearly every slow one. | The session must have read, written or been reset within the span, or the span must be over 30 s. |
+| In a strict check, the commit's own replay or another's rejection counted as the session's activity. | They do not. |
+
+The difficulty was to bound a span from outside, since a client sees neither stalls nor elections.
+
+| option | why not |
+|---|---|
+| Take the span from the faults that are running | In the simulation some fault is nearly always running. A busy machine also stalls and elects with none. |
+| Infer stalls from slow requests in the history | Agents leave a stalled node, and the history then looks calm. |
+| **A node knows of all that came before a read that it has answered** | Chosen. It holds for stalls and elections alike, and takes nothing on the product's word. |
+
+The simulation names the last read that the same process has answered. The swarm knows only its connections, so it names the last GET but one on the same connection, less a second.
+It does so only for nodes that it reaches directly. **Where a history names no read, the minute and the 100 ms remain**: behind a proxy, with `--url`, and on a connection's first requests.
+A simulated process that has answered no read has no bound at all.
+
+The checker also became stricter on accepts. A reset or a commit no longer excuses the loss of a read that was answered after it had arrived.
+
+`doubt_test.go` has 39 made-up histories, on both sides of each bound. The new plant `arrival-too-early` dates every commit 2 s early, and each of seeds 1 to 4 found it; all four have faults.
+
+Three false alarms were met on the way.
+- The checker's model was convicted when a parallel commit retired a read that the session's own write had moved. The looser rule had hidden that case by accident.
+- Two seeds showed that a commit in doubt takes all of its session's commits in the span for parallel ones. So a late answer that the session's own write has overtaken does not reject it, though it does when the arrival is exact.
+  Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0` and still does. It is an exception to "doubt rejects", and the product was left as it is.
+- A fault test sends its agents through a proxy, where a connection says nothing of the process behind it. That was found by reading.
+
+After that about 550 runs of the simulation, on three builds, raised no alarm. Nor did the fault tests that kill, pause and restart nodes, put back an older disk, or kill nodes behind a proxy.
+That is too few to rule out an alarm in one seed of a thousand.
+
+## Plants
+
+All 44 were found, though not on one build: 31 on `e8db2c5`, before the checker was tightened, and the rest afterwards. Seeds were run in order, but for the plants marked *, for which those with the fitting faults were tried first.
+So `-plant all -seeds 1000` has not been run as one command.
+
+| plant | before | what changed | seed |
+|---|---|---|---|
+| `late-answer-stays-ended`, `reset-ends-later-reads` | removed | The checker could not have convicted either, and no agent fetched during a reset. `crossing.go` does both. | 5, 3 |
+| `ignored-withdrawal` | not found in a minute | Some fetches get a deadline of under 20 ms, so they fail once they have been recorded. | 3 |
+| `arrival-at-last-byte` | not found in a minute | It had stopped planting its bug, since the gateway still had the time of the first byte. | 4 |
+| `parallel-hides-others` | not found in a minute | An agent now makes the three writes that it takes. | 2 |
+| `kept-view-outlives-prune`, `kept-view-ignores-tombstone`* | dropped in `af078a1`, and since put back | nothing | 9, 29 |
+| `second-founding`*, `trusted-old-disk`*, `one-copy-of-a-blob`* | not found in a minute | nothing | 17, 247, 15 |
+| `unfenced-twin`*, `swap-beside-a-twin`*, `vote-below-the-bound`* | not found in a minute | nothing | 272, 272, 743 |
+
+A minute was about 30 seeds. The simulation had also excused an exit as "replaced" on either of two rival hosts, for ever. It now does so only for a key that a later one
+may have replaced, or that an earlier one may replace because the cluster had not admitted it yet.
+
+## The soak
+
+`7919b32` had split one row, on the highest of the log's files and all that no metric counts, into two. The second judged a mean, so a late spike passed.
+The old row had failed on tables that were being written. A sample now looks again for up to 5 s while there are such files, so the old row is back, with its 5%, beside the two others.
+Only made-up samples have tested that here.
+
+## Parallel commits on real sockets
+
+`dbe6f39` had moved that test to the fake clock. `TestParallelCommitsOnRealSocketsAreBothAccepted` demands 200 on real sockets again, in a shape that a stall cannot put in doubt.
+It passed five times under `-race`, and fails if rule 12 is taken out.
+
+## Tests that had never been seen to fail
+
+Each fix was undone in a copy, one at a time.
+
+| test | what was undone | it failed |
+|---|---|---|
+| `TestNodeMapsNoFileOfItsDirectoryForWriting` | a file `ledger` is mapped again | yes |
+| `TestKeyOfACommitThatIsTurnedAwayIsRemembered` | the gateway is not told | yes |
+| `TestCommitOnAConnectionThatWasQuietCanWaitForAHangUp` | no connection is quiet | yes |
+| `TestClientThatResetsEveryConnectionGetsThrough` | no fetch is spared | yes |
+| `TestListingThatIsDroppedIsTakenBackThoughOneWasBefore` | the mark is never used up | yes |
+| `TestAnswerThatIsDroppedAfterAShutdownIsTakenBack` | `EPIPE` is no reset, with and without the second look | yes |
+| `TestPipelinedAnswersThatAreDroppedAreAllTakenBack` | only the last answer is watched | yes |
+| `TestDecoderIsNotDoneWithALargeAnswerUntilThatCounts` | only the last byte is held back | yes |
+| `TestCommitThatBeginsWithTheEndOfAHandshakeIsDatedByThat` | part of a record dates nothing | yes |
+| `TestAnAddressBelongsToTheProcessThatAnswersThere` | no address is occupied | yes |
+| `TestABarredKeyLosesItsConnectionsAndIsToldWhy` | no key is barred | yes |
+| `TestARemovedNodeLeavesAndStaysOut`, `TestAReplacedHostIsRefusedAndStops` | the roster is not consulted | yes |
+| `TestABarredHostIsRefusedAndExits` | the node gives its transport no guard | **no** |
+
+The last passed because a barred node also exits on a refused heartbeat. So nothing tested that a real node's transport refuses the key, which is the fix of KB25.
+The test now connects with that key itself, and fails without the guard.
+
+## Changes that stand
+
+| change | finding |
+|---|---|
+| The vouch in `TestAReplacedHostIsRefusedAndStops` | The two sound nodes have lost power, and the third is an empty host with a new key. Its word proves nothing, so they must wait. The test asserts that they do before it vouches. It is a cost in availability, under KB21. |
+| `testForgotten` gives each reply the voters that it has kept | Only a voter's own host counts now, so the fixture has to be one. Its cases and answers are the same. |
+| KB16's test is marked `ByChance` | It showed the bug in 100 runs of 100, but is on record as having missed it twice in 18, so `Open` could fail by chance. It still fails on any third answer, or if reading again does not help. It will not notice if the bug goes. |
+| The test of replicas' agreement lets a crowd be lost | Crowds are not stored. By reading, one that is shown after a restart cannot differ from the model's. 2,000 checks passed. |
+| A move may begin with half of the replicas live | Any half meets every majority. With three or five replicas nothing changes. |
+| Two tests in `traps_commits_test.go` expect a stored 409 where they had 503 | Stricter: they also demand its replay. |
+| A read is announced after its write | Stricter: it must also not be announced if the write fails. |
+| The tests of a proxy's hang-up, first byte and repeat; of `/routez`; of a torn note; of the table of tokens | Read only. Each demands as much as before, or what its fix changed on purpose. |
+| The adapted scripts of `nginx-repeats-operator-writes`, `unreadable-body-crash-loop`, `kb25-removed-node-key`, `kb3-second-vouch` and `kb6-one-copy-for-ever` | Each shows its bug on `6f358d0` and not on `69dd4ff`. That of KB6 asks for less than the original: a cluster that is founded with `--replicas 1` still keeps one copy. |
+
+The two tests of the mapped file of sent sets went with the file, and nothing as strict replaces them: [KB16](bugs/KB16.md) is wider than it was.
+The changed tests of the sequencer and of the operator's commands, the floods' new rows, and tests that changed after `e8db2c5` were not reviewed, unless they are named here.
