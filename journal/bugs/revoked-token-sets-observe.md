@@ -17,7 +17,7 @@ Checking it in the `Err` of the change's context hung under the race detector. B
 
 **Not done.** A claim on the version of the whole table would be simpler, but every token that is issued or revoked would send back all commits in flight, and a launcher with a token for each task could starve them.
 
-**Siblings.** Expiry had the same gap, and so had `cluster remove`, the end of a restore and the lifting of a quarantine. All are covered. A change of the tokens already was, since it lands only on the table that it was checked against.
+**Siblings.** Expiry had the same gap, and so had `cluster remove`, the end of a restore and the lifting of a quarantine. All are covered. A change of the tokens lands only on the table that it was checked against, which covers a revocation but [not an expiry](expired-token-issues-tokens.md).
 Two things stay with the node's own check. `cluster vouch` is for a cluster without a leader. An MCP cancellation can only cause a rejection.
 
 **Cost.** A commit with an issued token carries about 20 more bytes. A new leader knows of no revocation, so each node's first such commit after an election is sent back, and waits for a fetch of the table: two more rounds and up to 50 ms.

@@ -118,10 +118,10 @@ func (s *Store) writeChanges() {
 			s.changes.yieldUntil = time.Now().Add(min(yieldWrites*time.Since(began), maxYield))
 		}
 		for _, c := range all {
-			if c.lost = errors.Is(err, errOutdated); c.lost {
+			if c.lost = errors.Is(err, errOutdated) && refusals[c] == nil; c.lost {
 				left = append(left, c)
 			} else {
-				c.done <- cmp.Or(err, refusals[c])
+				c.done <- cmp.Or(refusals[c], err)
 			}
 		}
 	}
@@ -152,18 +152,39 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	case len(refusals) == len(all):
 		return refusals, nil
 	}
+	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true, Revokes: revoked,
+		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true, Revokes: revoked, Right: by,
 		Writes: []readgate.Write{{
 			Shard: s.shard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
 		}},
 	})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
 		return nil, errOutdated
+	} else if ok && refusal.Code == Unauthorized {
+		clear(refusals)
+		for _, c := range all {
+			if GrantOf(c.ctx) == by {
+				refusals[c] = refusal
+			}
+		}
+		return refusals, errOutdated // for the others
 	} else if err != nil {
 		return nil, err
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began)
+}
+
+// firstToExpire returns the right for a write of the changes that are not refused. While it lasts they all do,
+// since the write lands only on the table that they were checked against.
+func firstToExpire(all []*change, refusals map[*change]error) *Grant {
+	first := new(Grant) // which cannot end
+	for _, c := range all {
+		if by := GrantOf(c.ctx); by != nil && refusals[c] == nil && !by.Expires.IsZero() && (first.Expires.IsZero() || by.Expires.Before(first.Expires)) {
+			first = by
+		}
+	}
+	return first
 }
 
 var errTableFull = &readgate.Refusal{
@@ -181,7 +202,9 @@ func (s *snapshot) with(all []*change) (content []byte, revoked []sequencer.Toke
 	for _, c := range all {
 		// The write lands only on this very table, so no token changes it after its own revocation.
 		if by := GrantOf(c.ctx); by != nil && by.source.store != nil {
-			if _, err := s.lookUp(by.source.sum, time.Now()); err != nil {
+			if _, err := s.lookUp(by.source.sum, time.Now()); errors.Is(err, ErrExpiredToken) {
+				refusals[c] = errExpiredMeanwhile
+			} else if err != nil {
 				refusals[c] = errRevokedMeanwhile
 			}
 		}

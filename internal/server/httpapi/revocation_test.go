@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )
 
@@ -96,4 +98,32 @@ func TestARevocationIsAnsweredInTimeThoughTheLeaderIsLost(t *testing.T) {
 			t.Errorf("it took %v", time.Since(began))
 		}
 	})
+}
+
+// The last two changes wait for the first, and then share a write.
+func TestNoTokenIsIssuedOrRevokedByOneThatHasExpired(t *testing.T) {
+	for _, line := range []string{"POST /v1/admin/tokens", "DELETE /v1/admin/tokens/"} {
+		withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
+			here, there := pipeNode(t, c.Nodes[leader], 0), pipeNode(t, c.Nodes[follower], 20*time.Second)
+			if other := decode[httpapi.IssuedToken](here.do("POST /v1/admin/tokens", `{"holder": "other", "metrics": true}`, asAdmin).ok()); strings.HasSuffix(line, "/") {
+				line += other.ID
+			}
+			lasting, _ := here.issue(time.Hour)
+			expiring, _ := here.issue(2500 * time.Millisecond)
+			there.do("GET /v1/admin/tokens", "", expiring).ok()
+
+			c.Net.SetPath(nodetest.Address(follower), nodetest.Address(leader), memnet.Conditions{Delay: time.Second})
+			first := there.send("POST /v1/admin/tokens", `{"holder": "first", "metrics": true}`, asAdmin)
+			refused := there.send(line, `{"holder": "heir", "admin": true}`, expiring)
+			allowed := there.send("POST /v1/admin/tokens", `{"holder": "last", "metrics": true}`, lasting)
+			answerOn(t, first).ok()
+			answerOn(t, refused).want(401, api.Unauthorized)
+			answerOn(t, allowed).ok()
+			var holders []string
+			for _, token := range decode[httpapi.TokenList](here.do("GET /v1/admin/tokens", "", asAdmin).ok()).Tokens {
+				holders = append(holders, token.Holder)
+			}
+			equal(t, "the holders", strings.Join(holders, " "), "other ann ann first last")
+		})
+	}
 }
