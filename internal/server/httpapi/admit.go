@@ -8,6 +8,8 @@ import (
 // This file charges a request for the memory that serving it takes. The gateway finds the
 // same pass in the request's context, and charges it for the work.
 
+func (x *exchange) needsSession() bool { return x.event.Kind != KindAdmin && x.event.Kind != KindOther }
+
 // admit finds out who sent the request, and starts its pass.
 func (x *exchange) admit() *api.Problem {
 	if x.conn.surplus && !x.mayBeNotice() {
@@ -19,7 +21,7 @@ func (x *exchange) admit() *api.Problem {
 	if p := x.identify(); p != nil {
 		return p
 	}
-	if x.event.Kind != KindAdmin && x.event.Kind != KindOther && !x.caller.Grant.HasSessions() {
+	if x.needsSession() && !x.caller.Grant.HasSessions() {
 		return api.Problemf(api.Forbidden, "Your token is only for /metrics: use one that may read or write shards.")
 	}
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)

@@ -125,7 +125,7 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 // credentials have come, since some clients send those only when they are asked.
 func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionSource, tokenRequired bool) (p *api.Problem) {
 	addUser := func(source, user, password string) {
-		if user != "" && strings.Contains(password, ":") && !x.server.tokens.Resembles(password) { // it may be the rest of the name
+		if user != "" && x.needsSession() && strings.Contains(password, ":") && !x.server.tokens.Resembles(password) { // it may be the rest of the name
 			p = api.Problemf(api.AmbiguousSession, "With a second colon it is not clear where %s ends: leave colons out of it and of the password, or name the session in /s/{session}.", source)
 		}
 		session.add(source, user)

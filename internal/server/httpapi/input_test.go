@@ -232,6 +232,13 @@ func TestGatewaysRefusalsHaveTheirStatus(t *testing.T) {
 	}
 }
 
+func TestAColonInAPasswordIsIgnoredWhereNoSessionIsNeeded(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	for _, path := range []string{"/metrics", "/v1/cluster"} {
+		s.do("GET", path, "", basic("ops", "s3:cret")).ok()
+	}
+}
+
 func TestAUserNameWithAColonIsNotCutShort(t *testing.T) {
 	s := serve(t, httpapi.Config{Gateway: newStub(), ShardMounts: mounts(t, "wiki.test/=")})
 	s.do("GET", "/v1/shards/a", "", basic("task:17", "")).want(400, api.AmbiguousSession)
