@@ -82,7 +82,7 @@ func (c *pacedConn) tookOnePacket(fd, bytes int) bool {
 	if err != nil {
 		return false
 	}
-	one := info.Data_segs_in == c.takenPackets+1
+	one := info.Data_segs_in == c.takenPackets+1 && info.State == unix.BPF_TCP_ESTABLISHED // the end of a stream is stamped too
 	if info.Bytes_received == c.takenBytes {
 		c.takenPackets = info.Data_segs_in
 	}

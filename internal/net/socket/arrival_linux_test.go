@@ -117,3 +117,16 @@ func TestQuietSpellIsNoStall(t *testing.T) {
 		t.Errorf("it is dated %v into the quiet spell", since)
 	}
 }
+
+// The kernel gives the bytes the time of the end of the stream that joins them.
+func TestOnePacketThatWaitsInAStalledProcessIsNotDatedByItsClientsClose(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	server.poller.mu.Lock()
+	sent := say(t, client)
+	time.Sleep(3 * timing.MaxBlindSpell)
+	err := client.Close()
+	server.poller.mu.Unlock()
+	if late := arrivalOn(t, server).Sub(sent); err != nil || late > 2*timing.MaxBlindSpell {
+		t.Errorf("it is dated %v after it was sent: %v", late, err)
+	}
+}
