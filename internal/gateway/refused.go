@@ -9,6 +9,8 @@ import (
 
 	"readgate"
 	"readgate/internal/base/recent"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 )
 
@@ -22,6 +24,8 @@ import (
 // Both are lost with the process, and the second may come too late.
 
 const (
+	// backlogTakenWithin is how long a node that has stalled takes to begin the requests in its sockets.
+	backlogTakenWithin = 50 * time.Millisecond
 	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
 	maxPursuedWrites = 1 << 10
 	// pursueFor is the longest outage that they wait for.
@@ -75,13 +79,22 @@ func (g *Gateway) Refused(session, key string, arrived time.Time) {
 func (c *commit) hasCopies() bool { return c.Key != "" && !c.reset && !c.Blind && !c.onlyRejects }
 
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
-// Copies that have waited in a stalled node begin in any order, so it is called again when the span is fixed.
+// It is called again when the span is fixed.
 func (c *commit) recallFirstCopy() {
 	if !c.hasCopies() {
 		return
 	}
 	if first, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, false}); known && first.time.Before(c.Arrived) {
 		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
+	}
+}
+
+// awaitFirstCopy holds a commit that has lain unseen in a stalled node. An earlier copy may have too, and they begin in any order.
+func (c *commit) awaitFirstCopy(ctx context.Context) {
+	if c.hasCopies() && !c.retried && c.Arrival == nil && time.Since(c.Arrived) > timing.MaxBlindSpell {
+		c.beforeWaiting()
+		wait.For(ctx, backlogTakenWithin)
+		c.recallFirstCopy()
 	}
 }
 

@@ -1,0 +1,23 @@
+package node_test
+
+import (
+	"testing"
+
+	"readgate/internal/node/nodetest"
+)
+
+func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run(rejectedOnce + `
+			agent send first
+			sleep 200ms
+			agent get plan => v2 2
+			agent send second
+			sleep 200ms`)
+		retry := s.begin(0, "agent put plan old key=k sent=second")
+		first := s.begin(0, "agent put plan old key=k sent=first")
+		retry()
+		first()
+		s.Run("agent put plan old key=k => stale_read plan:v1>v2 replayed")
+	})
+}
