@@ -63,3 +63,8 @@ So the narrowing of [KB7](bugs/kb7-retry-after-503.md) and [KB9](bugs/kb9-lost-a
 The same check also flagged 7 needless rejections that its list does not allow. The two that were traced followed a commit that had waited in a paused node:
 its rejection named a read from within its span, which then did not count as checked, so the agent was rejected twice. Marking such a read as checked would let a later fetch replace one that a commit in flight may never have seen.
 That run was made before a request in one packet was dated exactly. A second, after that, flagged 2, which were not traced.
+
+## Later changes
+- A position is now dated by [when it was stored](bugs/kb8-first-byte-window.md), less the 250 µs by which a gateway may take it to be later.
+- The kernel's count of packets is taken [for each read](bugs/own-commit-rejects-after-pause.md), and a clock that has [stood still](bugs/suspended-host-dates-commit-late.md) dates nothing early.
+- All copies of a key in one node are [dated by the first](bugs/retry-overtakes-first-copy.md).

@@ -10,7 +10,7 @@ Status: narrowed, still open.
 
 **Fix.** If a connection has been quiet for half a second and the session has read elsewhere since, the node acknowledges at once, waits two round trips and a millisecond, and looks for a hang-up. A commit or reset whose client has gone is not begun, with or without a key. The script now shows 0 of 12.
 
-**What is left.** If the client keeps the connection open, or its FIN is lost too, the node sees the same bytes at the same times as for a commit that was planned after the fetch.
+**What is left.** If the client keeps the connection open, or its FIN is lost too, the node sees the same bytes at the same times as for a commit that was planned after the fetch. Rejecting both would lock out every agent that reads on one connection and commits on another, since its next attempt looks the same.
 
 **Cost.** That wait, for the commits of agents that spread slow work over several connections.
 

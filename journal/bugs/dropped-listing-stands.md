@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Nothing cleared the node's memory of the first, and it knew a listing by its prefix alone.
 
-**Fix.** That of [resetting-client-rejected-for-ever](resetting-client-rejected-for-ever.md): the next fetch uses the mark up. The script now shows 0 of 6.
+**Fix.** That of [resetting-client-rejected-for-ever](resetting-client-rejected-for-ever.md): the mark is on the session's record, and ends with an accepted commit. The script now shows 0 of 6.
 
 **Cost.** None. Two listings that are dropped in a row, with a rejection between them, still look like those of a client that always resets.
 

@@ -14,7 +14,7 @@ Status: narrowed, still open.
 1. The agent read the answer, sent no notice, and commits. This must be accepted.
 2. The agent cancelled the call at a node that was cut off and then died, and commits.
 
-Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
+Rejecting both while a node is silent would lock MCP agents out for as long as it is down. Keeping the notice on that node's disk helps only if the node is back before the commit, which comes within seconds, and would put a sync on the path of a request. It was not built.
 
 **Cost.** A refusal of a small MCP post waits for its body.
 

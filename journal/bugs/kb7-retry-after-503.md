@@ -8,11 +8,11 @@ Status: narrowed, still open.
 
 **Cause.** Nothing remembered a key's first arrival. A doubtful arrival also ended in 503, which the key forgot.
 
-**Fix.** A doubt now ends in a stored 409. A node remembers when it refused a key with 429 or 503, and dates a retry by that. After a 503 it also goes on judging the commit, for ten minutes at most, and stores the outcome if that is a rejection. The script now shows 0 of 3.
+**Fix.** A doubt now ends in a stored 409. A node remembers when it refused a key with 429 or 503, and dates a retry by that. After a 503 it also goes on judging the commit, for ten minutes at most, and stores the outcome if that is a rejection. The script now shows 0 of 3. The same node also knows the copies that it [refused early](retry-forgets-first-copy.md) or [still has](retry-overtakes-first-copy.md).
 
-**Tried, or not built.** Letting no fetch replace a read from before a change of leader would cost a rejection after every election, and miss a cut-off node and a 429. The simulation found that a retry within 100 ms could write on a read that a sibling had retired in between, so a retry is always in doubt.
+**Tried, or not built.** Letting no fetch replace a read from before a change of leader would cost a rejection after every election, and miss a cut-off node and a 429. Doing so whenever a node is silent would reject agents for as long as one is down, where rule 4 says that their fetches replace. Judging a commit that got 429 would do the work that the refusal is there to shed. The simulation found that a retry within 100 ms could write on a read that a sibling had retired in between, so a retry is always in doubt.
 
-**What is left.** A retry at another node is a new arrival if the first node is lost, is still cut off, gave 429, or found nothing stale when it judged. That node's cluster then sees the same bytes as for a first copy that was planned after the fetch, which must be accepted. A key inside an MCP call that gets 429 before it is parsed is not remembered.
+**What is left.** A retry at another node is a new arrival if the first node is lost, is still cut off, gave 429, refused it before it knew the session or had the body, or found nothing stale when it judged. That node's cluster then sees the same bytes as for a first copy that was planned after the fetch, which must be accepted. Rejecting that one too would not help, as the agent's next fetch and commit look the same again. At the same node a retry is still new if the first copy's upload is under way, or if it repeats a long MCP post at another length.
 
 **Cost.** A node keeps up to 65,536 keys, and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 

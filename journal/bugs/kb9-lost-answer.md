@@ -10,10 +10,16 @@ Status: narrowed, still open.
 
 **Fix.** The node watches a connection until its next request. It takes the delivery back if the answer is still being retransmitted after half a second, if the client closes without acknowledging it, or if it resets the connection. What the fetch replaced is gone by then, so a read of version 0 stands in for it until the next fetch. The script now shows 0 of 5.
 
-**Tried, or not built.** Waiting for the acknowledgement before announcing would hold a quick agent's commit for a delayed ACK, 44 ms in the design review's run, and proves little: a client that reads nothing acknowledges everything. Taking back on every reset would lock out a client that closes with `SO_LINGER` 0, so the next fetch of that version stands. The first form of this fix had [four](resetting-client-rejected-for-ever.md) [faults](dropped-listing-stands.md) [of its](shutdown-hides-unread-answer.md) [own](pipelined-answer-never-taken-back.md). Proxies reset idle connections, so behind one a reset means nothing.
+**Tried, or not built.** Waiting for the acknowledgement before announcing would hold a quick agent's commit for a delayed ACK, 44 ms in the design review's run, and proves little: a client that reads nothing acknowledges everything. Taking back on every reset would lock out a client that closes with `SO_LINGER` 0, so fetches are [spared after a rejection](resetting-client-out-of-phase.md). The first form of this fix had [four](resetting-client-rejected-for-ever.md) [faults](dropped-listing-stands.md) [of its](shutdown-hides-unread-answer.md) [own](pipelined-answer-never-taken-back.md). Proxies reset idle connections, so behind one a reset means nothing.
 
-**What is left.** An answer that lies unread in an open socket, or that a library read and dropped, looks to the node just like one that the agent read, which must count. A commit that races the take-back can win. A connection that the node ends after its answer is not watched.
+**What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
+- The answer lies unread in an open socket, or a library read and dropped it.
+- The client drops a shard's answer again after a rejection, and so looks like one that always resets.
+- It closes over 25 s after the answer, as a balancer does with an idle connection, or [over 10 ms after a shutdown](shutdown-then-commit.md).
+- It asked for `Connection: close` under TLS.
 
-**Cost.** A timer for each answer that shows a read. A client that ends its connections with resets is rejected once for each version that it reads.
+A commit at another node can also overtake the news of a reset. That node cannot wait for it, since a client that keeps its connection sends none.
+
+**Cost.** A timer for each answer that shows a read. A client that ends its connections with resets loses its first commit.
 
 **Test.** `TestAnswerThatIsDroppedUnreadReplacesNothingAndPermitsNothing`, `TestAnswerThatTheNetworkLosesIsTakenBack`, `TestFetchThatIsRetriedAfterItWasDroppedNeedsNoRejectionFirst` and `TestClientThatResetsEveryConnectionGetsThrough` in `internal/server/httpapi`. `TestAnswerThatLiesUnreadInAnOpenSocketReplacesNothing` shows what is left.

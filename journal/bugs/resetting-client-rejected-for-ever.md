@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A node remembered which fetches it had taken back in a table of 4,096 hashes. Two fetches with one slot evicted each other, so each was always a first offence.
 
-**Fix.** The mark is on the session's own record, where it is exact and the same for all nodes. The next fetch of that version takes it over, and stands. A listing's later pages follow its first. The script now shows 0 of 3.
+**Fix.** The mark is on the session's own record, where it is exact and the same for all nodes. The next fetch of that version takes it over, and stands. A listing's later pages follow its first. The script now shows 0 of 3. That rule [still locked some clients out](resetting-client-out-of-phase.md), and has been replaced.
 
 **Cost.** A byte for each record of a session that has such a mark.
 

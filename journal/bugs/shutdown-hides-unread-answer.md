@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That error counts too, and a connection that ends after a read is kept for 10 ms and looked at again. That also covers a TLS client's farewell. The script now shows 0 of 8.
 
-**Cost.** A timer and 10 ms of a descriptor for such a connection. A commit within those 10 ms can still win.
+**Cost.** 10 ms of a descriptor for such a connection. At first [a commit within those 10 ms still won](shutdown-then-commit.md).
 
 **Test.** `TestAnswerThatIsDroppedAfterAShutdownIsTakenBack` in `internal/server/httpapi`.
