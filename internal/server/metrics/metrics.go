@@ -111,6 +111,9 @@ func (s scrape) cluster(status *node.Status, m *cluster.Map, lacking []int) {
 	s.gauge("observing", "Whether the whole cluster is in observe mode.", oneIf(m != nil && m.Settings.Rules.Observe))
 	s.gauge("position", "The latest position known to be committed.", int64(status.Position))
 
+	if status.Leader == cluster.NoNode {
+		return // only a leader says which nodes are up
+	}
 	var up int64
 	for _, n := range status.Nodes {
 		up += oneIf(n.Up)
