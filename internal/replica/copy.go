@@ -145,7 +145,7 @@ func (s *Store) acquireAll(ctx context.Context, partitions []int) {
 // the replica and the index of the checkpoint that it copied.
 func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, error) {
 	err := error(route.ErrNotHere)
-	into := recovery.Target{DB: s.db, Partition: number, Marker: (&replica{number: number}).key(checkpoints), Erase: s.erase}
+	into := recovery.Target{DB: s.db, Partition: number, Marker: (&replica{number: number}).key(checkpoints), Erase: s.erase, Copied: s.headway.copied}
 	for _, source := range s.router.Sources(number, false) {
 		if err = into.CopyFrom(ctx, s.RPC, source); err == nil {
 			break

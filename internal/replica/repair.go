@@ -140,6 +140,10 @@ func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.W
 	}
 	sources := s.router.Sources(job.number, false)
 	fetched, err := s.stager.Fetch(ctx, sources, job.id)
+	// Another node would be no better off with a blob that its sources lack.
+	if (err == nil || errors.Is(err, staging.ErrNoBlob)) && s.Directory.Map().Partitions[job.number].Incoming == s.Self.ID {
+		s.headway.advance()
+	}
 	if room.Release(bytes); err == nil {
 		err = s.keepFetched(ctx, fetched)
 	}

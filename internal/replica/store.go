@@ -100,10 +100,11 @@ type Store struct {
 	router     *route.Router
 	listings   listings
 
-	stager *staging.Stager
-	copies recovery.Sender
-	holds  holds
-	losses losses
+	stager  *staging.Stager
+	copies  recovery.Sender
+	headway headway
+	holds   holds
+	losses  losses
 
 	running context.Context // until Stop
 	stop    context.CancelFunc
@@ -313,6 +314,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 			report.Whole.Add(r.number)
 		}
 	}
+	report.Stuck = m != nil && s.headway.review(m, s.Self.ID, report.Whole)
 }
 
 // vouches reports whether a newcomer has all that was staged without it, or another replica all that it knows of.

@@ -36,6 +36,8 @@ type Report struct {
 	Whole PartitionSet
 	// Full is set if its disk has no room for more partitions.
 	Full bool
+	// Stuck is set if the moves to it have stood still, and none has ended since.
+	Stuck bool
 	// Stalled is how long its disk has not answered, or 0 if that is not long.
 	Stalled time.Duration
 }
@@ -54,6 +56,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Durable)
 	wire.Int(c, &r.Stalled)
 	c.Bool(&r.Full)
+	c.Bool(&r.Stuck)
 }
 
 // Health is the leader's knowledge of one node.

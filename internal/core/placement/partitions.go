@@ -54,7 +54,7 @@ func settled(replicas []cluster.NodeID) cluster.Partition {
 }
 
 // endMoves completes the moves whose copy is whole, and calls off those that are
-// to a node which will not stay, or has no room.
+// to a node which will not stay, or has no room, or is stuck with a partition that cannot wait.
 func (p *plan) endMoves() {
 	for i := range p.Partitions {
 		part := &p.Partitions[i]
@@ -68,8 +68,15 @@ func (p *plan) endMoves() {
 			part.Since = p.Epoch // It must vouch for its copy in this incarnation.
 		case to.live && to.epoch >= part.Since && to.whole.Has(i):
 			*part, p.changed = settled(part.Next()), true
+		case to.stuck && p.short(part) && slices.ContainsFunc(p.members, func(m *member) bool { return m.takes() && !m.stuck && !part.Holds(m.ID) }):
+			*part, p.changed = settled(part.Replicas), true
 		}
 	}
+}
+
+// short reports whether a partition has too few replicas that will stay.
+func (p *plan) short(part *cluster.Partition) bool {
+	return count(part.Replicas, func(id cluster.NodeID) bool { return p.member(id).staying() }) < p.Settings.Replicas
 }
 
 // weigh fills in every node's tally.
@@ -109,7 +116,10 @@ func (p *plan) tallyHolders(i, sign int) {
 
 func (p *plan) tallyMove(i int) {
 	if part := &p.Partitions[i]; part.Incoming != cluster.NoNode {
-		p.member(part.Incoming).copying++
+		to := p.member(part.Incoming)
+		if to.copying++; to.stuck {
+			return // it puts no load on them
+		}
 		for _, id := range part.Replicas {
 			p.member(id).serving++
 		}
@@ -124,7 +134,7 @@ func (p *plan) mend(i int) {
 		return
 	}
 	if len(holders) < p.Settings.Replicas {
-		if to := p.bestHolder(holders, holders); to != nil {
+		if to := p.bestHolder(holders, holders, true); to != nil {
 			p.move(i, nil, to)
 		}
 		return
@@ -136,7 +146,7 @@ func (p *plan) mend(i int) {
 		return
 	}
 	rest := filter(holders, func(m *member) bool { return m != from })
-	if to := p.bestHolder(holders, rest); to != nil && (!from.staying() || neighbours(to, rest) < neighbours(from, rest)) {
+	if to := p.bestHolder(holders, rest, !from.staying()); to != nil && (!from.staying() || neighbours(to, rest) < neighbours(from, rest)) {
 		p.move(i, from, to)
 	}
 }
@@ -150,10 +160,17 @@ func copiable(i int, holders []*member) bool {
 			slices.ContainsFunc(holders, func(m *member) bool { return m.live && m.whole.Has(i) })
 }
 
-// bestHolder returns the node outside holders that best joins rest, or nil.
-func (p *plan) bestHolder(holders, rest []*member) (best *member) {
+// bestHolder returns the node outside holders that best joins rest, or nil. For a partition
+// that is short, one that is stuck comes last. It gets other moves, which show when it works again.
+func (p *plan) bestHolder(holders, rest []*member, short bool) (best *member) {
+	better := func(m *member) bool {
+		if short && m.stuck != best.stuck {
+			return best.stuck
+		}
+		return p.betterHolder(m, best, rest)
+	}
 	for _, m := range p.members {
-		if m.takes() && !slices.Contains(holders, m) && (best == nil || p.betterHolder(m, best, rest)) {
+		if m.takes() && !slices.Contains(holders, m) && (best == nil || better(m)) {
 			best = m
 		}
 	}
@@ -170,11 +187,12 @@ func (p *plan) betterHolder(a, b *member, rest []*member) bool {
 
 // balance moves replicas to the nodes with the least, one by one. It stops at the
 // first move that must wait, as a second best now would mean another move later.
+// It does not wait for a node that is stuck.
 func (p *plan) balance() {
 	takers := filter(p.members, (*member).takes)
 	for len(takers) > 0 {
 		to := slices.MinFunc(takers, func(a, b *member) int { return cmp.Compare(a.costOfOneMore(), b.costOfOneMore()) })
-		if i, from := p.bestReplicaFor(to); from == nil {
+		if i, from := p.bestReplicaFor(to); from == nil || to.stuck && to.copying >= p.movesPerNode {
 			takers = slices.DeleteFunc(takers, func(m *member) bool { return m == to })
 		} else if !p.move(i, from, to) {
 			return

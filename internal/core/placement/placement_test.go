@@ -323,3 +323,19 @@ func BenchmarkNextAtRest(b *testing.B) {
 		})
 	}
 }
+
+func TestNodesWhoseMovesAreStuckHoldUpNoOthers(t *testing.T) {
+	w := newWorld(t, 5, 3, cluster.MaxPartitions)
+	for range 6 { // enough for their moves to keep every source busy
+		w.add("").stalled = true
+	}
+	w.settle()
+	w.hosts[4].down = true
+	if w.settle(); w.loads()[4] != 0 {
+		t.Errorf("after a loss: loads %v", w.loads())
+	}
+	sound := w.add("").report.Node.ID
+	if w.settle(); w.loads()[sound] == 0 {
+		t.Errorf("after a join: loads %v", w.loads())
+	}
+}

@@ -134,6 +134,9 @@ func (w *world) follow(h *host) {
 	}
 	r.Whole = cluster.PartitionSet{}
 	for i, p := range w.m.Partitions {
+		if p.Incoming == r.Node.ID {
+			r.Stuck = h.stalled
+		}
 		if slices.Contains(p.Replicas, r.Node.ID) && !h.lacking || p.Incoming == r.Node.ID && !h.stalled {
 			r.Whole.Add(i)
 		}

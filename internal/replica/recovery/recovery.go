@@ -34,6 +34,8 @@ type Target struct {
 	Marker []byte
 	// Erase deletes all of a partition's keys.
 	Erase func(partition int)
+	// Copied is told how many of a partition's pages have come, after each.
+	Copied func(partition, pages int)
 }
 
 // CopyFrom replaces what the database has of a partition with a peer's checkpoint.
@@ -49,6 +51,7 @@ func (t *Target) CopyFrom(ctx context.Context, endpoint *rpc.Endpoint, source st
 		if request.id = page.id; request.page == 0 {
 			t.Erase(t.Partition)
 		}
+		t.Copied(t.Partition, request.page+1)
 		batch := t.DB.NewBatch()
 		var err error
 		for _, record := range page.records {

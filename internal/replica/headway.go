@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"readgate/internal/core/cluster"
+)
+
+// stuckAfter is how long the moves to a node may all stand still before it says so.
+const stuckAfter = 10 * time.Second
+
+// headway tells moves that are slow from moves that are stuck, as they are on a node that cannot reach its peers.
+type headway struct {
+	mu    sync.Mutex
+	last  time.Time // when a move got further, or none was waiting
+	stuck bool      // from then until one has come to its end
+	// pages is how far each move's copy has ever come. One that keeps starting again gets no further.
+	pages [cluster.MaxPartitions]int
+}
+
+func (h *headway) advance() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.last = time.Now()
+}
+
+func (h *headway) copied(partition, pages int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if pages > h.pages[partition] {
+		h.pages[partition], h.last = pages, time.Now()
+	}
+}
+
+// review reports whether a node is stuck, given the partitions that it has whole.
+func (h *headway) review(m *cluster.Map, self cluster.NodeID, whole cluster.PartitionSet) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	waiting := false
+	for i := range m.Partitions {
+		switch {
+		case m.Partitions[i].Incoming != self:
+			h.pages[i] = 0
+		case whole.Has(i):
+			h.stuck, h.last = false, time.Now()
+		default:
+			waiting = true
+		}
+	}
+	if !waiting || h.last.IsZero() {
+		h.last = time.Now()
+	}
+	h.stuck = h.stuck || time.Since(h.last) > stuckAfter
+	return h.stuck
+}
