@@ -31,8 +31,14 @@ func TestABarredHostIsRefusedAndExits(t *testing.T) {
 	exits := func(host int, reason string) {
 		t.Helper()
 		must(t, os.RemoveAll(home(host, "data")))
-		if out, err := program(t, node(host)...).CombinedOutput(); err == nil || !strings.Contains(string(out), reason) {
+		cmd := program(t, node(host)...)
+		if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), reason) {
 			t.Errorf("host %d ended with %v, and said:\n%s", host, err, out)
+		}
+		unit, err := os.ReadFile("../../packaging/readgate.service")
+		must(t, err)
+		if status := cmd.ProcessState.ExitCode(); status == 1 || !strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", status)) {
+			t.Errorf("systemd cannot tell status %d from a failure that a restart may mend", status)
 		}
 		// It would exit on a refused heartbeat too. But its key must not get as far as sending one.
 		expectKeyRefused(t, home(host, "node.pem"), fmt.Sprint("127.0.0.1:", port+100), reason)

@@ -2,17 +2,30 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"readgate/internal/consensus"
 )
 
 func main() {
 	if err := rootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "readgate:", err)
-		os.Exit(1)
+		os.Exit(exitStatus(err))
 	}
+}
+
+// shutOutStatus is that of a node which its cluster will never take back as it is. It is EX_CONFIG, and readgate.service names it.
+const shutOutStatus = 78
+
+func exitStatus(err error) int {
+	if errors.Is(err, consensus.ErrReplaced) || errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) {
+		return shutOutStatus
+	}
+	return 1
 }
 
 func rootCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -40,7 +41,7 @@ const handOverTimeout = time.Second
 // leaveAfter is how long a node that has been removed still answers, since cluster remove may be asking it.
 const leaveAfter = 8 * removalPollInterval
 
-const replaceRulesFlag = "replace-settings"
+const replaceRulesFlag, formerAddressesFlag = "replace-settings", "former-addresses"
 
 type nodeOptions struct {
 	place
@@ -54,6 +55,7 @@ type nodeOptions struct {
 	peerTLS                      *tls.Config
 	rules                        cluster.Choices
 	replaceRules                 bool
+	formerAddresses              []string
 }
 
 func nodeCommand() *cobra.Command {
@@ -98,6 +100,9 @@ readgate cluster set changes them.`,
 	// This is how up changes a cluster's settings: it may have no token with which to ask.
 	f.BoolVar(&o.replaceRules, replaceRulesFlag, false, "store the cluster's settings that are given, in place of those that it has")
 	f.Lookup(replaceRulesFlag).Hidden = true
+	// This is how up keeps a copy of a directory away from its original, which the map still names.
+	f.StringSliceVar(&o.formerAddresses, formerAddressesFlag, nil, "`addresses` that the cluster has left, and that are never called")
+	f.Lookup(formerAddressesFlag).Hidden = true
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
 	cmd.MarkFlagsMutuallyExclusive("identity", "id")
 	cmd.MarkFlagsMutuallyExclusive("identity", "cluster-id")
@@ -277,7 +282,14 @@ func (o *nodeOptions) openNetwork(logger *slog.Logger) (*transport.TCP, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Identify: keyOf, Logger: logger}), nil
+	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Identify: keyOf, Logger: logger, Dial: o.dial}), nil
+}
+
+func (o *nodeOptions) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if slices.Contains(o.formerAddresses, address) {
+		return nil, errors.New("the cluster has moved from that address")
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
 func keyOf(certificate *x509.Certificate) transport.Key {

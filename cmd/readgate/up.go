@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -56,7 +57,7 @@ such as --read-scope, and --tokens required, except for any that are given.`,
 				return err
 			}
 			defer c.Close()
-			if err := founding.checkBackup(c); err != nil {
+			if err := founding.checkBackup(c, cmd.OutOrStdout()); err != nil {
 				return err
 			}
 			if err := errors.Join(keepTokensRequired(c, tuning), setCommands(c, tuning)); err != nil {
@@ -88,7 +89,7 @@ such as --read-scope, and --tokens required, except for any that are given.`,
 }
 
 // checkBackup notes the backup for which a cluster is to be founded, and refuses another for one that exists.
-func (f *founding) checkBackup(c *local.Cluster) error {
+func (f *founding) checkBackup(c *local.Cluster, out io.Writer) error {
 	if f.backup == "" {
 		return nil
 	}
@@ -96,10 +97,14 @@ func (f *founding) checkBackup(c *local.Cluster) error {
 	if err != nil {
 		return err
 	}
-	if !c.IsNew() && c.Backup != header.ID {
+	switch {
+	case c.IsNew():
+		c.Backup = &header.ID
+	case c.Backup == nil:
+		fmt.Fprintf(out, "An earlier version founded the cluster in %s, and did not record for which backup. If that was not %s, readgate restore will refuse it.\n", c.Dir, f.backup)
+	case *c.Backup != header.ID:
 		return fmt.Errorf("the cluster in %s was not founded for %s: restore into a new --dir, or leave --for-restore out to bring that cluster back", c.Dir, f.backup)
 	}
-	c.Backup = header.ID
 	return nil
 }
 
@@ -123,6 +128,10 @@ func setCommands(c *local.Cluster, t *tuning) error {
 	for _, n := range c.Nodes {
 		seeds = append(seeds, n.Address)
 	}
+	shared := givenArguments(t.flags)
+	if former := c.FormerAddresses(); former != nil {
+		shared = append(shared, "--"+formerAddressesFlag+"="+strings.Join(former, ","))
+	}
 	for i, n := range c.Nodes {
 		c.Nodes[i].Command = slices.Concat([]string{
 			program, "node",
@@ -132,7 +141,7 @@ func setCommands(c *local.Cluster, t *tuning) error {
 			"--listen=" + n.Listen,
 			"--address=" + n.Address,
 			"--seeds=" + strings.Join(seeds, ","),
-		}, givenArguments(t.flags))
+		}, shared)
 	}
 	return nil
 }

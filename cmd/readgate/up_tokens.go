@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,6 +26,9 @@ func keepTokensRequired(c *local.Cluster, t *tuning) error {
 					return err
 				}
 			}
+		}
+		if _, err := (&nodeOptions{tuning: t}).httpConfig(); err != nil { // what was given has passed already
+			return fmt.Errorf("cannot use the admin token's file that the cluster in %s last had: %w; if it has moved, give --admin-token-file", c.Dir, err)
 		}
 	}
 	if !t.flags.Changed("tokens") {

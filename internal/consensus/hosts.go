@@ -114,9 +114,11 @@ func (p *Peer) admit(s speaker) bool {
 	case s.tenure < granted, p.barring(s.node, s.host) != "":
 		return false
 	case s.tenure != granted && p.occupied(s):
-		p.twins.Do(func() {
-			p.Logger.Warn("ignoring a second host with a live node's number", "node", s.node, "at", s.address, "live", p.address(s.node))
-		})
+		if live, heard := p.addresses[s.node]; heard { // or else the node may only have moved
+			p.twins.Do(func() {
+				p.Logger.Warn("ignoring a second host with a live node's number", "node", s.node, "at", s.address, "live", live.address)
+			})
+		}
 		return false
 	}
 	if voters := p.rejoin.Voters(); s.wants && s.tenure > granted && s.node != p.Self.ID && voters.Of(s.node) != 0 && voters.Of(p.Self.ID) != 0 {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -60,8 +61,10 @@ type record struct {
 	Founded bool `json:"founded"`
 	// ReplicasChosen is set once an operator has given their number.
 	ReplicasChosen bool `json:"replicas_chosen,omitempty"`
-	// Backup is the ID of the backup for which the cluster was founded, if any.
-	Backup uint64 `json:"backup,omitempty,string"`
+	// Backup is the ID of the backup for which the cluster was founded, or 0. Format 5 did not record it.
+	Backup *uint64 `json:"backup,omitempty,string"`
+	// FormerPorts are those that the cluster has had in place of its present one.
+	FormerPorts []int `json:"former_ports,omitempty"`
 }
 
 // A Cluster is the directory of a local cluster, locked until Close.
@@ -78,8 +81,8 @@ type Cluster struct {
 	Keep []string
 	// StopTimeout is how long a node has between SIGTERM and SIGKILL.
 	StopTimeout time.Duration
-	// Backup is the ID of the backup for which the cluster was, or is to be, founded.
-	Backup uint64
+	// Backup is the ID of the backup for which the cluster was, or is to be, founded, or 0. It is nil if that is not known.
+	Backup *uint64
 
 	old            record // what Open found
 	replicasChosen bool
@@ -133,7 +136,7 @@ func (c *Cluster) plan(want Shape) error {
 		return err
 	}
 	if !old.Founded {
-		old = record{Version: old.Version, ClusterID: credentials.NewClusterID()}
+		old = record{Version: old.Version, ClusterID: credentials.NewClusterID(), Backup: new(uint64)}
 	}
 	c.ID, c.Backup, c.old = old.ClusterID, old.Backup, old
 	if c.Shape, err = want.resolve(old.Shape); err != nil {
@@ -163,6 +166,23 @@ func (c *Cluster) plan(want Shape) error {
 	return nil
 }
 
+func (c *Cluster) formerPorts() []int {
+	return slices.DeleteFunc(append(slices.Clone(c.old.FormerPorts), c.old.Port), func(port int) bool { return port == 0 || port == c.Port })
+}
+
+// FormerAddresses returns those that its nodes may have had, and none has now.
+// If the directory is a copy, the original's nodes may still be there.
+func (c *Cluster) FormerAddresses() (addresses []string) {
+	for _, port := range c.formerPorts() {
+		for i := port; i < port+c.Shape.Nodes; i++ {
+			if i < c.Port || i >= c.Port+c.Shape.Nodes {
+				addresses = append(addresses, loopback(i+peerPortOffset))
+			}
+		}
+	}
+	return addresses
+}
+
 // establish founds the cluster if it is new, and records its shape.
 func (c *Cluster) establish() error {
 	if c.IsNew() {
@@ -173,7 +193,7 @@ func (c *Cluster) establish() error {
 	if err := c.writeJSON(keptFile, c.Keep); err != nil {
 		return err
 	}
-	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, c.replicasChosen, c.Backup})
+	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, c.replicasChosen, c.Backup, c.formerPorts()})
 }
 
 // found makes the nodes' directories. An attempt that was cut short may have left some.
