@@ -15,7 +15,12 @@ Status: open.
 
 **Why it stays.** In the first case no rule can tell the two histories apart, and we keep the promise that a minority may come back with old disks.
 The third is the same until the first absent member has been left out. From then on a commit is on three of four voters, so the two that stayed up have it, and a proof from them alone may exist.
-We did not build that: the exploration has three nodes, and there is a race on paper if the absent voter's disk is old too.
+But their replies alone are no proof. Let D lead, and have C's acknowledgement of an entry that A and B lack. C reboots on an older disk, and takes its bound from A and B. The entry then reaches A, and commits.
+If A's disk is put back next, and A takes its bound from B and C, those three elect a leader without the entry, though only two disks of five were old.
+On paper that is closed if C answers for nobody's short proof until it has an entry from a later term. That is a third kind of proof, with a state of its own in the note, and the exploration has only three nodes to check it with.
+We did not build it: it would save one vouch when three members of five have failed, and a mistake in it would lose commits.
+
+The second case is the price of forming a pair. If A could go on with C while B is away, then A and B could not serve after a reboot without C: A's disk might be from before it went on with C. So one of those two waits has to stay.
 
 We looked at whether [tenures](../hosts.md) end the fourth case, since with them an empty disk could be swapped in one entry too. That would only move the window. Until the swap has committed the old voters decide, and two of those three are gone.
 
