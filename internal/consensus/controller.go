@@ -22,7 +22,8 @@ type controller struct {
 	cut     uint64
 	reports map[cluster.NodeID]received
 	// born holds, for each node, an epoch by which the map had its present incarnation.
-	born map[cluster.NodeID]uint64
+	born   map[cluster.NodeID]uint64
+	chases map[cluster.NodeID]chase
 
 	// These are for reviewDisk.
 	backloggedTicks int
@@ -35,7 +36,7 @@ type received struct {
 }
 
 func newController(current *cluster.Map) controller {
-	s := controller{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}}
+	s := controller{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}, chases: map[cluster.NodeID]chase{}}
 	for _, n := range current.Nodes {
 		s.born[n.ID] = current.Epoch
 	}
@@ -153,7 +154,7 @@ func (o *leaderState) reconfigure() bool {
 		case n.MemberID == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
-		case progress.IsLearner && progress.Match > 0 && progress.Match+4*uint64(o.flightLimit()) >= status.GetCommit() && o.running(n.MemberID):
+		case progress.IsLearner && o.running(n.MemberID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
 			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}

@@ -1,0 +1,40 @@
+package consensus
+
+import (
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+)
+
+// A learner gets its vote once it is as near to the end of the log as it will come. With a slower disk
+// or a longer way than the others have, that is a steady time behind, and under load any number of entries.
+// So the leader times it in laps, each to the index that had committed when the last one ended.
+// While the learner gains on the log, each lap is shorter than the one before.
+
+// longestLap is two syncs of a disk that has not stalled.
+const longestLap = 2 * timing.StalledAfter
+
+// A chase is one learner's present lap.
+type chase struct {
+	learner  cluster.MemberID
+	goal     uint64
+	began    time.Time
+	previous time.Duration // 0 in the first lap
+}
+
+// caughtUp is called regularly with how far a learner's log has come, and how far the log has committed.
+func (o *leaderState) caughtUp(learner cluster.MemberID, match, commit uint64) bool {
+	if match > 0 && match+4*uint64(o.flightLimit()) >= commit {
+		return true
+	}
+	c, next := o.chases[learner.Node()], chase{learner: learner, goal: commit, began: time.Now()}
+	if c.learner == learner {
+		if match < c.goal {
+			return false
+		}
+		next.previous = time.Since(c.began)
+	}
+	o.chases[learner.Node()] = next
+	return c.learner == learner && c.previous != 0 && c.previous <= next.previous && next.previous <= longestLap
+}
