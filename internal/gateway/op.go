@@ -70,6 +70,9 @@ func (c *commit) decision(j *judgement) event.Decision {
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
 		decision.Effect = event.AcceptedOnly
+		if c.early && c.vague {
+			decision.Doubted = c.fence
+		}
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.Reset <= c.view.At
 		for _, t := range c.targets {

@@ -135,6 +135,8 @@ type Decision struct {
 	Dated bool
 	// Straddles is set if the commit may have arrived on either side of a reset.
 	Straddles bool
+	// Doubted is set in AcceptedOnly if the commit may have arrived well after View, and as late as this.
+	Doubted readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -145,7 +147,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	c.Array(d.Key[:])
 	c.Bytes(&d.Outcome)
 	if c.Reading() {
-		d.Interrupted, d.Dated, d.Straddles = nil, false, false
+		d.Interrupted, d.Dated, d.Straddles, d.Doubted = nil, false, false, 0
 	}
 	if c.Added(1, len(d.Interrupted) > 0) {
 		c.Strings(&d.Interrupted)
@@ -153,6 +155,9 @@ func (d *Decision) Fields(c *wire.Codec) {
 	if c.Added(2, d.Dated || d.Straddles) {
 		c.Bool(&d.Dated)
 		c.Bool(&d.Straddles)
+	}
+	if c.Added(3, d.Doubted != 0) {
+		wire.Int(c, &d.Doubted)
 	}
 }
 

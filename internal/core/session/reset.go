@@ -25,9 +25,15 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	s.reset, s.changed = at, at
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
+	s.disown(at)
+}
+
+// disown takes the right to write from the reads up to a position, which may be those of a memory that has ended.
+func (s *State) disown(upTo readgate.Position) {
 	for p := range s.pages.all() {
 		for i := range p.records {
-			p.records[i].fetched = false
+			r := &p.records[i]
+			r.fetched = r.fetched && r.last > upTo
 		}
 	}
 }

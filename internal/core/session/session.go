@@ -221,6 +221,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
 		s.retire(at, validated)
+		s.disown(d.Doubted)
 	default:
 		for p := range s.pages.all() {
 			p.decide(at, validated)
