@@ -322,8 +322,9 @@ func (s *State) Lose() { s.prune() }
 
 func (s *State) prune() {
 	//sim:probe session pruned
+	s.pages, s.subjects, s.ended, s.habit = pages{}, 0, nil, 0
 	//sim:plant silent-prune false
-	s.pages, s.subjects, s.ended, s.pruned, s.habit = pages{}, 0, nil, true, 0
+	s.pruned = true
 }
 
 func (s *State) advance(h *event.Header, at readgate.Position) {
