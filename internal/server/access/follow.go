@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 )
 
 // Operators need a node's metrics most when the cluster has no quorum, and the table of tokens
@@ -46,8 +47,9 @@ func (s *Store) Follow(ctx context.Context, file string) {
 	}
 	var written readgate.Position
 	for {
-		attempt, cancel := context.WithTimeout(ctx, refreshAge)
-		_ = s.refresh(attempt, time.Now().Add(-refreshAge))
+		began := time.Now()
+		attempt, cancel := context.WithTimeout(ctx, MaxTableAge)
+		_ = s.refresh(attempt, began.Add(-refreshAge/2))
 		cancel()
 		if cached := s.cache.Load(); file != "" && cached.version != written {
 			if err := os.WriteFile(file, cached.content, 0o600); err == nil {
@@ -57,7 +59,18 @@ func (s *Store) Follow(ctx context.Context, file string) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(refreshAge):
+		case <-time.After(refreshAge - time.Since(began)):
 		}
 	}
+}
+
+// FollowOnceUsed is Follow for a node that needs no tokens. It fetches nothing until the node has met a table.
+// A request that has to fetch the table itself waits a round before its work, and perhaps another after it.
+func (s *Store) FollowOnceUsed(ctx context.Context) {
+	for s.cache.Load().version == 0 {
+		if !wait.For(ctx, refreshAge) {
+			return
+		}
+	}
+	s.Follow(ctx, "")
 }

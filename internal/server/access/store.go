@@ -109,7 +109,7 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 		return grant, nil
 	}
 	sum := digestOf(secret)
-	if now.Sub(s.cache.Load().asOf) >= refreshAge {
+	if age := now.Sub(s.cache.Load().asOf); age >= refreshAge && age < MaxTableAge {
 		s.tryRefresh(ctx)
 	}
 	cached := s.cache.Load()

@@ -172,6 +172,8 @@ func (s *Server) Serve(ln net.Listener) error {
 	loopback := ok && addr.IP.IsLoopback()
 	if s.cfg.Tokens.requiresToken(loopback) {
 		s.serving.Go(func() { s.tokens.Follow(s.streams, s.cfg.TokensFile) })
+	} else {
+		s.serving.Go(func() { s.tokens.FollowOnceUsed(s.streams) })
 	}
 	for {
 		accepted, err := ln.Accept()
