@@ -124,17 +124,20 @@ func Guess(contentType string, content []byte) string {
 	return mediaType
 }
 
-// Refit returns a shard's type for new content from a file, without a charset that the content contradicts.
+// Refit returns a shard's type for new content from a file. Its charset changes only if the content shows another.
 func Refit(contentType string, content []byte) string {
 	var fits bool
 	switch name, marked := of(contentType), Marked(content); {
-	case marked != "":
-		fits = name == "" || strings.HasPrefix(name, marked)
-	case name == "utf-16", name == "utf-32": // these say that a mark gives the byte order
-	case Foreign(contentType):
-		fits = isASCII(content) || !utf8.Valid(content)
+	case name == "" && !strings.HasPrefix(contentType, "text/"):
+		fits = true
+	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
+		fits = name == marked
+	case !utf8.Valid(content):
+		fits = name == "" || Foreign(contentType)
+	case isASCII(content):
+		fits = bytes.Contains(content, []byte{0}) || !strings.HasPrefix(name, "utf-16") && !strings.HasPrefix(name, "utf-32")
 	default:
-		fits = name == "" || utf8.Valid(content)
+		fits = name != "" && !Foreign(contentType)
 	}
 	if fits {
 		return contentType

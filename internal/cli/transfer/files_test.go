@@ -208,6 +208,7 @@ func TestAFileThatIsImportedAgainLosesACharsetThatItNoLongerHas(t *testing.T) {
 		{"\xff\xfe\xe8\x00", "text/markdown; charset=utf-16"},
 		{"tea", "text/markdown; charset=utf-8"},
 		{"caf\xe9", "text/markdown"},
+		{"café", "text/markdown; charset=utf-8"},
 	} {
 		writeTree(t, dir, map[string]string{"notes.md": step[0]})
 		s.importDir(dir, "")

@@ -1,0 +1,26 @@
+package charset_test
+
+import (
+	"testing"
+
+	"readgate/internal/base/charset"
+)
+
+func TestRefitChangesACharsetOnlyWhereTheBytesShowAnother(t *testing.T) {
+	for _, c := range []struct{ kept, content, want string }{
+		{"text/plain", "café", "text/plain; charset=utf-8"},
+		{"text/plain", "\xff\xfea\x00", "text/plain; charset=utf-16"},
+		{"text/plain", "tea", "text/plain"},
+		{"text/plain; charset=utf-16le", "tea", "text/plain; charset=utf-8"},
+		{"text/plain; charset=utf-16le", "t\x00", "text/plain; charset=utf-16le"},
+		{"text/plain; charset=utf-16be", "\xff\xfea\x00", "text/plain; charset=utf-16"},
+		{"text/plain; charset=windows-1252", "caf\xe9", "text/plain; charset=windows-1252"},
+		{"text/plain; charset=windows-1252", "tea", "text/plain; charset=windows-1252"},
+		{"text/plain; charset=windows-1252", "café", "text/plain; charset=utf-8"},
+		{"application/octet-stream", "\xff\xfea\x00", "application/octet-stream"},
+	} {
+		if got := charset.Refit(c.kept, []byte(c.content)); got != c.want {
+			t.Errorf("%s for %q became %s", c.kept, c.content, got)
+		}
+	}
+}
