@@ -20,3 +20,4 @@ To drop the wait, every 64 KiB of a stream would need a round of its own.
 The finder's check then had no failed revocation and no use of a revoked token, in two runs of over 530,000 requests each. Both runs, on a very busy machine, still failed for other reasons.
 The first had 11 late answers, of which those that were looked at came from a node that had just started, as in [second-deadline-after-start](second-deadline-after-start.md). The second, after that fix, had one of 4.4 s from such a node, whose cause was not found.
 They also had three needless rejections just after a fault, which fit none of the check's cases.
+A third run, on a later build and as busy a machine, had no violation in 505,558 requests. In it and in the first, the check missed two of its own 35 doctored records, which was not traced.
