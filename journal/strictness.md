@@ -35,12 +35,12 @@ Three false alarms were met on the way.
   Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0` and still does. It is an exception to "doubt rejects", and the product was left as it is.
 - A fault test sends its agents through a proxy, where a connection says nothing of the process behind it. That was found by reading.
 
-After that about 550 runs of the simulation, on three builds, raised no alarm. Nor did the fault tests that kill, pause and restart nodes, put back an older disk, or kill nodes behind a proxy.
+After that about 800 runs of the simulation, on three builds, raised no alarm. Nor did 51 runs of the fault tests that kill, pause and restart nodes, lose a disk or put back an older one, or kill nodes behind a proxy.
 That is too few to rule out an alarm in one seed of a thousand.
 
 ## Plants
 
-All 44 were found, though not on one build: 31 on `e8db2c5`, before the checker was tightened, and the rest afterwards. Seeds were run in order, but for the plants marked *, for which those with the fitting faults were tried first.
+All 44 were found with the tighter checker, though on several builds. Seeds were run in order, but for the plants marked *, for which those with the fitting faults were tried first.
 So `-plant all -seeds 1000` has not been run as one command.
 
 | plant | before | what changed | seed |
@@ -50,6 +50,7 @@ So `-plant all -seeds 1000` has not been run as one command.
 | `arrival-at-last-byte` | not found in a minute | It had stopped planting its bug, since the gateway still had the time of the first byte. | 4 |
 | `parallel-hides-others` | not found in a minute | An agent now makes the three writes that it takes. | 2 |
 | `kept-view-outlives-prune`, `kept-view-ignores-tombstone`* | dropped in `af078a1`, and since put back | nothing | 9, 29 |
+| `silent-prune` | found, and then not in a minute | A fix had added a value to its statement, so it forced the wrong one. `5dc84c4` repaired that. | 3 |
 | `second-founding`*, `trusted-old-disk`*, `one-copy-of-a-blob`* | not found in a minute | nothing | 17, 247, 15 |
 | `unfenced-twin`*, `swap-beside-a-twin`*, `vote-below-the-bound`* | not found in a minute | nothing | 272, 272, 743 |
 
