@@ -50,13 +50,6 @@ func (s shortage) fill(round string) string {
 	return ""
 }
 
-// rotOnSurvivor leaves a body on the other two alone, and cuts their power.
-func (s shortage) rotOnSurvivor(mark string) {
-	time.Sleep(time.Second)
-	s.Crash(s.lost...)
-	s.rot(s.survivor, mark)
-}
-
 func TestAPartitionIsRebuiltFromItsLastReplica(t *testing.T) {
 	playShortage(t, func(s shortage) {
 		s.Run("owner put " + s.shard + " " + marked("body") + " => accepted v1 \n sleep 1s")
@@ -71,28 +64,41 @@ func TestAPartitionIsRebuiltFromItsLastReplica(t *testing.T) {
 	})
 }
 
-func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
-	for name, superseded := range map[string]bool{"of a current version": false, "of an old version": true} {
-		t.Run(name, func(t *testing.T) {
-			playShortage(t, func(s shortage) {
-				s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v1")
-				if superseded {
-					s.on(s.survivor, "owner put "+s.shard+" small => accepted v2")
-				}
-				s.rotOnSurvivor("body")
-				got := s.fill("short")
-				if got != "" {
-					s.unserving(s.leader, node.LogFull)
-				}
-				knownbug.Open(s.t, "one-short-partition-stops-all", got == "", "a commit got %s", got)
+func TestAnOldVersionThatTheLastReplicaHasGivenUpHoldsUpNoRebuild(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.on(s.survivor, "owner put "+s.shard+" "+marked("old")+" => accepted v1", "owner put "+s.shard+" "+marked("new")+" => accepted v2")
+		time.Sleep(time.Second)
+		for _, i := range []int{s.survivor, s.lost[0], s.lost[1]} {
+			s.rot(i, "old")
+		}
+		time.Sleep(time.Minute) // in which each finds the damage, and asks the others in vain
+		s.Crash(s.lost...)
+		if got := s.fill("short"); got != "" {
+			s.t.Fatal("a commit got", got)
+		}
+		s.AwaitReady()
+		s.Crash(s.survivor)
+		s.on(s.leader, "auditor get "+s.shard+" => v2 "+marked("new"))
+	})
+}
 
-				s.Restart(s.lost[0])
-				s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
-				s.mustAccept(fmt.Sprint("owner put plan 1 node=", s.leader))
-				s.eventually("the body has three copies", func() bool {
-					return len(slices.DeleteFunc(s.all(), func(i int) bool { return i == s.lost[1] || s.copies(i, "body") == 0 })) >= 3
-				})
-			})
+func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.on(s.survivor, "owner put "+s.shard+" "+marked("body")+" => accepted v1")
+		time.Sleep(time.Second)
+		s.Crash(s.lost...)
+		s.rot(s.survivor, "body")
+		got := s.fill("short")
+		if got != "" {
+			s.unserving(s.leader, node.LogFull)
+		}
+		knownbug.Open(s.t, "one-short-partition-stops-all", got == "", "a commit got %s", got)
+
+		s.Restart(s.lost[0])
+		s.eventually("the log is cut", func() bool { return !s.Nodes[s.leader].Reasons().Has(node.LogFull) })
+		s.mustAccept(fmt.Sprint("owner put plan 1 node=", s.leader))
+		s.eventually("the body has three copies", func() bool {
+			return len(slices.DeleteFunc(s.all(), func(i int) bool { return i == s.lost[1] || s.copies(i, "body") == 0 })) >= 3
 		})
-	}
+	})
 }

@@ -153,24 +153,24 @@ func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.W
 	if _, err := s.blobs.Get(job.id); err == nil {
 		return nil // the disk reads it again
 	}
-	replicas, down := s.attendance(job.number, sources)
+	down := s.down(job.number, sources)
 	denied := errors.Is(err, staging.ErrNoBlob)
-	job.failed(denied && (len(sources) > 0 || down == 0) && 2*down <= replicas, denied && down == 0)
+	job.failed(denied && (len(sources) > 0 || down == 0), denied && down == 0)
 	return err
 }
 
-// attendance counts a partition's replicas, and those of them that are neither this node nor among some sources.
-func (s *Store) attendance(partition int, sources []string) (replicas, down int) {
+// down counts a partition's replicas that are neither this node nor among some sources.
+func (s *Store) down(partition int, sources []string) int {
 	all := s.Directory.Map().Partitions[partition].Replicas
-	if down = len(all) - len(sources); slices.Contains(all, s.Self.ID) {
-		down--
+	if slices.Contains(all, s.Self.ID) {
+		return len(all) - len(sources) - 1
 	}
-	return len(all), down
+	return len(all) - len(sources)
 }
 
 // unshelve counts the shelved blobs as missing again, if every replica can now be asked.
 func (r *replica) unshelve() {
-	if _, down := r.store.attendance(r.number, r.store.router.Sources(r.number, true)); down > 0 {
+	if r.store.down(r.number, r.store.router.Sources(r.number, true)) > 0 {
 		return
 	}
 	_ = r.with(func() { // a replica that has gone misses nothing
@@ -195,7 +195,7 @@ func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
 }
 
 // failed puts off the next try. It is told whether all the other replicas that are up have said that they lack
-// the blob, with no majority down, and whether none is down. Each trims history by itself, so an old version may
+// the blob, and whether none is down. Each trims history by itself, so an old version may
 // be gone for good. If one that is down may have it, it is shelved: that holds up no move, since the node may never be back.
 func (job repairJob) failed(denied, byAll bool) {
 	r := job.replica

@@ -10,8 +10,7 @@ Status: fixed.
 
 **Fix.** Such a version is shelved. It holds up no move and no readiness, but counts as missing again once every replica of the partition can be asked.
 
-**Siblings.** With a majority of the replicas down it is not even shelved; see [one-short-partition-stops-all](one-short-partition-stops-all.md).
-If the absent node is replaced, its copy still goes with it. Nothing tells it from a node that is gone for good.
+**Siblings.** If the absent node is replaced, its copy still goes with it. Nothing tells it from a node that is gone for good.
 
 **Cost.** A node is not ready for a moment when the absent one returns, while it asks again.
 

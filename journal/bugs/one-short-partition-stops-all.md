@@ -14,7 +14,7 @@ Status: narrowed, still open.
 **The partition is now rebuilt.** Placement used to wait for half of a partition's replicas, since fewer might lack a body. It now also replaces a node that is gone if a live replica reports that it lacks none.
 The move ends as any other, once the new copy has every event and body, and the old copy is kept until then. One move gives a partition of three its majority back, and the log is cut again.
 
-A copy used to give up an old version that the live replicas lacked. With a majority down it now waits, since that majority may be just the one that stored it.
+Only an old version may be left behind; see [rebuild-waits-for-trimmed-version](rebuild-waits-for-trimmed-version.md).
 A replica that lacks a body starts no move, or moves that cannot end would take the places of those that can.
 
 **Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return. If the log fills within those 20 s and the time that the copies take, all requests are still refused until then.
