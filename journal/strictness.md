@@ -86,6 +86,9 @@ Each fix was undone in a copy, one at a time.
 | `TestAnAddressBelongsToTheProcessThatAnswersThere` | no address is occupied | yes |
 | `TestABarredKeyLosesItsConnectionsAndIsToldWhy` | no key is barred | yes |
 | `TestARemovedNodeLeavesAndStaysOut`, `TestAReplacedHostIsRefusedAndStops` | the roster is not consulted | yes |
+| `TestTheWaitForTheNamingCountsAgainstTheDeadline` | that wait is not counted | yes |
+| `TestOnlyOneFamilyOfAddressesNamesSessions` | the other family names sessions too, for each of the two | yes |
+| The three in `internal/node/naming_test.go` | any node's flag is stored; and, apart from that, a missing flag counts as agreeing | yes, two each time |
 | `TestABarredHostIsRefusedAndExits` | the node gives its transport no guard | **no** |
 
 The last passed because a barred node also exits on a refused heartbeat. So nothing tested that a real node's transport refuses the key, which is the fix of KB25.
@@ -102,8 +105,13 @@ The test now connects with that key itself, and fails without the guard.
 | A move may begin with half of the replicas live | Any half meets every majority. With three or five replicas nothing changes. |
 | Two tests in `traps_commits_test.go` expect a stored 409 where they had 503 | Stricter: they also demand its replay. |
 | A read is announced after its write | Stricter: it must also not be announced if the write fails. |
+| A move may begin with fewer still, from a whole replica and in place of a gone node | That is a fix's purpose. The random test never makes a replica lack a body, so only `TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy` and `short_test.go` hold it to "whole". 5,000 checks passed. |
+| The tests of a missed renaming, a reset after a revocation, a waiting second host, a used share and the observed counts | Marks of known bugs became assertions, so they are stricter. All but that of the share passed 10 or 40 times in a row. The mark that is left on the counts is `ByChance`. |
+| A store of bodies opens though no file is readable | The old test demanded the bug. The new one demands that nothing is vouched for or lost. |
+| The tests of a restore's floor, of elections and of dating; the model of rejoining | Read only. Their cases and limits are the same, or wider. |
+| The adapted script of `upgrade-renames-sessions` | Read only. It passes if Bob's node has exited, without looking why. The tests in `naming_test.go` check the reason. |
 | The tests of a proxy's hang-up, first byte and repeat; of `/routez`; of a torn note; of the table of tokens | Read only. Each demands as much as before, or what its fix changed on purpose. |
 | The adapted scripts of `nginx-repeats-operator-writes`, `unreadable-body-crash-loop`, `kb25-removed-node-key`, `kb3-second-vouch` and `kb6-one-copy-for-ever` | Each shows its bug on `6f358d0` and not on `69dd4ff`. That of KB6 asks for less than the original: a cluster that is founded with `--replicas 1` still keeps one copy. |
 
 The two tests of the mapped file of sent sets went with the file, and nothing as strict replaces them: [KB16](bugs/KB16.md) is wider than it was.
-The changed tests of the sequencer and of the operator's commands, the floods' new rows, and tests that changed after `e8db2c5` were not reviewed, unless they are named here.
+The changed tests of the sequencer and of the operator's commands, the floods' new rows, and the stand-ins of the tests of tokens were not reviewed. Nor was anything that changed after `f3d21fc`.
