@@ -44,7 +44,9 @@ func openOrSetAside(cfg Config) (*Node, error) {
 	}
 	cfg.Logger.Error("setting damaged files aside, to copy the data from peers", "error", err)
 	names := []string{replica.DatabaseDir, flushesFile}
-	if !errors.Is(err, errInDatabase) {
+	if blobs := new(inBlobs); errors.As(err, blobs) {
+		names = []string{blobs.file}
+	} else if !errors.Is(err, errInDatabase) {
 		names = append(names, logDir, damageFile, labelFile)
 	}
 	if err := setAside(cfg.FS, cfg.Dir, names); err != nil {
@@ -65,22 +67,21 @@ func checkWhole(env pebbledb.Env) error {
 	return nil
 }
 
-// setAside moves some of a directory's stores out of the way. Blobs stay: each has its own checksum,
+// setAside moves some of a directory's stores or files out of the way. Blobs that can be read stay: each has its own checksum,
 // and is not trusted without it. A name that is taken gets a number.
 func setAside(files vfs.FS, dir string, names []string) error {
 	aside := files.PathJoin(dir, setAsideDir)
 	//sim:probe damaged files set aside
-	present, err := files.List(dir)
-	if err = errors.Join(err, files.MkdirAll(aside, 0o700)); err != nil {
+	if err := files.MkdirAll(aside, 0o700); err != nil {
 		return err
 	}
 	taken, err := files.List(aside)
 	for _, name := range names {
-		free := name
+		free := files.PathBase(name)
 		for i := 2; slices.Contains(taken, free); i++ {
-			free = fmt.Sprint(name, ".", i)
+			free = fmt.Sprint(files.PathBase(name), ".", i)
 		}
-		if err == nil && slices.Contains(present, name) {
+		if err == nil && exists(files, files.PathJoin(dir, name)) {
 			err = files.Rename(files.PathJoin(dir, name), files.PathJoin(aside, free))
 		}
 	}

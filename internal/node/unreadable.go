@@ -35,6 +35,14 @@ func noteUnreadable(files vfs.FS, dir string, err error) error {
 	return errors.Join(err, writeFile(files, dir, unreadableFile, []byte(name)))
 }
 
+// inBlobs is damage to one file of blobs, which has spared all else.
+type inBlobs struct {
+	error
+	file string // within the node's directory
+}
+
+func (e inBlobs) Unwrap() error { return e.error }
+
 // checkReadable reports damage if the file that was noted still cannot be read. Otherwise it drops the note.
 func checkReadable(env pebbledb.Env) error {
 	note := env.In(unreadableFile).Dir
@@ -50,6 +58,8 @@ func checkReadable(env pebbledb.Env) error {
 		return env.FS.Remove(note)
 	case strings.HasPrefix(name.String(), replica.DatabaseDir): // as flushesFile does too
 		return fmt.Errorf("%w: %w", errInDatabase, pebbledb.Damaged(err))
+	case filepath.Dir(name.String()) == replica.BlobsDir:
+		return inBlobs{pebbledb.Damaged(err), name.String()}
 	default:
 		return pebbledb.Damaged(err)
 	}

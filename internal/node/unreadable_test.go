@@ -45,9 +45,13 @@ func (b *badSector) strike(s *stage, pattern string) {
 
 func (b *badSector) goBad(s *stage, pattern string) {
 	b.path.Store(slices.Max(slices.DeleteFunc(slices.Collect(maps.Keys(s.filesIn(0, "/data"))), func(file string) bool {
-		matches, _ := path.Match("/data/"+pattern, file)
-		return !matches
+		return !matches("/data/"+pattern, file)
 	})))
+}
+
+func matches(pattern, file string) bool {
+	matched, _ := path.Match(pattern, file)
+	return matched
 }
 
 // runs starts node 0, and reports whether it is still running some seconds later.
@@ -70,7 +74,7 @@ func (s *stage) lasts(span time.Duration) bool {
 
 func TestABadSectorStopsANodeOnceAtMost(t *testing.T) {
 	for pattern, setAside := range map[string][]string{
-		"blobs/*.segment":       nil,
+		"blobs/*.segment":       {"*.segment"},
 		"partitions/*.sst":      {"partitions", "partitions.flushes"},
 		"partitions/MANIFEST-*": {"partitions", "partitions.flushes"},
 		"partitions/OPTIONS-*":  {"partitions", "partitions.flushes"},
@@ -90,7 +94,7 @@ func TestABadSectorStopsANodeOnceAtMost(t *testing.T) {
 				}
 				s.AwaitReady()
 				names, _ := s.Disks[0].List("/data/damaged") // which may be missing
-				if slices.Sort(names); !slices.Equal(names, setAside) {
+				if slices.Sort(names); !slices.EqualFunc(setAside, names, matches) {
 					s.t.Errorf("it set aside %v, and not %v", names, setAside)
 				}
 				s.Kill(0)
@@ -128,11 +132,12 @@ func TestAReadThatFailsOnlyForAWhileCostsNoFile(t *testing.T) {
 				t.Run("", func(t *testing.T) {
 					sector := new(badSector)
 					play(t, nodetest.Options{Nodes: nodes, Configure: sector.configure}, func(s *stage) {
-						if sector.strike(s, pattern); s.runs() {
-							s.Stop(0)
+						sector.strike(s, pattern)
+						err := s.TryRestart(0)
+						if sector.path.Store(""); err != nil {
+							s.Restart(0)
 						}
-						sector.path.Store("")
-						if s.restart(0); s.hasSetAside(0) {
+						if s.AwaitReady(); s.hasSetAside(0) {
 							s.t.Error("it set files aside")
 						}
 						s.on(0, "auditor get plan => v1 "+marked("plan"))

@@ -111,8 +111,11 @@ type Store struct {
 	workers sync.WaitGroup
 }
 
-// DatabaseDir is the subdirectory that holds everything but the blobs.
-const DatabaseDir = "partitions"
+// The store's subdirectories.
+const (
+	BlobsDir    = "blobs"
+	DatabaseDir = "partitions" // holds everything else
+)
 
 func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	options := &pebble.Options{
@@ -175,7 +178,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.blobs, err = blob.Open(blob.Options{
-		FS: cfg.Env.FS, Dir: cfg.Env.In("blobs").Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, Lost: s.lost, SegmentBytes: cfg.SegmentBytes,
+		FS: cfg.Env.FS, Dir: cfg.Env.In(BlobsDir).Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, Lost: s.lost, SegmentBytes: cfg.SegmentBytes,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())

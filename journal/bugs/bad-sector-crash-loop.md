@@ -8,15 +8,16 @@ Status: fixed.
 
 **Cause.** A segment that could not be scanned counted as damage to the database, but setting that aside leaves the bodies where they are. EIO from any other file did not count as damage at all.
 
-**Fix.** A start passes over a segment of bodies that it cannot scan, and leaves the file alone. Its bodies count as missing, and are fetched from peers.
-When a read of any other file stops a node, the node writes that file's name to `UNREADABLE`. The next start reads the whole file. If that fails again, its store is set aside like a damaged one.
+**Fix.** When a read stops a node, the node writes that file's name to `UNREADABLE`. The next start reads the whole file. If that fails again, its store is set aside like a damaged one.
+A segment of bodies is set aside alone, and they are fetched from peers. With one replica nothing is set aside, and the node does not start until the file can be read.
 
 **The option that lost.** Taking every EIO for damage is simpler. But a disk that is away for a moment, under all nodes, would have them all set their logs aside. An unreadable segment of the log did count as damage at once, and now gets the second try too.
 
-**Siblings.** The manifest, Pebble's options, the count of flushes, the log's high-water mark and `node.json` all stopped every start. A table that only a compaction reads would have stopped the node some time after each.
-A segment that was passed over is no longer the newest when it is read again, so the end of every segment that is scanned is now made durable, and not only the newest one's.
+**A first fix that failed.** It passed over an unreadable segment at once; see [one-failed-read-hides-bodies](one-failed-read-hides-bodies.md).
 
-**Cost.** An unreadable log costs one exit more. A segment that is passed over stays on disk until an operator deletes it. With one replica, its shards get 503 until a start can read it, where the node used not to start.
+**Siblings.** The manifest, Pebble's options, the count of flushes, the log's high-water mark and `node.json` all stopped every start. A table that only a compaction reads would have stopped the node some time after each.
+
+**Cost.** An unreadable log costs one exit more.
 
 **Test.** `TestABadSectorStopsANodeOnceAtMost` in `internal/node` has eight kinds of file, of which seven failed before. `TestATableThatGoesBadUnderARunningNodeStopsItOnce` and `TestAReadThatFailsOnlyForAWhileCostsNoFile` have the rest.
-With the report's script the node was ready at its first start for a segment, and at its second for a table and for the log.
+With the report's script the node was ready at its second start for a segment, a table and the log.

@@ -91,7 +91,7 @@ func TestAnUnreadableBlobIsReportedAndCanBePutAgain(t *testing.T) {
 	})
 }
 
-func TestOpenGetsPastUnreadableFilesAndLosesNothing(t *testing.T) {
+func TestOpenGetsPastAnUnreadableIndexAndElseReportsTheDisksError(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, fs, 0)
 	put(t, s, 0, 10)
@@ -104,16 +104,10 @@ func TestOpenGetsPastUnreadableFilesAndLosesNothing(t *testing.T) {
 			return nil
 		}))
 	}
-	if _, err := Open(Options{FS: unreadable(""), Dir: testDir, Sequential: true}); !errors.Is(err, syscall.EIO) {
-		t.Errorf("a log with no file readable: %v", err)
+	if _, err := Open(Options{FS: unreadable(""), Dir: testDir}); !errors.Is(err, syscall.EIO) {
+		t.Errorf("with no file readable: %v", err)
 	}
-	s = open(t, unreadable(""), 0)
-	if ids := s.IDs(); len(ids) > 0 {
-		t.Errorf("with no file readable it vouches for %v", ids)
-	}
-	put(t, s, 10, 11)
-	check(t, s.Close())
-	audit(t, unreadable(indexSuffix), 0, map[ID]bool{testID(0): true, testID(9): true, testID(10): true})
+	audit(t, unreadable(indexSuffix), 0, map[ID]bool{testID(0): true, testID(9): true})
 }
 
 func TestABlobOutlivesAFaultThatPasses(t *testing.T) {

@@ -108,7 +108,7 @@ func (d directory) open() (names []name, err error) {
 }
 
 // recover opens a segment from an earlier run and lists its records.
-func (d directory) recover(n name) (_ *segment, entries []entry, err error) {
+func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, err error) {
 	f, err := d.fs.OpenReadWrite(d.file(n, segmentSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, nil, err
@@ -125,22 +125,17 @@ func (d directory) recover(n name) (_ *segment, entries []entry, err error) {
 	seg := &segment{name: n, file: f, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
 	if errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
-		entries, err = d.rebuildIndex(seg)
+		entries, err = d.rebuildIndex(seg, newest)
 	}
 	return seg, slices.DeleteFunc(entries, func(e entry) bool { return e.end() > seg.fileBytes }), err
 }
 
-// errUnreadable marks a segment that has no index, and that the disk will not read.
-var errUnreadable = errors.New("a segment cannot be read")
-
-func (d directory) rebuildIndex(seg *segment) (entries []entry, err error) {
+func (d directory) rebuildIndex(seg *segment, newest bool) (entries []entry, err error) {
 	contents, err := readAll(seg.file)
-	if errors.Is(err, syscall.EIO) {
-		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if entries = scan(contents, seg.salt); len(entries) > 0 {
+	if entries = scan(contents, seg.salt); newest && len(entries) > 0 {
 		if err := seg.secureEnd(contents, entries[len(entries)-1].extent); err != nil {
 			return nil, err
 		}

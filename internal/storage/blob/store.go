@@ -136,14 +136,8 @@ func (s *Store) load() (last uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range names {
-		last = name.number
-		seg, entries, err := s.dir.recover(name)
-		if errors.Is(err, errUnreadable) && !s.opts.Sequential {
-			// The file stays as it is, since the fault may pass and it may have the last copies.
-			s.opts.Logger.Warn("going on without a file of blobs, which count as missing", "error", err)
-			continue
-		}
+	for i, name := range names {
+		seg, entries, err := s.dir.recover(name, i == len(names)-1)
 		if err != nil {
 			return 0, err
 		}
@@ -152,6 +146,7 @@ func (s *Store) load() (last uint64, err error) {
 			s.place(e.id, location{seg.number, e.extent})
 		}
 		s.markSealed(seg)
+		last = seg.number
 	}
 	return last, nil
 }
