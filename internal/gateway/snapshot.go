@@ -9,12 +9,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/replica"
 )
 
-// snapshotTimeout is how long one step of a snapshot may take, so that it rides
-// out a failover but not the loss of the cluster.
-const snapshotTimeout = time.Minute
+// snapshotTimeout is how long one step of a snapshot may take, so that it rides out a failover but not the
+// loss of the cluster. A pause of this node can use up one, so a step has two, which end before a command gives up.
+const snapshotTimeout = timing.MaxSilence/2 - 5*time.Second
 
 // A Snapshot is the cluster as it stood at one position. Commits go on while it
 // is read. It gives exactly that state or fails.
@@ -130,14 +131,19 @@ var errSnapshotGone = &readgate.Refusal{
 // that another, slow to answer just then, still has; so it asks a few times.
 func patiently[T any](ctx context.Context, step func(context.Context) (T, error)) (T, error) {
 	const attempts = 5
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	for attempt := 1; ; attempt++ {
-		value, err := step(ctx)
+	for attempt, timedOut := 1, false; ; attempt++ {
+		limited, cancel := context.WithTimeout(ctx, snapshotTimeout)
+		value, err := step(limited)
+		late := err != nil && limited.Err() != nil
+		cancel()
+		if late && !timedOut {
+			timedOut = true
+			continue
+		}
 		if !errors.Is(err, replica.ErrGone) {
 			return value, refusal(err)
 		}
-		if attempt == attempts {
+		if attempt >= attempts {
 			return value, errSnapshotGone
 		}
 		time.Sleep(200 * time.Millisecond)

@@ -77,6 +77,17 @@ func TestOneBusyShardMayUseAllOfASnapshotsAllowance(t *testing.T) {
 	})
 }
 
+func TestASnapshotOutlastsItsNodesAbsence(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.rewrite("busy", 1)
+		s.Net.Partition([]string{"n0"}, []string{"n1", "n2"})
+		time.AfterFunc(100*time.Second, s.Net.Heal)
+		if content := s.snapshot()()["busy"]; content != marked("a") {
+			s.t.Errorf("the snapshot has %.40q", content)
+		}
+	})
+}
+
 func TestHistoryIsTrimmedSoonAfterASnapshotEnds(t *testing.T) {
 	const budget = 20_000
 	play(t, nodetest.Options{Nodes: 3, Configure: budgets(budget, 0)}, func(s *stage) {

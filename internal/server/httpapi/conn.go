@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
 	"readgate/internal/server/schedule"
@@ -23,6 +24,9 @@ const (
 	sendTimeout    = time.Minute           // for a whole answer
 	lingerTimeout  = 4 * time.Second       // for the rest of a refused body
 	hangUpDelay    = 50 * time.Millisecond // for a client to read a refusal and close
+
+	// Half of this outlasts any pause of the node that a command waits out.
+	operatorSendTimeout = 2*timing.MaxSilence + time.Minute
 
 	maxSurplusConnections = 1000
 )
@@ -60,7 +64,7 @@ type conn struct {
 	ended     bool      // the stream has nothing after pending
 	ahead     [64]byte  // room for lookAhead
 	began     time.Time // when the request's first bytes were taken
-	unhurried bool      // the request has no receiveTimeout
+	unhurried bool      // the request is an operator's
 	stall     admission.Stall
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
@@ -316,8 +320,12 @@ func (c *conn) setReadDeadline(t time.Time) {
 // send writes, and shortens, parts: with one system call, if the socket has room.
 func (c *conn) send(parts [][]byte) error {
 	defer c.stall.End()
-	if time.Until(c.writeDeadline) < sendTimeout/2 {
-		c.writeDeadline = time.Now().Add(sendTimeout)
+	limit := sendTimeout
+	if c.unhurried {
+		limit = operatorSendTimeout
+	}
+	if left := time.Until(c.writeDeadline); left < limit/2 || left > limit {
+		c.writeDeadline = time.Now().Add(limit)
 		_ = c.socket.SetWriteDeadline(c.writeDeadline)
 	}
 	if c.paced == nil && c.exchange != nil {

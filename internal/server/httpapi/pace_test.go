@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -77,5 +78,16 @@ func TestAnOperatorsUploadTakesAsLongAsItNeeds(t *testing.T) {
 		upload("PUT /s/ann/v1/shards/b").want(http.StatusRequestTimeout, api.TooSlow)
 		link.Close()
 		uploads.Wait()
+	})
+}
+
+// A node cannot tell a reader that has stopped from its own pause, which a backup's command waits out.
+func TestAnOperatorsDownloadOutlastsAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], httpapi.DefaultTimeout)
+		n.do("PUT /s/ann/v1/shards/a", "plan", "Authorization: Bearer root").ok()
+		backup := n.send("GET "+operator.BackupPath, "", "Authorization: Bearer root")
+		time.Sleep(timing.MaxSilence)
+		answerOn(t, backup).ok()
 	})
 }
