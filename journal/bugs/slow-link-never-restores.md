@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The command sends eight batches of 4 MiB at once, and a node gave every request a minute. All eight shared the link, and ran out of time together.
 
-**Fix.** An operator's upload ends only if its bytes stop for 4 s. And a batch that got 429 is sent again alone.
+**Fix.** An operator's upload ends only if its bytes stop for 4 s. And a batch that was refused is sent again alone.
 
 **What failed.** I first only lifted the minute. Its test passed and the tester's script did not: the node has room for few such uploads of one caller, and the refused ones took the link from the rest until they ran out of attempts.
 Sending one batch at a time alone would only have moved the limit, to about 100 kB/s.
@@ -17,4 +17,4 @@ Sending one batch at a time alone would only have moved the limit, to about 100 
 
 **Cost.** An operator's slow upload holds its buffer for longer. It is charged to the node's budget as before.
 
-**Tests.** `TestAnOperatorsUploadTakesAsLongAsItNeeds` in `internal/server/httpapi`, and `TestABatchThatWasRefusedForLoadIsSentAgainAlone` in `internal/cli/transfer`. Both failed before.
+**Tests.** `TestAnOperatorsUploadTakesAsLongAsItNeeds` in `internal/server/httpapi`, and `TestABatchThatWasRefusedIsSentAgainAlone` in `internal/cli/transfer`. Both failed before.

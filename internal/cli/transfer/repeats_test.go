@@ -130,7 +130,16 @@ func TestAnOperatorsChangeIsNotMadeOnceItsCommandHasHungUp(t *testing.T) {
 }
 
 // On a slow link a node has room for only some of the batches, and those that it refuses take the link from the rest.
-func TestABatchThatWasRefusedForLoadIsSentAgainAlone(t *testing.T) {
+func TestABatchThatWasRefusedIsSentAgainAlone(t *testing.T) {
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusRequestTimeout} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			t.Parallel()
+			importRefusedOnce(t, status)
+		})
+	}
+}
+
+func importRefusedOnce(t *testing.T, status int) {
 	var seen sync.Map
 	var inFlight atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -139,8 +148,8 @@ func TestABatchThatWasRefusedForLoadIsSentAgainAlone(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		if _, again := seen.LoadOrStore(string(body), true); !again {
 			w.Header().Set("Content-Type", "application/problem+json")
-			w.WriteHeader(http.StatusTooManyRequests)
-			fmt.Fprint(w, `{"status": 429, "code": "overloaded", "detail": "Busy."}`)
+			w.WriteHeader(status)
+			fmt.Fprintf(w, `{"status": %d, "code": "refused", "detail": "Not now."}`, status)
 			return
 		}
 		time.Sleep(200 * time.Millisecond)

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,9 @@ const (
 	sendAttempts = 30
 	resendAfter  = time.Second
 )
+
+// passingStatuses are those after which a batch is sent again. A proxy may turn a 429 into a 503.
+var passingStatuses = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusServiceUnavailable}
 
 // A batch is the records of one request.
 type batch struct {
@@ -69,22 +73,26 @@ func (b *batch) sendTo(ctx context.Context, over *link, path func() string, head
 		_ = out.Write(r) // a buffer does not fail
 	}
 	_ = out.End(nil)
-	client, use := over.client.Once(), over.use.RLocker()
-	for attempt := 1; ; attempt++ {
-		use.Lock()
-		err := post(ctx, client, path(), body.Bytes(), result)
-		use.Unlock()
+	client := over.client.Once()
+	attempt := func() (again bool, err error) {
+		err = post(ctx, client, path(), body.Bytes(), result)
 		p, refused := errors.AsType[*api.Problem](err)
-		if !refused || p.Status != http.StatusTooManyRequests && p.Status != http.StatusServiceUnavailable || attempt == sendAttempts {
-			return err
-		}
-		if p.Status == http.StatusTooManyRequests {
-			use = &over.use
-		}
+		return refused && slices.Contains(passingStatuses, p.Status), err
+	}
+	over.use.RLock()
+	again, err := attempt()
+	over.use.RUnlock()
+	if again {
+		over.use.Lock()
+		defer over.use.Unlock()
+	}
+	for sent := 1; again && sent < sendAttempts; sent++ {
 		if !wait.For(ctx, resendAfter) {
 			return ctx.Err()
 		}
+		again, err = attempt()
 	}
+	return err
 }
 
 func post(ctx context.Context, client *admin.Client, path string, body []byte, result any) error {
