@@ -102,3 +102,27 @@ func TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody(t *testing.T) {
 		})
 	})
 }
+
+func TestAnOldVersionOutlivesTheAbsenceOfTheMajorityThatHasIt(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 10, Replicas: 5}, func(s *stage) {
+		m := s.Nodes[0].Gateway().Directory.Map()
+		shard, holders := "doc", []int(nil)
+		for len(holders) < 5 { // which are no members
+			shard, holders = shard+"x", nil
+			for _, id := range m.Partitions[m.PartitionOf(readgate.ShardID(shard))].Replicas {
+				if m.Node(id).MemberID == 0 {
+					holders = append(holders, int(id))
+				}
+			}
+		}
+		left, away := holders[:2], holders[2:]
+		s.on(left[0], "owner put "+shard+" "+marked("old")+" => accepted v1", "owner put "+shard+" "+marked("new")+" => accepted v2", "sleep 1s")
+		s.Crash(away...)
+		for _, i := range left {
+			s.rot(i, "old")
+		}
+		time.Sleep(40 * time.Second) // in which both find the damage, and the others count as gone
+		s.restart(away...)
+		s.eventually("both have it again", func() bool { return s.copies(left[0], "old") > 0 && s.copies(left[1], "old") > 0 })
+	})
+}

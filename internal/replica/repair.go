@@ -155,7 +155,11 @@ func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.W
 	}
 	down := s.down(job.number, sources)
 	denied := errors.Is(err, staging.ErrNoBlob)
-	job.failed(denied && (len(sources) > 0 || down == 0), denied && down == 0)
+	// A majority that is down may be the one that stored it. A replica then goes on waiting, so that no move
+	// starts from its copy. A newcomer need not: its move began with half of the replicas, or with a whole one.
+	p := &s.Directory.Map().Partitions[job.number]
+	enough := (len(sources) > 0 || down == 0) && (2*down <= len(p.Replicas) || p.Incoming == s.Self.ID)
+	job.failed(denied && enough, denied && down == 0)
 	return err
 }
 
@@ -194,7 +198,7 @@ func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
 	}
 }
 
-// failed puts off the next try. It is told whether all the other replicas that are up have said that they lack
+// failed puts off the next try. It is told whether enough replicas are up and have all said that they lack
 // the blob, and whether none is down. Each trims history by itself, so an old version may
 // be gone for good. If one that is down may have it, it is shelved: that holds up no move, since the node may never be back.
 func (job repairJob) failed(denied, byAll bool) {

@@ -9,7 +9,10 @@ Status: fixed.
 **Cause.** That fix had a new copy wait for every old version while a majority was down, since that majority might be the one that stored it.
 But the last replica may list a version that it gave up long ago, or trim one between the copy of its records and the fetch of its body. No node would ever supply that.
 
-**Fix.** The special case is gone. A copy does without an old version that all live replicas lack, however many are down.
+**Fix.** A new copy does without an old version that all live replicas lack, however many are down.
+
+**A first fix that went too far.** It let every replica do so. Two of five that lacked a version then counted as whole, and the three that had it were replaced after 20 s. The same tester saw that in the code.
+A replica now goes on waiting while a majority is down. `TestAnOldVersionOutlivesTheAbsenceOfTheMajorityThatHasIt` in `internal/node` failed without that.
 
 **The option that lost.** The source could say that it has trimmed a version or given it up. It would have to remember that across restarts, and tell it from damage that this very request has found.
 
