@@ -5,6 +5,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/rejoin"
 )
 
 // A learner gets its vote once it is as near to the end of the log as it will come. With a slower disk
@@ -36,5 +37,13 @@ func (o *leaderState) caughtUp(learner cluster.MemberID, match, commit uint64) b
 		next.previous = time.Since(c.began)
 	}
 	o.chases[learner.Node()] = next
-	return c.learner == learner && c.previous != 0 && c.previous <= next.previous && next.previous <= longestLap
+	return c.learner == learner && c.previous != 0 && c.previous <= next.previous && next.previous <= longestLap && !o.wouldHoldUp(learner)
+}
+
+// wouldHoldUp reports whether every commit would wait for a learner that lags, since it would be one more
+// voter beside one that is silent. It is false unless that one will be left out in time, which ends the wait.
+func (o *leaderState) wouldHoldUp(learner cluster.MemberID) bool {
+	voters := o.applied.voters()
+	running := o.runningAmong(voters)
+	return rejoin.MemberOf(learner.Node(), voters) == 0 && running < len(voters) && running <= (len(voters)+1)/2 && o.mayExcuse()
 }

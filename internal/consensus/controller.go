@@ -203,14 +203,13 @@ func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.Conf
 // become two of two. The price is that the absent node, once back, cannot stand in for one of
 // the rest until they have made it a voter again. Trusted disks need no proof, and so do not pay it.
 func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
-	voters := o.applied.voters()
-	if o.TrustDisk || len(voters) != o.current.Settings.Replicas || len(voters)%2 == 0 {
-		return false
-	}
-	if o.healthOf(voter.Node()).Silent < cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter) {
-		return false
-	}
-	return o.majorityRunsWithout(voter)
+	silent := o.healthOf(voter.Node()).Silent >= cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter)
+	return silent && o.mayExcuse() && o.majorityRunsWithout(voter)
+}
+
+func (o *leaderState) mayExcuse() bool {
+	voters := len(o.applied.voters())
+	return !o.TrustDisk && voters == o.current.Settings.Replicas && voters%2 == 1
 }
 
 // canSpare reports whether a voter's node is to have no member ID, and the others would
@@ -227,13 +226,16 @@ func (o *leaderState) canSpare(memberID cluster.MemberID) bool {
 // a change would then wait in the log, until the return of the very voter that it removes.
 func (o *leaderState) majorityRunsWithout(memberID cluster.MemberID) bool {
 	left := slices.DeleteFunc(o.applied.voters(), func(s cluster.MemberID) bool { return s == memberID })
-	running := 0
-	for _, s := range left {
+	return o.runningAmong(left) > len(left)/2 && o.logMoves()
+}
+
+func (o *leaderState) runningAmong(voters []cluster.MemberID) (running int) {
+	for _, s := range voters {
 		if (s == o.memberID || o.running(s)) && placement.Live(o.healthOf(s.Node())) {
 			running++
 		}
 	}
-	return running > len(left)/2 && o.logMoves()
+	return running
 }
 
 // cutIndex returns the index up to which the log may be dropped. The log is the

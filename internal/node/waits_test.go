@@ -77,3 +77,19 @@ func TestAMajorityServesAfterAFurtherLossDuringASwap(t *testing.T) {
 		s.soundMajorityServes(leader, lost)
 	})
 }
+
+func TestAMajorityServesAfterAPowerCutBesideAnEmptiedMemberAtANewAddress(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Crash(s.all()...)
+		s.Restart(0)
+		s.Restart(1)
+		moved := s.addHost(2, vfs.NewMem(), keyed)
+		got := s.Do("auditor get plan within=20s node=0")
+		knownbug.Open(s.t, "emptied-moved-member-blocks", got == "v1 1", "a sound majority answered %s", got)
+		s.must(s.vouch(0, 0))
+		s.must(s.vouch(1, 1))
+		s.awaitReady(0, 1, moved)
+		s.on(moved, "auditor get plan => v1 1")
+	})
+}

@@ -15,6 +15,6 @@ A rolling restart could not go on. If it was a new host and the leader was then 
 
 **Siblings.** The same test admits the successor of a member that is removed or gone, and a member that is far away in the network.
 
-**Cost.** None for a learner that comes within 8 entries.
+**Cost.** None for a learner that comes within 8 entries. One whose disk cannot keep up with the load is promoted too, and lags as it would have without a restart. The fix caused [slow-successor-stalls-all](slow-successor-stalls-all.md).
 
 **Test.** `TestAMemberWithASlowerDiskGetsItsVoteBackUnderLoad` in `internal/node`, with syncs of 100 and 600 ms. Both failed before.
