@@ -144,7 +144,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		counts := m.mayCount(sub, cm, isNamed)
 		if (counts || m.impliesAbsence(cm, e)) && m.spared(sub, cm, e) {
 			bySelf = true
-			if m.Strict {
+			if m.Strict && !m.straddlesReset(cm) { // after a reset, the name's writes may be the next agent's
 				m.violation(SelfRejected, ops(m.shards[e.subject.name()].after(e.read).witness, cm.op),
 					"only the session's own commits had moved %q", name)
 			}
