@@ -19,3 +19,8 @@ Each test failed before its fix. The others are in `internal/node`.
 **Siblings.** A Raft message under an earlier tenure is still dropped in silence, but its sender also sends heartbeats or replies, which are answered. The exploration has no new member IDs, so it cannot reach the second cause.
 
 **Cost.** In the first case the leader steps down once, and takes a new member ID.
+
+**Seeds since.** No node stayed unready in 3986 fresh seeds on four builds after the fixes, nor in 2,194 with the faults of hosts and disks made frequent. That is short of the 10,000 that we aimed for. Three failed for other causes:
+- 40481 was [doubted-commit-leaves-permits](doubted-commit-leaves-permits.md).
+- In 60835 a commit that was in flight across a reset was rejected for a parallel commit's write. The gateway means to, and the strict checker now allows it.
+- In 60636 an idle member reported 14 KB of log where the audit allows 8. The files that the log keeps for reuse may be an eighth larger than the figure allows for, and the seed passed once it did. That change was not kept, since another test bounds the same figure from the other side.
