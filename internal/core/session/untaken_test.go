@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/verify/knownbug"
 )
 
 // fetch reads a version. It returns what resets the connection that the answer came on.
@@ -93,6 +94,22 @@ func TestClientThatAlwaysResetsIsRejectedOnceUntilItsMemoryEnds(t *testing.T) {
 			a.reload(t)
 		}
 		a.decide(end, a.now)
+	}
+}
+
+func TestClientThatAlwaysResetsGetsThroughThoughItLogsEachAttempt(t *testing.T) {
+	a := newAgent()
+	a.now = 1000
+	through := false
+	for range 10 {
+		a.decide(event.AcceptedOnly, a.now)
+		a.fetch("plan", 1)()
+		through = through || a.mayWrite("plan", 1)
+		a.decide(event.Rejected, a.now)
+	}
+	knownbug.Open(t, "resetting-logger-rejected-for-ever", through, "it was rejected ten times")
+	if a.fetch("plan", 1)(); !a.mayWrite("plan", 1) {
+		t.Error("it does not get through by reading again at once")
 	}
 }
 
