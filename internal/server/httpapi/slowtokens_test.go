@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // With syncs of 600 ms a round takes up to twice that, and a read has no time for more than its own.
@@ -38,4 +39,31 @@ func (g *slowTable) Latest(ctx context.Context, shard string) (readgate.Document
 		return readgate.Document{}, 0, ctx.Err()
 	}
 	return g.tokenTable.Latest(ctx, shard)
+}
+
+func TestANewTokenWaitsForOneFetchOfTheTableAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &lateTable{slowTable{tokenTable{stub: newStub(), rights: `"admin": true`}}, time.Now().Add(100 * time.Millisecond)}
+		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired})
+		time.Sleep(200 * time.Millisecond)
+		began := time.Now()
+		answerOn(t, dial(head("GET /t/rg_secret/s/a/v1/shards/a"))).ok()
+		took := time.Since(began)
+		knownbug.Open(t, "new-token-on-slow-disks", took < 1500*time.Millisecond, "its first request waited %v", took)
+	})
+}
+
+// A lateTable shows its token only to fetches that began after a time.
+type lateTable struct {
+	slowTable
+	issued time.Time
+}
+
+func (g *lateTable) Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error) {
+	early := time.Now().Before(g.issued)
+	doc, at, err := g.slowTable.Latest(ctx, shard)
+	if early {
+		return readgate.Document{}, 0, err
+	}
+	return doc, at, err
 }
