@@ -43,9 +43,11 @@ func (g *slowTable) Latest(ctx context.Context, shard string) (readgate.Document
 
 func TestANewTokenWaitsForOneFetchOfTheTableAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &lateTable{slowTable{tokenTable{stub: newStub(), rights: `"admin": true`}}, time.Now().Add(100 * time.Millisecond)}
+		g := &lateTable{slowTable{tokenTable{stub: newStub(), rights: `"admin": true`}}, time.Now().Add(200 * time.Millisecond)}
 		dial := servePipes(t, httpapi.Config{Gateway: g, Tokens: httpapi.TokensRequired})
-		time.Sleep(200 * time.Millisecond)
+		other := dial(head("GET /t/rg_other/s/a/v1/shards/a")) // so that a fetch is under way
+		defer other.Close()
+		time.Sleep(300 * time.Millisecond)
 		began := time.Now()
 		answerOn(t, dial(head("GET /t/rg_secret/s/a/v1/shards/a"))).ok()
 		took := time.Since(began)
