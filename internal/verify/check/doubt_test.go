@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,4 +113,27 @@ func TestARequestEndsNoReadThatWasAnsweredAfterItArrived(t *testing.T) {
 		"a commit that may have come later": around(readgate.ScopeCommit, true, fetch.sent(2000, 900), accept.sent(2100, 50).pendingAt(2120)),
 		"one that came before the answer":   around(readgate.ScopeCommit, false, fetch.sent(2000, 900).pendingAt(2800), accept.sent(2100, 50).pendingAt(2120)),
 	})
+}
+
+func TestDoubtExcusesNoAcceptBehindAnotherSessionsWrite(t *testing.T) {
+	last := put("ann", 5, "y").key("k").sent(99_000, 10)
+	cases := map[string]timedCase{}
+	for write, middle := range map[string][]op{
+		"an answered write": {put("bob", 3, "x").sent(90_000, 1)},
+		"a lost write":      {put("bob", 3, "x").lost().sent(90_000, 1), head("cy", "x", 3).sent(91_000, 1)},
+		"one of two, before the session's own lost write": {
+			put("bob", 3, "x").lost().sent(90_000, 1), put("dan", 3, "x").lost().sent(90_000, 1),
+			head("cy", "x", 3).sent(91_000, 1), put("ann", 4, "x").lost().sent(92_000, 1),
+		},
+	} {
+		for span, end := range map[string][]op{
+			"a span that is unknown": {last},
+			"a span of over 30 s":    {last.notBefore(500)},
+			"a first copy's span":    {last.fails(http.StatusTooManyRequests, "overloaded").sent(3000, 1).notBefore(2500), last.notBefore(98_000)},
+		} {
+			start := []op{put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1)}
+			cases[write+", in "+span] = timedCase{options: faulty, script: slices.Concat(start, middle, end)}
+		}
+	}
+	checkTimed(t, check.StaleAccepted, cases)
 }

@@ -29,11 +29,12 @@ func (m *memory) tooLate(r *read, cm *commit) bool {
 
 // mayBeParallel reports whether the session itself may have made a version after a commit's arrival.
 func (m *memory) mayBeParallel(sh *shard, v *version, arrivalNanos int64) bool {
-	own := func(d *commit) bool { return d.session == m.session }
-	if v.by != nil && !own(v.by) || v.by == nil && !slices.ContainsFunc(sh.doubtful, own) {
+	if v.position <= 0 || v.by != nil && v.by.session != m.session {
 		return false
 	}
-	return v.position > 0 && m.order.settled(v.position, m.clock).nanos >= arrivalNanos
+	settled := m.order.settled(v.position, m.clock).nanos
+	mayHaveMade := func(d *commit) bool { return d.session == m.session && d.start <= settled }
+	return settled >= arrivalNanos && (v.by != nil || slices.ContainsFunc(sh.doubtful, mayHaveMade))
 }
 
 // mayOverlook reports whether rule 12 may let a commit be accepted in spite of a subject's version.
