@@ -1,7 +1,7 @@
 # A review of the tests that changed with the fixes
 
 Many fixes since `6f358d0` changed a test, the checker or the simulation. A model that had written none of those changes reviewed them, and tightened what was loose.
-Nobody has reviewed its own changes in turn. All runs were on a machine that other work kept very busy.
+[A second model](#a-second-review) reviewed its changes to the checker, the simulation and the soak. All runs were on a machine that other work kept very busy.
 
 ## The checker's allowance for doubt
 
@@ -32,7 +32,7 @@ The checker also became stricter on accepts. A reset or a commit no longer excus
 Three false alarms were met on the way.
 - The checker's model was convicted when a parallel commit retired a read that the session's own write had moved. The looser rule had hidden that case by accident.
 - Two seeds showed that a commit in doubt takes all of its session's commits in the span for parallel ones. So a late answer that the session's own write has overtaken does not reject it, though it does when the arrival is exact.
-  Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0` and still does. It is an exception to "doubt rejects", and the product was left as it is.
+  Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0` and still does. It is an exception to "doubt rejects", and [an open bug](bugs/doubt-overlooks-own-write.md).
 - A fault test sends its agents through a proxy, where a connection says nothing of the process behind it. That was found by reading.
 
 After that about 800 runs of the simulation, on three builds, raised no alarm. Nor did 51 runs of the fault tests that kill, pause and restart nodes, lose a disk or put back an older one, or kill nodes behind a proxy.
@@ -115,3 +115,30 @@ The test now connects with that key itself, and fails without the guard.
 
 The two tests of the mapped file of sent sets went with the file, and nothing as strict replaces them: [KB16](bugs/KB16.md) is wider than it was.
 The changed tests of the sequencer and of the operator's commands, the floods' new rows, and the stand-ins of the tests of tokens were not reviewed. Nor was anything that changed after `f3d21fc`.
+
+## A second review
+
+Another model read the changes to the checker, the simulation and the soak from `e8db2c5` to `521f37a`.
+
+| change | finding |
+|---|---|
+| A retry has the span of its first copy | It is as the guarantees say. It can excuse an accept only through rule 12, which is the open bug above. |
+| A span of over 30 s excuses an `unread_target` | That rule looks at no other verdict, so it excuses no accept. It is generous: a quick commit on a connection that was long idle has such a span too. |
+| Rule 12 uses the whole span of doubt | **It hid a wrong accept that the checker of `e8db2c5` convicts.** A version of unknown author passed for the session's own if the session had a lost write of that shard, even one that was sent after the version had been seen. Such a write must now have been sent in time. |
+| A parallel commit may be rejected across a reset | It excuses only a rejection. It is wider than rule 7, which speaks only of reads after the reset, and the guarantees list it as needless. |
+| The soak's rows, and the simulation's keys | Read only. Both are stricter. The soak's unit tests use made-up samples and a fake clock, and passed. |
+
+`TestDoubtExcusesNoAcceptBehindAnotherSessionsWrite` has nine histories with a wrong accept, under each kind of span. Three passed the checker before that repair, and none does now.
+
+Nothing was found that fails by chance. The new bounds on real processes rest on a margin of a second, which reading cannot prove enough.
+With the repair, seeds 1 to 220 of the simulation passed, on two builds. So did one run each of `TestKill`, `TestPause`, `TestKillOfAll` and `TestAnOlderCopy`.
+
+### The independent check of clients' records
+
+It doctors its records to show that it can fail, and missed two forgeries in each of two runs. The fault was in its choice of lines, and not in the product.
+It forged a commit of a kind that it does not check, or one beside a fetch that had timed out, which it excuses. With fitting lines, it caught all three kinds in each of four records.
+The unchecked kind had 12,660 accepts in those records, and an added check found none of them stale.
+
+It also had no case for three rejections. In each, the commit before had gone to a paused node and taken 0.9 to 4.3 s, and the read that was named had been made during that pause.
+So the read was in that commit's span of doubt and did not count as checked, which is among the [needless rejections](../docs/guarantees.md#needless-rejections).
+Two of the sessions read again and got through. The record of the third was not followed further.
