@@ -125,7 +125,7 @@ Another model read the changes to the checker, the simulation and the soak from 
 | A retry has the span of its first copy | It is as the guarantees say. It can excuse an accept only through rule 12, which is the open bug above. |
 | A span of over 30 s excuses an `unread_target` | That rule looks at no other verdict, so it excuses no accept. It is generous: a quick commit on a connection that was long idle has such a span too. |
 | Rule 12 uses the whole span of doubt | **It hid a wrong accept that the checker of `e8db2c5` convicts.** A version of unknown author passed for the session's own if the session had a lost write of that shard, even one that was sent after the version had been seen. Such a write must now have been sent in time. |
-| A parallel commit may be rejected across a reset | It excuses only a rejection. It is wider than rule 7, which speaks only of reads after the reset, and the guarantees list it as needless. |
+| A parallel commit may be rejected across a reset | It excuses only a rejection. It is wider than rule 7, which speaks only of reads after the reset, and the guarantees list it as needless. It had no test. `TestAParallelCommitMayRejectAnotherOnlyAcrossAReset` and seed 60835 both pass with it, and fail without it. |
 | The soak's rows, and the simulation's keys | Read only. Both are stricter. The soak's unit tests use made-up samples and a fake clock, and passed. |
 
 `TestDoubtExcusesNoAcceptBehindAnotherSessionsWrite` has nine histories with a wrong accept, under each kind of span. Three passed the checker before that repair, and none does now.

@@ -137,3 +137,18 @@ func TestDoubtExcusesNoAcceptBehindAnotherSessionsWrite(t *testing.T) {
 	}
 	checkTimed(t, check.StaleAccepted, cases)
 }
+
+func TestAParallelCommitMayRejectAnotherOnlyAcrossAReset(t *testing.T) {
+	around := func(fine bool, resets ...op) timedCase {
+		return timedCase{options: calm, fine: fine, script: append(resets,
+			put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1),
+			put("ann", 3, "y").stale("x", 1, 2).sent(3000, 900).pendingAt(3020), put("ann", 2, "x").sent(3100, 1))}
+	}
+	checkTimed(t, check.SelfRejected, map[string]timedCase{
+		"no reset":                 around(false),
+		"one before the commit":    around(false, reset("ann").sent(1500, 1)),
+		"one while it is underway": around(true, reset("ann").sent(3500, 1)),
+		"another session's":        around(false, reset("bob").sent(3500, 1)),
+		"one after its answer":     around(false, reset("ann").sent(5000, 1)),
+	})
+}
