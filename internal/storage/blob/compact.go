@@ -175,7 +175,7 @@ func (s *Store) retire(seg *segment) error {
 	_, faulty := s.faulty[seg.number]
 	delete(s.faulty, seg.number)
 	// An oversized file would make its next segment look sparse even when full.
-	reuse := len(s.spares) < maxSpares && !faulty && seg.fileBytes <= s.opts.SegmentBytes*9/8
+	reuse := len(s.spares) < maxSpares && !faulty && seg.fileBytes <= ReusableBytes(s.opts.SegmentBytes)
 	if reuse {
 		s.spares = append(s.spares, seg)
 	}
@@ -185,3 +185,6 @@ func (s *Store) retire(seg *segment) error {
 	}
 	return s.dir.remove(seg)
 }
+
+// ReusableBytes is the size up to which a file is kept for reuse. Its last blob may take it past a segment's.
+func ReusableBytes(segmentBytes int64) int64 { return segmentBytes * 9 / 8 }

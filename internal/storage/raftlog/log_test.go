@@ -341,3 +341,13 @@ func TestALongLogIsDroppedALittleAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestKeptFilesThatArePastTheirSizeDoNotCountAsTheLogs(t *testing.T) {
+	const segment, oversized = 64 << 10, 72 << 10
+	if counted := withoutSlack(5*oversized, segment); counted != 0 {
+		t.Errorf("five files count for %d bytes", counted)
+	}
+	if counted := withoutSlack(6*segment, segment); counted != segment {
+		t.Errorf("a sixth counts for %d bytes", counted)
+	}
+}
