@@ -24,8 +24,8 @@ import (
 // Both are lost with the process, and the second may come too late.
 
 const (
-	// backlogTakenWithin is how long a node that has stalled takes to begin the requests in its sockets.
-	backlogTakenWithin = 50 * time.Millisecond
+	// BacklogTakenWithin is how long a node that has stalled takes to begin the requests in its sockets.
+	BacklogTakenWithin = 50 * time.Millisecond
 	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
 	maxPursuedWrites = 1 << 10
 	// pursueFor is the longest outage that they wait for.
@@ -91,9 +91,9 @@ func (c *commit) recallFirstCopy() {
 
 // awaitFirstCopy holds a commit that has lain unseen in a stalled node. An earlier copy may have too, and they begin in any order.
 func (c *commit) awaitFirstCopy(ctx context.Context) {
-	if c.hasCopies() && !c.retried && c.Arrival == nil && time.Since(c.Arrived) > timing.MaxBlindSpell {
+	if c.hasCopies() && !c.retried && !c.NoBacklog && time.Since(c.Arrived) > timing.MaxBlindSpell {
 		c.beforeWaiting()
-		wait.For(ctx, backlogTakenWithin)
+		wait.For(ctx, BacklogTakenWithin)
 		c.recallFirstCopy()
 	}
 }

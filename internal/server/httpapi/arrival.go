@@ -17,12 +17,16 @@ import (
 func (c *conn) dateRequest() {
 	switch {
 	case c.followed: // it was sent before the last answer was complete, and perhaps with that request
+		return
 	case c.records != nil && !c.records.began.IsZero(): // a record may take several reads
 		c.arrived = c.records.began
 	case c.paced != nil:
 		c.arrived = c.paced.Arrived()
 	default:
 		c.arrived = time.Now()
+	}
+	if time.Since(c.arrived) > timing.MaxBlindSpell {
+		c.resumed = time.Now()
 	}
 }
 

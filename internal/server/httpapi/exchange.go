@@ -85,7 +85,7 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 func newExchange(c *conn) *exchange {
 	x := exchanges.Get().(*exchange)
 	x.server, x.conn, c.exchange = c.server, c, x
-	x.caller.Arrived = c.arrived
+	x.caller.Arrived, x.caller.Resumed = c.arrived, c.resumed
 	if c.paced != nil && !c.parked.IsZero() && c.arrived.Sub(c.parked) > minQuiet {
 		x.caller.Quiet = c
 	}
