@@ -8,9 +8,9 @@ Status: fixed.
 
 **Cause.** The wait for an earlier copy was skipped for a commit that had already waited for anything, on the guess that its age came from that wait. But a look at the tokens counts as a wait, and may take no time. And a first copy with `Expect` awaited a round before anything filed it.
 
-**Fix.** The connection notes when it takes up a request that has lain in its socket, and a commit waits if that was within the last 50 ms. A copy with `Expect` is filed before its round.
+**Fix.** The connection notes when it takes up a request that has lain in its socket, and a commit waits if that was within the last 50 ms. A plain commit with `Expect` is filed before its round.
 
-**Siblings.** The same guess caused [pipelined-keys-wait-50ms](pipelined-keys-wait-50ms.md). A copy whose upload is under way without `Expect` is still part of [kb7-retry-after-503](kb7-retry-after-503.md).
+**Siblings.** The same guess caused [pipelined-keys-wait-50ms](pipelined-keys-wait-50ms.md). A retry that is too young to wait is [late-retry-overtakes-first-copy](late-retry-overtakes-first-copy.md). A copy whose upload is under way without `Expect` is still part of [kb7-retry-after-503](kb7-retry-after-503.md).
 
 **Cost.** A key that came with `Expect` and was refused as bad input stays filed, so a corrected request with that key, sent after a read, can be rejected once.
 

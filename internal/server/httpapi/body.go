@@ -52,7 +52,9 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	if x.awaitsContinue {
 		// A client that has been told to continue knows that its request has arrived.
 		x.arrive()
-		x.noteFirstCopy()
+		if x.event.Kind == KindCommit { // an MCP post's keys are still to come
+			x.noteFirstCopy()
+		}
 		if err := x.caller.Arrival.Await(x.ctx); err != nil {
 			x.releaseBody()
 			return nil, api.ProblemOf(err)
