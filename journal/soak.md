@@ -183,6 +183,22 @@ The database's row now passes, at 35 and 22 bytes an attempt. But **both failed 
 Neither was run again, and the limit is unchanged. An earlier pair, at `a987bc2`, was stopped after a quarter of an hour because the product had changed.
 
 Memory rose until the 23rd minute and then stayed level, under its budget. Our guess is that the cache now takes that long to fill, since it admits a version only on its fifth miss. That is not proved:
-the samples do not separate the cache from the rest of the heap. [A smaller run with profiles](bugs/KB18.md#memory-open) has since borne it out.
+the samples do not separate the cache from the rest of the heap. [A smaller run with profiles](bugs/KB18.md#memory-fixed) has since borne it out.
 
 Both clusters had slow samples at the same moments, with a read p99 of up to 447 ms and gaps in accepts of 650 and 820 ms. That points at the host or the disk that they shared, and was not traced.
+
+## Both soaks with a cache that expires
+
+Idle local shards now [leave the cache](bugs/KB18.md#memory-fixed). These are all the runs that followed, in their order, apart from one that filled the tombstones' filter. Other work kept the rest of the machine and its disk busy.
+
+| run | cores | memory in the middle third and the last, MiB | outcome |
+|---|---|---|---|
+| fixed names | 8 in all, too few | 3,834, 4,075 | **Failed** the rows on load, with 5,790 attempts a second, and on memory. At that pace the heads' chains of deltas were still filling until about the 16th minute |
+| a name for each task, at a quarter of the scale, for 18 minutes | 4 | 1,223, 1,287 | **Failed** the row on memory: its middle third begins at the 6th minute. The heap was level from about the 10th |
+| a name for each task, `e24ad63` | 9 and 4 | 4,279, 4,461 | Passed every row |
+| fixed names, `3127bd5` | 9 and 4 | 3,589, 3,752 | Passed every row |
+
+[Faults](../docs/faults.md#pruning) has the figures of the last two. With fixed names memory was flat but for two steps, at the 10th and the 20th minute. Each followed a sample with a read p99 of about half a second.
+Most likely the requests that had piled up raised the heap's peak, and Go kept that memory. So one such stall late in a run can decide the row.
+
+With a name for each task the load fell behind by up to 31 s in minutes 5 to 7, and by 3 to 5 s at about minutes 11, 16 and 21. That was not traced. No request was given up, and the waits are not judged.

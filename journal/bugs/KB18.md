@@ -1,6 +1,6 @@
 # KB18
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the soaks, in `bench/soak`. [Thirty minutes at the peak](../soak.md) has all their runs.
 
@@ -15,7 +15,7 @@ Tombstones grow for ever, and no run had filled their filter.
 
 **Test.** `TestOnlyTombstonesRemainOfPrunedSessionsAndExpiredKeys` and `TestNoTableReachesFromOneSpanOfPartitionsIntoAnother` in `internal/replica`.
 
-## Memory: open
+## Memory: fixed
 
 **Cause.** It is the gateway's cache, still filling. A local version is cached on its fifth read, and its successors then stay until the cache is full. Most shards are read so seldom that this takes over half an hour.
 
@@ -33,10 +33,15 @@ It does not show that the full soak would pass: a small node's heap reaches its 
 
 The cache worked in the same way at `2c874a8`, whose soaks did not fail this row. Our guess is that later savings of memory have the heap reach its limit later; that was not measured.
 
-**Why it is not fixed.** Memory stays within its budget, so only the soak's row is broken. Caching on the first read passed that row, by taking the whole budget at once, which [cost CPU](../memory.md).
-Dropping what has not been read for a minute should level the cache early. That changes the path of every read, and needs the full soak to judge it, so it was not tried.
+**Fix.** A shard of the node's own replicas leaves the cache after 30 s without use. Other nodes' shards stay for a day, since each miss costs a call. Caching on the first read had passed the row too, but by taking the whole budget at once, which [cost CPU](../memory.md).
 
-**Test.** `TestTheCacheLevelsOffUnderASteadyLoad` in `internal/node`, expected to fail.
+**Result.** A follower's cache then held about 200 to 280 MiB. [Both full soaks](../soak.md#both-soaks-with-a-cache-that-expires) passed with their limits unchanged, each at its first try on enough cores.
+Memory rose by 4.3 and 4.5%, so the margin is thin, and another run may miss it.
+
+**Cost.** A read of a local shard that has been idle for 30 s comes from the page cache. The soaks took 944 and 814 µs of CPU an accept, against 964 and 826 before; those runs were not alternated.
+
+**Test.** `TestTheCacheHoldsOnlyTheLocalShardsThatAreInDemand` in `internal/node` fails without the fix, and `TestARemoteShardStaysCachedThoughItIsNotRead` has the other side.
+The first replaces a test with the same limit of 5%, but thirds of 20 s. That one still fails, since it is over before a cache with a memory of 30 s can settle.
 
 ## Tombstones: they still grow, and a full filter gives right answers
 
@@ -45,5 +50,9 @@ A tombstone cannot go. A pruned name that came back as new, or an expired key th
 With the least memory the filter takes about 4 million tombstones to fill. So a build whose filters had one word for each partition ran the soak for six minutes, at 4% of the peak, with keys held for a minute.
 It made 111,298 sessions, and the checker found no violation and no needless rejection in 1.0 million requests. Ten pruned sessions got 410 before and after reading again, and an expired key was refused.
 Its rows on memory and on the log's files failed, as both were still filling.
+
+The unchanged program then ran the soak with `--memory 128MiB`, small shards and a session for each task, for 17 minutes. Its 1.9 million attempts put about 5.4 million entries in each node's filter of 140,000 words, by arithmetic.
+That is past the 4.5 million at which the filter is wrong more often than not. The checker found no violation and no needless rejection, 31 pruned sessions got 410 before and after reading again, and an expired key was refused.
+Resident memory stayed within 114 MiB. Only the row on load failed: three cores made 1,845 of the 3,500 attempts a second that were offered.
 
 **Test.** `TestAnswersAreRightOnceTheTombstonesFilterIsFull` in `internal/replica`.
