@@ -31,19 +31,19 @@ func (c *checker) earliestOf(s *session, id opID) (nanos int64, bounded bool) {
 }
 
 // dateByFirstCopies gives each attempt of a key the spans of the copies that a node may have kept: those with
-// no answer, a 5xx, a 429 or a 408. Any of them may have been judged, or have dated the one that was.
+// no answer, a 5xx, a 429 or a 408, and those still in flight. Any of them may have been judged, or have dated the one that was.
 func (c *checker) dateByFirstCopies(attempts []*commit) {
 	if len(attempts) == 1 {
 		return
 	}
-	kept := slices.DeleteFunc(slices.Clone(attempts), func(a *commit) bool {
-		status := c.row(a.op).status
-		return a.verdict != unknown && status != http.StatusTooManyRequests && status != http.StatusRequestTimeout
-	})
 	for _, a := range attempts {
-		for _, other := range kept {
-			if other.start <= a.end {
+		for _, other := range attempts {
+			status := c.row(other.op).status
+			kept := other.verdict == unknown || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
+			inFlight := other.start < a.start && a.start <= other.end && other.sameRequest(a)
+			if kept && other.start <= a.end || inFlight {
 				a.earliest, a.bounded = min(a.earliest, other.earliest), a.bounded && other.bounded
+				a.firstSent = min(a.firstSent, other.firstSent)
 			}
 		}
 	}

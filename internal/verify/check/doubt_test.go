@@ -152,3 +152,30 @@ func TestAParallelCommitMayRejectAnotherOnlyAcrossAReset(t *testing.T) {
 		"one after its answer":     around(false, reset("ann").sent(5000, 1)),
 	})
 }
+
+func TestACommitMayBeDatedByACopyThatIsStillInFlight(t *testing.T) {
+	start := []op{put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1)}
+	judged := put("ann", 9, "y").key("k").stale("x", 1, 3)
+	first := judged.replayed().sent(3000, 2000)
+	for name, c := range map[string]struct{ before, after []op }{
+		"its session has written the shard since": {before: []op{
+			put("ann", 2, "x").sent(3100, 1), get("bob", "x", 2).sent(3200, 1), put("bob", 3, "x").sent(3300, 1),
+		}},
+		"its session has fetched the shard since": {before: []op{
+			put("bob", 3, "x").sent(2100, 1), put("ann", 9, "z").stale("x", 1, 3).sent(2200, 1), get("ann", "x", 3).sent(3100, 1),
+		}},
+		"so it was not checked against a read made since": {
+			before: []op{put("bob", 3, "x").sent(2100, 1), get("ann", "x", 3).sent(3100, 1), put("bob", 4, "x").sent(5100, 1)},
+			after:  []op{get("ann", "x", 4).sent(6000, 1), put("ann", 9, "z").stale("x", 3, 4).sent(7000, 1)},
+		},
+	} {
+		with := func(fine bool, other op) timedCase {
+			return timedCase{options: calm, fine: fine, script: slices.Concat(start, c.before, []op{other, judged.sent(4000, 500)}, c.after)}
+		}
+		checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+			name:                             with(true, first),
+			name + ", but the copy is later": with(false, first.sent(4100, 900)),
+			name + ", but it has other text": with(false, put("ann", 8, "y").key("k").fails(http.StatusUnprocessableEntity, "key_reused").sent(3000, 2000)),
+		})
+	}
+}

@@ -44,6 +44,8 @@ type commit struct {
 	earliest int64
 	// bounded is set if the history itself shows that.
 	bounded bool
+	// firstSent is the start of the first copy that may have dated it.
+	firstSent int64
 }
 
 // A reset is one request too. It arrived between earliest and arrivedBy, as far as the server can tell.
@@ -96,6 +98,7 @@ func (c *checker) gatherCommits(s *session) {
 		case history.Commit:
 			a := &commit{span: c.spanOf(s, id), detail: c.detail(id), op: id, verdict: c.verdictOf(id), position: r.version, session: s, pending: c.pendingOf(s, id)}
 			a.earliest, a.bounded = c.earliestOf(s, id)
+			a.firstSent = a.start
 			attempts = append(attempts, a)
 			if a.verdict == pruned {
 				prunings = append(prunings, a)

@@ -174,12 +174,12 @@ func (m *memory) unretired(sub *subject, cm *commit) span {
 // all of the rules, rule 4 included.
 func (m *memory) mayCount(sub *subject, cm *commit, test func(*read) bool) bool {
 	s := m.unretired(sub, cm)
-	g, ok := sub.reads.lastBefore(cm.start, func(g *read) bool { return g.sure && g.whole && m.finished(sub, g, cm) })
+	g, ok := sub.reads.lastBefore(cm.firstSent, func(g *read) bool { return g.sure && g.whole && m.finished(sub, g, cm) })
 	if !ok {
 		return sub.reads.has(s, test)
 	}
 	if d, ok := m.deciding.lastBefore(g.start, anything); ok {
-		s.start = max(s.start, d.start)
+		s.start = max(s.start, d.firstSent)
 	}
 	// A write's read belongs to the commit that made it, so it needs no other.
 	return sub.reads.has(s, func(r *read) bool { return (r.write == nil || r.end >= g.start) && test(r) })

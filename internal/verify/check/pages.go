@@ -22,8 +22,8 @@ func (m *memory) finished(sub *subject, g *read, cm *commit) bool {
 	page := g
 	for m.unfinished(page) {
 		before, found := page, false
-		page, found = sub.reads.find(span{before.end, cm.start}, func(next *read) bool {
-			return next != before && next.sure && next.start >= before.end && next.end < cm.start && m.detail(next.op).key == m.lastName(before)
+		page, found = sub.reads.find(span{before.end, cm.firstSent}, func(next *read) bool {
+			return next != before && next.sure && next.start >= before.end && next.end < cm.firstSent && m.detail(next.op).key == m.lastName(before)
 		})
 		if !found {
 			return false

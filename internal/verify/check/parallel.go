@@ -86,6 +86,8 @@ func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
 	if first.start > cm.arrivedBy() {
 		return true
 	}
-	unvalidated := func(r *read) bool { return r.write == nil && r.end >= first.start && (!r.sure || r.version == e.read) }
+	unvalidated := func(r *read) bool {
+		return r.write == nil && r.end >= first.firstSent && (!r.sure || r.version == e.read)
+	}
 	return !m.impliesAbsence(cm, e) && !sub.reads.has(m.unretired(sub, cm), unvalidated)
 }

@@ -172,7 +172,7 @@ func (c client) commit(p plan) history.Op {
 		arrival := c.awaitUpload(ctx, g, x, p.upload)
 		defer arrival.Close()
 		outcome, err := g.Commit(ctx, gateway.CommitRequest{
-			Arrived: x.arrived, Arrival: arrival, NoBacklog: arrival != nil, // a slow upload is old, but has not lain unseen
+			Arrived: x.arrived, Arrival: arrival,
 			Session: p.session, Scope: c.scope, Key: p.key, Writes: p.writes, HungUp: func() bool { return x.hungUp },
 		})
 		if x.Replayed = outcome.Replayed; outcome.Verdict == readgate.Accepted {
