@@ -227,7 +227,6 @@ func (c *commit) take(answer submit.Answer, err error) {
 func (c *commit) begin(ctx context.Context) error {
 	c.recallFirstCopy()
 	c.dateArrival() // the node's knowledge of that time is best now
-	c.awaitFirstCopy(ctx)
 	if err := c.admit(ctx); err != nil {
 		return err
 	}

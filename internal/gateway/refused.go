@@ -9,8 +9,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/recent"
-	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 )
 
@@ -24,8 +22,6 @@ import (
 // Both are lost with the process, and the second may come too late.
 
 const (
-	// BacklogTakenWithin is how long a node that has stalled takes to begin the requests in its sockets.
-	BacklogTakenWithin = 50 * time.Millisecond
 	// maxPursuedWrites bounds the refused commits that are still being judged, by their writes.
 	maxPursuedWrites = 1 << 10
 	// pursueFor is the longest outage that they wait for.
@@ -75,6 +71,14 @@ func (g *Gateway) Refused(session, key string, arrived time.Time) {
 	g.refused.add(readgate.KeyID(readgate.SessionID(session), key), firstArrival{time: arrived, earliest: g.Sequencer.ReachedBy(arrived)})
 }
 
+// Withdrawn undoes Refused for a request that has turned out to be bad. Another with its key is no copy of it.
+func (g *Gateway) Withdrawn(session, key string, arrived time.Time) {
+	id := readgate.KeyID(readgate.SessionID(session), key)
+	if first, found := g.refused.keys.Get(id); found && first.time.Equal(arrived) {
+		g.refused.keys.Delete(id)
+	}
+}
+
 // hasCopies reports whether the commit's client may send it again.
 func (c *commit) hasCopies() bool { return c.Key != "" && !c.reset && !c.Blind && !c.onlyRejects }
 
@@ -86,15 +90,6 @@ func (c *commit) recallFirstCopy() {
 	}
 	if first, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, false}); known && first.time.Before(c.Arrived) {
 		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
-	}
-}
-
-// awaitFirstCopy holds a commit that has lain unseen in a stalled node. An earlier copy may have too, and they begin in any order.
-func (c *commit) awaitFirstCopy(ctx context.Context) {
-	if c.hasCopies() && !c.retried && !c.NoBacklog && time.Since(c.Arrived) > timing.MaxBlindSpell {
-		c.beforeWaiting()
-		wait.For(ctx, BacklogTakenWithin)
-		c.recallFirstCopy()
 	}
 }
 

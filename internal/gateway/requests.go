@@ -70,8 +70,6 @@ type CommitRequest struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
-	// NoBacklog says that, however old the request is, it did not just come out of a stalled node's socket.
-	NoBacklog bool
 	// HungUp, if set, reports whether the client is seen to have gone.
 	HungUp func() bool
 	// Quiet is set, with HungUp, if the request's connection had been silent for long before it.

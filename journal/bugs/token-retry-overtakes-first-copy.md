@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** A key that came with `Expect` and was refused as bad input stays filed, so a corrected request with that key, sent after a read, can be rejected once.
 
-**Tests.** `TestRetryIsDatedByAFirstCopyThatWaitsToBeToldToGoOn` in `internal/server/httpapi`, and `TestRetryThatHasLookedAtItsTokenStillWaitsForItsFirstCopy` in `internal/node`. Both failed before.
+**Tests.** `TestRetryIsDatedByAFirstCopyThatWaitsToBeToldToGoOn` in `internal/server/httpapi`, and a test of the gateway's wait. Both failed before. That wait has since been [replaced](late-retry-overtakes-first-copy.md), and the cost above has gone with it. `TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy` has the case of an issued token.

@@ -12,6 +12,10 @@ type Pacing struct {
 	// Ready is given the owners of connections that are no longer parked. It must
 	// neither block, nor use the connections itself, nor keep the slice.
 	Ready func(owners []any)
+	// Stalled, if set, is called when the sockets have gone unpolled for over timing.MaxBlindSpell, before
+	// Ready is given any of what came meanwhile. It must not block. flush returns once Ready has been
+	// given all of that, provided that each connection is parked before the next is accepted.
+	Stalled func(flush func())
 }
 
 // untilBeat returns the time to the next whole multiple of a pause on the wall clock. Nodes whose

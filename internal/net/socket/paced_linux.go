@@ -32,12 +32,12 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	if err := raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || dupErr != nil {
 		return nil, cmp.Or(err, dupErr)
 	}
-	p, err := newPoller(pacing)
+	l := &pacedListener{addr: ln.Addr()}
+	p, err := newPoller(pacing, &l.descriptor)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
 	askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
-	l := &pacedListener{addr: ln.Addr()}
 	return l, p.watch(&l.descriptor, fd)
 }
 

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"readgate/internal/base/timing"
 )
 
 // A poller learns which sockets are ready, and under load does so only now and then.
@@ -24,6 +26,7 @@ type poller struct {
 	// no Go timer, since those run late while idle cores help the garbage collector.
 	gate, alarm *os.File
 	Pacing
+	listener *descriptor
 
 	closed chan struct{}
 	began  time.Time
@@ -38,9 +41,10 @@ type poller struct {
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
-func newPoller(pacing Pacing) (*poller, error) {
+func newPoller(pacing Pacing, listener *descriptor) (*poller, error) {
 	p, err := openPoller(pacing)
 	if err == nil {
+		p.listener = listener
 		go p.keepPulse()
 		go p.run()
 	}
@@ -122,6 +126,7 @@ func (p *poller) hurry() {
 
 // readyAtNextBeat hands over a connection whose next request came before it was parked.
 func (p *poller) readyAtNextBeat(owner any) {
+	p.refresh(timing.MaxBlindSpell) // so that a stall is told of first
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.unparked = append(p.unparked, owner)
@@ -153,8 +158,19 @@ func (p *poller) poll() (events int) {
 			}
 		}
 	}
+	if p.Stalled != nil && time.Since(p.began)-time.Duration(p.polled.Load()) > timing.MaxBlindSpell {
+		p.Stalled(p.flush)
+	}
 	p.polled.Store(int64(now))
 	return events
+}
+
+// flush hands over all that had come by the last poll, also on connections that were yet to be accepted.
+func (p *poller) flush() {
+	for p.listener.in.state.Load() != waiting && !p.listener.hungUp.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	p.hurry()
 }
 
 func (p *poller) handOver() {

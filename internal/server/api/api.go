@@ -35,6 +35,7 @@ type Gateway interface {
 	Expect(rounds int)
 	Arrive(began time.Time) *gateway.Arrival
 	Refused(session, key string, arrived time.Time)
+	Withdrawn(session, key string, arrived time.Time)
 	TakeBack(proved bool, receipts ...gateway.Receipt)
 	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
@@ -64,8 +65,6 @@ type Caller struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
-	// Resumed is when the node last took up a request that had lain unseen in the connection's socket.
-	Resumed time.Time
 	// Quiet is as in a gateway.CommitRequest.
 	Quiet gateway.Connection
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"golang.org/x/net/http/httpguts"
-	"time"
 
 	"readgate"
 	"readgate/internal/gateway"
@@ -19,7 +18,6 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
-		NoBacklog: time.Since(c.Resumed) > gateway.BacklogTakenWithin,
 	}), nil
 }
 

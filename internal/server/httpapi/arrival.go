@@ -25,9 +25,6 @@ func (c *conn) dateRequest() {
 	default:
 		c.arrived = time.Now()
 	}
-	if time.Since(c.arrived) > timing.MaxBlindSpell {
-		c.resumed = time.Now()
-	}
 }
 
 const (

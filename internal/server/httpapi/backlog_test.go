@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,84 @@ func TestRetryIsDatedByAFirstCopyThatWaitsToBeToldToGoOn(t *testing.T) {
 		sound.do("GET "+bobsBudget, "", asAdmin).ok()
 		time.Sleep(100 * time.Millisecond)
 		equal(t, "status", answerOn(t, n.send("PUT "+bobsBudget, "stale", asAdmin, "Idempotency-Key: k")).status, http.StatusConflict)
+	})
+}
+
+// Proxy-Held stands in for the kernel's stamp on a request that has lain in a socket.
+func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
+	call := func(content string) string {
+		return toolCall(1, "write", fmt.Sprintf(`{"shard": "budget", "content": %q, "idempotency_key": "k"}`, content))
+	}
+	for name, c := range map[string]struct{ line, body, header string }{
+		"a PUT":              {"PUT " + bobsBudget, "stale", "Idempotency-Key: k"},
+		"a call of MCP":      {"POST /s/bob/mcp", call("stale"), "Accept: */*"},
+		"a long call of MCP": {"POST /s/bob/mcp", call(strings.Repeat("stale", 50_000)), "Accept: */*"},
+	} {
+		for _, age := range []string{"Proxy-Held: 0s", "Proxy-Held: 200ms"} {
+			for _, issued := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, ", ", age, ", issued ", issued), func(t *testing.T) {
+					withOneNode(t, func(t *testing.T, n *pipedNode) {
+						bearer := asAdmin
+						if issued {
+							bearer, _ = n.issue(0)
+						}
+						n.leaveStale(bearer)
+						time.Sleep(300 * time.Millisecond)
+						n.do("GET "+bobsBudget, "", bearer).ok()
+						time.Sleep(300 * time.Millisecond)
+
+						flushed := make(chan struct{})
+						n.Stalled(func() { <-flushed })
+						retry := n.send(c.line, c.body, bearer, c.header, age)
+						time.Sleep(200 * time.Millisecond)
+						n.do("PUT /s/eve/v1/shards/keyless", "", bearer).ok()
+						first := n.send(c.line, c.body, bearer, c.header, "Proxy-Held: 700ms")
+						close(flushed)
+						answerOn(t, retry)
+						answerOn(t, first)
+						equal(t, "the budget", n.do("GET "+bobsBudget, "", bearer).ok().body, "300")
+						answerOn(t, n.send("PUT "+bobsBudget, "fresh", bearer, "Idempotency-Key: new")).ok()
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestCommitIsRefusedInTimeIfABacklogIsNotTakenUp(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		flushed := make(chan struct{})
+		n.Stalled(func() { <-flushed })
+		n.Stalled(func() {})
+		answerOn(t, n.send("PUT "+bobsBudget, "", asAdmin, "Idempotency-Key: k")).want(http.StatusServiceUnavailable, readgate.Unavailable)
+		close(flushed)
+		answerOn(t, n.send("PUT "+bobsBudget, "", asAdmin, "Idempotency-Key: k")).ok()
+	})
+}
+
+func TestRetryIsDatedByAFirstCopyWhoseUploadIsUnderWay(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.leaveStale(asAdmin)
+		first := n.dial(head("PUT "+bobsBudget, asAdmin, "Idempotency-Key: k", "Content-Length: 5") + "st")
+		defer first.Close()
+		time.Sleep(100 * time.Millisecond)
+		n.do("GET "+bobsBudget, "", asAdmin).ok()
+		time.Sleep(100 * time.Millisecond)
+		equal(t, "status", answerOn(t, n.send("PUT "+bobsBudget, "stale", asAdmin, "Idempotency-Key: k")).status, http.StatusConflict)
+	})
+}
+
+func TestSlowUploadThatWasBadInputDatesNoOtherWithItsKey(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.leaveStale(asAdmin)
+		bad := n.dial(head("POST /s/bob/v1/commits", asAdmin, "Idempotency-Key: k", "Content-Length: 2") + "{")
+		defer bad.Close()
+		time.Sleep(100 * time.Millisecond)
+		fmt.Fprint(bad, "]")
+		equal(t, "status", answerOn(t, bad).status, http.StatusBadRequest)
+		n.do("GET "+bobsBudget, "", asAdmin).ok()
+		time.Sleep(100 * time.Millisecond)
+		answerOn(t, n.send("PUT "+bobsBudget, "fresh", asAdmin, "Idempotency-Key: k")).ok()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -44,7 +45,7 @@ type work struct {
 	deadline context.Context // of the first request in the round
 	polled   bool            // the requests have waited for the tick
 
-	ready     queue[*conn]     // a request has begun to arrive
+	ready     queue[readyConn] // a request has begun to arrive
 	returning queue[*exchange] // it has waited in a lobby
 	begun     queue[*exchange] // it has an operation in the round
 	cleared   queue[*exchange] // it is a commit that needs another round
@@ -55,17 +56,24 @@ type work struct {
 	answered  queue[*exchange]
 }
 
+// A readyConn has a request that counts in untaken; see backlog.go.
+type readyConn struct {
+	*conn
+	untaken *sync.WaitGroup
+}
+
 // serveReady is told of connections that have something to read.
 func (s *Server) serveReady(owners []any) {
 	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
 	if batches > 1 {
 		s.cfg.Gateway.Expect(batches)
 	}
+	untaken := s.backlog.add(len(owners))
 	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true
 		for _, c := range chunk {
-			b.ready.push(c.(*conn))
+			b.ready.push(readyConn{c.(*conn), untaken})
 		}
 		s.workers.Run(b)
 	}
@@ -112,13 +120,14 @@ func (b *batch) Serve() {
 }
 
 // begin takes the request that has come on a connection as far as it can go without the sequencer.
-func (b *batch) begin(c *conn) {
+func (b *batch) begin(c readyConn) {
 	if !c.receive(b.parser.in) {
+		c.untaken.Done()
 		return
 	}
-	x := newExchange(c)
+	x := newExchange(c.conn)
 	b.turnTo(x)
-	x.parser = &b.parser
+	x.parser, x.untaken = &b.parser, c.untaken
 	p := x.readHeader()
 	if p == nil {
 		p = x.route()
@@ -158,6 +167,8 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.noteRefusal(p)
 	}
+	x.handled = true
+	x.leaveBacklog()
 	if p == overloaded {
 		x.turnAway()
 		return
@@ -202,6 +213,11 @@ func (b *batch) turnTo(x *exchange) { x.batch = b }
 
 // GoAlone implements wait.Sharer. It leaves the batch nothing to do but this request.
 func (x *exchange) GoAlone() {
+	x.noteWait()
+	x.leaveBatch()
+}
+
+func (x *exchange) leaveBatch() {
 	b := x.batch
 	if b.idle() {
 		return

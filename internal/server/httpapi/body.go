@@ -52,9 +52,6 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	if x.awaitsContinue {
 		// A client that has been told to continue knows that its request has arrived.
 		x.arrive()
-		if x.event.Kind == KindCommit { // an MCP post's keys are still to come
-			x.noteFirstCopy()
-		}
 		if err := x.caller.Arrival.Await(x.ctx); err != nil {
 			x.releaseBody()
 			return nil, api.ProblemOf(err)
@@ -63,7 +60,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	}
 	var p *api.Problem
 	if length == chunked {
-		x.GoAlone() // its framing may be any length
+		x.leaveBatch() // its framing may be any length
 		p = x.readChunks(limitBytes)
 	} else {
 		p = x.fill((*unbuffered)(x), length)

@@ -63,13 +63,16 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	if x.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
-	x.recallFirstCopy(nil)
+	if p := x.recallFirstCopy(nil); p != nil {
+		return p
+	}
 	x.writes, x.mayBeRepeat = writes, x.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
 	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).beginCommit)
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {
+	x.handled = true
 	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.key, x.writes)
 	if p == nil {
 		x.resume = (*exchange).answerCommit

@@ -56,7 +56,6 @@ type conn struct {
 	exchange  *exchange // nil between requests
 	parked    time.Time // when it last had nothing to do
 	arrived   time.Time // the earliest that the latest request may have
-	resumed   time.Time // when one that had lain unseen was last taken up
 	requested bool      // it has had a request since
 	followed  bool      // another had begun to arrive before its answer was complete
 	pending   []byte    // has been taken from the stream, and not yet used

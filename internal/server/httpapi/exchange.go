@@ -50,6 +50,8 @@ type exchange struct {
 	event  Event
 	waited time.Duration // for the cluster's naming, and for the table of tokens
 
+	untaken *sync.WaitGroup // counts it until it has been taken up; see backlog.go
+
 	// resume is the rest of a handler that has added an operation to the batch's round.
 	resume handler
 	// admitted is the rest of a handler that has to queue for work of a given cost: see inTurn.
@@ -78,6 +80,7 @@ type exchange struct {
 	proxied          bool // see cameThroughProxy
 	begunToSend      bool // all but the last byte of the answer has been written
 	mayBeRepeat      bool // see warnOfRepeat
+	handled          bool // the gateway has had it, or it has been refused or queued
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -85,7 +88,7 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 func newExchange(c *conn) *exchange {
 	x := exchanges.Get().(*exchange)
 	x.server, x.conn, c.exchange = c.server, c, x
-	x.caller.Arrived, x.caller.Resumed = c.arrived, c.resumed
+	x.caller.Arrived = c.arrived
 	if c.paced != nil && !c.parked.IsZero() && c.arrived.Sub(c.parked) > minQuiet {
 		x.caller.Quiet = c
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -31,7 +32,17 @@ func (x *exchange) noteRefusal(p *api.Problem) {
 		x.noteFirstCopy()
 	case x.mayCommit() && x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
 		x.noteCopyWith(nil)
+	case x.key != "" && x.caller.Session != "" && p.Status != http.StatusUnauthorized: // it is not to be sent again as it is
+		x.server.cfg.Gateway.Withdrawn(x.caller.Session, x.key, x.caller.Arrived)
 	}
+}
+
+// noteWait files the key in the head of a request that is about to wait, on its way to the gateway.
+func (x *exchange) noteWait() {
+	if !x.handled && x.mayCommit() {
+		x.fileKeys(nil)
+	}
+	x.leaveBacklog()
 }
 
 func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
@@ -55,12 +66,21 @@ func (x *exchange) postSoFar() (body []byte) {
 	return body
 }
 
-// noteCopyWith files the request's own key, and those of the calls in an MCP post.
+// noteCopyWith files the request by its keys, and an MCP post that is not whole by its length too.
 func (x *exchange) noteCopyWith(post []byte) {
+	x.fileKeys(post)
+	if x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length) {
+		x.fileUnnamed(copyID{length: x.length})
+	}
+}
+
+// fileKeys files the request's own key and those of the calls in an MCP post, and reports whether it has any.
+func (x *exchange) fileKeys(post []byte) (keyed bool) {
 	if x.parser != nil {
 		x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
 	}
 	for _, key := range append(mcpapi.Keys(post), x.key) {
+		keyed = keyed || key != ""
 		switch {
 		case key == "":
 		case x.caller.Session != "":
@@ -69,9 +89,7 @@ func (x *exchange) noteCopyWith(post []byte) {
 			x.fileUnnamed(copyID{key: xxh3.HashString(key)})
 		}
 	}
-	if x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length) {
-		x.fileUnnamed(copyID{length: x.length})
-	}
+	return keyed
 }
 
 // A copyID is the same for all copies of a request. It has the hash of a key, or else the length of an MCP post.
@@ -93,10 +111,10 @@ func (x *exchange) fileUnnamed(id copyID) {
 	})
 }
 
-// recallFirstCopy tells the gateway of the copies of this request that were filed unnamed.
-func (x *exchange) recallFirstCopy(post []byte) {
-	if x.server.unnamed.Empty() {
-		return
+// recallFirstCopy sees to it that the gateway has heard of the earlier copies of this request.
+func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
+	if p := x.awaitBacklog(post); p != nil || x.server.unnamed.Empty() {
+		return p
 	}
 	keys := mcpapi.Keys(post)
 	// A node that had just started did not know the cluster's naming.
@@ -108,6 +126,7 @@ func (x *exchange) recallFirstCopy(post []byte) {
 			x.spend(copyID{sender: sender, length: x.length - shorter}, keys...)
 		}
 	}
+	return nil
 }
 
 func (x *exchange) spend(id copyID, keys ...string) {

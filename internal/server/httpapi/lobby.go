@@ -37,6 +37,7 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 	if !x.pass.MustQueue(cost) {
 		return rest(x)
 	}
+	x.noteWait()
 	x.admitted, x.cost = rest, cost
 	return nil
 }

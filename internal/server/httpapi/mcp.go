@@ -61,9 +61,12 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 	if x.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
-	x.recallFirstCopy(body)
+	if p := x.recallFirstCopy(body); p != nil {
+		return p
+	}
+	x.handled = true
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
-		Caller: &x.caller, Body: body, Key: x.key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arrive,
+		Caller: &x.caller, Body: body, Key: x.key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
 		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.
@@ -85,6 +88,12 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 		return nil
 	}
 	return nil
+}
+
+// arriveInBatch is called if a commit may have to wait behind other calls of its post.
+func (x *exchange) arriveInBatch() {
+	x.arrive()
+	x.noteFirstCopy()
 }
 
 func (x *exchange) sendMCP(answer *mcpapi.Answer) {

@@ -107,6 +107,7 @@ type Server struct {
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	ticker    schedule.Ticker
+	backlog   backlog
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
 	draining atomic.Bool        // each answer ends its connection
@@ -155,7 +156,7 @@ func (s *Server) Serve(ln net.Listener) error {
 		s.mu.Unlock()
 		return ln.Close() // before it is paced, or its connections would be kept for an Accept
 	}
-	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady})
+	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.backlog.stalled})
 	if err != nil {
 		s.mu.Unlock()
 		return err

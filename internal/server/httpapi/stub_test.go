@@ -74,6 +74,8 @@ func (*stub) TakeBack(bool, ...gateway.Receipt)        {}
 func (*stub) Expect(int)                               {}
 func (*stub) Arrive(time.Time) *gateway.Arrival        { return nil }
 
+func (*stub) Withdrawn(string, string, time.Time) {}
+
 func (s *stub) Refused(session, key string, _ time.Time) {
 	select {
 	case s.refused <- session + " " + key:
