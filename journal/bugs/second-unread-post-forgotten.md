@@ -1,14 +1,20 @@
 # second-unread-post-forgotten
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the fixes to retries, by a model.
 
 **How it showed.** An MCP client with a token posted two keyed writes, chunked, and both got 503 in an outage. It fetched the second's shard, and repeated both at the same node. The second overwrote a teammate, 4 times of 4.
 
-**Cause.** A post that is refused before its body is read is filed by its sender and its length, and all chunked posts have the same. They share one entry, which the first keyed post to come spends.
+**Cause.** A post that is refused before its body is read was filed by its sender and its length, and all chunked posts have the same. They shared one entry, which the first keyed post to come spent.
 
-**What is left to try.** Read a short chunked body before refusing it, so that its keys are known. Keep an entry for each refused post, up to a bound, since each can cost a new call one rejection. Neither has landed.
-Even then a new write can spend the entry of a long post, because the node never saw what would tell them apart.
+**Not built.** An entry for each refused post would mend this script and not the kind: a new write of that length would still spend one, and be rejected for nothing.
 
-**Test.** `TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry` in `internal/server/httpapi`, which is expected to fail.
+**Fix.** The node reads the post before it refuses it. It keeps none of it, and only looks for the keys as it goes by, so it needs 16 KiB whatever the post's size. A client that sent `Expect: 100-continue` is told to go on.
+
+**Siblings.** A post that was refused for memory part of the way through lost what had been read, and a chunked one was then read again from the middle of a chunk. Both now go on from where they were. The keys in a post that broke off are filed too.
+One that broke off before its key is still known by its length, which is part of [kb7-retry-after-503](kb7-retry-after-503.md).
+
+**Cost.** An MCP post of over 16 KiB, or a chunked one, gets its 429 or 503 only after its upload, or after 4 to 8 s of it. So a busy node receives bodies that it used to cut short.
+
+**Tests.** `TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry` and `TestPostThatIsRefusedUnreadDatesItsRetryAndNoOtherPost` in `internal/server/httpapi`, which both failed before, and `TestKeysAreFoundWhereverAPostIsCut` in `internal/server/mcpapi`.

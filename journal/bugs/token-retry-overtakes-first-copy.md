@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The connection notes when it takes up a request that has lain in its socket, and a commit waits if that was within the last 50 ms. A plain commit with `Expect` is filed before its round.
 
-**Siblings.** The same guess caused [pipelined-keys-wait-50ms](pipelined-keys-wait-50ms.md). A retry that is too young to wait is [late-retry-overtakes-first-copy](late-retry-overtakes-first-copy.md). A copy whose upload is under way without `Expect` is still part of [kb7-retry-after-503](kb7-retry-after-503.md).
+**Siblings.** The same guess caused [pipelined-keys-wait-50ms](pipelined-keys-wait-50ms.md). A retry that is too young to wait is [late-retry-overtakes-first-copy](late-retry-overtakes-first-copy.md). A copy whose upload is under way without `Expect` was fixed with that.
 
 **Cost.** A key that came with `Expect` and was refused as bad input stays filed, so a corrected request with that key, sent after a read, can be rejected once.
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/mcpapi"
 )
 
 // A node that has stalled takes up the requests in its sockets in any order, so it may meet a retry
@@ -62,7 +63,7 @@ func (x *exchange) leaveBacklog() {
 // awaitBacklog holds a request with keys until its first copy, if that lay in a socket, has been filed.
 func (x *exchange) awaitBacklog(post []byte) *api.Problem {
 	cleared := x.server.backlog.cleared.Load()
-	if cleared == nil || !x.fileKeys(post) {
+	if cleared == nil || !x.fileKeys(mcpapi.Keys(post)) {
 		return nil
 	}
 	x.GoAlone()

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestRetryIsDatedByAFirstCopyThatWaitsToBeToldToGoOn(t *testing.T) {
@@ -158,6 +158,48 @@ func TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry(t *testing.T) {
 			write(shard).ok()
 		}
 		budget := n.do("GET "+bobsBudget, "", bearer).ok().body
-		knownbug.Open(t, "second-unread-post-forgotten", budget == "300", "the stale retry left %q", budget)
+		equal(t, "the budget", budget, "300")
 	})
+}
+
+func TestPostThatIsRefusedUnreadDatesItsRetryAndNoOtherPost(t *testing.T) {
+	for name, framing := range map[string][]string{
+		"with a length": nil, "chunked": {"Transfer-Encoding: chunked"}, "waiting to go on": {"Expect: 100-continue"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
+				n := pipeNode(t, nodes.Nodes[follower], 0)
+				bearer, _ := n.issue(0)
+				write := func(shard, key string) answer {
+					body := toolCall(1, "write", fmt.Sprintf(`{"shard": %q, "content": %q, "idempotency_key": %q}`, shard, strings.Repeat(key, 100_000), key))
+					headers := append([]string{bearer}, framing...)
+					if name == "chunked" {
+						body = fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body)
+					} else {
+						headers = append(headers, fmt.Sprint("Content-Length: ", len(body)))
+					}
+					c := n.dial(head("POST /s/bob/mcp", headers...))
+					defer c.Close()
+					if name == "waiting to go on" {
+						const goOn = "HTTP/1.1 100 Continue\r\n\r\n"
+						got, _ := io.ReadAll(io.LimitReader(c, int64(len(goOn))))
+						equal(t, "the first answer", string(got), goOn)
+					}
+					go fmt.Fprint(c, body)
+					return answerOn(t, c)
+				}
+				n.leaveStale(bearer)
+				cut()
+				time.Sleep(10 * time.Second)
+				write("budget", "k")
+				nodes.Net.Heal()
+				time.Sleep(5 * time.Second)
+				n.do("GET "+bobsBudget, "", bearer).ok()
+				time.Sleep(100 * time.Millisecond)
+				equal(t, "the code of a new write of that length", decode[toolResponse](write("gadget", "n").ok()).code(), "")
+				write("budget", "k").ok()
+				equal(t, "the budget is the teammate's", n.do("GET "+bobsBudget, "", bearer).ok().body == "300", true)
+			})
+		})
+	}
 }

@@ -28,7 +28,7 @@ const (
 // buffers[i] holds slices with a capacity of 1<<i bytes.
 var buffers [bits.UintSize]sync.Pool
 
-// readBody returns the request's body, which is valid until it is answered.
+// readBody returns the request's body, which is valid until it is answered. If it fails, x.body has what came.
 func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	length := x.length
 	if encoding := x.header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
@@ -53,14 +53,12 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		// A client that has been told to continue knows that its request has arrived.
 		x.arrive()
 		if err := x.caller.Arrival.Await(x.ctx); err != nil {
-			x.releaseBody()
 			return nil, api.ProblemOf(err)
 		}
-		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
+	x.askForBody()
 	var p *api.Problem
 	if length == chunked {
-		x.leaveBatch() // its framing may be any length
 		p = x.readChunks(limitBytes)
 	} else {
 		p = x.fill((*unbuffered)(x), length)
@@ -69,13 +67,24 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 		p = x.unreadable(io.ErrUnexpectedEOF)
 	}
 	if p != nil {
-		x.releaseBody()
 		x.last = true
 		return nil, p
 	}
 	x.unread = false
 	x.restartClock()
 	return *x.body, x.confirmToken()
+}
+
+// askForBody comes before a body is read, or read on.
+func (x *exchange) askForBody() {
+	if x.awaitsContinue {
+		x.awaitsContinue = false
+		_ = x.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
+	}
+	if x.length == chunked && x.chunks == nil {
+		x.leaveBatch() // its framing may be any length
+		x.chunks = httputil.NewChunkedReader(x.in)
+	}
 }
 
 func tooLarge(limitBytes int) *api.Problem {
@@ -124,13 +133,17 @@ func (x *exchange) fill(r io.Reader, n int) *api.Problem {
 }
 
 func (x *exchange) readChunks(limitBytes int) *api.Problem {
-	if p := x.fill(httputil.NewChunkedReader(x.in), limitBytes+1); p != nil {
+	if p := x.fill(x.chunks, limitBytes+1); p != nil {
 		return p
 	}
 	if len(*x.body) > limitBytes {
 		return tooLarge(limitBytes)
 	}
-	for { // trailers, which mean nothing here
+	return x.skipTrailers()
+}
+
+func (x *exchange) skipTrailers() *api.Problem {
+	for {
 		line, err := x.in.ReadSlice('\n')
 		if err != nil {
 			return x.unreadable(err)

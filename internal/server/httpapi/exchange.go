@@ -45,8 +45,9 @@ type exchange struct {
 	ctx    context.Context // has both of those
 	date   []byte
 	target target
-	token  claim   // kept so that it can be checked again
-	body   *[]byte // see readBody
+	token  claim     // kept so that it can be checked again
+	body   *[]byte   // see readBody
+	chunks io.Reader // of a chunked body that has been begun
 	event  Event
 	waited time.Duration // for the cluster's naming, and for the table of tokens
 

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/mcpapi"
@@ -15,7 +17,7 @@ import (
 // The gateway dates the retry by that, so it must hear of the copies that never reached it.
 //
 // Some wait, or are refused, before their session is known, which may take the cluster's settings and its tokens.
-// Some are MCP posts whose keys have not been read. Those are filed under what is known of them, until a copy
+// Some are MCP posts whose keys have not come. Those are filed under what is known of them, until a copy
 // comes that shows the rest. That may be another request, which is then rejected once.
 
 const (
@@ -29,9 +31,11 @@ const (
 func (x *exchange) noteRefusal(p *api.Problem) {
 	switch {
 	case retryable(p.Status):
-		x.noteFirstCopy()
+		if x.noteFirstCopy() {
+			x.skimPost()
+		}
 	case x.mayCommit() && x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
-		x.noteCopyWith(nil)
+		x.noteFirstCopy()
 	case x.key != "" && x.caller.Session != "" && p.Status != http.StatusUnauthorized: // it is not to be sent again as it is
 		x.server.cfg.Gateway.Withdrawn(x.caller.Session, x.key, x.caller.Arrived)
 	}
@@ -47,39 +51,56 @@ func (x *exchange) noteWait() {
 
 func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
 
-// noteFirstCopy files a request that has been refused, or is about to wait to be identified.
-func (x *exchange) noteFirstCopy() {
-	if x.mayCommit() {
-		x.noteCopyWith(x.postSoFar())
+// noteFirstCopy files a request that has been refused, or is about to wait. An MCP post that
+// is not whole is filed by its length too, and it reports whether this is one.
+func (x *exchange) noteFirstCopy() (byLength bool) {
+	if !x.mayCommit() {
+		return false
+	}
+	post := x.postSoFar()
+	x.fileKeys(mcpapi.Keys(post))
+	if byLength = x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length); byLength {
+		x.fileUnnamed(copyID{length: x.length})
+	}
+	return byLength
+}
+
+// skimPost files a refused post by the keys in the rest of it, and no longer by its length if all of it comes.
+func (x *exchange) skimPost() {
+	if x.parser == nil || x.length > readgate.MaxCommitBytes {
+		return
+	}
+	whole := x.skimBody(func(post io.Reader) error {
+		keys, err := mcpapi.ScanKeys(post)
+		x.fileKeys(keys)
+		return err
+	})
+	if !whole {
+		return
+	}
+	for _, sender := range x.senders() {
+		x.spend(copyID{sender: sender, length: x.length})
 	}
 }
 
-// postSoFar returns the body of an MCP post if that has been read, or fits the parser's buffer.
+// postSoFar returns what has been read of an MCP post, or all of one that fits the parser's buffer.
 func (x *exchange) postSoFar() (body []byte) {
 	switch {
 	case x.event.Kind != KindMCP:
-	case !x.unread && x.body != nil:
+	case x.body != nil:
 		body = *x.body
 	case x.unread && x.parser != nil && x.skippable() && x.length <= x.in.Size():
-		body, _ = x.in.Peek(x.length) // if it does not come, it has no key to go by
+		body, _ = x.in.Peek(x.length) // or what comes of it
 	}
 	return body
 }
 
-// noteCopyWith files the request by its keys, and an MCP post that is not whole by its length too.
-func (x *exchange) noteCopyWith(post []byte) {
-	x.fileKeys(post)
-	if x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length) {
-		x.fileUnnamed(copyID{length: x.length})
-	}
-}
-
-// fileKeys files the request's own key and those of the calls in an MCP post, and reports whether it has any.
-func (x *exchange) fileKeys(post []byte) (keyed bool) {
+// fileKeys files the request's own key and those of its calls, and reports whether it has any.
+func (x *exchange) fileKeys(ofCalls []string) (keyed bool) {
 	if x.parser != nil {
 		x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
 	}
-	for _, key := range append(mcpapi.Keys(post), x.key) {
+	for _, key := range append(ofCalls, x.key) {
 		keyed = keyed || key != ""
 		switch {
 		case key == "":
@@ -117,8 +138,7 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 		return p
 	}
 	keys := mcpapi.Keys(post)
-	// A node that had just started did not know the cluster's naming.
-	for _, sender := range [...]uint64{x.sender(x.namingSoFar()), x.sender(cluster.Naming{})} {
+	for _, sender := range x.senders() {
 		for _, key := range append(keys, x.key) {
 			x.spend(copyID{sender: sender, key: xxh3.HashString(key)}, key)
 		}
@@ -140,6 +160,11 @@ func (x *exchange) spend(id copyID, keys ...string) {
 		}
 	}
 	x.server.unnamed.Delete(id) // only now, so that another copy finds it in one place or the other
+}
+
+// senders are those under which a copy may have been filed. A node that had just started did not know the cluster's naming.
+func (x *exchange) senders() [2]uint64 {
+	return [...]uint64{x.sender(x.namingSoFar()), x.sender(cluster.Naming{})}
 }
 
 // namingSoFar returns the cluster's naming, or none if that is not known yet.

@@ -40,7 +40,7 @@ func (x *exchange) serveMCP() *api.Problem {
 
 // mayBeNotice reports whether the request is a post that has yet to be read, and could be a cancellation.
 func (x *exchange) mayBeNotice() bool {
-	return x.event.Kind == KindMCP && x.header.IsPost() && x.unread && x.length <= maxNoticeBytes
+	return x.event.Kind == KindMCP && x.header.IsPost() && x.unread && x.chunks == nil && x.length <= maxNoticeBytes
 }
 
 // takeNotice serves a post that the node has no room for, if it only cancels calls. No client
