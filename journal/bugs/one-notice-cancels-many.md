@@ -8,7 +8,7 @@ Status: narrowed, still open.
 
 **Cause.** (a) Only a read could spend a notice. (b) A notice undoes every record with its ID.
 
-**Fix of (a).** A commit that a notice refuses logs that the notice is spent. It does not if it has a proxy's key, because the proxy's repeat would then pass for a new call. Behind such a proxy the next read with the ID spends it.
+**Fix of (a).** A commit that a notice refuses logs that the notice is spent. Behind a proxy that [needed more](proxy-keeps-notice-unspent.md).
 
 **Why (b) stays.** Undoing only the newest record is a few lines, but guesses. These two histories are the same bytes in the same order:
 1. One client reads X and then Y, both with ID 1, and cancels the read of Y.

@@ -1,13 +1,22 @@
 # proxy-keeps-notice-unspent
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the clients and connectors, by a model.
 
 **How it showed.** A client sent no `Mcp-Session-Id` and used one request ID for every call. After one cancellation, every keyless write behind a shipped proxy got `cancelled`, and not only the next.
+The docs said that this ended after two minutes. But a notice is forgotten only at the session's next read or notice, so by reading a client that only writes was refused for good.
 
-**Cause.** A commit with a proxy's key does not spend a notice, because the proxy's repeat of it would then pass for a new call, and a cancelled write would be applied. See [one-notice-cancels-many](one-notice-cancels-many.md).
+**Cause.** A commit with a proxy's key did not spend a notice, because the proxy's repeat of it would then pass for a new call, and a cancelled write would be applied. See [one-notice-cancels-many](one-notice-cancels-many.md).
 
-**What was considered, and not built.** The refusal could use up the proxy's key as it spends the notice. But a refusal is not an outcome of a key, so that needs a new stored form. The client breaks JSON-RPC's rule on IDs, nothing wrong is accepted, and it gets through after its next read.
+**Fix.** Such a commit now spends the notice like any other. Just before that it logs a second notice, whose ID is the hash of its session and the proxy's key.
+Only the copies of that one request look for that ID, and nothing spends it. No stored form changes.
 
-**Test.** `TestANoticeRefusesOneWriteOnlyBehindAProxy` in `internal/server/httpapi`, which is expected to fail.
+**What lost.** The repeat could be told from a new call by `Proxy-Held`, which dates it before the notice was spent. But that date is good only to 20 ms, and leaves out the repeat's own way to the node, so a cancelled write could get through.
+Storing the refusal as the outcome of the proxy's key would be exact, but needs a new kind of outcome.
+
+**Siblings.** A read spent the notice too, after which the repeat of a refused write was applied. The second notice stops that as well.
+
+**Cost.** Two more events for a cancelled commit behind a proxy.
+
+**Test.** `TestANoticeRefusesOneWriteOnlyBehindAProxy` in `internal/server/httpapi`, which failed before.

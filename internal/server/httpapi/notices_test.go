@@ -63,9 +63,9 @@ func TestANoticeRefusesOneWriteOnlyBehindAProxy(t *testing.T) {
 	s.cancel(1)
 	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
 	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
-	code := decode[toolResponse](s.postMCP(toolCall(1, "write", writePlan), "Proxy-Idempotency-Key: 2").ok()).code()
-	knownbug.Open(t, "proxy-keeps-notice-unspent", code == "", "a new call got %s", code)
+	s.call(1, "write", writePlan, "", "Proxy-Idempotency-Key: 2")
 	s.call(1, "read", `{"shard": "absent"}`, api.NotFound)
+	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1") // however late the repeat comes
 	s.call(1, "write", writePlan, "", "Proxy-Idempotency-Key: 3")
 }
 
