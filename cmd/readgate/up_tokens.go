@@ -36,6 +36,11 @@ func keepTokensRequired(c *local.Cluster, t *tuning) error {
 			return err
 		}
 	}
-	c.Keep = slices.DeleteFunc(givenArguments(t.flags), func(argument string) bool { return !guards(argument) })
+	others := func(argument string) bool { return !guards(argument) }
+	c.Keep = slices.DeleteFunc(givenArguments(t.flags), others)
+	c.KeepUntilReady = c.Keep
+	if slices.Contains(earlier, required) && !slices.Contains(c.Keep, required) { // a start that fails opens nothing
+		c.KeepUntilReady = slices.DeleteFunc(earlier, others)
+	}
 	return nil
 }

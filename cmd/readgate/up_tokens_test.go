@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -39,6 +40,16 @@ func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
 	upFails(t, dir, fmt.Sprint(port), "--tokens", "optional")
 	must(t, busy.Close())
 	run("after a start that was told otherwise, and failed", http.StatusUnauthorized)
+	identities, err := filepath.Glob(filepath.Join(dir, "*", "node.json"))
+	must(t, err)
+	identity, err := os.ReadFile(identities[0])
+	must(t, err)
+	must(t, os.WriteFile(identities[0], []byte("damaged"), 0o600))
+	if out, _ := program(t, "up", "--dir", dir, "--memory", "256MiB", "--tokens", "optional").CombinedOutput(); !strings.Contains(string(out), "node 0 has stopped") {
+		t.Fatalf("up said %s", out)
+	}
+	must(t, os.WriteFile(identities[0], identity, 0o600))
+	run("after a start that was told otherwise, and whose node failed", http.StatusUnauthorized)
 	run("when told otherwise", http.StatusOK, "--tokens", "auto")
 	run("after that", http.StatusOK)
 }

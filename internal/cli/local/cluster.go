@@ -77,8 +77,9 @@ type Cluster struct {
 	Env []string
 	// FirstArguments follow each node's Command when Run starts it.
 	FirstArguments []string
-	// Keep is arguments of the nodes that Run stores, for the next run to find with Kept.
-	Keep []string
+	// Keep is arguments of the nodes that Run stores once those are ready, for the next run to find with Kept.
+	// It stores KeepUntilReady before it starts them.
+	Keep, KeepUntilReady []string
 	// StopTimeout is how long a node has between SIGTERM and SIGKILL.
 	StopTimeout time.Duration
 	// Backup is the ID of the backup for which the cluster was, or is to be, founded, or 0. It is nil if that is not known.
@@ -190,7 +191,7 @@ func (c *Cluster) establish() error {
 			return err
 		}
 	}
-	if err := c.writeJSON(keptFile, c.Keep); err != nil {
+	if err := c.writeJSON(keptFile, c.KeepUntilReady); err != nil {
 		return err
 	}
 	return c.writeJSON(recordFile, record{recordVersion, c.ID, c.Shape, true, c.replicasChosen, c.Backup, c.formerPorts()})

@@ -86,6 +86,9 @@ func (c *Cluster) Run(ctx context.Context, out io.Writer) error {
 	if err := c.awaitReady(ctx, exits, out); err != nil || ctx.Err() != nil {
 		return err
 	}
+	if err := c.writeJSON(keptFile, c.Keep); err != nil {
+		return err
+	}
 	if err := c.writeJSON(clusterFile, map[string]any{"nodes": c.Nodes}); err != nil {
 		return err
 	}
