@@ -81,6 +81,24 @@ func TestARunOfARestoreOpensNoClusterThatALaterOneHasBegun(t *testing.T) {
 	s.begin(readgate.PreconditionFailed, file, now.Add(time.Minute), true)
 }
 
+func TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores(t *testing.T) {
+	first, _ := newSite(t, nodetest.Options{}).backup()
+	now := time.Now().Add(time.Hour)
+	fast := foundFor(t, first, nodetest.Options{})
+	floor := decode[operator.Begun](t, fast.begin("", first, now.Add(50*time.Second), true)).Floor
+	fast.want("", "-", http.MethodPost, fmt.Sprint(operator.OpenPath, "?floor=", floor), asBatch(t, first))
+	second, header := fast.backup()
+
+	s := foundFor(t, second, nodetest.Options{})
+	if detail := decode[api.Problem](t, s.begin(readgate.PreconditionFailed, second, now, true)).Detail; !strings.Contains(detail, "again in 51 seconds") {
+		t.Errorf("the slower clock got %q", detail)
+	}
+	floor = decode[operator.Begun](t, s.begin("", second, now.Add(51*time.Second), true)).Floor
+	if later := operator.FloorAt(now.Add(time.Minute), header.Header); floor <= header.Position || floor >= later {
+		t.Errorf("the floor is %d, where the backup has %d and a later restore %d", floor, header.Position, later)
+	}
+}
+
 func TestARestoreRefusesAClockThatSeemsWrong(t *testing.T) {
 	file, _ := newSite(t, nodetest.Options{}).backup()
 	s := foundFor(t, file, nodetest.Options{})

@@ -56,9 +56,12 @@ func checkClock(now time.Time, backup archive.Header, trusted bool) error {
 		advice = ". Versions start from that time, and a wrong one can make them go back: set the clocks, or add --trust-clock if this one is right."
 	)
 	show := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+	ahead := time.UnixMilli(clockStartMillis + int64(backup.Position/positionsPerMilli)).Sub(now.Truncate(time.Millisecond))
 	switch {
 	case now.UnixMilli() > clockEndMillis:
 		return api.Problemf(readgate.PreconditionFailed, says+"versions cannot start so late: set it.", show(now))
+	case ahead >= 0 && ahead <= 2*clockSkew: // both clocks may be right, and floorGap would put this cluster ahead of the next
+		return api.Problemf(readgate.PreconditionFailed, says+"the backup's cluster was restored by one that is ahead of it: run the command again in %d seconds.", show(now), ahead/time.Second+1)
 	case trusted:
 	case precedes(now, backup):
 		return api.Problemf(readgate.PreconditionFailed, says+"the backup is dated %s"+advice, show(now), show(time.UnixMilli(backup.WallMillis)))

@@ -1,0 +1,21 @@
+# skew-puts-restore-ahead
+
+Status: fixed.
+
+**Found by** reading the fix of [standby-restored-later-goes-back](standby-restored-later-goes-back.md), by a model.
+
+**How it showed.** Only in its test. A cluster was restored by a clock that was 50 s ahead, which is allowed, and backed up at once. That backup was restored by the slower clock.
+The new cluster began 2^44 above the backup, which is 51 days ahead, so versions would have gone back at any restore of another backup in that time, or of the same one.
+
+**Cause.** A backup whose position is ahead of the clock was taken as proof that a clock is wrong. Two clocks that both pass the check can be two minutes apart.
+
+**Fix.** If the backup is ahead by two minutes or less, the restore is refused, and says how many seconds to wait. `--trust-clock` does not overrule that, since waiting mends it whichever clock is right.
+
+**What lost.** Starting two minutes ahead needs no refusal, but a second restore by the same clock could then start lower.
+
+**Siblings.** Two restores that are closer in time than their clocks are apart can still start in the wrong order, if the second loads an older backup. Neither knows of the other.
+A cluster that a wrong clock has put far ahead stays above later restores until the clocks reach it. The docs make the promise only for a right time.
+
+**Cost.** Such a restore waits for two minutes at most.
+
+**Test.** `TestASlightlySlowerClockPutsNoClusterAheadOfLaterRestores` in `internal/cli/transfer`, which failed before.
