@@ -13,6 +13,8 @@ With a large backlog, retries that did wait were accepted too: 352 of 5,400 with
 
 **Fix.** The timed hold is gone from the gateway. The poller reports a gap of over 100 ms between its polls before it hands over anything. Commits with keys then wait until the listener's queue has been emptied, and each request that was handed over by then has had its key filed.
 
+The tester's script then showed 0 of 248, and 0 of 12,000 with 2,000 agents.
+
 **Siblings.** A key was filed at four chosen waits, and not during a slow upload, in the admission's queue, or behind other calls of an MCP batch. The key in a head is now filed in `GoAlone`, which comes before every wait, and a batch's keys before its first call.
 A request that then turns out to be bad input takes its key out again, so that a corrected one is not dated by it.
 A first copy is still unknown until its key has come: see [kb7-retry-after-503](kb7-retry-after-503.md).
