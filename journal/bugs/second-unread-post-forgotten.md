@@ -12,6 +12,8 @@ Status: fixed.
 
 **Fix.** The node reads the post before it refuses it. It keeps none of it, and only looks for the keys as it goes by, so it needs 16 KiB whatever the post's size. A client that sent `Expect: 100-continue` is told to go on.
 
+The first form of that search missed a key in arguments that were encoded as one string, which the parser had found. A reader of the change, a model, saw that within minutes.
+
 **Siblings.** A post that was refused for memory part of the way through lost what had been read, and a chunked one was then read again from the middle of a chunk. Both now go on from where they were. The keys in a post that broke off are filed too.
 One that broke off before its key is still known by its length, which is part of [kb7-retry-after-503](kb7-retry-after-503.md).
 

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// keyName cannot be part of a string in JSON, where its quotes would be escaped.
-	keyName = `"idempotency_key"`
-	// maxKeyField has room for a key whose every byte is escaped, and for spaces around its colon.
+	// In JSON a name is followed by a bare quote. Text that only mentions one has its quote escaped.
+	keyName       = `idempotency_key`
+	argumentsName = `"arguments`
+	// maxKeyField has room for a key whose every byte is escaped twice, and for spaces around its colon.
 	maxKeyField = 8 * readgate.MaxNameBytes
 )
 
@@ -31,25 +32,42 @@ func Keys(body []byte) []string {
 func ScanKeys(post io.Reader) (keys []string, err error) {
 	fields := bufio.NewScanner(post)
 	fields.Buffer(make([]byte, 4*maxKeyField), 0)
-	fields.Split(afterKeyName)
-	for fields.Scan() {
-		value, named := bytes.CutPrefix(bytes.TrimSpace(fields.Bytes()), []byte(":"))
+	fields.Split(fromName)
+	for encoded := false; fields.Scan(); { // the call has its arguments in one string
+		rest, isKey := bytes.CutPrefix(fields.Bytes(), []byte(keyName))
+		if isKey && encoded && !bytes.HasPrefix(rest, []byte(`\\`)) {
+			rest, _ = jsontext.AppendUnquote(nil, append([]byte(`"`), rest...)) // as far as it goes
+		}
+		value, isName := afterName(bytes.TrimPrefix(rest, []byte(argumentsName)))
 		var key word
-		if named && len(keys) < maxBatchMessages && json.UnmarshalDecode(jsontext.NewDecoder(bytes.NewBuffer(value), envelope), &key) == nil && key != "" {
+		switch {
+		case !isName || len(keys) == maxBatchMessages:
+		case !isKey:
+			encoded = bytes.HasPrefix(value, []byte(`"`))
+		case json.UnmarshalDecode(jsontext.NewDecoder(bytes.NewBuffer(value), envelope), &key) == nil && key != "":
 			keys = append(keys, string(key))
 		}
 	}
 	return keys, fields.Err()
 }
 
-// afterKeyName is a bufio.SplitFunc. Its tokens are what follows each keyName, and may overlap.
-func afterKeyName(data []byte, atEOF bool) (advance int, token []byte, err error) {
-	before, after, found := bytes.Cut(data, []byte(keyName))
-	switch {
-	case !found:
+// afterName takes a closing quote and a colon off the start of text.
+func afterName(text []byte) (value []byte, ok bool) {
+	text, closed := bytes.CutPrefix(text, []byte(`"`))
+	text, named := bytes.CutPrefix(bytes.TrimSpace(text), []byte(":"))
+	return bytes.TrimSpace(text), closed && named
+}
+
+// fromName is a bufio.SplitFunc. Its tokens begin at each keyName or argumentsName, and may overlap.
+func fromName(data []byte, atEOF bool) (advance int, token []byte, err error) {
+	before, _, _ := bytes.Cut(data, []byte(keyName))
+	before, _, _ = bytes.Cut(before, []byte(argumentsName))
+	switch rest := data[len(before):]; {
+	case len(rest) == 0:
 		return max(0, len(data)-len(keyName)), nil, nil
-	case len(after) < maxKeyField && !atEOF:
+	case len(rest) < maxKeyField && !atEOF:
 		return len(before), nil, nil
+	default:
+		return len(before) + 1, rest[:min(len(rest), maxKeyField)], nil
 	}
-	return len(before) + len(keyName), after[:min(len(after), maxKeyField)], nil
 }

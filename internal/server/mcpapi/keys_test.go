@@ -14,12 +14,15 @@ import (
 func TestKeysAreFoundWhereverAPostIsCut(t *testing.T) {
 	long := strings.Repeat("x", 50_000)
 	for post, want := range map[string][]string{
-		`{"params": {"arguments": {"idempotency_key":"k"}}}`:                                           {"k"},
-		`[{"idempotency_key" :` + "\n" + ` 7}, {"idempotency_key": "\u00e9\""}]`:                       {"7", `é"`},
-		`[{"content": "` + long + `", "idempotency_key": "a"}, {"idempotency_key": "b", "c": "` + long: {"a", "b"},
-		`{"idempotency_key": "` + strings.Repeat(`\u0041`, 512) + `"}`:                                 {strings.Repeat("A", 512)},
-		`{"content": "{\"idempotency_key\": \"k\"}", "shard": "idempotency_key"}`:                      nil,
-		`[{"idempotency_key": null}, {"idempotency_key": ""}, {"idempotency_key": "cut sho`:            nil,
+		`{"params": {"arguments": {"idempotency_key":"k"}}}`:                                                                      {"k"},
+		`[{"idempotency_key" :` + "\n" + ` 7}, {"idempotency_key": "\u00e9\""}]`:                                                  {"7", `é"`},
+		`[{"content": "` + long + `", "idempotency_key": "a"}, {"idempotency_key": "b", "c": "` + long:                            {"a", "b"},
+		`{"idempotency_key": "` + strings.Repeat(`\u0041`, 512) + `"}`:                                                            {strings.Repeat("A", 512)},
+		`{"content": "{\"idempotency_key\": \"k\"}", "shard": "idempotency_key"}`:                                                 nil,
+		`[{"idempotency_key": null}, {"idempotency_key": ""}, {"idempotency_key": "cut sho`:                                       nil,
+		`{"arguments" : "{\"content\": \"{\\\"idempotency_key\\\": 1}\", \"idempotency_key\": \"k\\\"\"}"}`:                       {`k"`},
+		`{"arguments":"{\u0022idempotency_key\u0022:\u0022k\u0022,\u0022content\u0022:\u0022` + strings.Repeat(`\u0041`, 5000):    {"k"},
+		`[{"arguments": "{}"}, {"arguments": {"shard": "arguments", "content": "\"idempotency_key\": 1", "idempotency_key": 2}}]`: {"2"},
 	} {
 		if got := mcpapi.Keys([]byte(post)); !slices.Equal(got, want) {
 			t.Errorf("%.80s has %q, want %q", post, got, want)
