@@ -131,13 +131,6 @@ func (o *nodeOptions) resolve(hasID bool) error {
 	if o.insecurePeers {
 		o.peerTLS = nil
 	}
-	if o.seedsFile != "" {
-		kept, err := enroll.ReadSeeds(string(o.seedsFile))
-		if err != nil {
-			return err
-		}
-		o.seeds = append(o.seeds, kept...)
-	}
 	return errors.Join(o.place.resolve(), o.resolveMemory(1))
 }
 
@@ -181,6 +174,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer network.Close()
+	if o.seedsFile != "" {
+		o.seeds = append(o.seeds, keptSeeds(string(o.seedsFile), logger)...)
+	}
 	nodeConfig := o.nodeConfig(network, logger)
 	nodeConfig.Note = func() []byte {
 		note, err := o.openNote()
