@@ -52,6 +52,7 @@ type Store struct {
 	adopting sync.Mutex               // held while replacing the cache
 	fetching chan struct{}            // a lock, held while fetching; it guards fetched
 	fetched  time.Time                // when the last fetch began, whatever came of it
+	flights  flights
 
 	changes changes
 	peers   Peers // nil for a store that is alone
@@ -109,14 +110,14 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 		return grant, nil
 	}
 	sum := digestOf(secret)
-	if age := now.Sub(s.cache.Load().asOf); age >= refreshAge && age < MaxTableAge {
+	if age := now.Sub(s.cache.Load().asOf); age >= refreshAge && age < MaxTableAge && s.cache.Load().grants[sum] != nil {
 		s.tryRefresh(ctx)
 	}
 	cached := s.cache.Load()
 	if cached.grants[sum] != nil && now.Sub(cached.asOf) < MaxTableAge {
 		return cached.lookUp(sum, now)
 	}
-	if err := s.refresh(ctx, now); err != nil {
+	if err := s.refreshAtOnce(ctx, now); err != nil {
 		return nil, err
 	}
 	return s.cache.Load().lookUp(sum, now)
@@ -173,11 +174,15 @@ func (s *Store) refreshUnless(ctx context.Context, willDo func(*snapshot) bool) 
 
 func (s *Store) fetch(ctx context.Context) error {
 	s.fetched = time.Now()
+	return s.fetchFrom(ctx, s.fetched)
+}
+
+func (s *Store) fetchFrom(ctx context.Context, began time.Time) error {
 	doc, at, err := s.shards.Latest(ctx, s.shard)
 	if err != nil {
 		return err
 	}
-	return s.adopt(doc, at, s.fetched)
+	return s.adopt(doc, at, began)
 }
 
 // adopt takes a version of the table that was current at a position, and at asOf or later. The copy

@@ -10,7 +10,6 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 // With syncs of 600 ms a round takes up to twice that, and a read has no time for more than its own.
@@ -50,8 +49,9 @@ func TestANewTokenWaitsForOneFetchOfTheTableAtMost(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		began := time.Now()
 		answerOn(t, dial(head("GET /t/rg_secret/s/a/v1/shards/a"))).ok()
-		took := time.Since(began)
-		knownbug.Open(t, "new-token-on-slow-disks", took < 1500*time.Millisecond, "its first request waited %v", took)
+		if took := time.Since(began); took >= 1500*time.Millisecond {
+			t.Errorf("its first request waited %v", took)
+		}
 	})
 }
 
