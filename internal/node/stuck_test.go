@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/core/placement"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -25,4 +28,32 @@ func TestARebuildPassesOverANodeWhoseMovesAreStuck(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMovesThatWaitForALostBodyHoldUpNoOthers(t *testing.T) {
+	oneAtATime := func(cfg *node.Config) { cfg.Placement = placement.Policy{MovesPerNode: 1} }
+	play(t, nodetest.Options{Nodes: 4, Configure: oneAtATime}, func(s *stage) {
+		const dead = 3
+		m, shard, first := s.Nodes[0].Gateway().Directory.Map(), "doc", 0
+		for !m.Partitions[first].Holds(dead) {
+			first++
+		}
+		for m.PartitionOf(readgate.ShardID(shard)) != first {
+			shard += "x"
+		}
+		s.Run("owner put " + shard + " " + marked("body") + " => accepted v1 \n sleep 1s")
+		for _, id := range m.Partitions[first].Replicas {
+			if id != dead {
+				s.rot(int(id), "body")
+			}
+		}
+		s.Crash(dead)
+		s.eventually("the other partitions were rebuilt", func() bool { return s.held(dead) == 1 })
+		time.Sleep(10 * time.Second)
+		if s.held(dead) != 1 {
+			s.t.Fatal("the only copy of the body was given up")
+		}
+		s.restart(dead)
+		s.Run("auditor get " + shard + " => v1 " + marked("body"))
+	})
 }

@@ -36,6 +36,7 @@ type missingBlob struct {
 
 	due      time.Time     // for the next try
 	pause    time.Duration // before that
+	denied   bool          // by its sources, at the last try
 	reported bool          // the log says that no replica has it
 }
 
@@ -75,7 +76,7 @@ type repairJob struct {
 func (r *replica) stillMissing(jobs []repairJob) []repairJob {
 	_ = r.with(func() { // a replica that has gone misses nothing
 		var earliest uint64
-		now := time.Now()
+		now, denied := time.Now(), true
 		for id, b := range r.missing {
 			if r.store.blobs.Has(id) {
 				delete(r.missing, id)
@@ -84,11 +85,12 @@ func (r *replica) stillMissing(jobs []repairJob) []repairJob {
 			if earliest == 0 || uint64(b.version) < earliest {
 				earliest = uint64(b.version)
 			}
-			if now.After(b.due) {
+			if denied = denied && b.denied; now.After(b.due) {
 				jobs = append(jobs, repairJob{r, b})
 			}
 		}
 		r.earliestMissing.Store(earliest)
+		r.stranded.Store(earliest != 0 && denied)
 	})
 	return jobs
 }
@@ -221,7 +223,7 @@ func (job repairJob) failed(denied, byAll bool) {
 			r.store.Env.Logger.Error("no replica has this shard's content; delete the shard with `readgate rm`, and then write it anew", "shard", rev.Shard)
 			b.reported = true
 		}
-		b.due = time.Now().Add(b.pause)
+		b.due, b.denied = time.Now().Add(b.pause), denied
 		r.missing[b.id] = b
 	})
 }

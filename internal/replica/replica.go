@@ -63,6 +63,8 @@ type replica struct {
 	earliestMissing atomic.Uint64
 	// hasShelved is set if shelved may not be empty.
 	hasShelved atomic.Bool
+	// stranded is set while it misses blobs, and its sources have denied having any of them.
+	stranded atomic.Bool
 
 	// untidy is set by a checkpoint, which has all that the last collection changed.
 	untidy atomic.Bool

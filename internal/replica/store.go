@@ -316,6 +316,9 @@ func (s *Store) Holdings(report *cluster.Report) {
 		if m != nil && r.vouches(&m.Partitions[r.number]) {
 			report.Whole.Add(r.number)
 		}
+		if r.stranded.Load() {
+			report.Stranded = append(report.Stranded, r.number)
+		}
 	}
 	report.Stuck = m != nil && s.headway.review(m, s.Self.ID, report.Whole)
 }

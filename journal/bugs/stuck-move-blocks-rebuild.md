@@ -19,7 +19,7 @@ For a partition that is short of a replica, such a node is the last choice, and 
 - Reporting the node as full would need no new rule. But its wait grows to an hour, and it would refuse partitions that no other node can take.
 
 **Siblings.** Moves for balance waited for a stuck node too, so a later newcomer got nothing. Stuck moves also counted as load on their sources, so enough of them stopped all other moves. Both are fixed.
-A move that waits for a body which all its sources deny having does not count as stuck, since it would go from node to node for ever. It still takes one of its node's four places.
+A move that waits for a body which all its sources deny having does not count as stuck, since it would go from node to node for ever. It [takes none of its node's four places](lost-body-takes-move-slot.md).
 
 **Cost.** A rebuild can wait 10 s for a stuck node. A copy is thrown away if one page or body takes that long and another node can take it.
 

@@ -34,6 +34,8 @@ type Report struct {
 	Durable uint64
 	// Whole holds those of them that are up to date and lack no body.
 	Whole PartitionSet
+	// Stranded lists those that lack only bodies which their sources have denied having.
+	Stranded []int
 	// Full is set if its disk has no room for more partitions.
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
@@ -57,6 +59,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Stalled)
 	c.Bool(&r.Full)
 	c.Bool(&r.Stuck)
+	wire.Ints(c, &r.Stranded)
 }
 
 // Health is the leader's knowledge of one node.

@@ -117,6 +117,9 @@ func (p *plan) tallyHolders(i, sign int) {
 func (p *plan) tallyMove(i int) {
 	if part := &p.Partitions[i]; part.Incoming != cluster.NoNode {
 		to := p.member(part.Incoming)
+		if slices.Contains(to.stranded, i) {
+			return // it has nothing to copy, perhaps for ever
+		}
 		if to.copying++; to.stuck {
 			return // it puts no load on them
 		}

@@ -145,6 +145,7 @@ type member struct {
 	running, offer cluster.MemberID
 	epoch          uint64
 	whole          cluster.PartitionSet
+	stranded       []int
 	full, stuck    bool
 
 	tally
@@ -211,7 +212,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		}
 		r := h.Report
 		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
-		m.stuck = r.Stuck
+		m.stuck, m.stranded = r.Stuck, r.Stranded
 		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
 			m.whole = r.Whole
