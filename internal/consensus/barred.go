@@ -35,10 +35,22 @@ func (p *Peer) barring(node cluster.NodeID, host cluster.HostID) rpc.Error {
 	switch roster := p.roster.Load(); {
 	case slices.Contains(roster.Removed, node):
 		return ErrRemoved
-	case slices.Contains(roster.Replaced, host):
+	case slices.Contains(roster.Replaced, host), host.Predates(p.recordedKey(node)):
 		return ErrReplaced
 	}
 	return ""
+}
+
+// recordedKey returns the key that a committed map has for a node, or 0. A host that was lost
+// before it ran format 6 is on no list of the replaced, and is known only by its earlier key.
+func (p *Peer) recordedKey(node cluster.NodeID) cluster.HostID {
+	if seat := p.roster.Load().Seat(node); seat != nil {
+		return seat.Host
+	}
+	if known := p.Directory.Map(); known != nil && known.Node(node) != nil {
+		return known.Node(node).Host
+	}
+	return 0
 }
 
 // enforceBars acts on a roster that has grown. What a barred host has said counts toward no proof.

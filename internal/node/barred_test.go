@@ -14,7 +14,7 @@ import (
 )
 
 // keyed gives each of a cluster's first hosts a key.
-func keyed(cfg *node.Config) { cfg.Host = 100 + cluster.HostID(cfg.ID) }
+func keyed(cfg *node.Config) { cfg.Host = 101 + 2*cluster.HostID(cfg.ID) }
 
 func withKey(host cluster.HostID) func(*node.Config) {
 	return func(cfg *node.Config) { cfg.Host = host }
@@ -54,7 +54,7 @@ func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
 
 		s.Restart(a)
 		time.Sleep(5 * time.Second)
-		s.startHost(replaced, replaced, vfs.NewMem(), withKey(8)) // it has joined again
+		s.startHost(replaced, replaced, vfs.NewMem(), withKey(9)) // it has joined again
 		// The others have rebooted, and cannot tell it from a second host beside a successor that is only cut off.
 		s.refuse(a, b)
 		for _, sound := range []int{a, b} {
@@ -107,4 +107,24 @@ func TestARemovedNodeLeavesAndStaysOut(t *testing.T) {
 		s.stopsWith(removed, consensus.ErrRemoved)
 		s.Run("auditor get plan => v1 LONG")
 	})
+}
+
+// No map has had the lost host's key, as if it had last run before format 6.
+func TestAHostThatWasLostDuringTheUpgradeIsRefusedOnceReplaced(t *testing.T) {
+	for _, role := range []string{"member", "other node"} {
+		t.Run(role, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+				leader, other, lost := s.roles()
+				if role != "member" {
+					lost = 0 + 1 + 2 + 3 - leader - other - lost
+				}
+				successor := s.replace(lost, withKey(8))
+				s.Crash(leader) // so the record of the successor's key must last
+				s.restart(leader)
+				s.startHost(lost, lost, s.Disks[lost], withKey(7))
+				s.stopsWith(lost, consensus.ErrReplaced)
+				s.awaitReady(successor)
+			})
+		})
+	}
 }

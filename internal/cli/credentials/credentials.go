@@ -31,6 +31,9 @@ import (
 // and not for where it is, so it can change its address.
 const peerName = "node.readgate.internal"
 
+// recordedUnit is in the certificates that have been issued since format 6; see cluster.HostID.
+const recordedUnit = "format 6"
+
 // Certificates are valid for all time, since neither a wrong clock nor a
 // forgotten renewal may split a cluster. The end is RFC 5280's "no expiry".
 func validity() (notBefore, notAfter time.Time) {
@@ -73,7 +76,7 @@ func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber
 // certificate, and its private key.
 func (a *Authority) Issue(node cluster.NodeID) ([]byte, error) {
 	return certify(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Readgate node", SerialNumber: strconv.Itoa(int(node))},
+		Subject:     pkix.Name{CommonName: "Readgate node", SerialNumber: strconv.Itoa(int(node)), OrganizationalUnit: []string{recordedUnit}},
 		DNSNames:    []string{peerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -119,6 +122,9 @@ type Identity struct {
 func Holder(certificate *x509.Certificate) (cluster.NodeID, cluster.HostID) {
 	sum := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	host := cluster.HostID(binary.BigEndian.Uint64(sum[:]) | 1)
+	if slices.Contains(certificate.Subject.OrganizationalUnit, recordedUnit) {
+		host = (host | 2) &^ 1
+	}
 	node, err := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 16)
 	if err != nil {
 		return cluster.NoNode, host

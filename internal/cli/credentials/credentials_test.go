@@ -56,3 +56,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyFromAnEarlierReleasePredatesEveryNewOne(t *testing.T) {
+	_, identityPEM := issue(t)
+	id, err := credentials.ParseIdentity(identityPEM)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unmarked := *id.TLS.Certificates[0].Leaf
+	unmarked.Subject.OrganizationalUnit = nil
+	if _, old := credentials.Holder(&unmarked); !old.Predates(id.Host) || id.Host.Predates(old) || id.Host.Predates(id.Host) || old.Predates(old) || old.Predates(0) {
+		t.Errorf("the earlier key is %x, and the new one %x", old, id.Host)
+	}
+}

@@ -7,7 +7,11 @@ import (
 )
 
 // A HostID names the key with which a host has joined. It is 0 for a node that has no key.
+// It is odd if the key was made before format 6, when no map recorded keys, and otherwise even.
 type HostID uint64
+
+// Predates reports whether a key is known to have been made before another.
+func (h HostID) Predates(other HostID) bool { return h%2 == 1 && other%2 == 0 && other != 0 }
 
 // A Tenure is a fencing token for a node's number. A process that may not be the only one
 // with that number takes a tenure above all that it knows, and passes it on to the next
