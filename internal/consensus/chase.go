@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
 	"readgate/internal/core/rejoin"
 )
 
@@ -42,8 +44,10 @@ func (o *leaderState) caughtUp(learner cluster.MemberID, match, commit uint64) b
 
 // wouldHoldUp reports whether every commit would wait for a learner that lags, since it would be one more
 // voter beside one that is silent. It is false unless that one will be left out in time, which ends the wait.
+// A voter whose node reports, but does not run it, never is.
 func (o *leaderState) wouldHoldUp(learner cluster.MemberID) bool {
 	voters := o.applied.voters()
 	running := o.runningAmong(voters)
-	return rejoin.MemberOf(learner.Node(), voters) == 0 && running < len(voters) && running <= (len(voters)+1)/2 && o.mayExcuse()
+	silent := slices.ContainsFunc(voters, func(voter cluster.MemberID) bool { return !placement.Live(o.healthOf(voter.Node())) })
+	return rejoin.MemberOf(learner.Node(), voters) == 0 && silent && running <= (len(voters)+1)/2 && o.mayExcuse()
 }

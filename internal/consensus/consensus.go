@@ -96,8 +96,9 @@ type Peer struct {
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
-	rosterOf  *cluster.Map // the last map that has gone into the roster
-	placed    bool         // a map has had this incarnation
+	stalls    map[cluster.NodeID]sighting // the last heartbeat of each that reported a stalled disk
+	rosterOf  *cluster.Map                // the last map that has gone into the roster
+	placed    bool                        // a map has had this incarnation
 	left      chan struct{}
 	leave     sync.Once
 	started   time.Time
@@ -140,7 +141,7 @@ func snapshotOf(index, term uint64, conf *pb.ConfState, s state) *pb.Snapshot {
 func NewPeer(cfg Config) *Peer {
 	p := &Peer{
 		Config: cfg, inbox: make(chan func(), inboxMessages), left: make(chan struct{}),
-		addresses: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
+		addresses: map[cluster.NodeID]sighting{}, stalls: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
 		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
 	}

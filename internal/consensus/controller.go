@@ -155,12 +155,19 @@ func (o *leaderState) reconfigure() bool {
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
 		case progress.IsLearner && o.running(n.MemberID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
-			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID {
+			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID && canSwap(r.Report, o.applied.voters()) {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}
 		}
 	}
 	return false
+}
+
+// canSwap is false if a swap would take joint consensus in a pair. That could never end, as it would need
+// both of the node's IDs at once. The node resumes the old one instead.
+func canSwap(r *cluster.Report, voters []cluster.MemberID) bool {
+	old := rejoin.MemberOf(r.Node.ID, voters)
+	return len(voters) > 2 || old == 0 || slices.Contains(r.Kept, old)
 }
 
 // promotion returns the change that makes a voter of the member ID that r reports, in

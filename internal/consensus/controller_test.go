@@ -20,3 +20,15 @@ func TestANodeIsBehindTheCutOfThisLeaderOrAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairSwapsAMemberIDOnlyInOneEntry(t *testing.T) {
+	pair, three := []cluster.MemberID{memberID0, oldMemberID}, []cluster.MemberID{memberID0, memberID1, oldMemberID}
+	for _, c := range []struct {
+		voters, kept []cluster.MemberID
+		want         bool
+	}{{pair, nil, false}, {pair, pair[1:], true}, {three, nil, true}, {three[:2], nil, true}} {
+		if got := canSwap(&cluster.Report{Node: cluster.Node{ID: 2, MemberID: newMemberID}, Kept: c.kept}, c.voters); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/net/rpc"
@@ -48,6 +50,9 @@ func (p *Peer) sendHeartbeats() {
 		for _, last := range p.addresses { // a peer may have moved
 			targets = append(targets, last.address)
 		}
+		for _, e := range p.search.replies { // and so may this node, so that neither can call the other
+			targets = append(targets, e.heardAt...)
+		}
 	}
 	slices.Sort(targets)
 	for _, address := range slices.Compact(targets) {
@@ -63,6 +68,9 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.checkSoleVoter(max(m.committed.Index, m.report.Durable), m.report.Formed)
+	if m.report.Stalled > 0 {
+		p.stalls[from.ID] = sighting{address: from.Address, at: time.Now()}
+	}
 	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID, m.wants}) {
 		p.refuse(&from)
 		return
@@ -104,6 +112,13 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent = o.term, o.silent()
+	}
+	if _, led := p.Directory.Leader(); !led {
+		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
+			if last := p.addresses[voter.Node()]; time.Since(last.at) < timing.SilentAfter {
+				e.heardAt = append(e.heardAt, last.address)
+			}
+		}
 	}
 	haste := transport.Whenever
 	if asked == nil || e.cluster != nil {

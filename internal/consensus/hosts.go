@@ -31,6 +31,10 @@ type sighting struct {
 	holds    bool // the latest tenure that had been granted
 }
 
+func (s sighting) justAt(address string) bool {
+	return s.address == address && time.Since(s.at) < timing.SilentAfter
+}
+
 // A speaker is the sender of a message.
 type speaker struct {
 	node     cluster.NodeID
@@ -111,7 +115,7 @@ func (p *Peer) admit(s speaker) bool {
 		if s.address != p.Self.Address || s.tenure != p.rejoin.Tenure() {
 			return false
 		}
-	case s.tenure < granted, p.barring(s.node, s.host) != "":
+	case s.tenure < granted, p.barring(s.node, s.host) != "", p.givesWay(s):
 		return false
 	case s.tenure != granted && p.occupied(s):
 		if live, heard := p.addresses[s.node]; heard { // or else the node may only have moved
@@ -132,16 +136,25 @@ func (p *Peer) admit(s speaker) bool {
 // occupied reports whether a speaker's node may be alive at another address. One that this
 // process has not heard from has as long to be heard as one that falls silent. The expected address
 // goes first, unless the other has the tenure and this speaker will not take it over.
+// A host whose disk has stalled keeps nobody out. Without a leader, nor does a tenure whose holder's replies do not count.
 func (p *Peer) occupied(s speaker) bool {
 	last, sighted := p.addresses[s.node]
-	if last.address == s.address {
+	if last.address == s.address || p.stalls[s.node].justAt(last.address) {
 		return false
 	}
 	expected, recorded := p.expects(s.node, s.address)
 	if sighted {
-		return (!expected || last.holds && !s.wants) && time.Since(last.at) < timing.LiveWithin
+		_, led := p.Directory.Leader()
+		holds := last.holds && (led || !p.search.uncounted[s.node].justAt(last.address))
+		return (!expected || holds && !s.wants) && time.Since(last.at) < timing.LiveWithin
 	}
 	return recorded && !expected && time.Since(p.started) < timing.LiveWithin
+}
+
+// givesWay reports whether a speaker's disk has stalled, and another host with its number is being heard.
+func (p *Peer) givesWay(s speaker) bool {
+	last := p.addresses[s.node]
+	return last.address != s.address && time.Since(last.at) < timing.SilentAfter && p.stalls[s.node].justAt(s.address)
 }
 
 // expects reports whether the cluster has recorded a node at an address, and whether at any.

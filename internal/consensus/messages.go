@@ -76,6 +76,7 @@ type heartbeatReply struct {
 	stamp   cluster.Stamp
 	cluster *cluster.Map     // if the asker's is older
 	silent  []cluster.NodeID // from a leader: nodes that have stopped reporting
+	heardAt []string         // from a node that has no leader: where it hears the voters
 
 	committed raftlog.Landmark
 	differs   bool // its log contradicts the asker's
@@ -101,6 +102,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.stamp.Fields(c)
 	wire.Optional(c, &e.cluster)
 	wire.Ints(c, &e.silent)
+	c.Strings(&e.heardAt)
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)

@@ -33,15 +33,16 @@ import (
 
 // A search is what a node knows of whether the sequencer needs its old member ID.
 type search struct {
-	replies    map[cluster.NodeID]heard // of the peers that are not silent
-	leaderless time.Time                // when the node started, or last heard of a leader
-	led        time.Time                // when it started, or a leader was last ordering operations
-	stamp      cluster.Stamp            // the latest that is known to have committed
-	moved      time.Time                // when that last changed
-	waited     int                      // heartbeats for which the reason for waiting has stayed the same
-	founding   bool                     // it started as the only voter of a cluster that had not formed; see founder.go
-	uncalled   bool                     // and no other node has called yet
-	rival      sighting                 // of another host with its number, by a peer's last refusal
+	replies    map[cluster.NodeID]heard    // of the peers that are not silent
+	uncounted  map[cluster.NodeID]sighting // the last reply of each that did not count
+	leaderless time.Time                   // when the node started, or last heard of a leader
+	led        time.Time                   // when it started, or a leader was last ordering operations
+	stamp      cluster.Stamp               // the latest that is known to have committed
+	moved      time.Time                   // when that last changed
+	waited     int                         // heartbeats for which the reason for waiting has stayed the same
+	founding   bool                        // it started as the only voter of a cluster that had not formed; see founder.go
+	uncalled   bool                        // and no other node has called yet
+	rival      sighting                    // of another host with its number, by a peer's last refusal
 }
 
 type heard struct {
@@ -65,7 +66,7 @@ func (p *Peer) beginSearch() {
 	}
 	// On another host the disk may be a copy, whose original runs on and makes later promises.
 	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk && !p.stranger())
-	p.search = search{replies: map[cluster.NodeID]heard{}, leaderless: time.Now(), led: time.Now()}
+	p.search = search{replies: map[cluster.NodeID]heard{}, uncounted: map[cluster.NodeID]sighting{}, leaderless: time.Now(), led: time.Now()}
 	noted := cmp.Or(note, new(rejoin.Note))
 	p.beginTenure(len(noted.Covered) > 0)
 	if p.Log.Outdated() {
@@ -88,6 +89,7 @@ func (p *Peer) hear(from string, e *heartbeatReply) {
 	p.compareDisk(e.yours)
 	p.rejoin.SetMoved(p.mayHaveMoved())
 	if e.Stranger = p.roster.Load().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
+		p.search.uncounted[e.From] = sighting{address: from, at: time.Now()}
 		p.strays.Do(func() {
 			p.Logger.Warn("not counting a host that has a member's number, but not its seat, and has another address or key", "peer", e.From, "at", from)
 		})

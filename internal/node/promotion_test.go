@@ -85,3 +85,33 @@ func TestASlowSuccessorHoldsUpNoCommitAsItTakesADeadMembersPlace(t *testing.T) {
 		}
 	})
 }
+
+// The member has lost its place, and is not silent, so its voter neither runs nor is ever left out.
+func TestASlowSuccessorGetsItsVoteThoughTheMemberThatItReplacesHasReturned(t *testing.T) {
+	playOnLogDisks(t, 4, func(s *stage, disks *syncTimes) {
+		leader, quick, returns := s.roles()
+		spare := 0 + 1 + 2 + 3 - leader - quick - returns
+		disks.set(800*time.Millisecond, spare)
+		s.Crash(returns)
+		time.Sleep(placement.DefaultGoneAfter - time.Second)
+		defer s.keepBusy(leader)()
+		time.Sleep(6 * time.Second)
+		s.Restart(returns)
+		s.awaitReady(spare, returns)
+	})
+}
+
+// keepBusy has the log grow by an entry every 20 ms.
+func (s *stage) keepBusy(via int) (stop func()) {
+	var done atomic.Bool
+	var agents sync.WaitGroup
+	agents.Go(func() {
+		for ; !done.Load(); time.Sleep(20 * time.Millisecond) {
+			s.Do(fmt.Sprint("agent get plan node=", via))
+		}
+	})
+	return func() {
+		done.Store(true)
+		agents.Wait()
+	}
+}

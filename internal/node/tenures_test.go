@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/core/placement"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
 
@@ -104,5 +105,60 @@ func TestAnOldDiskBesideANoteStillRefusesAnEarlierTenure(t *testing.T) {
 		s.Stop(original)
 		s.Net.Heal()
 		s.awaitReady(stays, forgets, twin)
+	})
+}
+
+func TestAHostWhoseDiskHasStalledCanBeReplacedWhileItRuns(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+				a, replaced, b := s.roles()
+				if role == "leader" {
+					a, replaced = replaced, a
+				}
+				s.Run("owner put plan 1 => accepted v1")
+				disks.set(stalled, replaced)
+				time.Sleep(2 * timing.StalledAfter)
+				successor := s.addHost(replaced, vfs.NewMem())
+				s.awaitReady(successor)
+				disks.set(0, replaced)
+				time.Sleep(5 * time.Second)
+				s.onlyOneSideServes(replaced, successor, a, b)
+			})
+		})
+	}
+}
+
+// There is no leader to give the second host the place.
+func TestAHostWhoseDiskAnswersAgainKeepsItsPlaceBesideOneThatWaits(t *testing.T) {
+	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+		stays, member, absent := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.addHost(member, vfs.NewMem())
+		time.Sleep(5 * time.Second)
+		s.Crash(absent)
+		disks.set(stalled, member)
+		time.Sleep(4 * timing.StalledAfter)
+		disks.set(0, member)
+		s.on(stays, "sleep 3s", "auditor get plan => v1 1")
+	})
+}
+
+// The empty host has the tenure, but has not caught up, so its replies give the other node no proof.
+func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalOut(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+		const reboots, original = 0, 1
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.split(original)
+		mend := s.lose(rpc.Raft, anyNode, anyNode)
+		s.addHost(original, vfs.NewMem())
+		time.Sleep(10 * time.Second)
+		s.Crash(reboots)
+		mend()
+		s.Restart(reboots)
+		time.Sleep(time.Second)
+		s.Net.Heal()
+		s.awaitReady(reboots, original)
+		s.on(reboots, "auditor get plan => v1 1")
 	})
 }
