@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -21,6 +22,7 @@ type subject struct {
 	reads         []session.Counted
 	head          replica.Head // the latest that the gateway knows
 	known         bool         // head has been set
+	overtaken     bool         // see overtakenBy
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -32,7 +34,18 @@ func (s *subject) stale() bool {
 	//sim:plant parallel-rejects false
 	//sim:plant parallel-hides-others true 2
 	parallel := s.head.Own && s.head.Before <= s.Version
-	return s.moved() && (!parallel || s.replaced)
+	return s.moved() && (!parallel || s.replaced || s.overtaken)
+}
+
+// overtakenBy reports whether, by the end of the commit's span, the session's own write had moved one of
+// the subject's reads and left it counting. That befalls a fetch which crosses with the write (rule 5).
+// The commit may have arrived after that write, and rule 12 would then not excuse it.
+func (s *subject) overtakenBy(end readgate.Position) bool {
+	return slices.ContainsFunc(s.reads, func(r session.Counted) bool {
+		writes := s.head.OwnWrites
+		next, _ := slices.BinarySearch(writes, r.Version+1)
+		return next < len(writes) && writes[next] <= end && (r.Until == 0 || writes[next] < r.Until)
+	})
 }
 
 // createdInParallel reports whether the commit adds to a shard that did not exist when it
@@ -70,6 +83,8 @@ func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readg
 		head, err := c.Partitions.Head(ctx, s.Subject, c.asker(s.Read), max(atLeast, s.head.AsOf))
 		if err == nil {
 			s.head, s.known = *head, true
+			//sim:plant doubt-overlooks-own-write false
+			s.overtaken = s.overtakenBy(c.view.At)
 		}
 		return err
 	})

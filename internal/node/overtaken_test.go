@@ -1,10 +1,10 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // The second fetch crosses with the append, which therefore does not replace it (rule 5).
@@ -18,10 +18,44 @@ const overtakenByOwnAppend = `owner put plan 1 => accepted v1
 	`
 
 func TestCommitInDoubtIsCheckedAgainstItsSessionsOwnWrite(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		s.Run(overtakenByOwnAppend)
-		got := s.Do("agent put notes x sent=doubted")
-		knownbug.Open(s.t, "doubt-overlooks-own-write", got != "accepted v3", "the stale plan got %q", got)
+	for name, script := range map[string]string{
+		"the read still counts": overtakenByOwnAppend + `agent put notes x sent=doubted => stale_read plan:v1>v2
+			agent get plan    => v2 1!
+			agent put notes x => accepted v3`,
+		"it appends to that shard": overtakenByOwnAppend + "agent append plan x sent=doubted => stale_read plan:v1>v2",
+		"the read has been replaced since": overtakenByOwnAppend + `agent put out x => stale_read plan:v1>v2
+			agent get plan                 => v2 1!
+			agent put notes x sent=doubted => stale_read plan:v1>v2`,
+		"in scope commit": strings.Replace(overtakenByOwnAppend, "arrival=append", "arrival=append scope=commit", 1) +
+			"agent put notes x scope=commit sent=doubted => stale_read plan:v1>v2",
+		"a later read was overtaken": `owner put plan 1 => accepted v1
+			agent get plan => v1 1
+			agent send doubted
+			agent append plan a => accepted v2
+			agent arrive append
+			agent get plan                     => v2 1a
+			agent append plan b arrival=append => accepted v3
+			sleep 500ms
+			agent put notes x sent=doubted => stale_read plan:v1>v3`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) { s.Run(script) })
+		})
+	}
+}
+
+// Its whole span is before the append was decided, so rule 12 holds though the append leaves a stale read.
+func TestCommitThatSurelyArrivedBeforeItsSessionsWriteOverlooksIt(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(`owner put plan 1 => accepted v1
+			agent get plan => v1 1
+			agent arrive append
+			agent get plan => v1 1
+			agent arrive notes
+			sleep 50ms
+			agent append plan ! arrival=append => accepted v2
+			sleep 500ms
+			agent put notes x arrival=notes => accepted v3`)
 	})
 }
 
@@ -49,5 +83,21 @@ func TestParallelAppendThatWaitedInASocketIsAccepted(t *testing.T) {
 			agent append plan a => accepted v2
 			sleep 150ms
 			agent append plan b sent=second => accepted v3`)
+	})
+}
+
+// No fetch crosses with a write here, so each write ends the reads that it moves.
+func TestCommitThatWaitedWhileItsSessionWroteAndFetchedInTurnIsAccepted(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(`owner put plan 1 => accepted v1
+			agent get plan => v1 1
+			sleep 50ms
+			agent send late
+			agent append plan a => accepted v2
+			agent get plan      => v2 1a
+			agent append plan b => accepted v3
+			agent append plan c => accepted v4
+			sleep 150ms
+			agent append plan d sent=late => accepted v5`)
 	})
 }

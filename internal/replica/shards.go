@@ -27,6 +27,8 @@ type Head struct {
 	Own     bool
 	Before  readgate.Position
 	Existed bool
+	// OwnWrites are then the versions after Before, oldest first.
+	OwnWrites []readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -37,6 +39,7 @@ func (h *Head) Fields(c *wire.Codec) {
 	c.Bool(&h.Own)
 	wire.Int(c, &h.Before)
 	c.Bool(&h.Existed)
+	wire.Ints(c, &h.OwnWrites)
 }
 
 // An Asker is the commit on whose behalf a Head is looked up.
@@ -114,14 +117,18 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 // History is trimmed from its old end, so the versions that are kept have no gaps.
 func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
 	lower, upper := r.revisionKey(q.subject, 0), r.revisionKey(q.subject, h.Version)
+	h.OwnWrites = []readgate.Position{h.Version}
 	r.check(pebbledb.ScanBackward(r.reader(), lower, upper, func(key, value []byte) bool {
 		var rev Revision
 		version := versionOf(key)
 		if r.decode(value, &rev) && (rev.Session != q.asking.Session || version <= q.asking.Arrival) {
 			h.Own, h.Before, h.Existed = true, version, rev.Form != event.Deleted
+		} else {
+			h.OwnWrites = append(h.OwnWrites, version)
 		}
 		return !h.Own
 	}))
+	slices.Reverse(h.OwnWrites)
 	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed
 		var t trimmed
 		r.get(r.key(horizon), &t)

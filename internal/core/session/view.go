@@ -39,6 +39,8 @@ func (v *View) HasNoticeSince(earlier *View) bool {
 type Counted struct {
 	readgate.Read
 	AsOf readgate.Position // a position at which Version was current
+	// Until is the position at which it stopped counting, or 0 if it has not.
+	Until readgate.Position
 	// RequestID is set if no receipt has settled the read. Fetched then holds only if
 	// its gateway's sent set has the request ID.
 	RequestID event.RequestID
@@ -79,7 +81,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for i := range s.ended {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from)
-			read.Retired = r.retired && r.until <= to
+			read.Until, read.Retired = r.until, r.retired && r.until <= to
 			since = append(since, read)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
@@ -156,6 +158,7 @@ func (v *View) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Version)
 		c.Bool(&r.Carried)
 		wire.Int(c, &r.AsOf)
+		wire.Int(c, &r.Until)
 		c.Bool(&r.Fetched)
 		c.Bool(&r.Retired)
 		wire.Int(c, &r.Crowd)

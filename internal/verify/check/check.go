@@ -29,7 +29,7 @@ type Options struct {
 	// needless rejection. Strict makes such a rejection a violation.
 	Strict bool
 	// Doubt is how much too early a server may take a request to have arrived, as it must after a
-	// fault, if its op has no NotBeforeNanos. It excuses an accept only under rule 12, and a Strict check allows none.
+	// fault, if its op has no NotBeforeNanos. It excuses no accept, and a Strict check allows none.
 	Doubt time.Duration
 	// Evicts says that servers were short of memory, restarted or moved partitions, as any Doubt implies.
 	// They may then forget at once which reads a session had, and reject a commit that is in flight while its session is active.

@@ -179,3 +179,34 @@ func TestACommitMayBeDatedByACopyThatIsStillInFlight(t *testing.T) {
 		})
 	}
 }
+
+func TestDoubtExcusesNoAcceptBehindTheSessionsOwnWrite(t *testing.T) {
+	start := []op{put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1)}
+	wrote := edit("ann", 2, "x").sent(3000, 900).pendingAt(3020)
+	crossing := []op{wrote, get("ann", "x", 1).sent(3100, 1)}
+	last := put("ann", 5, "y").key("k").sent(9000, 10)
+	busy := last.fails(http.StatusTooManyRequests, "overloaded").sent(2500, 1).notBefore(2400)
+	checkTimed(t, check.StaleAccepted, map[string]timedCase{
+		"a span that is unknown":     {options: faulty, script: slices.Concat(start, crossing, []op{last})},
+		"a span that has the write":  {options: faulty, script: slices.Concat(start, crossing, []op{last.notBefore(2500)})},
+		"a first copy's span":        {options: faulty, script: slices.Concat(start, crossing, []op{busy, last.notBefore(8000)})},
+		"no fetch crossed the write": {options: faulty, fine: true, script: slices.Concat(start, []op{wrote, last})},
+		"it was sent before":         {options: faulty, fine: true, script: slices.Concat(start, crossing, []op{last.sent(3500, 900)})},
+	})
+}
+
+func TestItsSessionsWriteMayRejectACommitOnlyIfItOvertookAFetch(t *testing.T) {
+	around := func(fine bool, commit op, fetchAtMs int64) timedCase {
+		return timedCase{options: calm, fine: fine, script: []op{
+			put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1), commit,
+			edit("ann", 2, "x").sent(3100, 1), get("ann", "x", 2).sent(fetchAtMs, 1), edit("ann", 3, "x").sent(3300, 100),
+		}}
+	}
+	rejected := put("ann", 4, "y").stale("x", 1, 3).sent(3000, 900)
+	checkTimed(t, check.SelfRejected, map[string]timedCase{
+		"a fetch crossed with the second write": around(true, rejected, 3350),
+		"it came between the two":               around(false, rejected, 3200),
+		"the commit had arrived before both":    around(false, rejected.pendingAt(3020), 3350),
+		"it had arrived before the second":      around(false, rejected.pendingAt(3200), 3350),
+	})
+}

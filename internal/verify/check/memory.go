@@ -150,7 +150,7 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 // unretired returns the span that a read of the subject must touch if it is to
 // count for cm. Those that ended earlier were surely reset or retired.
 func (m *memory) unretired(sub *subject, cm *commit) span {
-	// Each ends only what came before its own arrival. Here doubt can justify a rejection, and never an accept.
+	// Each ends only what came before its own arrival. Doubt can justify a rejection, and never an accept.
 	from := func(earliest, start int64) int64 {
 		if cm.verdict == accepted {
 			return start

@@ -41,14 +41,13 @@ func (m *memory) mayBeParallel(sh *shard, v *version, arrivalNanos int64) bool {
 func (m *memory) mayOverlook(sub *subject, version readgate.Position, cm *commit) bool {
 	sh := &m.shards[sub.id.name()]
 	i, found := sh.search(version)
-	return !sub.id.listing() && found && m.mayBeParallel(sh, &sh.versions[i], cm.doubt().start)
+	return !sub.id.listing() && found && m.mayBeParallel(sh, &sh.versions[i], cm.start)
 }
 
 // firstAgainst returns the first of a subject's moves that rule 12 cannot excuse for cm, or nil.
-// A server takes the session's own commits in the whole span of doubt for parallel ones.
 func (m *memory) firstAgainst(cm *commit, id subjectID, moves []version) *version {
 	for i := range moves {
-		if id.listing() || !m.mayBeParallel(&m.shards[id.name()], &moves[i], cm.doubt().start) || cm.replacesWhole(id.name()) {
+		if id.listing() || !m.mayBeParallel(&m.shards[id.name()], &moves[i], cm.start) || cm.replacesWhole(id.name()) {
 			return &moves[i]
 		}
 	}
@@ -68,9 +67,9 @@ func (m *memory) beforeParallel(cm *commit, sh *shard) *version {
 // spared reports whether rule 12 surely forbids an entry of a stale_read: the session's own
 // commits made every version since the read that it names.
 //
-// When cm arrived often need not be known. If the first of those commits was decided after
-// the arrival, rule 12 applies. If before, and the read was among those that it validated, then
-// rule 5 or 8 had taken the read away.
+// When cm arrived often need not be known. If one of those commits was decided after
+// the arrival, rule 12 applies. If before, and it had validated the reads that it moved, then
+// rule 5 or 8 had taken them away.
 func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
 	if e.subject.listing() || e.read >= e.current || cm.replacesWhole(e.subject.name()) {
 		return false
@@ -82,12 +81,17 @@ func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
 	if len(moves) == 0 || slices.ContainsFunc(moves, byOther) || sh.doubt(cm.everywhere().end) != 0 {
 		return false
 	}
-	first := moves[0].by
-	if first.start > cm.arrivedBy() {
+	// A commit that is dated by an earlier copy has a span that may last until its verdict.
+	mayPrecede := func(d *commit) bool { return d.start <= cm.arrivedBy() || cm.firstSent < cm.start }
+	if !mayPrecede(moves[0].by) {
 		return true
 	}
-	unvalidated := func(r *read) bool {
-		return r.write == nil && r.end >= first.firstSent && (!r.sure || r.version == e.read)
+	overtaken := func(r *read) bool {
+		if r.write != nil || !r.sure {
+			return r.write == nil
+		}
+		next := slices.IndexFunc(moves, func(v version) bool { return v.position > r.version })
+		return r.version >= e.read && next >= 0 && r.end >= moves[next].by.firstSent && mayPrecede(moves[next].by)
 	}
-	return !m.impliesAbsence(cm, e) && !sub.reads.has(m.unretired(sub, cm), unvalidated)
+	return !m.impliesAbsence(cm, e) && !sub.reads.has(m.unretired(sub, cm), overtaken)
 }

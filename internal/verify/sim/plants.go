@@ -16,17 +16,18 @@ var plants = map[string]int{
 	"lost-part":              1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.
-	"arrival-at-last-byte":     1, // a slow upload is judged by the reads at its end
-	"late-fetch-permits":       1, // a fetch counts as answered at its record, however long its answer waits
-	"arrival-when-looked-at":   1, // a commit that has waited is judged by the reads at the end of its wait
-	"arrival-too-early":        1, // a commit is judged by reads that had ended two seconds before it was sent
-	"late-answer-stays-ended":  1, // a read that was retired while its answer waited does not count again
-	"reset-ends-later-reads":   1, // a reset ends the reads that were made while it was on its way
-	"parallel-rejects":         1, // a session's parallel commits reject each other
-	"parallel-overwrites":      1, // a commit may replace what a parallel one wrote
-	"parallel-hides-others":    1, // a parallel commit excuses the writes of other sessions before it
-	"cancelled-fetch-replaces": 1, // what a cancelled fetch replaced does not count again
-	"glance-permits":           1, // a read that showed no content lets its session write
+	"arrival-at-last-byte":      1, // a slow upload is judged by the reads at its end
+	"late-fetch-permits":        1, // a fetch counts as answered at its record, however long its answer waits
+	"arrival-when-looked-at":    1, // a commit that has waited is judged by the reads at the end of its wait
+	"arrival-too-early":         1, // a commit is judged by reads that had ended two seconds before it was sent
+	"late-answer-stays-ended":   1, // a read that was retired while its answer waited does not count again
+	"reset-ends-later-reads":    1, // a reset ends the reads that were made while it was on its way
+	"parallel-rejects":          1, // a session's parallel commits reject each other
+	"parallel-overwrites":       1, // a commit may replace what a parallel one wrote
+	"parallel-hides-others":     1, // a parallel commit excuses the writes of other sessions before it
+	"doubt-overlooks-own-write": 1, // a commit in doubt takes all its session's writes in the span for parallel ones
+	"cancelled-fetch-replaces":  1, // what a cancelled fetch replaced does not count again
+	"glance-permits":            1, // a read that showed no content lets its session write
 
 	// Gateways' copies of sessions.
 	"kept-view-ignores-gaps":      1, // a copy goes on after an event that it has not seen

@@ -20,6 +20,10 @@ func (w *world) runCrossing() {
 			c.appendAcrossWrites(teammate, shard, notes)
 			continue
 		}
+		if chance(0.2) {
+			c.retryAcrossOwnWrite(shard, notes)
+			continue
+		}
 		if !pick(c.fetchAcrossReset, c.fetchAcrossCommit)(shard) {
 			continue
 		}
@@ -72,4 +76,18 @@ func (c *client) appendAcrossWrites(teammate *client, shard, notes string) {
 	c.put(notes) // its rejection lets the next fetch replace the first
 	c.read(history.Get, shard)
 	c.put(shard)
+}
+
+// retryAcrossOwnWrite has a commit refused, and sends it to the same node again once the session's own
+// write has overtaken a fetch. The commit may have arrived before that write or after it (rule 12).
+func (c *client) retryAcrossOwnWrite(shard, notes string) {
+	c.via = pick(c.hosts...)
+	c.read(history.Get, shard)
+	c.read(history.Get, notes)
+	hurried, p := *c, c.planPut(notes)
+	hurried.deadline = time.Nanosecond
+	hurried.commit(p)
+	if c.fetchAcrossCommit(shard) {
+		c.commit(p)
+	}
 }

@@ -23,11 +23,16 @@ func (w *world) runChancer() {
 	}
 }
 
-// put writes a shard, and reports whether it got an answer before the run was over.
-func (c *client) put(shard string) bool {
+func (c *client) planPut(shard string) plan {
 	key := c.unique("key")
 	p := plan{session: c.session, key: key, writes: []readgate.Write{{Shard: shard, Content: []byte(key)}}}
 	p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
+	return p
+}
+
+// put writes a shard, and reports whether it got an answer before the run was over.
+func (c *client) put(shard string) bool {
+	p := c.planPut(shard)
 	if c.slow {
 		p.upload = spread(10*time.Millisecond, time.Second)
 	}
