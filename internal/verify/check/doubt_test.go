@@ -128,6 +128,7 @@ func TestDoubtExcusesNoAcceptBehindAnotherSessionsWrite(t *testing.T) {
 	} {
 		for span, end := range map[string][]op{
 			"a span that is unknown": {last},
+			"a slow commit":          {last.sent(89_000, 10_000)},
 			"a span of over 30 s":    {last.notBefore(500)},
 			"a first copy's span":    {last.fails(http.StatusTooManyRequests, "overloaded").sent(3000, 1).notBefore(2500), last.notBefore(98_000)},
 		} {
