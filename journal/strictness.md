@@ -32,7 +32,7 @@ The checker also became stricter on accepts. A reset or a commit no longer excus
 Three false alarms were met on the way.
 - The checker's model was convicted when a parallel commit retired a read that the session's own write had moved. The looser rule had hidden that case by accident.
 - Two seeds showed that a commit in doubt takes all of its session's commits in the span for parallel ones. So a late answer that the session's own write has overtaken does not reject it, though it does when the arrival is exact.
-  Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0` and still does. It is an exception to "doubt rejects", and [an open bug](bugs/doubt-overlooks-own-write.md).
+  Only the session's own writes are overlooked, and never by a commit that replaces the shard. The checker allowed that at `6f358d0`. It was an exception to "doubt rejects", and [has since been fixed](bugs/doubt-overlooks-own-write.md).
 - A fault test sends its agents through a proxy, where a connection says nothing of the process behind it. That was found by reading.
 
 After that about 800 runs of the simulation, on three builds, raised no alarm. Nor did 51 runs of the fault tests that kill, pause and restart nodes, lose a disk or put back an older one, or kill nodes behind a proxy.
@@ -122,7 +122,7 @@ Another model read the changes to the checker, the simulation and the soak from 
 
 | change | finding |
 |---|---|
-| A retry has the span of its first copy | It is as the guarantees say. It can excuse an accept only through rule 12, which is the open bug above. |
+| A retry has the span of its first copy | It is as the guarantees say. It could excuse an accept only through rule 12, which was the bug above. |
 | A span of over 30 s excuses an `unread_target` | That rule looks at no other verdict, so it excuses no accept. It is generous: a quick commit on a connection that was long idle has such a span too. |
 | Rule 12 uses the whole span of doubt | **It hid a wrong accept that the checker of `e8db2c5` convicts.** A version of unknown author passed for the session's own if the session had a lost write of that shard, even one that was sent after the version had been seen. Such a write must now have been sent in time. |
 | A parallel commit may be rejected across a reset | It excuses only a rejection. It is wider than rule 7, which speaks only of reads after the reset, and the guarantees list it as needless. It had no test. `TestAParallelCommitMayRejectAnotherOnlyAcrossAReset` and seed 60835 both pass with it, and fail without it. |
@@ -142,3 +142,39 @@ The unchecked kind had 12,660 accepts in those records, and an added check found
 It also had no case for three rejections. In each, the commit before had gone to a paused node and taken 0.9 to 4.3 s, and the read that was named had been made during that pause.
 So the read was in that commit's span of doubt and did not count as checked, which is among the [needless rejections](../docs/guarantees.md#needless-rejections).
 Two of the sessions read again and got through. The record of the third was not followed further.
+
+## A third review
+
+A model that had written none of them reviewed three later changes.
+
+### `b17206b` changed the simulation, and the fault was the checker's
+
+At its parent, 6 seeds of 640 failed with "a rejection has no grounds". The commit exempted slow uploads from a new hold of 50 ms, as the HTTP server does, and the failures went with their cause unknown.
+
+Five of the seeds were traced, and each had two copies of one key uploading to one node. The copy that began later, by 1 to 17 ms, ended its upload first. During its hold the other ended too, and dated it.
+So it was rightly judged by the reads at the first copy, which then got the replay. In seed 511 the alarm was on the next commit, for a read that the earlier one had therefore not been checked against.
+
+The checker dated a commit only by copies that had failed, and not by one that was still in flight. The hold only widened that window, so any seed could still have met it.
+Now such a copy counts too, for rejections alone. With that change and no other, all six seeds pass at the parent, and **`b17206b` was undone**.
+`TestACommitMayBeDatedByACopyThatIsStillInFlight` has three histories that the old checker convicted, and six beside them that must still be convicted.
+
+### `6c18140` stands
+
+A lost write cannot have made a version that was seen before it was sent, so the change only takes an excuse away.
+The excuse for the whole span has since gone too, and its nine histories are convicted without it. So the test gained a slow commit, with which it fails again if the change is undone.
+
+### KB18's test had been replaced by a weaker one
+
+The marked test read shards at random, in thirds of 20 s. Its replacement has the same 5%, and fails without the fix, but reads each shard in one burst. It shows that idle shards leave, and nothing about a steady load.
+The old test was indeed wrong: it gives the same figures with the fix and without. These are the last third's cache as a share of the middle one's, for three seeds each.
+
+| shards | reads a second | a write after | thirds of | with the fix | without |
+|---|---|---|---|---|---|
+| 200 | 20 | none | 20 s | 285 to 323% | 285 to 326% |
+| 200 | 20 | none | 120 s | 100 to 101% | 100% |
+| 1,000 | 50 | one read in three | 120 s | 94 to 100% | 140 to 142% |
+| 1,000 | 20 | one read in three | 200 s | 112 to 123% | 174 to 186% |
+| 1,000 | 20 | none | 200 s | 122 to 126% | 138 to 142% |
+
+`TestTheCacheLevelsOffUnderASteadyLoad` is back with the third row, and its old seed and limit. Its figures differed by under 0.01% in 15 runs.
+The last two rows show what the fix leaves. A version is cached from its fifth read however long that takes, so where reads are rarer the cache takes longer to level off. Even so it held under half as much as without the fix.

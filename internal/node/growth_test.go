@@ -11,6 +11,9 @@ import (
 
 // This is the soak's row on memory, for the part that failed it, in less time. Most shards are seldom read.
 func TestTheCacheLevelsOffUnderASteadyLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 24,000 requests, one after another")
+	}
 	play(t, nodetest.Options{}, func(s *stage) {
 		const shards, readsPerThird = 1000, 6000
 		s.create(0, shards, 2000)

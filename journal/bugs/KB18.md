@@ -41,7 +41,7 @@ Memory rose by 4.3 and 4.5%, so the margin is thin, and another run may miss it.
 **Cost.** A read of a local shard that has been idle for 30 s comes from the page cache. The soaks took 944 and 814 µs of CPU an accept, against 964 and 826 before; those runs were not alternated.
 
 **Test.** `TestTheCacheHoldsOnlyTheLocalShardsThatAreInDemand` in `internal/node` fails without the fix, and `TestARemoteShardStaysCachedThoughItIsNotRead` has the other side.
-The first replaces a test with the same limit of 5%, but thirds of 20 s. That one still fails, since it is over before a cache with a memory of 30 s can settle.
+`TestTheCacheLevelsOffUnderASteadyLoad` holds it to the soak's 5% under random reads and writes. Its first form had thirds of 20 s, and failed with the fix as without: see [its review](../strictness.md#kb18s-test-had-been-replaced-by-a-weaker-one).
 
 ## Tombstones: they still grow, and a full filter gives right answers
 

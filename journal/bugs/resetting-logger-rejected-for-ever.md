@@ -9,13 +9,19 @@ Status: open.
 **Cause.** A fetch that was taken back spares the next one through a mark on its record ([resetting-client-out-of-phase](resetting-client-out-of-phase.md)). The accepted log line retires that record, so each attempt is a first offence.
 By reading, a launcher that resets the session or takes a new name after each rejection does the same.
 
-**The two histories.** In each, the session has no memory, fetches a shard, resets the connection, and writes the shard.
-1. The client read the whole answer, and always closes so.
-2. The client dropped the answer, and writes over text that it never saw.
+**No fix is possible without a wrong accept.** Two agents each repeat one attempt: commit a line of a log, GET a shard, reset that connection, and PUT the shard.
+1. One reads the whole answer first, and always closes so.
+2. The other gives up on each answer once it has reached its host, and writes over text that it never saw.
 
-The second is refused. The first gets through if it fetches again with nothing in between.
+Their requests are the same. Each host acknowledges the answer and then sends a reset, so a node's socket shows the same too, and any rule gives both the same verdicts.
+Rule 6 forbids every PUT of the second, since its client cancelled each fetch. So at whichever attempt the first gets through, the second is wrongly accepted.
+Both were run on three real processes. Each got `unread_target` 20 times of 20, and `6f358d0` accepted each at once.
 
-**What is left to try.** Keep the suspected subjects beyond a memory's end, say as 64 bits of their hashes, until an accept rests on a spared fetch. That ends this case and the launcher's reset, and cannot help a new name.
-It has a price on the worse side: after one real drop, a later memory's first drop of that shard would stand. It has not been built.
+We keep the side that rejects. The first agent gets through if it fetches again with nothing in between, or closes normally.
+That exception is itself a wrong accept for an agent that drops twice in a row, and is listed under [kb9-lost-answer](kb9-lost-answer.md). Without it such a client could never write at all.
+
+**Not built.** Each of these only chooses the attempt at which both agents pass.
+- Keep the suspected subjects past an accept, for their next fetch. The second agent then passes at its second attempt. It cannot help a new name, whose first attempt has no past.
+- Believe in the habit once the connection of a commit has been reset too. The second agent may do that as well, and did in the run above.
 
 **Test.** `TestClientThatAlwaysResetsGetsThroughThoughItLogsEachAttempt` in `internal/core/session`, which is expected to fail.
