@@ -10,6 +10,8 @@ Status: narrowed, still open.
 
 **Fix of the 429.** A node that has no room for an MCP post of up to 2 KiB reads it all the same, and serves it if it only cancels calls. That holds for the limits on requests, on memory and on connections.
 
+A notice that got 503 before its sender was known was [lost without any death](token-loses-cancellation.md).
+
 **What stays open.** A notice that gets 503, or no answer, is lost if its node dies before it reaches a leader. To the other nodes these two histories are the same:
 1. The agent read the answer, sent no notice, and commits. This must be accepted.
 2. The agent cancelled the call at a node that was cut off and then died, and commits.

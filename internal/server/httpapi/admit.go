@@ -19,6 +19,9 @@ func (x *exchange) admit() *api.Problem {
 		return p
 	}
 	if p := x.identify(); p != nil {
+		if retryable(p.Status) {
+			x.readUnidentified()
+		}
 		return p
 	}
 	if x.needsSession() && !x.caller.Grant.HasSessions() {

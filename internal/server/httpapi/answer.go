@@ -149,6 +149,10 @@ func (x *exchange) sendJSON(contentType string, value any) {
 }
 
 func (x *exchange) refuse(p *api.Problem) {
+	if x.toolErrors != nil {
+		x.sendToolErrors(p)
+		return
+	}
 	x.beginProblem(p)
 	x.sendJSON(problemType, p)
 }

@@ -148,7 +148,7 @@ func TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry(t *testing.T) {
 		cut()
 		time.Sleep(10 * time.Second)
 		for _, shard := range shards {
-			write(shard).want(http.StatusServiceUnavailable, readgate.Unavailable)
+			equal(t, "code", decode[toolResponse](write(shard).ok()).code(), readgate.Unavailable)
 		}
 		nodes.Net.Heal()
 		time.Sleep(5 * time.Second)

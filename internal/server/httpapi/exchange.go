@@ -69,6 +69,8 @@ type exchange struct {
 	head    []byte       // the answer's status line and headers
 	text    bytes.Buffer // its body, unless that is a shard's content
 	content delta.Body   // what is left to write after head, once the answer is composed
+	// toolErrors, if set, is the body with which an MCP post is refused.
+	toolErrors []byte
 	// afterAnswer, if set, is called once the answer has been written.
 	afterAnswer func()
 

@@ -33,6 +33,9 @@ func (x *exchange) noteRefusal(p *api.Problem) {
 	case retryable(p.Status):
 		if x.noteFirstCopy() {
 			x.skimPost()
+		} else if x.event.Kind == KindMCP && x.parser != nil {
+			x.unfileLength()
+			x.refusePost(p)
 		}
 	case x.mayCommit() && x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
 		x.noteFirstCopy()
@@ -75,9 +78,13 @@ func (x *exchange) skimPost() {
 		x.fileKeys(keys)
 		return err
 	})
-	if !whole {
-		return
+	if whole {
+		x.unfileLength()
 	}
+}
+
+// unfileLength is for a post whose keys have all been filed.
+func (x *exchange) unfileLength() {
 	for _, sender := range x.senders() {
 		x.spend(copyID{sender: sender, length: x.length})
 	}

@@ -47,7 +47,11 @@ func TestRetryIsDatedByAFirstCopyThatNeverReachedTheGateway(t *testing.T) {
 				n.leaveStale(bearer)
 				cut()
 				time.Sleep(10 * time.Second)
-				answerOn(t, n.send(c.line, c.body, bearer, c.headers...)).want(http.StatusServiceUnavailable, readgate.Unavailable)
+				if first := answerOn(t, n.send(c.line, c.body, bearer, c.headers...)); strings.HasSuffix(c.line, "/mcp") {
+					equal(t, "code", decode[toolResponse](first.ok()).code(), readgate.Unavailable)
+				} else {
+					first.want(http.StatusServiceUnavailable, readgate.Unavailable)
+				}
 				nodes.Net.Heal()
 				time.Sleep(5 * time.Second)
 				n.do("GET "+bobsBudget, "", bearer).ok()

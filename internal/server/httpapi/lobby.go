@@ -93,6 +93,10 @@ func (x *exchange) turnAway() {
 }
 
 func (x *exchange) sendOverloaded() *api.Problem {
+	if x.toolErrors != nil {
+		x.sendToolErrors(overloaded)
+		return nil
+	}
 	x.beginProblem(overloaded)
 	x.send(problemType, overloadedJSON)
 	return nil

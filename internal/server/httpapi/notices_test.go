@@ -21,7 +21,7 @@ func TestABusyNodeTakesACancellation(t *testing.T) {
 
 	s.makeStale()
 	s.call(1, "read", readBudget, "")
-	busy.postMCP(toolCall(2, "read", readBudget)).want(429, readgate.Overloaded)
+	busy.call(2, "read", readBudget, readgate.Overloaded)
 	busy.cancel(1)
 	s.call(3, "write", writePlan, api.StaleRead)
 }

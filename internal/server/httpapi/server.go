@@ -110,6 +110,8 @@ type Server struct {
 	backlog   backlog
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
+	keptNotices atomic.Int64 // see refusedposts.go
+
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too
 	drain    context.CancelFunc // ends streams, which never finish by themselves

@@ -243,9 +243,8 @@ func (in *invocation) commit(key word, writes []readgate.Write) (output, *api.Pr
 
 func (in *invocation) finishCommit() (output, *api.Problem) {
 	_, p := in.Caller.FinishCommit(in.ctx, *in.Committing)
-	if p != nil && p.Code == readgate.Overloaded && in.Caller.ProxyKey != "" {
-		// This may be a proxy's repeat, and the proxy cannot correct a refusal that is inside a 200.
-		p = api.Problemf(readgate.Unavailable, `This node is too busy, and an earlier copy of the call may or may not have been applied: wait a second, then make the same call again, with the same "idempotency_key" if it had one.`)
+	if p != nil && in.Caller.ProxyKey != "" {
+		p = forRepeat(p)
 	}
 	if p != nil {
 		// A model with only these tools cannot follow a link, and must not be

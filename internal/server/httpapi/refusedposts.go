@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/server/api"
+	"readgate/internal/server/mcpapi"
+)
+
+// An MCP post may get 429 or 503 before it is served. Its client will not send a notice again, so the
+// node keeps that. And some clients' libraries end at such a status, so calls are refused inside a 200.
+
+const (
+	// maxKeptNotices bounds the posts that wait to be identified. Each has a head, and maxNoticeBytes at most.
+	maxKeptNotices = 1024
+	// keptNoticePause comes between two attempts to identify one.
+	keptNoticePause = 20 * time.Millisecond
+)
+
+// readUnidentified reads a post whose sender cannot be told for now, if there is room. All such posts are charged to one session.
+func (x *exchange) readUnidentified() {
+	if x.event.Kind == KindMCP && x.header.IsPost() && x.server.admission.Enter(&x.pass, "", "") {
+		x.setDeadline(x.shared.Context)
+		_, _ = x.readBody(readgate.MaxCommitBytes) // the refusal stands, whatever comes of this
+	}
+}
+
+// refusePost takes the 429 or 503 of a post that has come whole.
+func (x *exchange) refusePost(p *api.Problem) {
+	post := x.postSoFar()
+	x.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
+	if p.Status == http.StatusServiceUnavailable && len(post) <= maxNoticeBytes && mcpapi.OnlyCancels(post) {
+		x.keepNotice(bytes.Clone(post))
+	}
+}
+
+// sendToolErrors sends what refusePost has made of p. Observers are shown p itself.
+func (x *exchange) sendToolErrors(p *api.Problem) {
+	x.begin(http.StatusOK)
+	x.send(jsonType, x.toolErrors)
+	x.event.Status, x.event.Code = p.Status, p.Code
+}
+
+// keepNotice serves a post once its sender can be told, unless the server stops first.
+func (x *exchange) keepNotice(post []byte) {
+	s, c := x.server, x.conn
+	if s.keptNotices.Add(1) > maxKeptNotices {
+		s.keptNotices.Add(-1)
+		return
+	}
+	// It is identified as a GET of its session would be, which has no arrival to fix, and uses no more of its connection than this.
+	kept := &exchange{
+		server: s, conn: &conn{socket: c.socket, stream: c.stream, loopback: c.loopback, tunnel: c.tunnel},
+		batch: new(batch), parser: new(parser), target: x.target, event: Event{Kind: KindSession},
+	}
+	x.header.CopyTo(&kept.header)
+	kept.header.SetMethod(http.MethodGet)
+	s.serving.Go(func() {
+		defer s.keptNotices.Add(-1)
+		for !kept.tryNotice(post) {
+			if !wait.For(s.streams, keptNoticePause) {
+				return
+			}
+		}
+	})
+}
+
+// tryNotice reports whether a kept post is done with.
+func (x *exchange) tryNotice(post []byte) bool {
+	ctx, cancel := context.WithTimeout(x.server.streams, x.server.clock.Timeout)
+	defer cancel()
+	x.ctx, x.caller = ctx, api.Caller{}
+	p := x.identify()
+	if p == nil {
+		_, p = x.rename()
+	}
+	if p == nil && x.caller.Grant.HasSessions() { // from here the gateway keeps trying
+		mcpapi.Serve(ctx, mcpapi.Post{Caller: &x.caller, Body: post, Client: x.header.Peek(mcpClientHeader)}).Release()
+	}
+	return p == nil || !retryable(p.Status)
+}

@@ -1,0 +1,102 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
+)
+
+const cancelFirst = `{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}`
+
+func TestANoticeOutlastsAnOutageThatHidesItsToken(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		for framing, body := range map[string]string{
+			fmt.Sprint("Content-Length: ", len(cancelFirst)): cancelFirst,
+			"Transfer-Encoding: chunked":                     fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(cancelFirst), cancelFirst),
+		} {
+			t.Run(fmt.Sprint(framing, ", revoked: ", revoked), func(t *testing.T) {
+				withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
+					sound, cutOff := pipeNode(t, c.Nodes[leader], 0), pipeNode(t, c.Nodes[follower], 0)
+					bearer, _ := sound.issue(0)
+					sender, revoke := sound.issue(0)
+					sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+					sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
+					cutOff.do("GET /s/a/v1/session", "", sender).ok()
+					if cut(); revoked {
+						revoke()
+					}
+					time.Sleep(access.MaxTableAge)
+					answerOn(t, cutOff.dial(head("POST /s/a/mcp", sender, framing)+body)).want(503, readgate.Unavailable)
+					time.Sleep(time.Minute)
+					c.Net.Heal()
+					time.Sleep(5 * time.Second)
+					if write := sound.do("PUT /s/a/v1/shards/budget", "850", bearer); revoked {
+						write.ok()
+					} else {
+						write.want(409, api.UnreadTarget)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestANoticeOutlastsTheStartOfItsNode(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
+		var started atomic.Bool
+		server := httpapi.New(httpapi.Config{Gateway: c.Nodes[follower].Gateway(), AdminToken: "root", Naming: func() (cluster.Naming, bool) {
+			return cluster.Naming{}, started.Load()
+		}})
+		sound, starting := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
+		sound.do("PUT /s/mate/v1/shards/budget", "900", asAdmin).ok()
+		sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), asAdmin).ok()
+		starting.do("POST /s/a/mcp", cancelFirst, asAdmin).want(503, readgate.Unavailable)
+		started.Store(true)
+		time.Sleep(time.Second)
+		sound.do("PUT /s/a/v1/shards/budget", "850", asAdmin).want(409, api.UnreadTarget)
+	})
+}
+
+func TestAnOutageThatHidesItsTokenIsAToolError(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
+		cutOff := pipeNode(t, c.Nodes[follower], 0)
+		bearer, _ := pipeNode(t, c.Nodes[leader], 0).issue(0)
+		cut()
+		for _, size := range []int{1, 50 << 10, 1 << 20} {
+			began := time.Now()
+			call := toolCall(1, "write", fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", size)))
+			equal(t, "code", decode[toolResponse](cutOff.do("POST /s/a/mcp", call, bearer).ok()).code(), readgate.Unavailable)
+			equal(t, "whether it came in time", time.Since(began) < 4*time.Second, true)
+		}
+		batch := fmt.Sprintf(`[%s, {"jsonrpc": "2.0", "id": 2, "method": "ping"}]`, toolCall(1, "read", readBudget))
+		got := decode[[]struct {
+			ID     int
+			Result struct{ IsError bool }
+			Error  struct{ Data api.Problem }
+		}](cutOff.do("POST /s/a/mcp", batch, bearer).ok())
+		if len(got) != 2 || !got[0].Result.IsError || got[1].ID != 2 || got[1].Error.Data.Code != readgate.Unavailable {
+			t.Errorf("the batch got %+v", got)
+		}
+	})
+}
+
+func TestARefusalForLoadIsAToolError(t *testing.T) {
+	busy := serve(t, httpapi.Config{Gateway: newStub(), Timeout: time.Minute, MaxConnections: 1})
+	busy.dial(head("GET /healthz")).answer().ok()
+	busy.call(1, "write", writePlan, readgate.Overloaded)
+	busy.call(2, "read", readBudget, readgate.Overloaded, "Proxy-Idempotency-Key: 1")
+	busy.call(3, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 2") // a first copy may have been applied
+
+	large := busy.postMCP(toolCall(4, "write", fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))))
+	knownbug.Open(t, "mcp-refusal-kills-python-agent", large.status == 200, "a large write got the status %d", large.status)
+}

@@ -1,0 +1,41 @@
+package mcpapi
+
+import (
+	"bytes"
+	"slices"
+
+	"readgate"
+	"readgate/internal/server/api"
+)
+
+// Refuse returns the answer that gives p to each request of a post which is not to be served.
+// It returns nil if only HTTP can say so: the post is malformed, or has a notification.
+func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
+	messages, isBatch, failed := parse(body)
+	if failed != nil || slices.ContainsFunc(messages, func(m message) bool { return !m.isRequest() }) {
+		return nil
+	}
+	var responses [][]byte
+	for _, m := range messages {
+		switch {
+		case m.Method != "tools/call":
+			responses = append(responses, appendError(nil, m.ID, &failure{internalError, p}))
+		case m.commits() && proxyMayRepeat:
+			responses = append(responses, appendOutput(nil, &m, output{about: forRepeat(p)}, true))
+		default:
+			responses = append(responses, appendOutput(nil, &m, output{about: p}, true))
+		}
+	}
+	if !isBatch {
+		return responses[0]
+	}
+	return slices.Concat([]byte("["), bytes.Join(responses, []byte(",")), []byte("]"))
+}
+
+// forRepeat returns the problem of a commit that may be a proxy's repeat. The proxy cannot correct a refusal that is inside a 200.
+func forRepeat(p *api.Problem) *api.Problem {
+	if p.Code != readgate.Overloaded {
+		return p
+	}
+	return api.Problemf(readgate.Unavailable, `This node is too busy, and an earlier copy of the call may or may not have been applied: wait a second, then make the same call again, with the same "idempotency_key" if it had one.`)
+}
