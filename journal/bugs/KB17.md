@@ -12,6 +12,7 @@ Observed writers of one shard get 503 past about 140 commits a second.
 **Fix, for the first.** A node saves its count in `observed.json` once a second if it has changed, and when it stops. A start takes it up. That costs a small synced file each second while commits are observed.
 
 **What is left.** A node that is killed loses its last second, and one with a new disk its whole part. Exact counts could be made from the outcomes that replicas store, which is a new table and a new way to sum it.
-The rate needs several writes of one shard in one round, which changes the leader's check. Neither was tried, and nor was a fix for the estimate. No verdict is wrong and no data is lost by any of them.
+The rate needs several writes of one shard in one round, which changes the leader's check. Saving the count before each answer would cost a sync, and still miss a commit whose node dies between the decision and the count.
+So each of the three needs a new feature, none was tried, and no smaller fix is left to try. No verdict is wrong and no data is lost by any of them.
 
 **Test.** `TestTheObservedCountsOutliveARestart` in `internal/node` has a stop and a loss of power, and failed before. Its kill just after a commit is expected to fail.

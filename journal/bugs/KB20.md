@@ -21,7 +21,14 @@ A session now takes a free slot among eight for as long as it has requests, and 
 **What is left.** A bystander can still get 429 beside a flood from thousands of sessions: twice in the run above. It also did 16 times in an earlier run of `one-session-rejections`.
 Both rows were run once more on a build that logged the cause of each such refusal, at a load average of about 150. `one-session-rejections` had none, though one of the flood's own requests got 503 after 4.6 s.
 `trickling-sessions` had one: the room for requests was full, with 191 of 192 MiB, of which stalled requests had their 95. The rest must have been requests that had just come, or had been cut off and had yet to run.
-That memory is really in use, and a new request of the flood looks like a bystander's until it stalls. So no fix was tried. Nothing is applied by a 429, and the request can be sent again.
+That memory is really in use, and a new request of the flood looks like a bystander's until it stalls. Nothing is applied by a 429, and the request can be sent again.
+
+**Tried, and taken out.** Giving back a request's room as it is cut off makes the test pass. But nothing then bounds the requests that have yet to run to their ends:
+with `--memory 1GiB` and none of them running, all of 100,000 were let in, which is 3,125 MiB. Letting the bystander wait for that room holds the same memory. So no fix is left to try.
+
+**Chunked uploads that are closed with no answer.** This was suspected to be another bug, and is the documented limit on stalled requests. With `--memory 256MiB`, up to 57 of 300 simultaneous chunked uploads of 1.25 MiB were reset, in some runs.
+A build that logged each cut showed that limit as the cause of all 20 in its runs. Such an upload is read for a while before it can be refused, and counts for 160 KiB or more meanwhile.
+Uploads with a length met it at 3,000, twice. With 1 GiB none of 3,000 of either kind did. Nothing of an upload that is cut off is applied.
 
 [The manual](../../docs/overload.md#measured) also marks the rows that miss a target of speed.
 

@@ -13,8 +13,10 @@ One attempt can win in each think time. With N writers who think for T, that lea
 **Cause of the sitting.** A turn must last as long as its writer thinks, or a slow thinker among quick ones would never win. A writer that will commit after 80 s and one that never will
 have sent the same requests at the same times.
 
-**What was considered.** No fix was tried. Refusing a waiting writer's GET would end the storm, but agents take a failed GET as fatal, and a held read is promised to be served.
-A shorter limit on a turn would starve the honest slow thinker instead. Neither case gives a wrong answer or loses data, and every writer gets through in the end.
+**Tried, and taken out.** With turns of 50 s at most, the test of the sitter passes. But an honest writer that thinks for 80 s beside a quick one then won none of ten attempts, and it does win with two minutes.
+
+**What was only considered.** Refusing a waiting writer's GET would end the storm, but agents take a failed GET as fatal, and a held read is promised to be served.
+So no fix is left to try for either case. Neither gives a wrong answer or loses data, and every writer gets through in the end.
 
 **What an operator can do.** Raise `--timeout` if all clients wait that long. Against a sitter, revoke its token or run `readgate cluster set --turns=false`.
 

@@ -13,7 +13,9 @@ With the default `--tokens auto`, a request needs a token if `X-Forwarded-For`, 
 
 **What is left.** A proxy that adds no such header sends the same bytes, from the same address, as a local client, who must be served without a token.
 And `up` promises a cluster that needs no token, so unless it is told otherwise it runs its nodes with `--tokens optional`, and a proxy in front of it still opens it to the network.
-Running `up`'s nodes with `--tokens auto` would close that for proxies that send a header. But `up` would then refuse requests that it promises to serve without a token, so that was considered again and left.
+
+**Tried, and taken out.** With `--tokens auto` as the default of `up`, the test below passes. But an agent's GET with `X-Forwarded-For: 10.0.0.7` then got 401 from a cluster that promises to need no token, and has none to give.
+A proxy that was put there to serve other machines and one that was put there by mistake send the same bytes. No fix is left to try while `up` makes that promise.
 
 **Cost.** A node on loopback that is meant to serve the network through a proxy without tokens now needs `--tokens optional`.
 

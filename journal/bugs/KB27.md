@@ -18,8 +18,11 @@ That was 5 s at first, which was [too long](revocation-takes-five-seconds.md). C
 ## A rejection's `diff` link repeats a token that was in the URL: open
 
 The API says that the link may be added to the host, and an agent whose token is only in its base URL then has no other way to send it. Without the token that documented use would get 401.
-An agent that sends its token in a header is never shown it. A link with a signed capability of its own would mend this, but is a new kind of credential, and was not tried.
-Leaving the link out, or only its token, would break programs that follow the API. And the token goes back only to the client that has just sent it, so both were considered and left.
+An agent that sends its token in a header is never shown it. MCP's rejections have no link.
+
+**Tried, and taken out.** With the token left out of the link, the agent in the test below got 401 when it followed the link as the API says.
+The token goes back only to the client that has just sent it, so no right is gained, but a model may then see it.
+A link with a signed capability of its own would mend that. It is a new kind of credential, with keys that all nodes must share, so no fix is left to try short of a new feature.
 
 **Test.** `TestARejectionDoesNotShowTheToken` in `internal/server/httpapi`, which is expected to fail.
 
