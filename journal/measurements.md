@@ -535,7 +535,9 @@ This one took 704, 687 and 670, at 7,021 to 7,215. On 6, 5 and 4 cores it took 6
 `6f358d0` against `82e9b8e`, alternately, three runs each, with each build's own swarm. [The performance page](../docs/performance.md#results) has the table: every range overlaps.
 The host took up to 12 s of CPU from a run, and the slowest run of the new build was that one.
 
-The page had these figures until then, for the build before the fixes against `3862369`, on a quieter host:
+`6f82664` was later run against `6f358d0` too, and was slower by more than the runs differ. Only the rates and the ratios on that page were kept.
+
+The page had these figures until `82e9b8e`, for the build before the fixes against `3862369`, on a quieter host:
 
 | load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
 |---|---|---|---|---|---|---|---|
