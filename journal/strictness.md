@@ -178,3 +178,9 @@ The old test was indeed wrong: it gives the same figures with the fix and withou
 
 `TestTheCacheLevelsOffUnderASteadyLoad` is back with the third row, and its old seed and limit. Its figures differed by under 0.01% in 15 runs.
 The last two rows show what the fix leaves. A version is cached from its fifth read however long that takes, so where reads are rarer the cache takes longer to level off. Even so it held under half as much as without the fix.
+
+### One more false alarm
+
+A seed without faults had a pruned session send a commit while its reset was on its way. The reads at that arrival were unknown, so the commit got `unread_target`, which is right.
+A strict check allowed that only after a second, or when memory was short. It now allows it for any commit that crosses with its session's reset, since a history need not show that a session was pruned.
+It excuses no accept. `TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset` has both sides.

@@ -67,6 +67,8 @@ func (m *memory) mayBeUnproved(cm *commit) bool {
 		return true
 	case cm.bounded && time.Duration(doubt.end-doubt.start) > emptyKeptFor:
 		return true
+	case m.straddlesReset(cm): // it may have arrived while its session was pruned, which a history need not show
+		return true
 	case m.Doubt == 0 && !m.Evicts && time.Duration(doubt.end-doubt.start) <= readsKeptFor:
 		return false
 	}
@@ -78,5 +80,5 @@ func (m *memory) mayBeUnproved(cm *commit) bool {
 		return r.kind <= history.List && during.start <= doubt.end && during.end >= doubt.start
 	}
 	writes := func(d *commit) bool { return d != cm && (d.verdict == accepted || d.verdict == unknown) }
-	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
+	return m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
 }

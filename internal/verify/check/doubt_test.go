@@ -211,3 +211,15 @@ func TestItsSessionsWriteMayRejectACommitOnlyIfItOvertookAFetch(t *testing.T) {
 		"it had arrived before the second":      around(false, rejected.pendingAt(3200), 3350),
 	})
 }
+
+func TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset(t *testing.T) {
+	with := func(fine bool, reset op) timedCase {
+		return timedCase{options: calm, fine: fine, script: []op{get("bob", "x", 0).sent(1000, 1), reset, put("ann", 1, "x").unread("x").sent(3000, 10)}}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"they overlap":      with(true, reset("ann").sent(2999, 5)),
+		"it came before":    with(false, reset("ann").sent(2000, 5)),
+		"it came later":     with(false, reset("ann").sent(4000, 5)),
+		"another session's": with(false, reset("bob").sent(2999, 5)),
+	})
+}
