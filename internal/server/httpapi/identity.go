@@ -59,6 +59,9 @@ func (x *exchange) identify() *api.Problem {
 	if c.Named = gateway.NamedBy(&naming); session.source == inURL || session.source == sessionHeader || grant.Session != "" {
 		c.Named = 0 // these name the session under any naming
 	}
+	if heard := x.server.renamings.heardOf(naming.Changes); c.Named != 0 && x.mayRepeatFromBefore(heard) {
+		return api.Problemf(readgate.Unavailable, "The cluster has changed how it names sessions while a proxy held this request, so it may or may not have been applied: read again before you repeat it.")
+	}
 	if session.value != "" {
 		if !access.ValidSession(session.value) {
 			return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
