@@ -21,7 +21,9 @@ const (
 // tick drives a leader's Raft, and counts down to a follower's standing for election.
 func (m *member) tick() {
 	if m.raft.BasicStatus().RaftState == raft.StateLeader {
-		m.raft.Tick()
+		if m.leaderState != nil || m.ticks%timing.NewLeaderSlowdown == 0 {
+			m.raft.Tick()
+		}
 		m.lastLed = time.Now()
 		if m.leaderState != nil {
 			m.leaderState.reviewDisk()
@@ -32,17 +34,45 @@ func (m *member) tick() {
 	if lead := cluster.MemberID(m.raft.BasicStatus().Lead); lead != 0 && time.Since(m.lastLed) > timing.LeaseTicks*timing.RaftTick {
 		m.standIn += m.forget(lead)
 	}
+	if m.storingVote() {
+		return // the election has not had its time
+	}
 	m.standIn--
 	//sim:plant vote-below-the-bound true 3
 	if m.standIn <= 0 && !m.retiring && m.fitToLead() && !m.rejoin.Behind() && time.Now().After(m.holdUntil) {
 		m.standIn = timing.RetryTicks + rand.IntN(timing.RetrySpreadTicks)
 		if m.raft.BasicStatus().RaftState == raft.StateCandidate {
-			m.standIn += timing.TimeoutTicks // votes wait for disks, which may be slow
+			m.standIn += m.electionTicks() // its pre-votes may be as slow as the votes were
 			m.holdUntil = time.Now().Add(time.Duration(rand.IntN(timing.TimeoutTicks)) * timing.RaftTick)
 		}
 		m.yielded = false
 		_ = m.raft.Campaign() // it cannot fail
 	}
+}
+
+// receive hands Raft a message from a member, this one included, and restarts the countdown if that calls for it.
+func (m *member) receive(msg *pb.Message) {
+	before := m.raft.BasicStatus()
+	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
+	switch status := m.raft.BasicStatus(); {
+	case msg.GetFrom() == uint64(m.memberID) && status.GetTerm() == before.GetTerm():
+	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
+		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timing.TimeoutTicks
+	case status.GetTerm() > before.GetTerm():
+		m.election = status.GetTerm()
+		m.standIn = m.electionTicks()
+	}
+}
+
+// storingVote reports whether its vote in the latest election still waits for its disk.
+func (m *member) storingVote() bool { return m.Log.Durable().Term < m.election }
+
+// electionTicks returns how long to leave to the latest election. To stand again discards the
+// votes that are on their way, and only failure shows that they need longer. So the time doubles with each
+// term in which nothing has committed.
+func (m *member) electionTicks() int {
+	doublings := min(m.election-min(m.election, m.applied.term+1), timing.MaxElectionDoublings)
+	return timing.TimeoutTicks<<doublings + rand.IntN(timing.TimeoutSpreadTicks<<doublings)
 }
 
 // makeWay keeps this member from splitting the vote with one that is asking for

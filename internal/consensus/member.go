@@ -33,6 +33,7 @@ type member struct {
 
 	standIn   int       // ticks until it stands for election
 	holdUntil time.Time // before which it does not
+	election  uint64    // the latest term that it has entered without a leader
 	yielded   bool      // it has left this round of pre-votes to a rival
 	chosen    time.Time
 	appended  time.Time // when a batch last reached its log, or it began to run
@@ -114,6 +115,9 @@ func (p *Peer) onRaft(from string, e *envelope) {
 		}
 		m.answered[sender] = p.ticks
 	case pb.MsgPreVote:
+		if m.raft.BasicStatus().RaftState == raft.StateCandidate && m.storingVote() {
+			return // its consent would leave just as it wins, and depose it
+		}
 		if msg.GetTerm() > m.raft.BasicStatus().GetTerm() {
 			m.makeWay(msg)
 			m.onLost(from) // a leader that stands for election has stepped down
@@ -127,14 +131,7 @@ func (p *Peer) onRaft(from string, e *envelope) {
 			return
 		}
 	}
-	before := m.raft.BasicStatus()
-	_ = m.raft.Step(msg) // it refuses only messages that it has no use for
-	switch status := m.raft.BasicStatus(); {
-	case status.Lead == msg.GetFrom() && status.GetTerm() == msg.GetTerm():
-		m.lastLed, m.holdUntil, m.standIn = time.Now(), time.Time{}, timing.TimeoutTicks
-	case status.GetTerm() > before.GetTerm(): // an election is under way: give it time
-		m.standIn = timing.TimeoutTicks + rand.IntN(timing.TimeoutSpreadTicks)
-	}
+	m.receive(msg)
 }
 
 // keepsPromises is false for a message that asks the member to vote, for another or for
@@ -155,7 +152,7 @@ func (m *member) advance() {
 	for {
 		for _, msg := range m.durable.drain() {
 			if cluster.MemberID(msg.GetTo()) == m.memberID {
-				_ = m.raft.Step(msg) // see onRaft
+				m.receive(msg)
 			}
 		}
 		for m.raft.HasReady() {

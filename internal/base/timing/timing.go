@@ -90,6 +90,11 @@ const (
 	// After a lost election, or a broken connection to the leader, it takes less.
 	RetryTicks       = 6
 	RetrySpreadTicks = 10
+	// MaxElectionDoublings is how often the time for an election doubles, while one after another fails.
+	MaxElectionDoublings = 4
+	// NewLeaderSlowdown stretches a leader's lease, and the time between its heartbeats, until its first entry
+	// has committed. That lease must cover a whole round trip, and a later one only the gap between two answers.
+	NewLeaderSlowdown = 3
 )
 
 // Who is alive.

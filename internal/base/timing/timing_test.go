@@ -47,6 +47,8 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 
 		// Elections.
 		{3 * heartbeat, lease, "two lost heartbeats depose a leader"},
+		{NewLeaderSlowdown * heartbeat, lease, "a new leader's followers give up on it between two heartbeats"},
+		{StalledAfter, firstCampaign << MaxElectionDoublings, "a disk that has not stalled is too slow for its vote ever to count"},
 		{lease, firstCampaign, "a candidate's peers still ignore it"},
 		{lastCampaign + retry, FailoverWithin, "one lost election breaks the promised time"},
 		{lastCampaign + retry, ElectionWait, "a restarted node resumes its old ID while its peers are still electing"},

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node/nodetest"
+)
+
+// These show that a cluster which can keep a leader can also elect one.
+
+// elects fails the test unless a node gets an operation through the log in time, and its leader then lasts.
+func (s *stage) elects(via int) {
+	s.t.Helper()
+	const limit = 2 * time.Minute // elections draw lots, and a few in a row may fail
+	began := time.Now()
+	for s.Do(fmt.Sprint("bob get plan within=", limit, " node=", via)) != "v0 absent" {
+		if time.Since(began) >= limit {
+			s.t.Fatalf("nothing was served for %v", limit)
+		}
+	}
+	term := s.Nodes[via].Status().Term
+	time.Sleep(5 * time.Second)
+	if now := s.Nodes[via].Status().Term; now != term || term == 0 {
+		s.t.Errorf("term %d was followed by %d", term, now)
+	}
+}
+
+func TestALeaderIsElectedThoughVotesWaitForSlowDisks(t *testing.T) {
+	for _, takes := range []time.Duration{500 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second} {
+		for name, slow := range map[string][]int{"the first to stand": {0}, "the other": {1}, "both": {0, 1}} {
+			t.Run(fmt.Sprint(name, " takes ", takes), func(t *testing.T) {
+				playOnLogDisks(t, 3, func(s *stage, disks *syncTimes) {
+					leader, a, b := s.roles()
+					for _, i := range slow {
+						disks.set(takes, []int{a, b}[i])
+					}
+					s.Crash(leader)
+					s.elects(a)
+				})
+			})
+		}
+	}
+}
+
+func TestALeaderIsElectedThoughTheMembersAreFarApart(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		for _, trip := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond} {
+			t.Run(fmt.Sprint(members, " members at ", trip), func(t *testing.T) {
+				play(t, nodetest.Options{Nodes: members, Replicas: members}, func(s *stage) {
+					leader, a, _ := s.roles()
+					for delay := hop; delay <= trip/2; delay += hop { // a sudden rise would be a silence
+						s.Net.SetConditions(memnet.Conditions{Delay: delay})
+						time.Sleep(10 * hop)
+					}
+					s.Crash(leader)
+					s.elects(a)
+				})
+			})
+		}
+	}
+}
