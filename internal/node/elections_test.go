@@ -51,7 +51,9 @@ func TestALeaderIsElectedThoughTheMembersAreFarApart(t *testing.T) {
 			t.Run(fmt.Sprint(members, " members at ", trip), func(t *testing.T) {
 				play(t, nodetest.Options{Nodes: members, Replicas: members}, func(s *stage) {
 					leader, a, _ := s.roles()
-					for delay := hop; delay <= trip/2; delay += hop { // a sudden rise would be a silence
+					// A sudden rise would be a silence. The odd microsecond keeps messages from arriving just as
+					// tickers are due, which can crash the race detector: https://go.dev/issue/78156.
+					for delay := hop + time.Microsecond; delay < trip/2+hop; delay += hop {
 						s.Net.SetConditions(memnet.Conditions{Delay: delay})
 						time.Sleep(10 * hop)
 					}
