@@ -8,9 +8,13 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
 )
+
+// dateHeldFetchAfter is how long a fetch is held before its node asks the leader how far the order has come.
+const dateHeldFetchAfter = 5 * time.Millisecond
 
 // HotShards returns the cluster's contended shards and their queues, longest first.
 func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
@@ -22,6 +26,10 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
 	if !g.rules().NoTurns && !request.Head && g.Turns.MayHold(request.Shard) {
 		admission.From(ctx).Rest()
+		// Settle needs to know where the order stood when the fetch came. An idle node that
+		// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.
+		dating := time.AfterFunc(dateHeldFetchAfter, func() { g.Sequencer.Post(&sequencer.Op{}) })
+		defer dating.Stop()
 		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
 	}
 }
