@@ -21,9 +21,7 @@ const (
 // tick drives a leader's Raft, and counts down to a follower's standing for election.
 func (m *member) tick() {
 	if m.raft.BasicStatus().RaftState == raft.StateLeader {
-		if m.leaderState != nil || m.ticks%timing.NewLeaderSlowdown == 0 {
-			m.raft.Tick()
-		}
+		m.tickRaft()
 		m.lastLed = time.Now()
 		if m.leaderState != nil {
 			m.leaderState.reviewDisk()
@@ -47,6 +45,19 @@ func (m *member) tick() {
 		}
 		m.yielded = false
 		_ = m.raft.Campaign() // it cannot fail
+	}
+}
+
+// tickRaft advances a leader's timers.
+func (m *member) tickRaft() {
+	if m.leaderState == nil && m.ticks%timing.NewLeaderSlowdown != 0 {
+		return
+	}
+	before := m.raft.BasicStatus()
+	m.raft.Tick()
+	// Raft gives a transfer up after one lease. If a commit takes longer, new entries would keep any heir from catching up.
+	if before.LeadTransferee != raft.None && m.raft.BasicStatus().LeadTransferee == raft.None && before.GetCommit() < m.Log.Standing().LastIndex {
+		m.handOver()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 )
@@ -45,22 +46,48 @@ func TestALeaderIsElectedThoughVotesWaitForSlowDisks(t *testing.T) {
 	}
 }
 
+// moveApart lengthens the round trip between all nodes.
+func (s *stage) moveApart(trip time.Duration) {
+	// A sudden rise would be a silence. The odd microsecond keeps messages from arriving just as
+	// tickers are due, which can crash the race detector: https://go.dev/issue/78156.
+	for delay := hop + time.Microsecond; delay < trip/2+hop; delay += hop {
+		s.Net.SetConditions(memnet.Conditions{Delay: delay})
+		time.Sleep(10 * hop)
+	}
+}
+
 func TestALeaderIsElectedThoughTheMembersAreFarApart(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		for _, trip := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond} {
 			t.Run(fmt.Sprint(members, " members at ", trip), func(t *testing.T) {
 				play(t, nodetest.Options{Nodes: members, Replicas: members}, func(s *stage) {
 					leader, a, _ := s.roles()
-					// A sudden rise would be a silence. The odd microsecond keeps messages from arriving just as
-					// tickers are due, which can crash the race detector: https://go.dev/issue/78156.
-					for delay := hop + time.Microsecond; delay < trip/2+hop; delay += hop {
-						s.Net.SetConditions(memnet.Conditions{Delay: delay})
-						time.Sleep(10 * hop)
-					}
+					s.moveApart(trip)
 					s.Crash(leader)
 					s.elects(a)
 				})
 			})
 		}
+	}
+}
+
+func TestARemovedLeaderHandsOverThoughCommitsAreSlow(t *testing.T) {
+	for name, slow := range map[string]func(*stage, *syncTimes){
+		"syncs of 500ms": func(s *stage, disks *syncTimes) { disks.set(500*time.Millisecond, s.all()...) },
+		"syncs of 800ms": func(s *stage, disks *syncTimes) { disks.set(800*time.Millisecond, s.all()...) },
+		"trips of 400ms": func(s *stage, _ *syncTimes) { s.moveApart(400 * time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOnLogDisks(t, 4, func(s *stage, disks *syncTimes) {
+				leader, a, _ := s.roles()
+				slow(s, disks)
+				defer s.keepBusy(a)()
+				s.must(s.Nodes[a].Remove(s.t.Context(), cluster.NodeID(leader)))
+				s.eventually("another member led", func() bool {
+					now := int(s.Nodes[a].Status().Leader)
+					return now >= 0 && now != leader
+				})
+			})
+		})
 	}
 }
