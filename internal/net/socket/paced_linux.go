@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -33,7 +34,7 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 		return nil, cmp.Or(err, dupErr)
 	}
 	l := &pacedListener{addr: ln.Addr()}
-	p, err := newPoller(pacing, &l.descriptor)
+	p, err := newPoller(pacing, l)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
@@ -46,6 +47,10 @@ type pacedListener struct {
 	addr net.Addr
 	busy bool // it has accepted a connection since it last waited
 
+	// taken counts the connections that have left the kernel's queue, and seenTo those
+	// of them that the caller of Accept has dealt with, since it has called again.
+	taken, seenTo atomic.Uint64
+
 	closing sync.Mutex
 	last    []net.Conn // that Close found waiting
 }
@@ -53,6 +58,9 @@ type pacedListener struct {
 func (l *pacedListener) Addr() net.Addr { return l.addr }
 
 func (l *pacedListener) Accept() (net.Conn, error) {
+	l.closing.Lock()
+	l.seenTo.Store(l.taken.Load() - uint64(len(l.last)))
+	l.closing.Unlock()
 	c := &pacedConn{local: l.addr}
 	accept := func(fd int) syscall.Errno { return l.accept(fd, c) }
 	err := l.try(&l.in, accept)
@@ -88,10 +96,39 @@ func (l *pacedListener) Close() error {
 	return l.descriptor.Close()
 }
 
+// come returns how many connections have come so far.
+func (l *pacedListener) come() (n uint64) {
+	if l.Control(func(fd uintptr) {
+		n = l.taken.Load()
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			n += uint64(info.Unacked) // a listener's queue
+		}
+	}) != nil {
+		return l.taken.Load()
+	}
+	return n
+}
+
+// flush hands over all that has come so far, also on connections that are yet to be accepted.
+func (l *pacedListener) flush() { l.flushTo(l.come()) }
+
+func (l *pacedListener) flushTo(come uint64) {
+	for l.seenTo.Load() < come && l.in.state.Load() != waiting {
+		time.Sleep(time.Millisecond)
+		if l.hungUp.Load() { // it is closed, and the kernel has dropped any that were left
+			come = min(come, l.taken.Load())
+		}
+	}
+	l.poller.hurry()
+}
+
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	l.beforeTaking()
 	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	l.unread.left = !errors.Is(err, unix.EAGAIN)
+	if err == nil || errors.Is(err, unix.ECONNABORTED) {
+		l.taken.Add(1)
+	}
 	if err == nil {
 		// This fails only if the next read will too. A multipath listener would not pass it on.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)

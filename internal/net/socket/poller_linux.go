@@ -26,7 +26,7 @@ type poller struct {
 	// no Go timer, since those run late while idle cores help the garbage collector.
 	gate, alarm *os.File
 	Pacing
-	listener *descriptor
+	listener *pacedListener
 
 	closed chan struct{}
 	began  time.Time
@@ -41,7 +41,7 @@ type poller struct {
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
-func newPoller(pacing Pacing, listener *descriptor) (*poller, error) {
+func newPoller(pacing Pacing, listener *pacedListener) (*poller, error) {
 	p, err := openPoller(pacing)
 	if err == nil {
 		p.listener = listener
@@ -159,18 +159,10 @@ func (p *poller) poll() (events int) {
 		}
 	}
 	if p.Stalled != nil && time.Since(p.began)-time.Duration(p.polled.Load()) > timing.MaxBlindSpell {
-		p.Stalled(p.flush)
+		p.Stalled(p.listener.flush)
 	}
 	p.polled.Store(int64(now))
 	return events
-}
-
-// flush hands over all that had come by the last poll, also on connections that were yet to be accepted.
-func (p *poller) flush() {
-	for p.listener.in.state.Load() != waiting && !p.listener.hungUp.Load() {
-		time.Sleep(time.Millisecond)
-	}
-	p.hurry()
 }
 
 func (p *poller) handOver() {
