@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Only a plain commit is filed there. An MCP post with `Expect` is filed when it is refused, as before.
 
-**Cost.** A retry can overtake such a post while that waits, which is part of [kb7-retry-after-503](kb7-retry-after-503.md).
+**Cost.** A retry could overtake such a post while that waited, until [two-long-posts-share-a-date](two-long-posts-share-a-date.md) was fixed.
 
 **Test.** `TestAPostThatWaitsToBeToldToGoOnDatesNoOtherOfItsLength` in `internal/server/httpapi`, which failed before.

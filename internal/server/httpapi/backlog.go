@@ -3,19 +3,17 @@ package httpapi
 import (
 	"sync"
 	"sync/atomic"
-
-	"readgate/internal/server/api"
-	"readgate/internal/server/mcpapi"
 )
 
 // A node that has stalled takes up the requests in its sockets in any order, so it may meet a retry
 // before its first copy. Commits with keys therefore wait until all of those requests have been taken up.
-// A request has been once its key is filed (see firstcopy.go), or it is about to wait before it has shown one.
+// A request has been once its key is filed (see firstcopy.go), or it is known to hide one (see unseen.go).
 
 // A backlog knows whether any request from a stall is yet to be taken up.
 type backlog struct {
 	mu      sync.Mutex
 	untaken *sync.WaitGroup // counts the requests that have been handed to batches since the last flush
+	earlier chan struct{}   // closed once all that were handed over before then have been taken up
 	// cleared is set from a stall until its backlog has been taken up, and then closed.
 	cleared atomic.Pointer[chan struct{}]
 }
@@ -34,18 +32,18 @@ func (b *backlog) add(requests int) *sync.WaitGroup {
 // stalled is a socket.Pacing's Stalled.
 func (b *backlog) stalled(flush func()) {
 	cleared := make(chan struct{})
-	earlier := b.cleared.Swap(&cleared)
+	b.cleared.Store(&cleared)
 	go func() {
-		if earlier != nil {
-			<-*earlier
-		}
 		flush()
 		b.mu.Lock()
-		untaken := b.untaken
-		b.untaken = nil
+		untaken, earlier := b.untaken, b.earlier
+		b.untaken, b.earlier = nil, cleared
 		b.mu.Unlock()
 		if untaken != nil {
 			untaken.Wait()
+		}
+		if earlier != nil {
+			<-earlier
 		}
 		b.cleared.CompareAndSwap(&cleared, nil)
 		close(cleared)
@@ -57,21 +55,5 @@ func (x *exchange) leaveBacklog() {
 	if x.untaken != nil {
 		x.untaken.Done()
 		x.untaken = nil
-	}
-}
-
-// awaitBacklog holds a request with keys until its first copy, if that lay in a socket, has been filed.
-func (x *exchange) awaitBacklog(post []byte) *api.Problem {
-	cleared := x.server.backlog.cleared.Load()
-	if cleared == nil || !x.fileKeys(mcpapi.Keys(post)) {
-		return nil
-	}
-	x.GoAlone()
-	x.arrive()
-	select {
-	case <-*cleared:
-		return nil
-	case <-x.ctx.Done():
-		return api.ProblemOf(x.ctx.Err())
 	}
 }

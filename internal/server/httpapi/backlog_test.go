@@ -58,8 +58,9 @@ func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
 						n.do("PUT /s/eve/v1/shards/keyless", "", bearer).ok()
 						first := n.send(c.line, c.body, bearer, c.header, "Proxy-Held: 700ms")
 						close(flushed)
-						answerOn(t, retry)
-						answerOn(t, first)
+						for _, a := range []answer{answerOn(t, retry), answerOn(t, first), answerOn(t, n.send(c.line, c.body, bearer, c.header))} {
+							equal(t, "it names the stale read", strings.Contains(a.body, "stale_read"), true)
+						}
 						equal(t, "the budget", n.do("GET "+bobsBudget, "", bearer).ok().body, "300")
 						answerOn(t, n.send("PUT "+bobsBudget, "fresh", bearer, "Idempotency-Key: new")).ok()
 					})
@@ -72,8 +73,8 @@ func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
 func TestCommitIsRefusedInTimeIfABacklogIsNotTakenUp(t *testing.T) {
 	withOneNode(t, func(t *testing.T, n *pipedNode) {
 		flushed := make(chan struct{})
-		n.Stalled(func() { <-flushed })
 		n.Stalled(func() {})
+		n.Stalled(func() { <-flushed })
 		answerOn(t, n.send("PUT "+bobsBudget, "", asAdmin, "Idempotency-Key: k")).want(http.StatusServiceUnavailable, readgate.Unavailable)
 		close(flushed)
 		answerOn(t, n.send("PUT "+bobsBudget, "", asAdmin, "Idempotency-Key: k")).ok()

@@ -167,7 +167,9 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.noteRefusal(p)
 	}
-	x.handled = true
+	if x.handled = true; x.parser != nil {
+		x.noteUnseen()
+	}
 	x.leaveBacklog()
 	if p == overloaded {
 		x.turnAway()

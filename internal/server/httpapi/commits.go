@@ -72,7 +72,6 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {
-	x.handled = true
 	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.key, x.writes)
 	if p == nil {
 		x.resume = (*exchange).answerCommit

@@ -59,6 +59,7 @@ type conn struct {
 	requested bool      // it has had a request since
 	followed  bool      // another had begun to arrive before its answer was complete
 	pending   []byte    // has been taken from the stream, and not yet used
+	unseen    *unseen   // see unseen.go
 	answer    lastAnswer
 	ending    bool      // it takes no more requests, and is only being watched
 	ended     bool      // the stream has nothing after pending
@@ -117,6 +118,7 @@ func (c *conn) park() {
 		c.server.serveReady([]any{c})
 		return
 	}
+	c.hide(nil)
 	if c.requested || c.parked.IsZero() {
 		c.parked, c.requested = time.Now(), false
 	}
@@ -258,6 +260,7 @@ func (c *conn) beforeWaiting() {
 }
 
 func (c *conn) end() {
+	c.hide(nil)
 	finish := func() {
 		_ = c.stream.Close()
 		c.server.forget(c)
@@ -345,13 +348,17 @@ func (c *conn) provokeReset() {
 	_ = c.send([][]byte{[]byte("\r\n")})
 }
 
+func (c *conn) closeWrite() {
+	if half, ok := c.stream.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // if it fails, so will every write
+	}
+}
+
 // linger lets a refused client finish sending. Closing with its bytes unread
 // would reset the connection, and most clients would never see the answer.
 func (c *conn) linger() {
 	defer c.stall.End()
-	if half, ok := c.stream.(interface{ CloseWrite() error }); ok {
-		_ = half.CloseWrite()
-	}
+	c.closeWrite()
 	c.setReadDeadline(time.Now().Add(lingerTimeout))
 	_, _ = io.Copy(io.Discard, c.socket)
 }

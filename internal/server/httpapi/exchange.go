@@ -59,7 +59,8 @@ type exchange struct {
 	admitted handler
 	cost     int
 
-	key        string // of a commit
+	key        string   // of a commit
+	filed      []string // the keys of its calls, if they have been filed
 	writes     []readgate.Write
 	wanted     *readgate.Condition // of a read
 	reading    gateway.Reading
@@ -83,7 +84,7 @@ type exchange struct {
 	proxied          bool // see cameThroughProxy
 	begunToSend      bool // all but the last byte of the answer has been written
 	mayBeRepeat      bool // see warnOfRepeat
-	handled          bool // the gateway has had it, or it has been refused or queued
+	handled          bool // its keys are known, or it has been refused
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -205,6 +206,10 @@ func (x *exchange) restartClock() {
 // request can follow.
 func (x *exchange) finish() bool {
 	switch {
+	case x.broken && x.conn.unseen != nil && !x.unread && x.conn.hasLeft():
+		// The requests behind it will do nothing, but may be first copies. Their answers must not pass for this one's.
+		x.GoAlone()
+		x.conn.closeWrite()
 	case x.broken, x.event.Status == http.StatusRequestTimeout:
 		return false
 	case x.unread && x.last:

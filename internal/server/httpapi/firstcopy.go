@@ -30,45 +30,56 @@ const (
 // noteRefusal takes the problem with which a request ends.
 func (x *exchange) noteRefusal(p *api.Problem) {
 	switch {
+	case !x.mayCommit():
 	case retryable(p.Status):
 		if x.noteFirstCopy() {
 			x.skimPost()
 		} else if x.event.Kind == KindMCP && x.parser != nil {
-			x.unfileLength()
 			x.refusePost(p)
 		}
-	case x.mayCommit() && x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
-		x.noteFirstCopy()
-	case x.key != "" && x.caller.Session != "" && p.Status != http.StatusUnauthorized: // it is not to be sent again as it is
-		x.server.cfg.Gateway.Withdrawn(x.caller.Session, x.key, x.caller.Arrived)
+	case x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
+		if x.noteFirstCopy() {
+			x.fileUnnamed(copyID{length: x.length})
+		}
+	case p.Status != http.StatusUnauthorized:
+		x.withdrawKeys()
+	}
+}
+
+// withdrawKeys undoes the filing of a request that is not to be sent again as it is.
+func (x *exchange) withdrawKeys() {
+	withdraw := func(key string) {
+		if key != "" && x.caller.Session != "" {
+			x.server.cfg.Gateway.Withdrawn(x.caller.Session, key, x.caller.Arrived)
+		}
+	}
+	withdraw(x.key)
+	for _, key := range x.filed {
+		withdraw(key)
 	}
 }
 
 // noteWait files the key in the head of a request that is about to wait, on its way to the gateway.
 func (x *exchange) noteWait() {
-	if !x.handled && x.mayCommit() {
-		x.fileKeys(nil)
+	if !x.handled && x.parser != nil {
+		if x.mayCommit() {
+			x.fileKeys(nil)
+		}
+		x.noteUnseen()
 	}
 	x.leaveBacklog()
 }
 
 func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
 
-// noteFirstCopy files a request that has been refused, or is about to wait. An MCP post that
-// is not whole is filed by its length too, and it reports whether this is one.
-func (x *exchange) noteFirstCopy() (byLength bool) {
-	if !x.mayCommit() {
-		return false
-	}
+// noteFirstCopy files a request by the keys that have come, and reports whether it is an MCP post that is not whole.
+func (x *exchange) noteFirstCopy() (partial bool) {
 	post := x.postSoFar()
 	x.fileKeys(mcpapi.Keys(post))
-	if byLength = x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length); byLength {
-		x.fileUnnamed(copyID{length: x.length})
-	}
-	return byLength
+	return x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length)
 }
 
-// skimPost files a refused post by the keys in the rest of it, and no longer by its length if all of it comes.
+// skimPost files a refused post by the keys in the rest of it, and by its length too unless all of it comes.
 func (x *exchange) skimPost() {
 	if x.parser == nil || x.length > readgate.MaxCommitBytes {
 		return
@@ -78,15 +89,8 @@ func (x *exchange) skimPost() {
 		x.fileKeys(keys)
 		return err
 	})
-	if whole {
-		x.unfileLength()
-	}
-}
-
-// unfileLength is for a post whose keys have all been filed.
-func (x *exchange) unfileLength() {
-	for _, sender := range x.senders() {
-		x.spend(copyID{sender: sender, length: x.length})
+	if !whole {
+		x.fileUnnamed(copyID{length: x.length})
 	}
 }
 
@@ -106,6 +110,9 @@ func (x *exchange) postSoFar() (body []byte) {
 func (x *exchange) fileKeys(ofCalls []string) (keyed bool) {
 	if x.parser != nil {
 		x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
+	}
+	if ofCalls != nil {
+		x.filed = ofCalls
 	}
 	for _, key := range append(ofCalls, x.key) {
 		keyed = keyed || key != ""
@@ -130,7 +137,7 @@ func (x *exchange) fileUnnamed(id copyID) {
 	if x.parser == nil {
 		return
 	}
-	id.sender = x.sender(x.namingSoFar())
+	id.sender = x.atPath(x.sender(x.namingSoFar()))
 	x.server.unnamed.Update(id, func(first time.Time, _ bool) time.Time {
 		if time.Since(first) < keepUnnamedFor && first.Before(x.caller.Arrived) {
 			return first
@@ -141,11 +148,21 @@ func (x *exchange) fileUnnamed(id copyID) {
 
 // recallFirstCopy sees to it that the gateway has heard of the earlier copies of this request.
 func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
-	if p := x.awaitBacklog(post); p != nil || x.server.unnamed.Empty() {
-		return p
+	mayOvertake := x.server.backlog.cleared.Load() != nil || x.hiddenCopy() != nil
+	keyed := (mayOvertake || x.conn.unseen != nil) && x.fileKeys(mcpapi.Keys(post))
+	x.handled = true
+	x.noteUnseen()
+	if keyed && mayOvertake {
+		if p := x.awaitEarlierCopies(); p != nil {
+			return p
+		}
+	}
+	if x.server.unnamed.Empty() {
+		return nil
 	}
 	keys := mcpapi.Keys(post)
 	for _, sender := range x.senders() {
+		sender = x.atPath(sender)
 		for _, key := range append(keys, x.key) {
 			x.spend(copyID{sender: sender, key: xxh3.HashString(key)}, key)
 		}
@@ -158,7 +175,7 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 
 func (x *exchange) spend(id copyID, keys ...string) {
 	first, filed := x.server.unnamed.Get(id)
-	if !filed || len(keys) == 0 && !first.Equal(x.caller.Arrived) { // a post without keys spends only its own wait
+	if !filed || len(keys) == 0 {
 		return
 	}
 	for _, key := range keys {
@@ -184,12 +201,14 @@ func (x *exchange) namingSoFar() cluster.Naming {
 	return cluster.Naming{}
 }
 
-// sender is a hash of the request's path, its token, and the session that it names.
+// sender is a hash of the request's token, and the session that it names.
 func (x *exchange) sender(naming cluster.Naming) uint64 {
 	var secret, session claim
 	_ = x.readClaims(&secret, &session, &naming, x.server.cfg.Tokens.requiresToken(x.fromLoopback())) // each copy fails alike
 	if session.value == "" && naming.From != cluster.FromRequest {
 		session.value = x.connectionsSession(naming.From)
 	}
-	return xxh3.HashStringSeed(x.target.path, xxh3.HashStringSeed(session.value, xxh3.HashString(secret.value)))
+	return xxh3.HashStringSeed(session.value, xxh3.HashString(secret.value))
 }
+
+func (x *exchange) atPath(sender uint64) uint64 { return xxh3.HashStringSeed(x.target.path, sender) }

@@ -37,7 +37,9 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 	if !x.pass.MustQueue(cost) {
 		return rest(x)
 	}
-	x.noteWait()
+	if x.event.Kind == KindCommit {
+		x.fileKeys(nil)
+	}
 	x.admitted, x.cost = rest, cost
 	return nil
 }

@@ -64,7 +64,6 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 	if p := x.recallFirstCopy(body); p != nil {
 		return p
 	}
-	x.handled = true
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
 		Caller: &x.caller, Body: body, Key: x.key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
 		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
@@ -102,6 +101,8 @@ func (x *exchange) sendMCP(answer *mcpapi.Answer) {
 		return c.Action == mcpapi.Commit && c.Problem != nil && retryable(c.Problem.Status)
 	}) {
 		x.noteFirstCopy()
+	} else {
+		x.withdrawKeys()
 	}
 	x.afterAnswer = func() {
 		x.observeCalls(answer.Calls)

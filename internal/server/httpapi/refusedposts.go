@@ -56,7 +56,7 @@ func (x *exchange) keepNotice(post []byte) {
 	// It is identified as a GET of its session would be, which has no arrival to fix, and uses no more of its connection than this.
 	kept := &exchange{
 		server: s, conn: &conn{socket: c.socket, stream: c.stream, loopback: c.loopback, tunnel: c.tunnel},
-		batch: new(batch), parser: new(parser), target: x.target, event: Event{Kind: KindSession},
+		batch: new(batch), parser: new(parser), target: x.target, event: Event{Kind: KindSession}, handled: true,
 	}
 	x.header.CopyTo(&kept.header)
 	kept.header.SetMethod(http.MethodGet)

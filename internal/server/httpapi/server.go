@@ -108,6 +108,7 @@ type Server struct {
 	refused   schedule.Lobby[*exchange]
 	ticker    schedule.Ticker
 	backlog   backlog
+	unseen    unseenKeys
 	renamings renamings
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 

@@ -18,12 +18,9 @@ const namingInterval = 5 * time.Millisecond
 // naming returns how the cluster names sessions. Just after the node's start it waits for
 // that, except on the operators' paths, which must work without a majority and name no session.
 func (x *exchange) naming() (cluster.Naming, *api.Problem) {
-	for filed := false; x.server.cfg.Naming != nil; filed = true {
+	for x.server.cfg.Naming != nil {
 		if naming, known := x.server.cfg.Naming(); known || x.event.Kind == KindAdmin {
 			return naming, nil
-		}
-		if !filed {
-			x.noteFirstCopy()
 		}
 		began := time.Now()
 		if x.GoAlone(); !wait.For(x.ctx, namingInterval) {

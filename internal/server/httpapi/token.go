@@ -16,11 +16,10 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 	if grant := tokens.Known(x.token.value, now); grant != nil {
 		return grant, nil
 	}
+	x.GoAlone()
 	if !x.header.IsGet() {
 		x.arrive()
-		x.noteFirstCopy()
 	}
-	x.GoAlone()
 	authenticate := tokens.Authenticate
 	if x.header.IsGet() && showsHealth(x.target.path) {
 		authenticate = tokens.LastKnown

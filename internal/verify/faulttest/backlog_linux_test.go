@@ -41,15 +41,19 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 		return post("POST /s/"+agent+"/mcp", fmt.Sprintf(
 			`{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "write", "arguments": {"shard": %q, "content": "stale", "idempotency_key": "k"}}}`, agent))
 	}
+	behindAGet := func(agent string) string {
+		return "GET /s/" + agent + "/v1/shards/other HTTP/1.1\r\nHost: localhost\r\n\r\n" + put(agent)
+	}
 	const agents = 300
 	for name, k := range map[string]struct {
-		request func(agent string) string
+		first, retry func(agent string) string
 		// left is how much of the pause is left when the last retry has been sent.
 		left time.Duration
 	}{
-		"late":    {put, 0},
-		"lateMCP": {call, 0},
-		"early":   {put, 200 * time.Millisecond},
+		"late":      {put, put, 0},
+		"lateMCP":   {call, call, 0},
+		"early":     {put, put, 200 * time.Millisecond},
+		"pipelined": {behindAGet, put, 0},
 	} {
 		agent := func(i int) string { return fmt.Sprint(name, i) }
 		each := func(do func(own, teammates string)) {
@@ -75,13 +79,13 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 
 		c.signal(syscall.SIGSTOP, paused)
 		for i := range agents {
-			must(t, client.send(k.request(agent(i))).Close())
+			must(t, client.send(k.first(agent(i))).Close())
 		}
 		time.Sleep(300 * time.Millisecond)
 		each(func(own, _ string) { c.expect(http.StatusOK, sound, "GET", own, "", "") })
 		time.Sleep(100 * time.Millisecond)
 		for i := agents - 1; i >= 0; i-- {
-			_, err := io.WriteString(pooled[i], k.request(agent(i)))
+			_, err := io.WriteString(pooled[i], k.retry(agent(i)))
 			must(t, err)
 		}
 		time.Sleep(k.left)
