@@ -2,12 +2,12 @@ package replica
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/event"
 	"readgate/internal/storage/blob"
 )
 
@@ -60,47 +60,54 @@ func (s *Store) countLosses(ctx context.Context) {
 		ids := s.losses.ids
 		s.losses.ids = nil
 		s.losses.mu.Unlock()
-		for id := range ids {
-			if !s.countLoss(id) {
+		for _, ofShard := range byShard(slices.Collect(maps.Keys(ids))) {
+			for _, id := range s.countLossesOf(ofShard) {
 				s.lost(id)
 			}
 		}
 	}
 }
 
-// countLoss reports false if the blob's replica is yet to come. It may have been loaded while the blob was there.
-func (s *Store) countLoss(id blob.ID) bool {
+// countLossesOf takes blobs of one shard, and returns those that must be counted again. Their
+// replica may be yet to come, and may have been loaded while they were there.
+func (s *Store) countLossesOf(ids []blob.ID) (again []blob.ID) {
 	m := s.Directory.Map()
 	if m == nil {
-		return false
+		return ids
 	}
-	partition := m.PartitionOf(id.Shard)
+	partition := m.PartitionOf(ids[0].Shard)
 	r := s.live.Load()[partition]
 	if r == nil {
-		return !m.Partitions[partition].Holds(s.Self.ID)
+		if m.Partitions[partition].Holds(s.Self.ID) {
+			return ids
+		}
+		return nil
 	}
-	return r.with(func() {
-		if _, known := r.missing[id]; known {
-			return
+	named, err := r.naming(ids)
+	if err != nil {
+		return ids
+	}
+	for id, b := range named {
+		counted := false
+		_ = r.with(func() { counted = r.missIfKept(b) }) // a replica that has gone counts nothing
+		if !counted {
+			again = append(again, id)
 		}
-		if b, named := r.naming(id); named {
-			r.miss(b)
-		}
-	}) == nil
+	}
+	return again
 }
 
-// naming finds the chain that starts with a blob, if one is kept.
-func (r *replica) naming(id blob.ID) (b missingBlob, named bool) {
-	if h := r.head(id.Shard); h.staged && h.blob == id {
-		return missingBlob{id: id, version: h.links[0].version, bytes: h.bytes}, true
+// missIfKept takes a chain that was found a moment ago. It reports false if that has been superseded since.
+func (r *replica) missIfKept(b missingBlob) bool {
+	if _, known := r.missing[b.id]; known {
+		return true
 	}
-	r.eachRevision(id.Shard, func(version readgate.Position, rev *Revision) {
-		switch {
-		case rev.Form == event.Staged && rev.Blob == id:
-			b, named = missingBlob{id: id, version: version, bytes: int64(rev.Bytes)}, true
-		case named && b.ended == 0 && rev.Form != event.Delta:
-			b.ended = version
-		}
-	})
-	return b, named
+	h := r.head(b.id.Shard)
+	if b.ended == 0 && (!h.staged || h.blob != b.id) {
+		return false
+	}
+	if r.revision(b.id.Shard, h, b.version, new(Revision)) {
+		r.miss(b)
+	}
+	return true
 }

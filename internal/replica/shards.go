@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -300,16 +299,6 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	return nil, err
 }
 
-func (r *replica) eachRevision(shard readgate.ID, visit func(readgate.Position, *Revision)) {
-	r.scan(r.reader(), r.revisionKey(shard, 0), r.revisionKey(shard, 1<<63), func(key, value []byte) bool {
-		var rev Revision
-		if r.decode(bytes.Clone(value), &rev) {
-			visit(versionOf(key), &rev)
-		}
-		return r.err == nil
-	})
-}
-
 // maxHistory is the most versions that History returns.
 const maxHistory = 10_000
 
@@ -333,18 +322,23 @@ func (q *historyQuery) Fields(c *wire.Codec) {
 }
 
 func (q *historyQuery) answer(r *replica) (*history, error) {
+	var latest readgate.Position
+	var only bool
+	if err := r.with(func() { latest, only = r.head(q.shard).version, r.head(q.shard).only }); err != nil {
+		return nil, err
+	}
 	var h history
-	err := r.with(func() {
-		only := r.head(q.shard).only
-		r.eachRevision(q.shard, func(version readgate.Position, rev *Revision) {
-			h = append(h, readgate.Change{
-				Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
-				Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only,
-			})
+	err := r.walkBack(q.shard, latest+1, func(version readgate.Position, encoded []byte) bool {
+		var rev Revision
+		if !r.decode(encoded, &rev) {
+			return false
+		}
+		h = append(h, readgate.Change{
+			Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
+			Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only,
 		})
+		return len(h) < maxHistory
 	})
-	slices.Reverse(h)
-	h = h[:min(len(h), maxHistory)]
 	return &h, err
 }
 

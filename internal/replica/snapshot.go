@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"maps"
 	"math"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -15,6 +15,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/pebbledb"
 )
 
 // A snapshot is every shard as it stood at one position. Nothing is copied to
@@ -160,30 +161,23 @@ func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
 	return page, err
 }
 
+// fill seeks each shard's version, since one shard may have millions.
 func (q *snapshotQuery) fill(r *replica, page *SnapshotPage) {
-	var shard readgate.ID
-	var version readgate.Position // the shard's last so far that is not after the snapshot
-	var revision []byte
-	finishShard := func() {
-		var rev Revision
-		if version != 0 && r.decode(revision, &rev) {
-			page.Entries = append(page.Entries, Entry{rev.Shard, version, rev.Bytes, rev.Form == event.Deleted})
-		}
-		version = 0
+	it, err := r.reader().NewIter(&pebble.IterOptions{LowerBound: r.key(revisions, q.from[:]...), UpperBound: r.key(revisions + 1)})
+	if !r.check(pebbledb.Classify(err)) {
+		return
 	}
-	shards := 0
-	r.scan(r.reader(), r.key(revisions, q.from[:]...), r.key(revisions+1), func(key, value []byte) bool {
-		if id := key[2 : 2+len(shard)]; !bytes.Equal(id, shard[:]) {
-			finishShard()
-			if shard, shards = readgate.ID(id), shards+1; shards > snapshotPageShards {
-				page.More, page.Next = true, shard
-				return false
-			}
+	defer func() { r.check(pebbledb.Classify(it.Close())) }()
+	for shards, more := 0, it.First(); more; shards++ {
+		shard := readgate.ID(it.Key()[2:])
+		if shards == snapshotPageShards {
+			page.More, page.Next = true, shard
+			return
 		}
-		if v := readgate.Position(binary.BigEndian.Uint64(key[2+len(shard):])); v <= q.atLeast {
-			version, revision = v, append(revision[:0], value...)
+		var rev Revision
+		if versionOf(it.Key()) <= q.atLeast && it.SeekLT(r.revisionKey(shard, q.atLeast+1)) && r.decode(it.Value(), &rev) {
+			page.Entries = append(page.Entries, Entry{rev.Shard, versionOf(it.Key()), rev.Bytes, rev.Form == event.Deleted})
 		}
-		return true
-	})
-	finishShard()
+		more = it.Error() == nil && it.SeekGE(r.revisionKey(shard, afterAll)) // a seek forgets an error
+	}
 }

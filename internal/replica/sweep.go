@@ -7,6 +7,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
 )
@@ -33,33 +34,45 @@ func (s *Store) sweep(ctx context.Context) {
 		if s.stager.Orphans.Due(now - 2*timing.CommitLifetime) {
 			s.bells.sweep.ring()
 		}
-		for _, id := range taken {
-			partition := m.PartitionOf(id.Shard)
-			named, err := s.isNamed(partition, id)
-			switch {
-			case err == nil && !named:
-				//sim:probe blob swept
-				s.blobs.Delete(id)
-			case errors.Is(err, route.ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
-				s.blobs.Delete(id)
-				s.lost(id) // a later map may have given the partition back meanwhile
-			case err != nil:
-				s.stager.Orphans.Suspect(id)
+		for _, ids := range byShard(taken) {
+			if ctx.Err() == nil {
+				s.sweepShard(m, ids)
 			}
 		}
 	}
 }
 
-// isNamed reports whether a revision names a blob, once none can newly do so.
-func (s *Store) isNamed(partition int, id blob.ID) (named bool, err error) {
-	r := s.live.Load()[partition]
-	if r == nil {
-		return false, route.ErrNotHere
+// sweepShard deletes those of one shard's blobs that no revision names, once none can newly do so.
+func (s *Store) sweepShard(m *cluster.Map, ids []blob.ID) {
+	partition := m.PartitionOf(ids[0].Shard)
+	var named map[blob.ID]missingBlob
+	var applied time.Duration
+	err := error(route.ErrNotHere)
+	if r := s.live.Load()[partition]; r != nil {
+		applied = r.logTime() // before the search, which then sees all commits up to it
+		named, err = r.naming(ids)
 	}
+	for _, id := range ids {
+		_, isNamed := named[id]
+		switch {
+		case errors.Is(err, route.ErrNotHere) && !m.Partitions[partition].Holds(s.Self.ID):
+			s.blobs.Delete(id)
+			s.lost(id) // a later map may have given the partition back meanwhile
+		case err != nil:
+			s.stager.Orphans.Suspect(id)
+		case !isNamed:
+			s.sweepUnnamed(id, applied)
+		}
+	}
+}
+
+// sweepUnnamed sees to a blob that no commit up to a log time has named.
+func (s *Store) sweepUnnamed(id blob.ID, applied time.Duration) {
 	//sim:plant early-sweep false
-	if r.logTime() <= id.Born+timing.CommitLifetime {
-		return false, route.ErrBehind
+	if applied <= id.Born+timing.CommitLifetime {
+		s.stager.Orphans.Suspect(id)
+		return
 	}
-	err = r.with(func() { _, named = r.naming(id) })
-	return named, err
+	//sim:probe blob swept
+	s.blobs.Delete(id)
 }
