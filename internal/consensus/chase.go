@@ -28,7 +28,7 @@ type chase struct {
 
 // caughtUp is called regularly with how far a learner's log has come, and how far the log has committed.
 func (o *leaderState) caughtUp(learner cluster.MemberID, match, commit uint64) bool {
-	if match > 0 && match+4*uint64(o.flightLimit()) >= commit {
+	if o.nearEnd(match, commit) {
 		return true
 	}
 	c, next := o.chases[learner.Node()], chase{learner: learner, goal: commit, began: time.Now()}
@@ -40,6 +40,10 @@ func (o *leaderState) caughtUp(learner cluster.MemberID, match, commit uint64) b
 	}
 	o.chases[learner.Node()] = next
 	return c.learner == learner && c.previous != 0 && c.previous <= next.previous && next.previous <= longestLap && !o.wouldHoldUp(learner)
+}
+
+func (o *leaderState) nearEnd(match, commit uint64) bool {
+	return match > 0 && match+4*uint64(o.flightLimit()) >= commit
 }
 
 // wouldHoldUp reports whether every commit would wait for a learner that lags, since it would be one more

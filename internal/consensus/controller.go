@@ -14,6 +14,9 @@ import (
 	"readgate/internal/core/rejoin"
 )
 
+// reviewTicks lies between two looks at the cluster.
+const reviewTicks = timing.ReportTicks / 2
+
 // A controller is the part of the leader's state that looks after the cluster: it
 // keeps the map true to the nodes, Raft true to the map, and the log short.
 type controller struct {
@@ -24,6 +27,9 @@ type controller struct {
 	// born holds, for each node, an epoch by which the map had its present incarnation.
 	born   map[cluster.NodeID]uint64
 	chases map[cluster.NodeID]chase
+
+	// outheard is how long another member has heard more nodes. It leaves out a pause of this process.
+	outheard time.Duration
 
 	// These are for reviewDisk.
 	backloggedTicks int
@@ -96,7 +102,10 @@ func (o *leaderState) silent() (nodes []cluster.NodeID) {
 }
 
 func (o *leaderState) tick() {
-	if o.ticks%(timing.ReportTicks/2) != 0 || o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
+	if o.ticks%reviewTicks != 0 {
+		return
+	}
+	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
 	//sim:plant second-founding false

@@ -20,7 +20,7 @@ func (p *Peer) sendHeartbeats() {
 		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
 	}
 	if p.member != nil {
-		m.report.Node.MemberID = p.member.memberID
+		m.report.Node.MemberID, m.report.Hears = p.member.memberID, p.heardWithin(timing.SilentAfter)
 	}
 	known := p.Directory.Map()
 	if known != nil {

@@ -17,12 +17,24 @@ Status: open.
 The third is the same until the first absent member has been left out. From then on a commit is on three of four voters, so the two that stayed up have it, and a proof from them alone may exist.
 But their replies alone are no proof. Let D lead, and have C's acknowledgement of an entry that A and B lack. C reboots on an older disk, and takes its bound from A and B. The entry then reaches A, and commits.
 If A's disk is put back next, and A takes its bound from B and C, those three elect a leader without the entry, though only two disks of five were old.
-On paper that is closed if C answers for nobody's short proof until it has an entry from a later term. That is a third kind of proof, with a state of its own in the note, and the exploration has only three nodes to check it with.
-We did not build it: it would save one vouch when three members of five have failed, and a mistake in it would lose commits.
+
+**An attempt that failed.** We had thought that closed if C answers for nobody's short proof until it has an entry from a later term. We played that rule by a script on four nodes of the Raft library, and it lost a commit with two old disks:
+
+1. D stands many times, and only its pre-votes get through. In term 9 it gets C's vote, while A and B are in term 1.
+2. C comes back on an old disk, and takes its bound from A and B. A is elected in term 3, and C stores its first entry.
+3. B lacks that entry, gets D's delayed request, and votes for it. D now leads in term 9.
+4. B comes back on an old disk, and takes its bound from A and C. A, B and C commit in term 5.
+5. D is heard again, and commits another entry at the same index.
+
+The exploration would not have found this even with four nodes, since its elections are one step. A stricter rule, that C must have seen a *commit* in a later term, stops this history.
+We have no proof of it across changes of the voters or beside a second host, and nothing to check one with, so it is not a fix that can be tried safely.
+It would save one vouch, and only when three members of five have failed and one of them has been away for a minute.
 
 The second case is the price of forming a pair. If A could go on with C while B is away, then A and B could not serve after a reboot without C: A's disk might be from before it went on with C. So one of those two waits has to stay.
 
 We looked at whether [tenures](../hosts.md) end the fourth case, since with them an empty disk could be swapped in one entry too. That would only move the window. Until the swap has committed the old voters decide, and two of those three are gone.
+
+**What is left to try.** No fix that is known to be safe. The first two cases, and the third in its first minute, cannot have one.
 
 **What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number. `--trust-disks` ends the first three cases, where no directory is ever put back.
 

@@ -15,4 +15,8 @@ It hangs with the fix taken out. The poller also has a pulse now, so any other l
 A third way for load to cause an election has since been found and fixed (wait-unadmitted), but nothing suggests that the run used `?wait`. A leader that gets no CPU for 300 ms is replaced by design,
 and that leader's machine was full. The election cost time, and no answer was wrong.
 
+**A further attempt to repeat it.** 24 nodes ran on six cores, which other work also used, for two minutes under more load than they could serve. There was no election, and the longest gap in accepts was 100 ms.
+
+**What is left to try.** No fix, short of seeing it again on such machines. To its followers, a leader that gets no CPU for 300 ms is the same as one that has been paused for good, and that one must be replaced within 0.7 s.
+
 There is no test of this part, since it has never been reproduced, and it was not tried again on 60 machines. Every row of `bench/overload`, and the soak, fail on an election.

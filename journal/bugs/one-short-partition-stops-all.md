@@ -19,10 +19,16 @@ A replica that lacks a body starts no move, or moves that cannot end would take 
 
 **Cost.** Two nodes that are away together for over 20 s now have their partitions moved, and copied back when they return. If the log fills within those 20 s and the time that the copies take, all requests are still refused until then.
 
-**What is left.** If no replica of a partition is up, or those that are lack a body, the log fills as before. We weighed three ways to end that, and built none.
+**What is left.** If no replica of a partition is up, or those that are lack a body, the log fills as before. We know of no safe fix that is left to try.
+
+**An attempt that failed.** We built the likeliest one for a last replica that lacks a body. Its move began all the same, the unfinished copy counted toward the cut in place of the absent node's, and other nodes could copy from it.
+That ended the outage, and survived the loss of the last replica's disk. But when the newcomer was also away for 30 s, its move was called off, and it erased the only copy at its return.
+An acknowledged commit could then not be read with every node up, 3 times of 3, though only one disk had been lost. Today's rule kept it each time. To prevent that, such a move could never be called off, so a newcomer that dies or fills up would bring the outage back.
+
+The other ways lose too.
 - Cutting the log behind the live replicas would leave acknowledged commits on a single disk, or on none.
-- Counting an unfinished copy toward the cut fails if its source is then lost, since no node copies from it, and the absent ones could no longer catch up from the log.
-- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it.
+- Ending the move without the body would erase one of the two copies that the absent nodes may have.
+- Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
 
 **Test.** `TestAPartitionIsRebuiltFromItsLastReplica` in `internal/node` failed before, and `TestAPartitionWithoutAMajorityMovesOnlyFromAWholeCopy` in `internal/core/placement` has the rule.
 `TestNoCopyIsGivenUpWhileTheLastReplicaLacksABody` asserts the reason and that the body survives, and has the remaining outage marked as expected to fail.

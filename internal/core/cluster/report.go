@@ -42,6 +42,8 @@ type Report struct {
 	Stuck bool
 	// Stalled is how long its disk has not answered, or 0 if that is not long.
 	Stalled time.Duration
+	// Hears is how many nodes it has just heard from, if it is a member.
+	Hears int
 }
 
 // Fields implements wire.Message.
@@ -60,6 +62,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	c.Bool(&r.Full)
 	c.Bool(&r.Stuck)
 	wire.Ints(c, &r.Stranded)
+	wire.Int(c, &r.Hears)
 }
 
 // Health is the leader's knowledge of one node.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 )
@@ -15,6 +16,9 @@ import (
 
 // Unauthorized is the code of a refusal for want of a token.
 const Unauthorized readgate.Code = "unauthorized"
+
+// lastChance is how long a request that has reached its deadline waits for the table. Its answer is then still in time.
+const lastChance = (timing.AnswerWithin - timing.RequestTimeout) * 3 / 4
 
 // A source says where a grant was found. It is zero for one that cannot end.
 type source struct {
@@ -39,9 +43,9 @@ func (g *Grant) Check(ctx context.Context) error {
 	}
 	s := g.source.store
 	wait.Before(ctx)
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < refreshTimeout { // a read is held up to its deadline
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < lastChance { // a read is held up to its deadline
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.Background(), refreshTimeout)
+		ctx, cancel = context.WithTimeout(context.Background(), lastChance)
 		defer cancel()
 	}
 	if now := time.Now(); now.Sub(s.cache.Load().asOf) >= MaxTableAge && s.refresh(ctx, now) != nil {

@@ -1,0 +1,46 @@
+package consensus
+
+import (
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+)
+
+// Raft keeps a leader in office while it reaches a majority of the members, even if it reaches no other node.
+// Every node reports to every member, so each counts those that it hears, and a leader hands over to one
+// that goes on hearing more. The counts do not depend on who leads, so the lead does not go back and forth.
+
+// heardWithin counts the map's nodes that have been heard from in some time.
+func (p *Peer) heardWithin(span time.Duration) (count int) {
+	for _, n := range p.Directory.Map().AllNodes() {
+		if time.Since(p.addresses[n.ID].at) < span {
+			count++
+		}
+	}
+	return count
+}
+
+// reviewReach is called regularly. A node that has just come back may reach one member a little before
+// another, so it takes a lasting difference. Nothing is ordered during a transfer, so the heir must keep up.
+func (o *leaderState) reviewReach() {
+	var heir cluster.MemberID
+	most := o.heardWithin(timing.LiveWithin)
+	for _, voter := range o.applied.voters() {
+		h := o.healthOf(voter.Node())
+		if voter != o.memberID && h.Report != nil && h.Silent < timing.SilentAfter && h.Report.Hears > most && o.applied.votes(voter) && o.running(voter) {
+			heir, most = voter, h.Report.Hears
+		}
+	}
+	if o.outheard += reviewTicks * timing.RaftTick; heir == 0 {
+		o.outheard = 0
+	}
+	if o.outheard < timing.LiveWithin {
+		return
+	}
+	if status := o.raft.Status(); o.nearEnd(status.Progress[uint64(heir)].Match, status.GetCommit()) {
+		o.Logger.Warn("handing over the lead, as another member hears nodes that this one does not", "peer", heir.Node())
+		o.raft.TransferLeader(uint64(heir))
+		o.outheard = 0
+	}
+}
