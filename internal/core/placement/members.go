@@ -74,7 +74,7 @@ func (p *plan) majorityWithout(memberID cluster.MemberID) bool {
 
 // bestForMember returns the node that should have the next member ID, or nil.
 func (p *plan) bestForMember() *member {
-	candidates := filter(p.members, func(m *member) bool { return m.available() && !m.chosen() && m.offer != 0 })
+	candidates := filter(p.members, func(m *member) bool { return m.takes() && !m.chosen() && m.offer != 0 })
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -157,7 +157,7 @@ func (m *member) staying() bool { return !m.gone && !m.Leaving }
 // available reports whether the node may be given work.
 func (m *member) available() bool { return m.live && !m.Leaving }
 
-// takes reports whether the node may be given a partition.
+// takes reports whether the node may be given a partition, or the log.
 func (m *member) takes() bool { return m.available() && !m.full }
 
 func (p *plan) member(id cluster.NodeID) *member {

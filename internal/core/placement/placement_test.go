@@ -339,3 +339,19 @@ func TestNodesWhoseMovesAreStuckHoldUpNoOthers(t *testing.T) {
 		t.Errorf("after a join: loads %v", w.loads())
 	}
 }
+
+func TestAFullNodeIsMadeNoMemberUntilItHasRoom(t *testing.T) {
+	w := newWorld(t, 5, 3, cluster.MaxPartitions)
+	w.hosts[3].report.Full, w.hosts[0].down = true, true
+	if w.settle(); w.m.Node(3).MemberID != 0 || w.m.Node(4).MemberID == 0 {
+		t.Fatalf("beside a node with room, the members are %v", w.members())
+	}
+	w.hosts[1].down = true
+	if w.settle(); w.m.Node(3).MemberID != 0 {
+		t.Fatalf("with no other node, the members are %v", w.members())
+	}
+	w.hosts[3].report.Full = false
+	if w.settle(); w.m.Node(3).MemberID == 0 {
+		t.Errorf("once it has room, the members are %v", w.members())
+	}
+}
