@@ -50,7 +50,12 @@ func newController(current *cluster.Map) controller {
 }
 
 func (o *leaderState) hear(r *cluster.Report) {
-	if !o.posthumous(r) && placement.Admits(o.current, o.healthOf(r.Node.ID), r) {
+	held := o.healthOf(r.Node.ID)
+	if held.Report != nil {
+		// A stalled host keeps a leader in office. Only one that lasts without it may give its place away.
+		held.Silent -= held.Report.Stalled
+	}
+	if !o.posthumous(r) && placement.Admits(o.current, held, r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
 	if o.current.Node(r.Node.ID) != nil {

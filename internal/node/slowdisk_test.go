@@ -23,6 +23,19 @@ func (d *syncTimes) set(takes time.Duration, nodes ...int) {
 	}
 }
 
+// slow has a node's syncs take its time.
+func (d *syncTimes) slow(cfg *node.Config) {
+	takes := &d[cfg.ID]
+	cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			for began := time.Now(); time.Since(began) < time.Duration(takes.Load()); {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		return nil
+	}))
+}
+
 // playOnDisks is play with disks that can be slowed.
 func playOnDisks(t *testing.T, nodes int, test func(*stage, *syncTimes)) {
 	playOnDisksWith(t, nodes, 16<<20, test)
@@ -32,16 +45,8 @@ func playOnDisks(t *testing.T, nodes int, test func(*stage, *syncTimes)) {
 func playOnDisksWith(t *testing.T, nodes int, memoryBytes int64, test func(*stage, *syncTimes)) {
 	disks := new(syncTimes)
 	configure := func(cfg *node.Config) {
-		takes := &disks[cfg.ID]
 		cfg.MemoryBytes = memoryBytes
-		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
-				for began := time.Now(); time.Since(began) < time.Duration(takes.Load()); {
-					time.Sleep(10 * time.Millisecond)
-				}
-			}
-			return nil
-		}))
+		disks.slow(cfg)
 	}
 	play(t, nodetest.Options{Nodes: nodes, Configure: configure}, func(s *stage) {
 		defer disks.set(0, s.all()...)

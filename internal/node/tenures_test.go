@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/placement"
 	"readgate/internal/net/rpc"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -161,4 +163,26 @@ func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalOut(t *testing.T) 
 		s.awaitReady(reboots, original)
 		s.on(reboots, "auditor get plan => v1 1")
 	})
+}
+
+// The stalled member keeps the leader in office, and would later commit its own replacement.
+func TestAStalledHostIsNotReplacedWithoutAMajorityOfTheOthers(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ thirdDies, stallEnds time.Duration }{{2800 * ms, 10_000 * ms}, {0, 3300 * ms}, {0, 3600 * ms}, {0, 3900 * ms}} {
+		t.Run(fmt.Sprint("the third dies after ", c.thirdDies, " of ", c.stallEnds), func(t *testing.T) {
+			disks := new(syncTimes)
+			play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { keyed(cfg); disks.slow(cfg) }}, func(s *stage) {
+				leader, member, third := s.roles()
+				s.Run("owner put plan 1 => accepted v1")
+				s.addHost(member, vfs.NewMem(), withKey(7))
+				time.Sleep(3 * time.Second)
+				disks.set(stalled, member)
+				time.Sleep(c.thirdDies)
+				s.Crash(third)
+				time.Sleep(c.stallEnds - c.thirdDies)
+				disks.set(0, member)
+				s.on(leader, "sleep 5s", "auditor get plan => v1 1")
+			})
+		})
+	}
 }

@@ -10,8 +10,8 @@ Status: fixed.
 
 **Fix.** A host that reports a stalled disk keeps no other out, and its messages are dropped while another with its number is heard. To the proofs that is the same as a cut, so they need no change.
 
-**Siblings.** The leader's table of reports already took the new host's. If the new host cannot take the place, as without a leader, the old one keeps it once its disk answers.
+**Siblings.** The leader must not hurry: see [stall-bars-needed-member](stall-bars-needed-member.md). If the new host cannot take the place, as without a leader, the old one keeps it once its disk answers.
 
-**Cost.** A second host that was started by mistake now takes the place after a stall of 3 s, as it does after 2 s of silence.
+**Cost.** A second host that was started by mistake now takes the place after a stall of about 5 s, as it does after 2 s of silence.
 
 **Tests.** `TestAHostWhoseDiskHasStalledCanBeReplacedWhileItRuns` in `internal/node` failed before. `TestAHostWhoseDiskAnswersAgainKeepsItsPlaceBesideOneThatWaits` guards the other side.
