@@ -100,12 +100,18 @@ func New(self string, net transport.Network) *Endpoint {
 // Start begins to receive.
 func (e *Endpoint) Start() { e.net.Listen(e) }
 
-// Close closes the network and waits for handlers to return.
+// Close closes the network, fails the calls that are under way, and waits for handlers to return.
 func (e *Endpoint) Close() error {
 	e.mu.Lock()
 	e.cancel()
 	e.mu.Unlock()
 	err := e.net.Close()
+	e.mu.Lock()
+	for id, c := range e.calls {
+		delete(e.calls, id)
+		c.replies <- Reply{From: c.to, err: ErrUnreachable}
+	}
+	e.mu.Unlock()
 	e.serving.Wait()
 	return err
 }

@@ -134,3 +134,15 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestNoCallOutlastsItsEndpoint(t *testing.T) {
+	withPair(t, func(t *testing.T, _ *memnet.Net, a, _ *Endpoint) {
+		time.AfterFunc(time.Millisecond, func() { a.Close() })
+		began := time.Now()
+		for range 2 { // one that is under way, and one that begins afterwards
+			if _, err := double(a, "b", 500); !errors.Is(err, ErrUnreachable) || time.Since(began) > time.Millisecond {
+				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+		}
+	})
+}
