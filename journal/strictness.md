@@ -179,8 +179,12 @@ The old test was indeed wrong: it gives the same figures with the fix and withou
 `TestTheCacheLevelsOffUnderASteadyLoad` is back with the third row, and its old seed and limit. Its figures differed by under 0.01% in 15 runs.
 The last two rows show what the fix leaves. A version is cached from its fifth read however long that takes, so where reads are rarer the cache takes longer to level off. Even so it held under half as much as without the fix.
 
-### One more false alarm
+### Two more false alarms
 
 A seed without faults had a pruned session send a commit while its reset was on its way. The reads at that arrival were unknown, so the commit got `unread_target`, which is right.
 A strict check allowed that only after a second, or when memory was short. It now allows it for any commit that crosses with its session's reset, since a history need not show that a session was pruned.
 It excuses no accept. `TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset` has both sides.
+
+In another such seed, in scope `commit`, two copies of a key were uploading while a third commit was accepted. The later copy was dated by the earlier, so it was in doubt, and the read that had been retired permitted it no write.
+The guarantees list that rejection as needless, but a strict check knew of no doubt. It now allows an `unread_target` after such an accept, if either commit had an earlier copy. The half in which that is the accepted one was found by reading.
+It too excuses no accept, and `TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite` has both sides.

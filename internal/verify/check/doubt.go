@@ -52,6 +52,15 @@ func (c *checker) dateByFirstCopies(attempts []*commit) {
 // doubt returns the span in which a server may have taken the commit to arrive, and judged it.
 func (cm *commit) doubt() span { return span{min(cm.earliest, cm.start), cm.end} }
 
+// retried reports whether an earlier copy may have dated the commit. Its span then lasts until it is judged.
+func (cm *commit) retried() bool { return cm.firstSent < cm.start }
+
+// mayBeDisowned reports whether a read may have lost its right to write by an accept in scope commit,
+// because that commit or this one was retried. A read that may have been retired permits nothing.
+func (m *memory) mayBeDisowned(r *read, cm *commit) bool {
+	return m.retiring.has(span{r.start, cm.end}, func(d *commit) bool { return d != cm && (d.retried() || cm.retried()) })
+}
+
 // straddlesReset reports whether a commit may have been taken for that of an earlier memory (rule 7).
 func (m *memory) straddlesReset(cm *commit) bool { return m.resets.has(cm.doubt(), anything) }
 

@@ -223,3 +223,18 @@ func TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset(t *testing.T) {
 		"another session's": with(false, reset("bob").sent(2999, 5)),
 	})
 }
+
+func TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite(t *testing.T) {
+	unread, accept := put("ann", 9, "x").key("k").unread("x"), put("ann", 2, "y").key("l")
+	slowUnread, slowAccept := unread.sent(3000, 500).pendingAt(3020), accept.sent(1500, 900).pendingAt(1520)
+	with := func(fine bool, commits ...op) timedCase {
+		return timedCase{calm, readgate.ScopeCommit, fine, append(commits, put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1))}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"the rejected commit had a copy":  with(true, unread.replayed().sent(2990, 600), slowUnread, accept.sent(3100, 1)),
+		"it had none":                     with(false, slowUnread, accept.sent(3100, 1)),
+		"it had, and nothing was retired": with(false, unread.replayed().sent(2990, 600), slowUnread),
+		"the accepted commit had a copy":  with(true, accept.replayed().sent(1490, 1000), slowAccept, unread.sent(3000, 1)),
+		"that had none":                   with(false, slowAccept, unread.sent(3000, 1)),
+	})
+}

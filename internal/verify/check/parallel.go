@@ -81,8 +81,7 @@ func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
 	if len(moves) == 0 || slices.ContainsFunc(moves, byOther) || sh.doubt(cm.everywhere().end) != 0 {
 		return false
 	}
-	// A commit that is dated by an earlier copy has a span that may last until its verdict.
-	mayPrecede := func(d *commit) bool { return d.start <= cm.arrivedBy() || cm.firstSent < cm.start }
+	mayPrecede := func(d *commit) bool { return d.start <= cm.arrivedBy() || cm.retried() }
 	if !mayPrecede(moves[0].by) {
 		return true
 	}
