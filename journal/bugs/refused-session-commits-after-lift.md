@@ -13,4 +13,7 @@ so a refusal that is placed under the old version has had its event applied in q
 
 **Cost.** Such a 410 takes two rounds. A commit that is being judged at the very moment of the lift may get 410 and leave no trace, like one that came just after it.
 
+**What it cannot reach.** By its source, `6f358d0` logs nothing for such a refusal. So after an upgrade in quarantine, a session that only that build refused is the same on disk as one that never came.
+The second must commit after the lift, so the first can. It is like an agent that has been silent since the restore, and the lift is the operator's word that none is left.
+
 **Test.** `TestASessionThatTheQuarantineRefusedStaysRefused` in `internal/cli/transfer`.
