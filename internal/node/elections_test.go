@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/verify/knownbug"
 )
 
 // These show that a cluster which can keep a leader can also elect one.
@@ -90,4 +94,38 @@ func TestARemovedLeaderHandsOverThoughCommitsAreSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rejection is one entry of about 300 KB, and the heartbeats wait behind it.
+func TestALongRejectionOnSlowLinksDeposesNoLeader(t *testing.T) {
+	links := []*slowLink{newSlowLink(0), newSlowLink(1), newSlowLink(2)}
+	attach := func(cfg *node.Config) {
+		for _, link := range links {
+			link.attach(cfg)
+		}
+	}
+	play(t, nodetest.Options{Nodes: 3, Configure: attach}, func(s *stage) {
+		leader := s.Leader()
+		for mate := range 10 {
+			var writes []string
+			for range 100 {
+				var name string
+				for len(name) < 480 {
+					name += rand.Text() // or the entry would be compressed
+				}
+				s.on(leader, "wide get "+name+" => v0 absent")
+				writes = append(writes, "put "+name+" x")
+			}
+			s.mustAccept(fmt.Sprint("mate", mate, " ", strings.Join(writes, " + ")))
+		}
+		time.Sleep(time.Second)
+		for _, link := range links {
+			link.bytesPerSecond.Store(512 << 10)
+		}
+		time.Sleep(time.Second)
+		before := s.Nodes[leader].Status().Term
+		s.Do(fmt.Sprint("wide put plan x key=k node=", leader))
+		after := s.Nodes[leader].Status().Term
+		knownbug.Open(s.t, "long-rejection-deposes-leader", after == before, "term %d was followed by %d", before, after)
+	})
 }
