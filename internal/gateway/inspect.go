@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"readgate"
@@ -121,11 +122,16 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 
 // History returns the versions of a shard that are kept, newest first.
 func (g *Gateway) History(ctx context.Context, shard string) ([]readgate.Change, error) {
+	return g.LastChanges(ctx, shard, math.MaxInt)
+}
+
+// LastChanges returns the first few of History.
+func (g *Gateway) LastChanges(ctx context.Context, shard string, limit int) ([]readgate.Change, error) {
 	at, err := g.barrier(ctx)
 	if err != nil {
 		return nil, refusal(err)
 	}
-	changes, err := g.Partitions.History(ctx, readgate.ShardID(shard), at)
+	changes, err := g.Partitions.History(ctx, readgate.ShardID(shard), at, limit)
 	return changes, refusal(err)
 }
 

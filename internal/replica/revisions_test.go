@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -36,12 +37,18 @@ func TestAQuestionAboutAShardCostsNoMoreForALongerHistory(t *testing.T) {
 	s := newScript(t)
 	questions := map[string]func(){
 		"its latest versions": func() {
-			h, err := (&historyQuery{shard: hot}).answer(s.replica())
+			h, err := (&historyQuery{shard: hot, limit: math.MaxInt}).answer(s.replica())
 			s.must(err)
 			for i, change := range *h {
 				if len(*h) != maxHistory || change.Version != s.header.Position-readgate.Position(i) {
 					t.Fatalf("change %d of %d has version %d", i, len(*h), change.Version)
 				}
+			}
+		},
+		"its last ten": func() {
+			h, err := (&historyQuery{shard: hot, limit: 10}).answer(s.replica())
+			if s.must(err); len(*h) != 10 || (*h)[0].Version != s.header.Position {
+				t.Fatalf("it got %d changes", len(*h))
 			}
 		},
 		"a snapshot": func() {

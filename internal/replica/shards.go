@@ -302,9 +302,9 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 // maxHistory is the most versions that History returns.
 const maxHistory = 10_000
 
-// History returns the versions of a shard that one replica has kept, newest first.
-func (s *Store) History(ctx context.Context, shard readgate.ID, atLeast readgate.Position) ([]readgate.Change, error) {
-	h, err := ask[history](ctx, s, rpc.History, &historyQuery{s.target(shard, atLeast), shard})
+// History returns up to limit of the versions of a shard that one replica has kept, newest first.
+func (s *Store) History(ctx context.Context, shard readgate.ID, atLeast readgate.Position, limit int) ([]readgate.Change, error) {
+	h, err := ask[history](ctx, s, rpc.History, &historyQuery{s.target(shard, atLeast), shard, limit})
 	if err != nil {
 		return nil, err
 	}
@@ -314,11 +314,13 @@ func (s *Store) History(ctx context.Context, shard readgate.ID, atLeast readgate
 type historyQuery struct {
 	target
 	shard readgate.ID
+	limit int
 }
 
 func (q *historyQuery) Fields(c *wire.Codec) {
 	q.target.Fields(c)
 	c.Array(q.shard[:])
+	wire.Int(c, &q.limit)
 }
 
 func (q *historyQuery) answer(r *replica) (*history, error) {
@@ -337,7 +339,7 @@ func (q *historyQuery) answer(r *replica) (*history, error) {
 			Version: version, Session: rev.Session, Time: time.UnixMilli(rev.WallMillis),
 			Bytes: rev.Bytes, Deleted: rev.Form == event.Deleted, Only: only,
 		})
-		return len(h) < maxHistory
+		return len(h) < min(q.limit, maxHistory)
 	})
 	return &h, err
 }

@@ -173,7 +173,7 @@ func (o *routes) changeByAnother(ctx context.Context, shard string, version read
 	if version == 0 {
 		return nil, nil
 	}
-	history, err := o.History(ctx, shard)
+	history, err := o.LastChanges(ctx, shard, 1)
 	if err != nil || len(history) == 0 || history[0].Session == readgate.SystemSession(importer) {
 		return nil, err
 	}

@@ -78,9 +78,9 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	for i := range s.Reads {
 		if read := &s.Reads[i]; read.Changes != nil && !read.Listing {
 			group.Go(func() error {
-				changes, err := o.changesAfter(ctx, read.Name, read.Read)
+				changes, err := o.changesAfter(ctx, read.Name, read.Read, maxChanges)
 				if len(changes) > 0 {
-					read.Changes = changes[:min(len(changes), maxChanges)]
+					read.Changes = changes
 				}
 				return err
 			})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -158,7 +159,7 @@ func (o *routes) history(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, err := o.changesAfter(r.Context(), name, 0)
+	changes, err := o.changesAfter(r.Context(), name, 0, math.MaxInt)
 	if err == nil && changes == nil {
 		err = errNoShard(name)
 	}
@@ -168,8 +169,8 @@ func (o *routes) history(r *http.Request) (any, error) {
 	return History{changes, o.Directory.Map().Settings.Floor}, nil
 }
 
-func (o *routes) changesAfter(ctx context.Context, shard string, version readgate.Position) (changes []Change, err error) {
-	history, err := o.History(ctx, shard)
+func (o *routes) changesAfter(ctx context.Context, shard string, version readgate.Position, limit int) (changes []Change, err error) {
+	history, err := o.LastChanges(ctx, shard, limit)
 	for _, c := range history {
 		if c.Version > version {
 			changes = append(changes, changeOf(c))
