@@ -20,11 +20,13 @@ const (
 	maxKeptNotices = 1024
 	// keptNoticePause comes between two attempts to identify one.
 	keptNoticePause = 20 * time.Millisecond
+	// unidentified is no agent's session, and not the empty one that operators' requests are charged to.
+	unidentified = "\x00"
 )
 
 // readUnidentified reads a post whose sender cannot be told for now, if there is room. All such posts are charged to one session.
 func (x *exchange) readUnidentified() {
-	if x.event.Kind == KindMCP && x.header.IsPost() && x.server.admission.Enter(&x.pass, "", "") {
+	if x.event.Kind == KindMCP && x.header.IsPost() && x.server.admission.Enter(&x.pass, "", unidentified) {
 		x.setDeadline(x.shared.Context)
 		_, _ = x.readBody(readgate.MaxCommitBytes) // the refusal stands, whatever comes of this
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate"
@@ -99,4 +100,18 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 
 	large := busy.postMCP(toolCall(4, "write", fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))))
 	knownbug.Open(t, "mcp-refusal-kills-python-agent", large.status == 200, "a large write got the status %d", large.status)
+}
+
+func TestPostsThatCannotBeIdentifiedLeaveRoomForOperators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, httpapi.Config{
+			Gateway: newStub(), Admission: smallNode, Status: func() any { return nil },
+			Naming: func() (cluster.Naming, bool) { return cluster.Naming{}, false },
+		})
+		for range 300 {
+			defer dial(head("POST /s/a/mcp", "Content-Length: 20000")).Close()
+		}
+		time.Sleep(httpapi.DefaultTimeout + time.Second) // they are now being read
+		answerOn(t, dial(head("GET /v1/cluster"))).ok()
+	})
 }
