@@ -68,7 +68,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.checkSoleVoter(max(m.committed.Index, m.report.Durable), m.report.Formed)
-	if m.report.Stalled > 0 {
+	if m.report.Stalled > 0 && p.Stalled() == 0 { // if all stall, each would give another's place away
 		p.stalls[from.ID] = sighting{address: from.Address, at: time.Now()}
 	}
 	if !p.admit(speaker{from.ID, from.Host, from.Address, m.tenure, from.MemberID, m.wants}) {

@@ -120,15 +120,11 @@ func (p *Peer) outdate() {
 	}
 }
 
-// mayHaveMoved is false if no other host can be using the node's member ID. Either the map has
-// the node at this address, or the cluster is a pair, whose every majority has the other node in it.
+// mayHaveMoved is false if no other host can be using the node's member ID, since the map has the node at this address.
+// A cluster of two is no exception. Its every majority has the other node in it, but that can be two hosts as well.
 func (p *Peer) mayHaveMoved() bool {
 	known := p.Directory.Map()
-	if known == nil || known.Node(p.Self.ID) == nil {
-		return true
-	}
-	pair := known.Settings.Replicas == 2 && len(known.Nodes) == 2
-	return !pair && known.Node(p.Self.ID).Address != p.Self.Address
+	return known == nil || known.Node(p.Self.ID) == nil || known.Node(p.Self.ID).Address != p.Self.Address
 }
 
 // needed reports whether the cluster can get a leader with one of this node's member IDs,

@@ -73,7 +73,7 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool) *Waiting {
 	if len(wait.For) > 0 {
 		sentences = append(sentences, fmt.Sprintf("Node %d is waiting for %s.", self, nodesNamed(wait.For)))
 	}
-	if stranger && wait.Unproven && len(wait.For) > 0 {
+	if stranger && wait.Unproven && (len(wait.For) > 0 || wait.Forgetful) {
 		sentences = append(sentences, fmt.Sprintf("Node %d was last on another host. Before you vouch for it, make sure that no other host has its number, or there may be two clusters.", self))
 	}
 	if wait.Longer {

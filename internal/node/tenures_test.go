@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,8 +154,10 @@ func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalOut(t *testing.T) 
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.split(original)
 		mend := s.lose(rpc.Raft, anyNode, anyNode)
-		s.addHost(original, vfs.NewMem())
+		twin := s.addHost(original, vfs.NewMem())
 		time.Sleep(10 * time.Second)
+		s.must(s.vouch(twin, original))
+		time.Sleep(5 * time.Second)
 		s.Crash(reboots)
 		mend()
 		s.Restart(reboots)
@@ -182,6 +185,48 @@ func TestAStalledHostIsNotReplacedWithoutAMajorityOfTheOthers(t *testing.T) {
 				time.Sleep(c.stallEnds - c.thirdDies)
 				disks.set(0, member)
 				s.on(leader, "sleep 5s", "auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+func TestTwoNodesThatEachReplaceTheOtherDoNotBothServe(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.split(0, len(s.Nodes))
+		besideFirst, besideSecond := s.addHost(1, vfs.NewMem()), s.addHost(0, vfs.NewMem())
+		time.Sleep(20 * time.Second)
+		s.on(0, "ann get plan => unavailable")
+		s.on(1, "bob get plan => unavailable")
+		if w := s.Nodes[besideFirst].Status().Waiting; w == nil || !strings.Contains(w.Reason, "make sure that no other host has its number") {
+			s.t.Fatalf("the new host says %+v", w)
+		}
+		s.Stop(besideSecond)
+		s.Stop(1)
+		s.must(s.vouch(besideFirst, 1))
+		s.awaitReady(0, besideFirst)
+		s.on(besideFirst, "auditor get plan => v1 1")
+	})
+}
+
+func TestTwoNodesWhoseDisksBothStallKeepTheirPlaces(t *testing.T) {
+	for name, diskOf := range map[string]func(*stage, int) *vfs.MemFS{
+		"beside empty hosts": func(*stage, int) *vfs.MemFS { return vfs.NewMem() },
+		"beside copies":      (*stage).copyOfDisk,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOnDisks(t, 2, func(s *stage, disks *syncTimes) {
+				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+				disks.set(stalled, 0, 1)
+				time.Sleep(5 * time.Second)
+				a, b := s.addHost(0, diskOf(s, 0)), s.addHost(1, diskOf(s, 1))
+				time.Sleep(10 * time.Second)
+				disks.set(0, 0, 1)
+				time.Sleep(5 * time.Second)
+				s.Stop(a)
+				s.Stop(b)
+				s.awaitReady(0, 1)
+				s.on(0, "auditor get plan => v1 1")
 			})
 		})
 	}

@@ -5,7 +5,7 @@ Status: narrowed, still open.
 **Found by** the author of [the fixes for hosts](../hosts.md), a model, by reasoning. Tests of whole nodes have since shown all three cases.
 
 **How it shows.** Two sides of a cut both serve, and one lacks the other's commits:
-- after a vouch for a new host, while the old one still runs and a second voter is away;
+- after a vouch for a new host, while the old one still runs and a second voter is away, or in a cluster of two has a vouched successor too;
 - with `--trust-disks`, if a directory and its copy both run;
 - if a copy of node 0's directory from before any other node joined meets only new, empty nodes.
 
