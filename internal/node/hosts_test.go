@@ -309,7 +309,8 @@ func TestAnEmptiedVoterCountsThoughItsPlaceIsGoingToAnother(t *testing.T) {
 	})
 }
 
-// The peer cannot tell this host from a replaced one, so it needs an operator's word, and no more.
+// The peer cannot tell this host from a replaced one, so it needs an operator's word.
+// The host needs one too, unless nobody has noticed that its disk is old.
 func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
 		old := s.copyOfDisk(1)
@@ -320,6 +321,10 @@ func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
 		s.refuse(0)
 		if err := s.vouch(0, 0); err != nil {
 			s.t.Fatal(err)
+		}
+		time.Sleep(5 * time.Second)
+		if w := s.Nodes[moved].Status().Waiting; w != nil && w.Command == "readgate cluster vouch 1" {
+			s.must(s.vouch(moved, 1))
 		}
 		s.AwaitReady()
 		s.on(moved, "auditor get plan => v1 1")

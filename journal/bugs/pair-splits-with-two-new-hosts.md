@@ -16,6 +16,6 @@ But the other node can be two hosts as well. The two majorities then share no pr
 **Siblings.** A vouch on both sides, against that advice, is [vouch-or-founder-beside-another-host](vouch-or-founder-beside-another-host.md). Copies of both directories that are started during a cut are old copies of a majority, which is [KB4](KB4.md).
 An emptied disk at its member's own address still resumes unaided, so one address must not lead to two hosts.
 
-**Cost.** Replacing a host of a two-node cluster at another address takes one more command.
+**Cost.** Replacing a host of a two-node cluster at another address takes one more command, and so does starting an old copy of its disk there.
 
-**Test.** `TestTwoNodesThatEachReplaceTheOtherDoNotBothServe` in `internal/node`, which failed before.
+**Test.** `TestTwoNodesThatEachReplaceTheOtherDoNotBothServe` in `internal/node`, which failed before. The tester's script expects one side to serve unaided. With a vouch on that side added, it and its control pass.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestTwoNodesWhoseDisksBothStallKeepTheirPlaces` in `internal/node`, which failed before beside empty hosts.
+**Test.** `TestTwoNodesWhoseDisksBothStallKeepTheirPlaces` in `internal/node`, which failed before beside empty hosts. The tester's script and its control pass.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"readgate/internal/consensus"
@@ -55,6 +56,17 @@ func (w *world) vouchInPlaceOf(gone *host) {
 			}
 		})
 	}
+}
+
+// vouchForNewHost is the operator of two nodes, who has turned the old host off. It vouches
+// only for a host that asks since it is new, and that hears a peer whose disk really is sound.
+func (w *world) vouchForNewHost(h *host) {
+	h.call(time.Second, func(ctx context.Context, n *node.Node) {
+		unsound := slices.ContainsFunc(w.hosts, func(other *host) bool { return other != h && (other.lost || other.tainted) })
+		if waiting := n.Status().Waiting; !unsound && waiting != nil && len(waiting.For) == 0 && strings.Contains(waiting.Reason, "was last on another host") {
+			_ = n.Vouch(ctx, h.id) // it is tried again
+		}
+	})
 }
 
 func (w *world) retire(h *host) {
@@ -120,6 +132,9 @@ func (w *world) replaceHost() {
 		time.Sleep(2 * maxStraggle) // until then the other's reports may yet take the number back
 		pair[1].lost, w.twinned = true, false
 		w.missing--
+		for ; w.settings.Replicas == 2 && !w.stopping && pair[1].lost; time.Sleep(200 * time.Millisecond) {
+			w.vouchForNewHost(pair[1])
+		}
 	}()
 }
 
