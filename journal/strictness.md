@@ -182,9 +182,14 @@ The last two rows show what the fix leaves. A version is cached from its fifth r
 ### Two more false alarms
 
 A seed without faults had a pruned session send a commit while its reset was on its way. The reads at that arrival were unknown, so the commit got `unread_target`, which is right.
-A strict check allowed that only after a second, or when memory was short. It now allows it for any commit that crosses with its session's reset, since a history need not show that a session was pruned.
+A strict check allowed that only after a second, or when memory was short. It now allows it for a commit that crosses with its session's reset, in runs whose limits can prune sessions, since a history need not show that one was.
 It excuses no accept. `TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset` has both sides.
 
 In another such seed, in scope `commit`, two copies of a key were uploading while a third commit was accepted. The later copy was dated by the earlier, so it was in doubt, and the read that had been retired permitted it no write.
 The guarantees list that rejection as needless, but a strict check knew of no doubt. It now allows an `unread_target` after such an accept, if either commit had an earlier copy. The half in which that is the accepted one was found by reading.
 It too excuses no accept, and `TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite` has both sides.
+
+### Those changes were reviewed in turn
+
+Another model found that none of them can pass a wrong accept, and that two passed a forbidden rejection. The allowance for a reset held in runs that prune nothing, and that for a retry took in accepts from before its first copy.
+Both were then narrowed as it proposed, each with a case in its test. The guarantees had also not said where a retry's span ends, and now do.

@@ -34,6 +34,8 @@ type Options struct {
 	// Evicts says that servers were short of memory, restarted or moved partitions, as any Doubt implies.
 	// They may then forget at once which reads a session had, and reject a commit that is in flight while its session is active.
 	Evicts bool
+	// Prunes says that their limits were so small that sessions may have been pruned, which a history need not show.
+	Prunes bool
 }
 
 // LongestStall is the Doubt for a run whose faults are not known.

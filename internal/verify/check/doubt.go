@@ -58,7 +58,9 @@ func (cm *commit) retried() bool { return cm.firstSent < cm.start }
 // mayBeDisowned reports whether a read may have lost its right to write by an accept in scope commit,
 // because that commit or this one was retried. A read that may have been retired permits nothing.
 func (m *memory) mayBeDisowned(r *read, cm *commit) bool {
-	return m.retiring.has(span{r.start, cm.end}, func(d *commit) bool { return d != cm && (d.retried() || cm.retried()) })
+	return m.retiring.has(span{r.start, cm.end}, func(d *commit) bool {
+		return d != cm && (d.retried() || cm.retried() && d.end >= cm.firstSent)
+	})
 }
 
 // straddlesReset reports whether a commit may have been taken for that of an earlier memory (rule 7).
@@ -76,7 +78,7 @@ func (m *memory) mayBeUnproved(cm *commit) bool {
 		return true
 	case cm.bounded && time.Duration(doubt.end-doubt.start) > emptyKeptFor:
 		return true
-	case m.straddlesReset(cm): // it may have arrived while its session was pruned, which a history need not show
+	case m.Prunes && m.straddlesReset(cm): // it may have arrived while its session was pruned
 		return true
 	case m.Doubt == 0 && !m.Evicts && time.Duration(doubt.end-doubt.start) <= readsKeptFor:
 		return false
@@ -89,5 +91,5 @@ func (m *memory) mayBeUnproved(cm *commit) bool {
 		return r.kind <= history.List && during.start <= doubt.end && during.end >= doubt.start
 	}
 	writes := func(d *commit) bool { return d != cm && (d.verdict == accepted || d.verdict == unknown) }
-	return m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
+	return m.straddlesReset(cm) || m.deciding.has(doubt, writes) || slices.ContainsFunc(m.ops, reads)
 }

@@ -214,10 +214,13 @@ func TestItsSessionsWriteMayRejectACommitOnlyIfItOvertookAFetch(t *testing.T) {
 
 func TestACreationMayBeUnprovedIfItCrossedWithItsSessionsReset(t *testing.T) {
 	with := func(fine bool, reset op) timedCase {
-		return timedCase{options: calm, fine: fine, script: []op{get("bob", "x", 0).sent(1000, 1), reset, put("ann", 1, "x").unread("x").sent(3000, 10)}}
+		return timedCase{options: check.Options{Strict: true, Prunes: true}, fine: fine, script: []op{get("bob", "x", 0).sent(1000, 1), reset, put("ann", 1, "x").unread("x").sent(3000, 10)}}
 	}
+	roomy := with(false, reset("ann").sent(2999, 5))
+	roomy.options = calm
 	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
 		"they overlap":      with(true, reset("ann").sent(2999, 5)),
+		"nothing is pruned": roomy,
 		"it came before":    with(false, reset("ann").sent(2000, 5)),
 		"it came later":     with(false, reset("ann").sent(4000, 5)),
 		"another session's": with(false, reset("bob").sent(2999, 5)),
@@ -231,10 +234,11 @@ func TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite(t *testing.T) {
 		return timedCase{calm, readgate.ScopeCommit, fine, append(commits, put("bob", 1, "x").sent(1000, 1), get("ann", "x", 1).sent(2000, 1))}
 	}
 	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
-		"the rejected commit had a copy":  with(true, unread.replayed().sent(2990, 600), slowUnread, accept.sent(3100, 1)),
-		"it had none":                     with(false, slowUnread, accept.sent(3100, 1)),
-		"it had, and nothing was retired": with(false, unread.replayed().sent(2990, 600), slowUnread),
-		"the accepted commit had a copy":  with(true, accept.replayed().sent(1490, 1000), slowAccept, unread.sent(3000, 1)),
-		"that had none":                   with(false, slowAccept, unread.sent(3000, 1)),
+		"the rejected commit had a copy":                  with(true, unread.replayed().sent(2990, 600), slowUnread, accept.sent(3100, 1)),
+		"it had none":                                     with(false, slowUnread, accept.sent(3100, 1)),
+		"it had, and nothing was retired":                 with(false, unread.replayed().sent(2990, 600), slowUnread),
+		"the accepted commit had a copy":                  with(true, accept.replayed().sent(1490, 1000), slowAccept, unread.sent(3000, 1)),
+		"that had none, and had ended before the other's": with(false, slowAccept, unread.replayed().sent(2990, 600), slowUnread),
+		"that had none":                                   with(false, slowAccept, unread.sent(3000, 1)),
 	})
 }

@@ -17,7 +17,8 @@ import (
 // checkOptions is strict if there are no faults.
 func (w *world) checkOptions() check.Options {
 	if w.faults == nil {
-		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown}
+		prunes := w.settings.MaxReads < 10_000 || w.config.SessionBytes < 1<<30
+		return check.Options{Strict: true, Evicts: w.config.MemoryBytes <= 4<<20 || w.grown, Prunes: prunes}
 	}
 	return check.Options{Evicts: true}
 }
