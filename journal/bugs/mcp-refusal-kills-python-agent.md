@@ -16,6 +16,7 @@ All such posts are charged to one session, so senders that nobody has checked ge
 
 - A post that a busy node has no room for, if it is over 16 KiB, or chunked and over 2 KiB. The node passes over it without keeping it. Picking the ID out on the way needs a parser that holds no long string in memory, which the JSON library is not. That was not built.
 - A large post that waits for `100 Continue`, or for memory, during an outage.
+- A batch that has a notification, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.
 
 Nothing wrong is accepted in any of them. The session is the URL's, so an agent that connects again has lost nothing.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only the gateway tried a notice again. A node whose table of tokens is too old refuses a request before the gateway sees it.
 
-**Fix.** The node reads such a post, and keeps it with its head if it only cancels calls. It identifies the sender as soon as it can, and then hands the notice to the gateway.
+**Fix.** The node reads such a post, and keeps its [notices](notice-in-batch-not-kept.md) with its head. It identifies the sender as soon as it can, and then hands the notice to the gateway.
 
 **What lost.** Going by the last copy of the table needs no waiting. But a revoked token could then cancel its holder's calls, and a node that has just started may have no copy.
 

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"time"
@@ -16,7 +15,7 @@ import (
 // node keeps that. And some clients' libraries end at such a status, so calls are refused inside a 200.
 
 const (
-	// maxKeptNotices bounds the posts that wait to be identified. Each has a head, and maxNoticeBytes at most.
+	// maxKeptNotices bounds the posts that wait to be identified. Each has a head, and about maxNoticeBytes at most.
 	maxKeptNotices = 1024
 	// keptNoticePause comes between two attempts to identify one.
 	keptNoticePause = 20 * time.Millisecond
@@ -36,8 +35,11 @@ func (x *exchange) readUnidentified() {
 func (x *exchange) refusePost(p *api.Problem) {
 	post := x.postSoFar()
 	x.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
-	if p.Status == http.StatusServiceUnavailable && len(post) <= maxNoticeBytes && mcpapi.OnlyCancels(post) {
-		x.keepNotice(bytes.Clone(post))
+	if p.Status != http.StatusServiceUnavailable {
+		return
+	}
+	if notices := mcpapi.Notices(post, maxNoticeBytes); notices != nil {
+		x.keepNotice(notices)
 	}
 }
 

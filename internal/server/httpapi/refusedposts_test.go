@@ -21,7 +21,11 @@ const cancelFirst = `{"jsonrpc": "2.0", "method": "notifications/cancelled", "pa
 
 func TestANoticeOutlastsAnOutageThatHidesItsToken(t *testing.T) {
 	for _, revoked := range []bool{false, true} {
+		long := strings.Replace(cancelFirst, `"params": {`, `"params": {"reason": "`+strings.Repeat("x", 3000)+`", `, 1)
+		batch := fmt.Sprintf("[%s, %s]", toolCall(2, "read", readBudget), cancelFirst)
 		for framing, body := range map[string]string{
+			fmt.Sprint("Content-Length: ", len(long)):        long,
+			fmt.Sprint("Content-Length: ", len(batch)):       batch,
 			fmt.Sprint("Content-Length: ", len(cancelFirst)): cancelFirst,
 			"Transfer-Encoding: chunked":                     fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(cancelFirst), cancelFirst),
 		} {
@@ -61,6 +65,10 @@ func TestANoticeOutlastsTheStartOfItsNode(t *testing.T) {
 		sound, starting := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
 		sound.do("PUT /s/mate/v1/shards/budget", "900", asAdmin).ok()
 		sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), asAdmin).ok()
+		write := decode[toolResponse](starting.do("POST /s/a/mcp", toolCall(2, "write", writePlan), asAdmin).ok())
+		if write.code() != readgate.Unavailable || strings.Contains(write.text(), "did nothing") { // it may be a proxy's repeat
+			t.Errorf("a write got %s", write.text())
+		}
 		starting.do("POST /s/a/mcp", cancelFirst, asAdmin).want(503, readgate.Unavailable)
 		started.Store(true)
 		time.Sleep(time.Second)
@@ -97,6 +105,11 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 	busy.call(1, "write", writePlan, readgate.Overloaded)
 	busy.call(2, "read", readBudget, readgate.Overloaded, "Proxy-Idempotency-Key: 1")
 	busy.call(3, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 2") // a first copy may have been applied
+
+	pings := "[" + strings.Repeat(`{"id": 1, "method": "ping"},`, 255) + `{"id": 1, "method": "ping"}]`
+	if size := len(busy.postMCP(pings).body); size > len(pings) { // nothing is charged for it
+		t.Errorf("the refusal of %d bytes has %d", len(pings), size)
+	}
 
 	large := busy.postMCP(toolCall(4, "write", fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))))
 	knownbug.Open(t, "mcp-refusal-kills-python-agent", large.status == 200, "a large write got the status %d", large.status)

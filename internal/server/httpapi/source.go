@@ -24,7 +24,7 @@ func (x *exchange) naming() (cluster.Naming, *api.Problem) {
 		}
 		began := time.Now()
 		if x.GoAlone(); !wait.For(x.ctx, namingInterval) {
-			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet, and did nothing: send the same request again, to any node.")
+			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet: send the same request again, to any node, with the same Idempotency-Key if it had one.")
 		}
 		x.waited += time.Since(began)
 	}

@@ -2,17 +2,21 @@ package mcpapi
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"readgate"
 	"readgate/internal/server/api"
 )
 
+// maxRefusedMessages keeps a refusal small. Its sender may be unknown, and is not charged for it.
+const maxRefusedMessages = 8
+
 // Refuse returns the answer that gives p to each request of a post which is not to be served.
-// It returns nil if only HTTP can say so: the post is malformed, or has a notification.
+// It returns nil if only HTTP can say so: the post is malformed, has a notification, or is a long batch.
 func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
 	messages, isBatch, failed := parse(body)
-	if failed != nil || slices.ContainsFunc(messages, func(m message) bool { return !m.isRequest() }) {
+	if failed != nil || len(messages) > maxRefusedMessages || slices.ContainsFunc(messages, func(m message) bool { return !m.isRequest() }) {
 		return nil
 	}
 	var responses [][]byte
@@ -30,6 +34,22 @@ func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
 		return responses[0]
 	}
 	return slices.Concat([]byte("["), bytes.Join(responses, []byte(",")), []byte("]"))
+}
+
+// Notices returns a post that has only the cancellations of another, and as many as fit in about maxBytes. It is nil if there are none.
+func Notices(body []byte, maxBytes int) (post []byte) {
+	messages, _, _ := parse(body) // a post that is malformed cancels nothing
+	separator := '['
+	for _, m := range messages {
+		if id := m.Params.RequestID; m.cancels() && len(id) > 0 && len(post)+len(id) <= maxBytes {
+			post = fmt.Appendf(post, `%c{"method":%q,"params":{"requestId":%s}}`, separator, m.Method, []byte(id))
+			separator = ','
+		}
+	}
+	if post == nil {
+		return nil
+	}
+	return append(post, ']')
 }
 
 // forRepeat returns the problem of a commit that may be a proxy's repeat. The proxy cannot correct a refusal that is inside a 200.
