@@ -23,7 +23,7 @@ import (
 const (
 	// keepUnnamedFor is how long they wait for that copy.
 	keepUnnamedFor = time.Hour
-	// maxPostGrowth is by how many bytes a call's IDs may have grown when it is made again.
+	// maxPostGrowth is by how many bytes a call's IDs may have grown, or shrunk, when it is made again.
 	maxPostGrowth = 4
 )
 
@@ -66,6 +66,9 @@ func (x *exchange) noteWait() {
 			x.fileKeys(nil)
 		}
 		x.noteUnseen()
+		if x.needsSession() && !x.mayCommit() { // it has no more to show, and may go on to wait in several goroutines
+			x.handled = true
+		}
 	}
 	x.leaveBacklog()
 }
@@ -166,7 +169,7 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 		for _, key := range append(keys, x.key) {
 			x.spend(copyID{sender: sender, key: xxh3.HashString(key)}, key)
 		}
-		for shorter := 0; shorter <= maxPostGrowth && post != nil; shorter++ {
+		for shorter := -maxPostGrowth; shorter <= maxPostGrowth && post != nil; shorter++ {
 			x.spend(copyID{sender: sender, length: x.length - shorter}, keys...)
 		}
 	}

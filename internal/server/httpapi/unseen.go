@@ -14,18 +14,22 @@ import (
 // request with a key, from the same sender, waits until it has been seen.
 
 const (
-	// maxUnseenWait ends that wait, so that an upload which has stalled keeps no agent out.
+	// maxUnseenWait ends that wait, as does half of the request's time, so that an upload which has stalled keeps no agent out.
 	maxUnseenWait = 2 * time.Second
-	// pipelined stands for the length of a request that is behind another.
-	pipelined = -2
+	// maxLengthChange is by how much two copies of a call may differ, in their IDs and what else a client adds.
+	maxLengthChange = 256
 )
 
 // An unseen is what a connection hides.
 type unseen struct {
 	sender  uint64
-	length  int
 	arrived time.Time
 	shown   chan struct{}
+	// isPost is set for the keys in an MCP post, which has this length.
+	isPost bool
+	length int
+	// anyUntil is for how long it may hide a request of any kind, which was pipelined in a stall.
+	anyUntil time.Time
 }
 
 // unseenKeys has what all connections hide.
@@ -66,31 +70,37 @@ func (c *conn) hide(next *unseen) {
 
 // noteUnseen is called when a request has filed the keys that it can, and before it leaves the backlog.
 func (x *exchange) noteUnseen() {
-	c, length := x.conn, x.length
-	switch {
-	case !x.needsSession():
-		c.hide(nil)
-		return
-	case x.event.Kind == KindMCP && !x.handled:
-	// Without a stall a pipeline's requests are seen in good time.
-	case (c.unseen != nil || x.server.backlog.cleared.Load() != nil) && x.isFollowed():
-		length = pipelined
-	default:
-		c.hide(nil)
-		return
+	c := x.conn
+	var next unseen
+	if x.server.backlog.cleared.Load() != nil { // without a stall a pipeline's requests are seen in good time
+		next.anyUntil = time.Now().Add(maxUnseenWait)
+	} else if c.unseen != nil {
+		next.anyUntil = c.unseen.anyUntil
 	}
-	if c.unseen == nil || c.unseen.length != length {
-		c.hide(&unseen{x.sender(x.namingSoFar()), length, x.caller.Arrived, make(chan struct{})})
+	if !next.anyUntil.IsZero() && (time.Now().After(next.anyUntil) || !x.needsSession() || !x.mayBeFollowed()) {
+		next.anyUntil = time.Time{}
+	}
+	if next.isPost = x.event.Kind == KindMCP && !x.handled; next.isPost {
+		next.length = x.length
+	}
+	switch old := c.unseen; {
+	case !next.isPost && next.anyUntil.IsZero():
+		c.hide(nil)
+	case old == nil || old.isPost != next.isPost || old.length != next.length || !old.anyUntil.Equal(next.anyUntil):
+		c.hide(&unseen{x.sender(x.namingSoFar()), x.caller.Arrived, make(chan struct{}), next.isPost, next.length, next.anyUntil})
 	}
 }
 
-// isFollowed reports whether the node has bytes of the connection's next request.
-func (x *exchange) isFollowed() bool {
-	beyond := x.in.Buffered() + len(x.conn.pending)
-	if x.unread {
-		beyond -= x.length
+// mayBeFollowed reports whether bytes of the connection's next request may have come.
+func (x *exchange) mayBeFollowed() bool {
+	switch {
+	case x.last:
+		return false
+	case x.unread: // its body is in the way
+		return true
 	}
-	return beyond > 0 && !x.last && (!x.unread || x.length != chunked)
+	x.conn.lookAhead()
+	return x.in.Buffered() > 0 || len(x.conn.pending) > 0
 }
 
 // hiddenCopy returns what may be an earlier copy of the request on another connection, or nil.
@@ -104,8 +114,8 @@ func (x *exchange) hiddenCopy() *unseen {
 	defer k.mu.Unlock()
 	for _, sender := range senders {
 		for _, u := range k.bySender[sender] {
-			alike := x.event.Kind == KindMCP && u.length <= x.length && u.length >= x.length-maxPostGrowth
-			if (alike || u.length == pipelined) && u != x.conn.unseen && u.arrived.Before(x.caller.Arrived) {
+			alike := u.isPost && x.event.Kind == KindMCP && max(u.length-x.length, x.length-u.length) <= maxLengthChange
+			if (alike || time.Now().Before(u.anyUntil)) && u != x.conn.unseen && u.arrived.Before(x.caller.Arrived) {
 				return u
 			}
 		}
@@ -124,7 +134,7 @@ func (x *exchange) awaitEarlierCopies() *api.Problem {
 			return api.ProblemOf(x.ctx.Err())
 		}
 	}
-	patience := time.After(maxUnseenWait)
+	patience := time.After(min(maxUnseenWait, time.Until(x.deadline())/2))
 	for u := x.hiddenCopy(); u != nil; u = x.hiddenCopy() {
 		select {
 		case <-u.shown:

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"readgate/internal/node/nodetest"
 )
 
 func keyedWrite(shard, key string, length int) string {
@@ -91,5 +93,51 @@ func TestSlowPostThatWasBadInputDatesNoOtherWithItsKey(t *testing.T) {
 		n.do("GET "+bobsBudget, "", asAdmin).ok()
 		time.Sleep(100 * time.Millisecond)
 		equal(t, "code", decode[toolResponse](n.do("POST /s/bob/mcp", keyedWrite("budget", "k", 1), asAdmin).ok()).code(), "")
+	})
+}
+
+func TestRetryWaitsForAPostThatIsALittleLonger(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.leaveStale(asAdmin)
+		call := keyedWrite("budget", "k", 1)
+		longer := strings.Replace(call, "1", "1234567", 1) // its ID
+		first := n.dial(head("POST /s/bob/mcp", asAdmin, fmt.Sprint("Content-Length: ", len(longer))))
+		defer first.Close()
+		time.Sleep(100 * time.Millisecond)
+		n.do("GET "+bobsBudget, "", asAdmin).ok()
+		time.Sleep(100 * time.Millisecond)
+		retry := n.send("POST /s/bob/mcp", call, asAdmin)
+		time.Sleep(100 * time.Millisecond)
+		fmt.Fprint(first, longer)
+		equal(t, "code", decode[toolResponse](answerOn(t, retry).ok()).code(), "stale_read")
+		answerOn(t, first).ok()
+	})
+}
+
+func TestAStalledUploadLeavesAnotherWriteItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := pipeNode(t, nodetest.Start(t, nodetest.Options{}).Nodes[0], time.Second)
+		call := keyedWrite("budget", "k", 1)
+		stalled := n.dial(head("POST /s/bob/mcp", asAdmin, fmt.Sprint("Content-Length: ", len(call))))
+		defer stalled.Close()
+		time.Sleep(100 * time.Millisecond)
+		equal(t, "code", decode[toolResponse](n.do("POST /s/bob/mcp", call, asAdmin).ok()).code(), "")
+	})
+}
+
+func TestAPipelineHoldsNoCommitLongAfterAStall(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		flushed := make(chan struct{})
+		n.Stalled(func() { <-flushed })
+		pipeline := n.dial(strings.Repeat(head("GET /s/bob/v1/shards/other", asAdmin), 3))
+		defer pipeline.Close()
+		synctest.Wait()
+		close(flushed)
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		answerOn(t, n.send("PUT "+bobsBudget, "900", asAdmin, "Idempotency-Key: k")).ok()
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("it took %v", took)
+		}
 	})
 }

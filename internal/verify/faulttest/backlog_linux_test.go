@@ -44,6 +44,9 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 	behindAGet := func(agent string) string {
 		return "GET /s/" + agent + "/v1/shards/other HTTP/1.1\r\nHost: localhost\r\n\r\n" + put(agent)
 	}
+	behindAPut := func(agent string) string { // which is longer than what a node reads with a head
+		return post(fmt.Sprintf("PUT /s/%s/v1/shards/other-%[1]s", agent), strings.Repeat("x", 20_000), "Idempotency-Key: ahead\r\n") + put(agent)
+	}
 	const agents = 300
 	for name, k := range map[string]struct {
 		first, retry func(agent string) string
@@ -54,6 +57,7 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 		"lateMCP":   {call, call, 0},
 		"early":     {put, put, 200 * time.Millisecond},
 		"pipelined": {behindAGet, put, 0},
+		"farBehind": {behindAPut, put, 0},
 	} {
 		agent := func(i int) string { return fmt.Sprint(name, i) }
 		each := func(do func(own, teammates string)) {
