@@ -52,15 +52,15 @@ func (x *exchange) identify() *api.Problem {
 	if session.value == "" && naming.From != cluster.FromRequest {
 		session.add("the connection", x.connectionsSession(naming.From))
 	}
-	if session.contradicts != "" {
-		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
-	}
 	c := &x.caller
 	if c.Named = gateway.NamedBy(&naming); session.source == inURL || session.source == sessionHeader || grant.Session != "" {
 		c.Named = 0 // these name the session under any naming
 	}
-	if heard := x.server.renamings.heardOf(naming.Changes); c.Named != 0 && x.mayRepeatFromBefore(heard) {
+	if heard := x.server.renamings.heardOf(naming.Changes); (c.Named != 0 || session.contradicts != "") && x.mayRepeatFromBefore(heard) {
 		return api.Problemf(readgate.Unavailable, "The cluster has changed how it names sessions while a proxy held this request, so it may or may not have been applied: read again before you repeat it.")
+	}
+	if session.contradicts != "" {
+		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
 	}
 	if session.value != "" {
 		if !access.ValidSession(session.value) {

@@ -126,6 +126,9 @@ func TestAProxysRepeatIsNotNamedAnewAfterAChangeOfTheNaming(t *testing.T) {
 				time.Sleep(time.Second)
 				put("/v1/shards/a", "1", "3s").want(503, readgate.Unavailable)
 				put("/s/named/v1/shards/b", "2", "2s").ok()
+				if change[cluster.SessionHeader] != "" { // which now contradicts the URL
+					answerOn(t, n.send("PUT /s/named/v1/shards/b", "", "X-Task: task", "Proxy-Idempotency-Key: 2", "Proxy-Held: 2s")).want(503, readgate.Unavailable)
+				}
 				time.Sleep(2 * time.Second)
 				equal(t, "a later request got 503", put("/v1/shards/c", "3", "1s").status == 503, false)
 			})
