@@ -3,6 +3,7 @@ package httpapi
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A node that has stalled takes up the requests in its sockets in any order, so it may meet a retry
@@ -15,7 +16,17 @@ type backlog struct {
 	untaken *sync.WaitGroup // counts the requests that have been handed to batches since the last flush
 	earlier chan struct{}   // closed once all that were handed over before then have been taken up
 	// cleared is set from a stall until its backlog has been taken up, and then closed.
-	cleared atomic.Pointer[chan struct{}]
+	cleared   atomic.Pointer[chan struct{}]
+	clearedAt atomic.Pointer[time.Time]
+}
+
+// isRecent reports whether there is a backlog, or pipelined requests from one may still be unread.
+func (b *backlog) isRecent() bool {
+	if b.cleared.Load() != nil {
+		return true
+	}
+	at := b.clearedAt.Load()
+	return at != nil && time.Since(*at) < maxUnseenWait
 }
 
 // add counts requests. Call Done on the result when each has been taken up.
@@ -45,6 +56,7 @@ func (b *backlog) stalled(flush func()) {
 		if earlier != nil {
 			<-earlier
 		}
+		b.clearedAt.Store(new(time.Now()))
 		b.cleared.CompareAndSwap(&cleared, nil)
 		close(cleared)
 	}()

@@ -206,7 +206,7 @@ func (x *exchange) restartClock() {
 // request can follow.
 func (x *exchange) finish() bool {
 	switch {
-	case x.broken && x.conn.unseen != nil && !x.unread && x.conn.hasLeft():
+	case x.broken && x.conn.unseen != nil && !x.unread && x.conn.hasLeft() && x.server.backlog.isRecent():
 		// The requests behind it will do nothing, but may be first copies. Their answers must not pass for this one's.
 		x.GoAlone()
 		x.conn.closeWrite()

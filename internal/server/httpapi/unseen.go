@@ -20,16 +20,19 @@ const (
 	maxLengthChange = 256
 )
 
+// hidden says where a connection may have keys.
+type hidden struct {
+	isPost   bool // in an MCP post, which has this length
+	length   int
+	followed bool // in a request behind the present one. Without a stall that is seen in good time
+}
+
 // An unseen is what a connection hides.
 type unseen struct {
+	hidden
 	sender  uint64
 	arrived time.Time
 	shown   chan struct{}
-	// isPost is set for the keys in an MCP post, which has this length.
-	isPost bool
-	length int
-	// anyUntil is for how long it may hide a request of any kind, which was pipelined in a stall.
-	anyUntil time.Time
 }
 
 // unseenKeys has what all connections hide.
@@ -70,36 +73,29 @@ func (c *conn) hide(next *unseen) {
 
 // noteUnseen is called when a request has filed the keys that it can, and before it leaves the backlog.
 func (x *exchange) noteUnseen() {
-	c := x.conn
-	var next unseen
-	if x.server.backlog.cleared.Load() != nil { // without a stall a pipeline's requests are seen in good time
-		next.anyUntil = time.Now().Add(maxUnseenWait)
-	} else if c.unseen != nil {
-		next.anyUntil = c.unseen.anyUntil
+	now := hidden{followed: x.needsSession() && x.mayBeFollowed()}
+	if x.event.Kind == KindMCP && !x.handled {
+		now.isPost, now.length = true, x.length
 	}
-	if !next.anyUntil.IsZero() && (time.Now().After(next.anyUntil) || !x.needsSession() || !x.mayBeFollowed()) {
-		next.anyUntil = time.Time{}
-	}
-	if next.isPost = x.event.Kind == KindMCP && !x.handled; next.isPost {
-		next.length = x.length
-	}
-	switch old := c.unseen; {
-	case !next.isPost && next.anyUntil.IsZero():
+	switch c := x.conn; {
+	case now == hidden{}:
 		c.hide(nil)
-	case old == nil || old.isPost != next.isPost || old.length != next.length || !old.anyUntil.Equal(next.anyUntil):
-		c.hide(&unseen{x.sender(x.namingSoFar()), x.caller.Arrived, make(chan struct{}), next.isPost, next.length, next.anyUntil})
+	case c.unseen == nil || c.unseen.hidden != now:
+		c.hide(&unseen{now, x.sender(x.namingSoFar()), x.caller.Arrived, make(chan struct{})})
 	}
 }
 
-// mayBeFollowed reports whether bytes of the connection's next request may have come.
+// mayBeFollowed reports whether bytes of the connection's next request may have come. It looks into the socket only after a stall.
 func (x *exchange) mayBeFollowed() bool {
+	stalled := x.server.backlog.isRecent()
 	switch {
 	case x.last:
 		return false
 	case x.unread: // its body is in the way
-		return true
+		return stalled
+	case stalled:
+		x.conn.lookAhead()
 	}
-	x.conn.lookAhead()
 	return x.in.Buffered() > 0 || len(x.conn.pending) > 0
 }
 
@@ -115,7 +111,7 @@ func (x *exchange) hiddenCopy() *unseen {
 	for _, sender := range senders {
 		for _, u := range k.bySender[sender] {
 			alike := u.isPost && x.event.Kind == KindMCP && max(u.length-x.length, x.length-u.length) <= maxLengthChange
-			if (alike || time.Now().Before(u.anyUntil)) && u != x.conn.unseen && u.arrived.Before(x.caller.Arrived) {
+			if (alike || u.followed && x.server.backlog.isRecent()) && u != x.conn.unseen && u.arrived.Before(x.caller.Arrived) {
 				return u
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +56,11 @@ func TestRetryWaitsForThePostsThatHaveYetToShowTheirKeys(t *testing.T) {
 }
 
 func TestRetryWaitsForAFirstCopyThatWasPipelinedInAStall(t *testing.T) {
+	t.Run("during it", func(t *testing.T) { overtakeAPipeline(t, false) })
+	t.Run("just before it", func(t *testing.T) { overtakeAPipeline(t, true) })
+}
+
+func overtakeAPipeline(t *testing.T, begunBefore bool) {
 	withOneNode(t, func(t *testing.T, n *pipedNode) {
 		n.leaveStale(asAdmin)
 		time.Sleep(300 * time.Millisecond)
@@ -62,11 +68,16 @@ func TestRetryWaitsForAFirstCopyThatWasPipelinedInAStall(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 
 		flushed := make(chan struct{})
-		n.Stalled(func() { <-flushed })
+		stall := sync.OnceFunc(func() { n.Stalled(func() { <-flushed }) })
+		if !begunBefore {
+			stall()
+		}
 		const held = "Proxy-Held: 500ms"
 		get := head("GET /s/bob/v1/shards/other", asAdmin, held)
 		first := n.dial(get + get + head("PUT "+bobsBudget, asAdmin, held, "Idempotency-Key: k", "Content-Length: 5") + "stale")
 		defer first.Close()
+		synctest.Wait()
+		stall()
 		retry := n.send("PUT "+bobsBudget, "stale", asAdmin, "Idempotency-Key: k")
 		close(flushed)
 		time.Sleep(300 * time.Millisecond) // in which the answers ahead of the first copy are not taken
