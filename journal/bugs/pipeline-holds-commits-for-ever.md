@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A regression of the fix to [pipelined-first-copy-overtaken](pipelined-first-copy-overtaken.md): the connection stayed on the list while any request followed.
 
-**Fix.** It holds commits for 2 s after the backlog at most. The script then showed 0 of 32.
+**Fix.** It holds commits for 2 s after the backlog at most. A commit that comes within those can still wait 2 s, so the script showed 0 slow commits of 32 in one run, and 1 of 29 in another.
 
 **Cost.** A first copy that takes longer to reach the front of its pipeline is unknown until then.
 
