@@ -22,14 +22,17 @@ func (p *Peer) heardWithin(span time.Duration) (count int) {
 }
 
 // reviewReach is called regularly. A node that has just come back may reach one member a little before
-// another, so it takes a lasting difference. Nothing is ordered during a transfer, so the heir must keep up.
+// another, so it takes a lasting difference. Nothing is ordered during a transfer, so the heir must keep up:
+// it is the furthest along of those that hear more. If another hears more still, the lead moves again.
 func (o *leaderState) reviewReach() {
 	var heir cluster.MemberID
-	most := o.heardWithin(timing.LiveWithin)
+	own, status := o.heardWithin(timing.LiveWithin), o.raft.Status()
+	match := func(id cluster.MemberID) uint64 { return status.Progress[uint64(id)].Match }
 	for _, voter := range o.applied.voters() {
 		h := o.healthOf(voter.Node())
-		if voter != o.memberID && h.Report != nil && h.Silent < timing.SilentAfter && h.Report.Hears > most && o.applied.votes(voter) && o.running(voter) {
-			heir, most = voter, h.Report.Hears
+		if voter != o.memberID && h.Report != nil && h.Silent < timing.SilentAfter && h.Report.Hears > own && o.applied.votes(voter) && o.running(voter) &&
+			(heir == 0 || match(voter) > match(heir)) {
+			heir = voter
 		}
 	}
 	if o.outheard += reviewTicks * timing.RaftTick; heir == 0 {
@@ -38,7 +41,7 @@ func (o *leaderState) reviewReach() {
 	if o.outheard < timing.LiveWithin {
 		return
 	}
-	if status := o.raft.Status(); o.nearEnd(status.Progress[uint64(heir)].Match, status.GetCommit()) {
+	if o.nearEnd(match(heir), status.GetCommit()) {
 		o.Logger.Warn("handing over the lead, as another member hears nodes that this one does not", "peer", heir.Node())
 		o.raft.TransferLeader(uint64(heir))
 		o.outheard = 0

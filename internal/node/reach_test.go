@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"readgate"
+	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 )
 
@@ -62,4 +64,25 @@ func TestALeaderStaysWhileNoMemberHearsMoreNodes(t *testing.T) {
 		}
 		s.keepsLeader(leader, 15*time.Second)
 	})
+}
+
+func TestALeaderHandsOverToTheMemberThatKeepsUp(t *testing.T) {
+	for slow := range 2 {
+		t.Run(fmt.Sprint("follower ", slow, " is slow"), func(t *testing.T) {
+			playOnLogDisks(t, 4, func(s *stage, disks *syncTimes) {
+				leader, a, b := s.roles()
+				followers := []int{a, b}
+				disks.set(400*time.Millisecond, followers[slow])
+				s.cutFrom(leader, slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })...)
+				for end := time.Now().Add(8 * time.Second); int(s.Nodes[leader].Status().Leader) == leader && time.Now().Before(end); {
+					_, _ = s.Nodes[leader].Gateway().Commit(s.t.Context(), gateway.CommitRequest{ // it only keeps the log moving
+						Session: "writer", Writes: []readgate.Write{{Shard: "notes", Content: []byte("x")}},
+					})
+					time.Sleep(5 * time.Millisecond)
+				}
+				time.Sleep(time.Second)
+				s.keepsLeader(followers[1-slow], time.Second)
+			})
+		})
+	}
 }
