@@ -96,6 +96,7 @@ type Peer struct {
 	search    search
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
+	gaveWay   handover
 	stalls    map[cluster.NodeID]sighting // the last heartbeat of each that reported a stalled disk
 	rosterOf  *cluster.Map                // the last map that has gone into the roster
 	placed    bool                        // a map has had this incarnation

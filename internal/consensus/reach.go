@@ -9,7 +9,17 @@ import (
 
 // Raft keeps a leader in office while it reaches a majority of the members, even if it reaches no other node.
 // Every node reports to every member, so each counts those that it hears, and a leader hands over to one
-// that goes on hearing more. The counts do not depend on who leads, so the lead does not go back and forth.
+// that goes on hearing more. A node with a slow link may jam just the one to whoever leads, though. So a member
+// that has given way does not soon do so again for as few nodes, or the lead would go round.
+
+const giveWayEvery = 5 * time.Minute
+
+// A handover is the last that a member made for that reason.
+type handover struct {
+	at      time.Time
+	term    uint64
+	unheard int
+}
 
 // heardWithin counts the map's nodes that have been heard from in some time.
 func (p *Peer) heardWithin(span time.Duration) (count int) {
@@ -41,7 +51,12 @@ func (o *leaderState) reviewReach() {
 	if o.outheard < timing.LiveWithin {
 		return
 	}
+	unheard, last := o.healthOf(heir.Node()).Report.Hears-own, o.gaveWay
+	if last.term != status.GetTerm() && unheard <= last.unheard && time.Since(last.at) < giveWayEvery {
+		return
+	}
 	if o.nearEnd(match(heir), status.GetCommit()) {
+		o.gaveWay = handover{time.Now(), status.GetTerm(), unheard}
 		o.Logger.Warn("handing over the lead, as another member hears nodes that this one does not", "peer", heir.Node())
 		o.raft.TransferLeader(uint64(heir))
 		o.outheard = 0

@@ -86,3 +86,26 @@ func TestALeaderHandsOverToTheMemberThatKeepsUp(t *testing.T) {
 		})
 	}
 }
+
+// A node with a slow uplink jams only its link to the leader, whichever member that is.
+func TestANodeThatNoLeaderHearsDoesNotKeepTheLeadMoving(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		leader, a, b := s.roles()
+		jammed := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
+		s.cutFrom(leader, jammed...)
+		moves := 0
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			for _, i := range s.all() {
+				if i != leader && int(s.Nodes[i].Status().Leader) == i {
+					leader, moves = i, moves+1
+					s.Net.Heal()
+					s.cutFrom(leader, jammed...)
+				}
+			}
+		}
+		if moves == 0 || moves > 3 {
+			t.Errorf("the lead moved %d times in a minute", moves)
+		}
+	})
+}
