@@ -167,7 +167,8 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.noteRefusal(p)
 	}
-	if x.handled = true; x.parser != nil {
+	if !x.handled {
+		x.handled = true
 		x.noteUnseen()
 	}
 	x.leaveBacklog()
