@@ -15,5 +15,5 @@ A test of eight lines with nothing but tickers crashed in 5 runs of 12 with eigh
 | **One CPU and one process for each test** | All 835 tests of 29 packages passed, on a machine with a load of 130. |
 
 ## The cost
-With one CPU, goroutines interleave in fewer ways. The detector goes by what synchronizes them, not by what ran at once, so it still finds most races. The same tests run on all CPUs without it.
+With one CPU, goroutines interleave in fewer ways. The detector goes by what synchronizes them, not by what ran at once, so it still finds most races. It no longer sees a race between two tests. The same tests run on all CPUs without it.
 The command's own tests are left as they were, since they share a build and run real processes.
