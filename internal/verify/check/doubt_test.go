@@ -242,3 +242,19 @@ func TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite(t *testing.T) {
 		"that had none":                                   with(false, slowAccept, unread.sent(3000, 1)),
 	})
 }
+
+func TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord(t *testing.T) {
+	proxied := check.Options{Doubt: time.Second, Proxied: true}
+	script := func(fetchedAt int64) []op {
+		return []op{
+			put("bob", 1, "x").sent(1000, 1), put("bob", 2, "x").sent(2010, 1), get("ann", "x", 2).sent(fetchedAt, 30),
+			put("ann", 9, "y").stale("x", 1, 2).sent(3000, 1),
+		}
+	}
+	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
+		"behind a proxy": {options: proxied, fine: true, script: script(2000)},
+		"with no proxy":  {options: check.Options{Doubt: time.Second}, script: script(2000)},
+		"with no fault":  {options: check.Options{Strict: true, Proxied: true}, script: script(2000)},
+	})
+	checkTimed(t, check.LostCommit, map[string]timedCase{"the version had gone before the fetch": {options: proxied, script: script(2100)}})
+}

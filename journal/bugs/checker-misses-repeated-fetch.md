@@ -1,0 +1,16 @@
+# checker-misses-repeated-fetch
+
+Status: fixed.
+
+**Found by** repeated runs of `TestNodesAreKilledBehindAProxy`, which failed now and then with "a rejection has no grounds".
+
+**How it showed.** A GET got 200 just after a node was killed, and its session's next commit was rejected for an older version, which it had never been shown. nginx's log had that very GET as one whose node had closed the connection.
+
+**Cause.** The checker was wrong. The first node recorded the read and died, the shard changed, and the proxy repeated the GET at another node. The first copy is a fetch that failed, and those count (rule 4).
+The agent's history shows one fetch that succeeded, and the checker allowed a hidden record only for a fetch that overlapped the commit.
+
+**Fix.** Where a run with faults may have gone through a proxy, a rejection may name a version that was current during any fetch that still counts. No test of an accept changed. The guarantees list the case.
+
+**Not built.** The second node cannot drop the first record. It cannot tell that GET from a new one after an answer that the agent got and used.
+
+**Test.** `TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord` in `internal/verify/check`. The same history is still a violation with no proxy, with no fault, or if the version had gone before the fetch began.
