@@ -9,7 +9,9 @@ Status: fixed.
 **Cause.** The checker was wrong. The first node recorded the read and died, the shard changed, and the proxy repeated the GET at another node. The first copy is a fetch that failed, and those count (rule 4).
 The agent's history shows one fetch that succeeded, and the checker allowed a hidden record only for a fetch that overlapped the commit.
 
-**Fix.** Where a run with faults may have gone through a proxy, a rejection may name a version that was current during any fetch that still counts. No test of an accept changed. The guarantees list the case.
+**Fix.** Where a run with faults may have gone through a proxy, a rejection may name a version that was current during any fetch of the session's present memory. No test of an accept changed. The guarantees list the case.
+
+**Cost.** Such a check also passes a node that records one version and serves the next, as a reviewer, a model, pointed out. `readgate check` cannot know of a proxy, so it allows that unless it has `--strict`. The simulation and the direct fault tests do not.
 
 **Not built.** The second node cannot drop the first record. It cannot tell that GET from a new one after an answer that the agent got and used.
 

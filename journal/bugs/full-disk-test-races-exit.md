@@ -8,6 +8,8 @@ Status: fixed.
 
 **Cause.** The fault tests' `await` first asks whether its condition holds, and then whether any node has exited. This node exited between the two.
 
-**Fix.** `await` asks once more before it fails. It passes nothing that it would have failed had it looked a moment later. The product is unchanged.
+**Fix.** The test says beforehand that this node's exit is expected. The product is unchanged.
+
+**Failed attempt.** At first `await` asked once more before it failed. A reviewer, a model, showed that this could forgive any node's exit in any wait.
 
 **Test.** `TestAFullDisk` in `internal/verify/faulttest`. The window is microseconds wide, and no test forces it.

@@ -13,7 +13,7 @@ That alone passed the new test, and the script still showed 8 of 8, since its cl
 
 The fault test then failed once in CI, for the first 6 agents of 300. Presumably the node had begun their GETs before the signal stopped it, and it listed a connection only if it knew of a stall by then.
 It now lists every connection that has a further request in its buffer, and heeds the list during a backlog and for 2 s after. The test's case `just before it` failed before that. The fault test also waits now until the node has stopped,
-and takes an accept that comes after the wait has run out for the open bug below.
+and takes an accept that comes after the wait has run out for the open bug below. It times each answer for that, since a reviewer found that one slow answer had excused them all.
 
 **What is left.** With no stall, behind a request that was begun before both the stall and the first copy came, or for another session than that of the request ahead, a pipelined first copy is unknown until its turn. That is part of [kb7-retry-after-503](kb7-retry-after-503.md).
 

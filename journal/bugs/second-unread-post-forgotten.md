@@ -19,4 +19,4 @@ One that broke off before its key is still known by its length, which is part of
 
 **Cost.** An MCP post of over 16 KiB, or a chunked one, gets its 429 or 503 only after its upload, or after 4 to 8 s of it. So a busy node receives bodies that it used to cut short.
 
-**Tests.** `TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry` and `TestPostThatIsRefusedUnreadDatesItsRetryAndNoOtherPost` in `internal/server/httpapi`, which both failed before, and `TestKeysAreFoundWhereverAPostIsCut` in `internal/server/mcpapi`.
+**Tests.** `TestEachChunkedPostThatWasRefusedUnreadDatesItsRetry` and `TestPostThatIsRefusedUnreadDatesItsRetryAndNoOtherPost` in `internal/server/httpapi`, which both failed before, `TestEachChunkedPostThatWasRefusedForLoadDatesItsRetry` beside them, and `TestKeysAreFoundWhereverAPostIsCut` in `internal/server/mcpapi`.

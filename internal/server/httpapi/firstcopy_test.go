@@ -175,3 +175,37 @@ func TestChunkedReadThatWaitedForItsTokenIsNoFirstCopyOfTheNextWrite(t *testing.
 		}
 	})
 }
+
+func TestEachChunkedPostThatWasRefusedForLoadDatesItsRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := httpapi.New(httpapi.Config{Gateway: nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway(), AdminToken: "root", MaxConnections: 1})
+		n := &pipedNode{server, t, listenOnPipes(t, server)}
+		once := func(request string) answer {
+			c := n.dial("")
+			go fmt.Fprint(c, request)
+			a := answerOn(t, c)
+			equal(t, "the error of closing", c.Close(), nil)
+			time.Sleep(100 * time.Millisecond)
+			return a
+		}
+		put := func(path string) { once(head("PUT "+path, asAdmin, "Content-Length: 3") + "300").ok() }
+		write := func(shard string) answer {
+			call := keyedWrite(shard, shard, 100_000)
+			return once(fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", head("POST /s/bob/mcp", asAdmin, "Transfer-Encoding: chunked"), len(call), call))
+		}
+		put(bobsBudget)
+		once(head("GET /s/ann/v1/shards/budget", asAdmin)).ok()
+		put("/s/ann/v1/shards/budget")
+		idle := n.send("GET /healthz", "", asAdmin)
+		answerOn(t, idle).ok()
+		write("notes").want(http.StatusTooManyRequests, readgate.Overloaded)
+		write("budget").want(http.StatusTooManyRequests, readgate.Overloaded)
+		equal(t, "the error of closing", idle.Close(), nil)
+		synctest.Wait()
+		once(head("GET "+bobsBudget, asAdmin)).ok()
+		equal(t, "the code of a new write", decode[toolResponse](write("other").ok()).code(), "")
+		for _, shard := range []string{"notes", "budget"} {
+			equal(t, "the code of a retry", decode[toolResponse](write(shard).ok()).code(), api.StaleRead)
+		}
+	})
+}

@@ -78,18 +78,18 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 		"farBehind": {behindAPut, put, 0},
 	} {
 		agent := func(i int) string { return fmt.Sprint(name, i) }
-		each := func(do func(own, teammates string)) {
+		each := func(do func(i int, own, teammates string)) {
 			var all errgroup.Group
 			all.SetLimit(16)
 			for i := range agents {
 				all.Go(func() error {
-					do(fmt.Sprintf("/s/%s/v1/shards/%[1]s", agent(i)), fmt.Sprintf("/s/beside-%s/v1/shards/%[1]s", agent(i)))
+					do(i, fmt.Sprintf("/s/%s/v1/shards/%[1]s", agent(i)), fmt.Sprintf("/s/beside-%s/v1/shards/%[1]s", agent(i)))
 					return nil
 				})
 			}
 			must(t, all.Wait())
 		}
-		each(func(own, teammates string) {
+		each(func(_ int, own, teammates string) {
 			c.expect(http.StatusOK, sound, "PUT", own, "1", "first")
 			c.readAndWrite(sound, teammates, "the teammate's")
 		})
@@ -105,7 +105,7 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 			must(t, client.send(k.first(agent(i))).Close())
 		}
 		time.Sleep(300 * time.Millisecond)
-		each(func(own, _ string) { c.expect(http.StatusOK, sound, "GET", own, "", "") })
+		each(func(_ int, own, _ string) { c.expect(http.StatusOK, sound, "GET", own, "", "") })
 		time.Sleep(100 * time.Millisecond)
 		for i := agents - 1; i >= 0; i-- {
 			_, err := io.WriteString(pooled[i], k.retry(agent(i)))
@@ -115,14 +115,22 @@ func TestRetryAtAPausedNodeIsDatedByItsFirstCopy(t *testing.T) {
 		resumed := time.Now()
 		c.signal(syscall.SIGCONT, paused)
 
-		for _, conn := range pooled {
-			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			must(t, err)
-			_, _ = conn.Close(), response.Body.Close()
+		took := make([]time.Duration, agents)
+		var answers errgroup.Group
+		for i, conn := range pooled {
+			answers.Go(func() error {
+				response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				if took[i] = time.Since(resumed); err != nil {
+					return err
+				}
+				_, _ = conn.Close(), response.Body.Close()
+				return nil
+			})
 		}
-		// A retry waits for a pipeline only for half of its time, which a starved node may outlast.
-		outlasted := k.first(name) != k.retry(name) && time.Since(resumed) > httpapi.DefaultTimeout/3
-		each(func(own, teammates string) {
+		must(t, answers.Wait())
+		each(func(i int, own, teammates string) {
+			// A retry waits for a pipeline only for half of its time, which a starved node may outlast.
+			outlasted := k.first(name) != k.retry(name) && took[i] > httpapi.DefaultTimeout/2-100*time.Millisecond
 			if got := c.expect(http.StatusOK, sound, "GET", teammates, "", "").body; got != "the teammate's" && outlasted {
 				knownbug.ByChance(t, "kb7-retry-after-503", false, "%s has %q", own, got)
 			} else if got != "the teammate's" {

@@ -128,14 +128,10 @@ func (c *cluster) await(what string, holds func() bool) {
 	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(20 * time.Millisecond) {
 		for i, n := range c.nodes {
 			if n.process != nil && !n.alive() {
-				switch {
-				case c.supervised:
-					c.start(i)
-				case holds(): // its exit may be what is awaited
-					return
-				default:
+				if !c.supervised {
 					c.t.Fatalf("node %d exited before %s", i, what)
 				}
+				c.start(i)
 			}
 		}
 		if time.Now().After(deadline) {

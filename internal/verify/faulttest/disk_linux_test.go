@@ -308,14 +308,16 @@ func TestAFullDisk(t *testing.T) {
 		ballast, err := os.Create(filepath.Join(dir, "ballast"))
 		must(c.t, err)
 		defer ballast.Close()
+		leaving := *c.nodes[victim]
+		c.nodes[victim].process = nil // so that its exit is expected
+		c.t.Cleanup(func() { _ = leaving.process.Kill() })
 		c.await("the node gives up", func() bool {
 			for block := make([]byte, 4096); err == nil; {
 				_, err = ballast.Write(block)
 			}
 			err = nil
-			return !c.nodes[victim].alive()
+			return !leaving.alive()
 		})
-		c.awaitExit(victim)
 		c.carriesOn()
 		must(c.t, ballast.Truncate(0))
 		c.start(victim)

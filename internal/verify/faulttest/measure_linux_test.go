@@ -45,7 +45,7 @@ func TestMeasure(t *testing.T) {
 	}
 	for _, s := range []shape{{3, 3}, {6, 3}} {
 		t.Run(s.String(), func(t *testing.T) {
-			c := &trial{cluster: startCluster(t, s, "--memory=1GiB")}
+			c := &trial{cluster: startCluster(t, s, "--memory=1GiB"), direct: true}
 			c.underLoad(c.all(), nil)
 			for _, role := range []string{"leader", "follower"} {
 				for _, fault := range []string{"none", "pause", "kill", "kill, older copy", "kill, empty disk"} {
