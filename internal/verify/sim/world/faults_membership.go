@@ -132,7 +132,7 @@ func (w *world) replaceHost() {
 		time.Sleep(2 * maxStraggle) // until then the other's reports may yet take the number back
 		pair[1].lost, w.twinned = true, false
 		w.missing--
-		for ; w.settings.Replicas == 2 && !w.stopping && pair[1].lost; time.Sleep(200 * time.Millisecond) {
+		for ; w.settings.Replicas == 2 && len(w.hosts) == 2 && !w.stopping && pair[1].lost; time.Sleep(200 * time.Millisecond) {
 			w.vouchForNewHost(pair[1])
 		}
 	}()
