@@ -1,8 +1,15 @@
 package consensus
 
 import (
+	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 )
 
@@ -31,4 +38,40 @@ func TestAPairSwapsAMemberIDOnlyInOneEntry(t *testing.T) {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
+}
+
+// leaderOfAPair returns node 0 as the leader of itself and node 2, whose new member ID is a learner that has caught up.
+func leaderOfAPair(t *testing.T, kept []cluster.MemberID) *leaderState {
+	t.Helper()
+	const term, index uint64 = 1, 1
+	self, old, learner := uint64(memberID0), uint64(oldMemberID), uint64(newMemberID)
+	conf, storage := &pb.ConfState{Voters: []uint64{self, old}, Learners: []uint64{learner}}, raft.NewMemoryStorage()
+	must(t, storage.ApplySnapshot(&pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: conf}}))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: self, Storage: storage, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+		ElectionTick: timing.LeaseTicks, HeartbeatTick: timing.HeartbeatTicks, MaxInflightMsgs: 1,
+	})
+	must(t, err)
+	must(t, node.Campaign())
+	for _, from := range conf.GetVoters() {
+		must(t, node.Step(&pb.Message{Type: new(pb.MsgVoteResp), From: &from, To: &self, Term: new(term)}))
+	}
+	must(t, node.Step(&pb.Message{Type: new(pb.MsgAppResp), From: &learner, To: &self, Term: new(term), Index: new(index + 1)}))
+	current := &cluster.Map{Settings: cluster.Settings{Replicas: 2}, Nodes: []cluster.Node{{ID: 0, MemberID: memberID0}, {ID: 2, MemberID: newMemberID}}}
+	peer := &Peer{addresses: map[cluster.NodeID]sighting{2: {address: "address", memberID: newMemberID, at: time.Now()}}}
+	o := &leaderState{member: &member{Peer: peer, memberID: memberID0, raft: node, applied: &applied{conf: conf}}, controller: newController(current)}
+	o.applied.cluster = current
+	o.reports[2] = received{&cluster.Report{Node: current.Nodes[1], Kept: kept}, time.Now()}
+	return o
+}
+
+func TestTheLeaderOfAPairProposesNoJointSwap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if !leaderOfAPair(t, []cluster.MemberID{oldMemberID, newMemberID}).reconfigure() {
+			t.Error("it proposes no swap for a disk that has the old member ID")
+		}
+		if leaderOfAPair(t, []cluster.MemberID{newMemberID}).reconfigure() {
+			t.Error("it proposes a swap that needs both of a node's member IDs at once")
+		}
+	})
 }

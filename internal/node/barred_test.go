@@ -13,8 +13,17 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-// keyed gives each of a cluster's first hosts a key.
+// keyed gives each of a cluster's first hosts a key from before format 6.
 func keyed(cfg *node.Config) { cfg.Host = 101 + 2*cluster.HostID(cfg.ID) }
+
+// withKeysOfEachAge gives a test the keys of a cluster's first hosts, and one for a host that joins later.
+// Keys from before format 6 are odd, and newer ones even.
+func withKeysOfEachAge(t *testing.T, test func(t *testing.T, first func(*node.Config), later cluster.HostID)) {
+	newlyKeyed := func(cfg *node.Config) { cfg.Host = 100 + 2*cluster.HostID(cfg.ID) }
+	t.Run("old keys", func(t *testing.T) { test(t, keyed, 7) })
+	t.Run("old keys and then new", func(t *testing.T) { test(t, keyed, 8) })
+	t.Run("new keys", func(t *testing.T) { test(t, newlyKeyed, 8) })
+}
 
 func withKey(host cluster.HostID) func(*node.Config) {
 	return func(cfg *node.Config) { cfg.Host = host }
@@ -34,12 +43,14 @@ func (s *stage) stopsWith(host int, reason error) {
 	s.Stop(host)
 }
 
-func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
+func TestAReplacedHostIsRefusedAndStops(t *testing.T) { withKeysOfEachAge(t, testReplacedHostStops) }
+
+func testReplacedHostStops(t *testing.T, first func(*node.Config), later cluster.HostID) {
+	play(t, nodetest.Options{Nodes: 3, Configure: first}, func(s *stage) {
 		a, replaced, b := s.roles()
 		s.Run("owner put plan LONG => accepted v1")
 		s.split(replaced)
-		successor := s.addHost(replaced, s.copyOfDisk(replaced), withKey(7))
+		successor := s.addHost(replaced, s.copyOfDisk(replaced), withKey(later))
 		s.awaitReady(a, b, successor)
 		s.Net.Heal()
 		s.stopsWith(replaced, consensus.ErrReplaced)
@@ -54,7 +65,7 @@ func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
 
 		s.Restart(a)
 		time.Sleep(5 * time.Second)
-		s.startHost(replaced, replaced, vfs.NewMem(), withKey(9)) // it has joined again
+		s.startHost(replaced, replaced, vfs.NewMem(), withKey(later+2)) // it has joined again
 		// The others have rebooted, and cannot tell it from a second host beside a successor that is only cut off.
 		s.refuse(a, b)
 		for _, sound := range []int{a, b} {
@@ -68,11 +79,13 @@ func TestAReplacedHostIsRefusedAndStops(t *testing.T) {
 }
 
 // At first the map has no keys, as after an upgrade from format 5.
-func TestAHostIsNotReplacedByItsFirstKey(t *testing.T) {
+func TestAHostIsNotReplacedByItsFirstKey(t *testing.T) { withKeysOfEachAge(t, testFirstKey) }
+
+func testFirstKey(t *testing.T, first func(*node.Config), later cluster.HostID) {
 	var upgraded bool
 	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
 		if upgraded {
-			keyed(cfg)
+			first(cfg)
 		}
 	}}, func(s *stage) {
 		s.Run("owner put plan LONG => accepted v1")
@@ -80,7 +93,7 @@ func TestAHostIsNotReplacedByItsFirstKey(t *testing.T) {
 			s.Kill(s.all()...)
 			s.restart(s.all()...)
 		}
-		s.replace(2, withKey(7))
+		s.replace(2, withKey(later))
 		s.Restart(2)
 		s.stopsWith(2, consensus.ErrReplaced)
 		s.Run("auditor get plan => v1 LONG")

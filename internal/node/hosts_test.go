@@ -310,11 +310,12 @@ func TestAnEmptiedVoterCountsThoughItsPlaceIsGoingToAnother(t *testing.T) {
 }
 
 // The peer cannot tell this host from a replaced one, so it needs an operator's word.
-// The host needs one too, unless nobody has noticed that its disk is old.
+// The host needs one too, since the peer remembers its disk further along.
 func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
 		old := s.copyOfDisk(1)
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Run("owner put notes x => accepted v2") // the peer stores what it remembers with its next write
 		s.Crash(0, 1)
 		s.Restart(0)
 		moved := s.addHost(1, old)
@@ -322,10 +323,11 @@ func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
 		if err := s.vouch(0, 0); err != nil {
 			s.t.Fatal(err)
 		}
-		time.Sleep(5 * time.Second)
-		if w := s.Nodes[moved].Status().Waiting; w != nil && w.Command == "readgate cluster vouch 1" {
-			s.must(s.vouch(moved, 1))
+		s.refuse(0, moved)
+		if w := s.Nodes[moved].Status().Waiting; w == nil || w.Command != "readgate cluster vouch 1" {
+			s.t.Fatalf("the moved host says %+v", w)
 		}
+		s.must(s.vouch(moved, 1))
 		s.AwaitReady()
 		s.on(moved, "auditor get plan => v1 1")
 	})

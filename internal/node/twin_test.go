@@ -108,6 +108,10 @@ func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
 		s.Net.Partition([]string{nodetest.Address(0), "twin"}, []string{nodetest.Address(1)})
 		twin := s.startTwin(1, vfs.NewMem())
 		time.Sleep(10 * time.Second)
+		s.on(0, "auditor get plan => unavailable")
+		if w := twin.Status().Waiting; w == nil || w.Command != "readgate cluster vouch 1" {
+			t.Fatalf("the new host says %+v", w)
+		}
 		s.must(twin.Vouch(s.t.Context(), 1))
 		s.on(0, "sleep 2s", "agent put plan two => accepted v2")
 		if err := twin.Close(); err != nil {
