@@ -11,8 +11,8 @@ The agent's history shows one fetch that succeeded, and the checker allowed a hi
 
 **Fix.** Where a run with faults may have gone through a proxy, a rejection may name a version that was current during any fetch of the session's present memory. No test of an accept changed. The guarantees list the case.
 
-**Cost.** Such a check also passes a node that records one version and serves the next, as a reviewer, a model, pointed out. `readgate check` cannot know of a proxy, so it allows that unless it has `--strict`. The simulation and the direct fault tests do not.
+**Cost.** Such a check also passes a node that records one version and serves the next, as a reviewer, a model, pointed out. `readgate check` cannot know of a proxy, so it allows that unless it has `--strict`. The simulation, the direct fault tests and `swarm --cluster --check` do not. The soak calls `readgate check`, so it has the allowance though it has no proxy.
 
 **Not built.** The second node cannot drop the first record. It cannot tell that GET from a new one after an answer that the agent got and used.
 
-**Test.** `TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord` in `internal/verify/check`. The same history is still a violation with no proxy, with no fault, or if the version had gone before the fetch began.
+**Test.** `TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord` in `internal/verify/check`. The same history is still a violation with no proxy, with no fault, or if the version had gone before the fetch began. The test fails with the fix taken out, and also if the allowance is given with no proxy.

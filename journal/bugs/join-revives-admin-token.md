@@ -13,6 +13,9 @@ Status: fixed.
 **Not built.** `join` runs with no cluster to ask. A node cannot take a token that differs from its peers' for a retired one either: each node may be given its own, and they differ during every replacement.
 A token of its own for each new host would break every script that uses the first token at any node.
 
+**What is left.** Nothing enforces the steps. A `join` from a copy of the secret that was not edited still gives its node the old token, with no warning, also on a host that had the new one.
+To refuse it, the cluster would have to store the hashes of retired first tokens, which takes a command to retire one and a new kind of record.
+
 **Cost.** None.
 
 **Test.** `TestAHostJoinsWithTheAdminTokenThatWasWrittenIntoTheSecret` in `internal/cli/enroll` follows the new step. It passes without any change to the code.

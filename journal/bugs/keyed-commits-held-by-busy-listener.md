@@ -12,4 +12,5 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes` in `internal/net/socket`. It calls the new code, so only the script was seen to fail before.
+**Test.** `TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes` in `internal/net/socket`. With the wait for an idle listener put back, its case `listening` never ends.
+`TestABacklogLastsUntilTheRequestsFromBeforeItsFlushAreTakenUp` in `internal/server/httpapi` fails if a stall's flush waits for an earlier backlog again.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAPairSwapsAMemberIDOnlyInOneEntry` in `internal/consensus` has the rule. The order that showed it passed 30 times of 30 with this fix alone. The other bug's final fix leaves too short a window for a test of whole nodes.
+**Test.** `TestAPairSwapsAMemberIDOnlyInOneEntry` in `internal/consensus` has the rule, but passes if the leader ignores it. `TestTheLeaderOfAPairProposesNoJointSwap` beside it fails then. The order that showed it passed 30 times of 30 with this fix alone. The other bug's final fix leaves too short a window for a test of whole nodes.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** The case `closed` of `TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes` in `internal/net/socket`.
+**Test.** The case `closed` of `TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes` in `internal/net/socket`. With the wait ended by the close again, it failed 30 times of 30.
