@@ -59,6 +59,7 @@ type conn struct {
 	requested bool      // it has had a request since
 	followed  bool      // another had begun to arrive before its answer was complete
 	pending   []byte    // has been taken from the stream, and not yet used
+	searched  bool      // no input has come since fileFollowers
 	unseen    *unseen   // see unseen.go
 	answer    lastAnswer
 	ending    bool      // it takes no more requests, and is only being watched
@@ -140,7 +141,7 @@ func (c *conn) awaitRequest() {
 		c.end()
 		return
 	}
-	c.pending = first[:n]
+	c.pending, c.searched = first[:n], false
 	c.server.serveReady([]any{c})
 }
 
@@ -209,6 +210,7 @@ func (c *conn) lookAhead() {
 	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.records != nil) { // TLS may hold records of its own
 		n, err := c.readNow(c.ahead[:]) // the next read will meet any error again
 		c.pending, c.ended = append(c.pending, c.ahead[:n]...), errors.Is(err, io.EOF)
+		c.searched = c.searched && n == 0
 		if err != nil {
 			return
 		}
@@ -286,6 +288,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.pending = c.pending[n:]
 		return n, nil
 	}
+	c.searched = false
 	if c.exchange == nil {
 		return c.readNow(p)
 	}

@@ -102,6 +102,9 @@ func newExchange(c *conn) *exchange {
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
 	x.watchAnswer()
+	if x.conn.followed {
+		x.fileFollowers()
+	}
 	x.caller.Settle(!x.broken)
 	if x.afterAnswer != nil {
 		x.afterAnswer()

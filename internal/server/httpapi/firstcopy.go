@@ -42,6 +42,7 @@ func (x *exchange) noteRefusal(p *api.Problem) {
 			x.fileUnnamed(copyID{length: x.length})
 		}
 	case p.Status != http.StatusUnauthorized:
+		x.withdrawUnnamed()
 		x.withdrawKeys()
 	}
 }
@@ -56,6 +57,18 @@ func (x *exchange) withdrawKeys() {
 	withdraw(x.key)
 	for _, key := range x.filed {
 		withdraw(key)
+	}
+}
+
+// withdrawUnnamed is withdrawKeys for the key in a head that was filed before its session was known.
+func (x *exchange) withdrawUnnamed() {
+	if x.parser == nil || x.server.unnamed.Empty() {
+		return
+	}
+	key, _ := x.idempotencyKey()
+	id := copyID{sender: x.atPath(x.sender(x.namingSoFar())), key: xxh3.HashString(key)}
+	if first, filed := x.server.unnamed.Get(id); filed && first.Equal(x.caller.Arrived) {
+		x.server.unnamed.Delete(id)
 	}
 }
 
@@ -164,6 +177,7 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 		return nil
 	}
 	keys := mcpapi.Keys(post)
+	x.filed = keys // as they may be by spend
 	for _, sender := range x.senders() {
 		sender = x.atPath(sender)
 		for _, key := range append(keys, x.key) {

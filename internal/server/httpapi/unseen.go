@@ -74,6 +74,9 @@ func (c *conn) hide(next *unseen) {
 // noteUnseen is called when a request has filed the keys that it can, and before it leaves the backlog.
 func (x *exchange) noteUnseen() {
 	now := hidden{followed: x.needsSession() && x.mayBeFollowed()}
+	if now.followed {
+		x.fileFollowers()
+	}
 	if x.event.Kind == KindMCP && !x.handled {
 		now.isPost, now.length = true, x.length
 	}
