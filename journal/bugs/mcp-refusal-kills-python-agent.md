@@ -12,10 +12,14 @@ The SDK raises that in a task of its own, which cancels the agent's, 3 times of 
 **Fix.** A 429 or 503 for a post that has come whole is given to each of its requests inside a 200. A node that cannot identify the sender first reads the post, if it has room.
 All such posts are charged to one session, so senders that nobody has checked get one session's share of the memory. A commit with a proxy's key is [left in doubt](mcp-repeat-told-did-nothing.md), like one that the gateway refuses.
 
-**What is left.** An answer must name its request's ID, which may come last in the post. So these still get an HTTP status:
+**Large posts.** A node passes over a post that it has no room for, and an answer must name the request's ID. Decoding the post's start is not enough: the official SDKs for Python (1.28.1) and TypeScript both put the ID last.
+So the node keeps 2 KiB of each end. It decodes the start as far as it goes, and takes an ID that is the post's last member from the end. That also serves a post that waits for `100 Continue` or for memory in an outage.
+A Python agent that wrote 50 KB to a node at its limit on connections died before. It now gets the tool error, and its retry is accepted.
 
-- A post that a busy node has no room for, if it is over 16 KiB, or chunked and over 2 KiB. The node passes over it without keeping it. Picking the ID out on the way needs a parser that holds no long string in memory, which the JSON library is not. That was not built.
-- A large post that waits for `100 Continue`, or for memory, during an outage.
+**What is left.** These still get an HTTP status:
+
+- A notification, which can be given no answer.
+- A post that the node passes over, if it is over 2 KiB and is not one call of a tool with its ID near the start or last, or if its upload takes over 4 s.
 - A batch that has a notification, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.
 
@@ -23,4 +27,5 @@ Nothing wrong is accepted in any of them. The session is the URL's, so an agent 
 
 **Cost.** A client that retried by HTTP's 429 or 503 now gets the tool error, as it already did for the gateway's refusals. The metrics still count the refusal.
 
-**Tests.** `TestAnOutageThatHidesItsTokenIsAToolError` and `TestARefusalForLoadIsAToolError` in `internal/server/httpapi`. Both failed before, and the second's large write is expected to fail.
+**Tests.** `TestAnOutageThatHidesItsTokenIsAToolError` and `TestARefusalForLoadIsAToolError` in `internal/server/httpapi`. Both failed before, as did `TestAnOutageIsAToolErrorForAPostThatWaitsToBeAskedFor`. The second's batches and notification are expected to fail.
+`TestALongCallIsRefusedUnderItsOwnID` is in `internal/server/mcpapi`.

@@ -15,8 +15,16 @@ The fault test then failed once in CI, for the first 6 agents of 300. Presumably
 It now lists every connection that has a further request in its buffer, and heeds the list during a backlog and for 2 s after. The test's case `just before it` failed before that. The fault test also waits now until the node has stopped,
 and takes an accept that comes after the wait has run out for the open bug below. It times each answer for that, since a reviewer found that one slow answer had excused them all.
 
-**What is left.** With no stall, behind a request that was begun before both the stall and the first copy came, or for another session than that of the request ahead, a pipelined first copy is unknown until its turn. That is part of [kb7-retry-after-503](kb7-retry-after-503.md).
+**With no stall.** The same happened behind any slow request, such as a download that its client did not take. On a real node the retry was accepted 15 times of 15, with the first connection open or closed.
+A node now parses the heads in the input that it has taken from a connection, when it takes up a request and when it has answered one, and files their keys. It serves none of them early, and waits for nothing. The script then showed 0 of 15.
 
-**Cost.** After a stall, a session that pipelines can have a keyed commit on another connection wait up to 2 s. The GETs in an abandoned pipeline count as fetches that failed.
+**Not built.** Heeding that list with no stall would hold up to 2 s every keyed commit of a session that pipelines, and a download can outlast that.
+Dating every such commit by the pipeline would reject an honest agent for as long as it keeps one going.
+
+**What is left.** A first copy is unknown if the node has not read it: it came while the request ahead was being served and that has not ended, or it lies behind a chunked body, or past what was read. That is at most 16 KiB with a head, and 1 KiB with an answer.
+To know it, a retry would have to read the sockets of its session's other connections, which their own goroutines own and TLS hides. That is part of [kb7-retry-after-503](kb7-retry-after-503.md).
+
+**Cost.** After a stall, a session that pipelines can have a keyed commit on another connection wait up to 2 s. The GETs in an abandoned pipeline count as fetches that failed. The head of a pipelined request is parsed twice or more.
 
 **Test.** `TestRetryWaitsForAFirstCopyThatWasPipelinedInAStall` in `internal/server/httpapi`, which failed before, and the case `pipelined` of `TestRetryAtAPausedNodeIsDatedByItsFirstCopy` in `internal/verify/faulttest`.
+`TestRetryIsDatedByAFirstCopyBehindASlowRequest` failed before too. `TestAPipelinedKeyDatesNoOtherCommit` and `TestPipelinedCommitThatWasBadInputDatesNoOtherWithItsKey` guard against needless rejections.

@@ -33,9 +33,9 @@ func (x *exchange) noteRefusal(p *api.Problem) {
 	case !x.mayCommit():
 	case retryable(p.Status):
 		if x.noteFirstCopy() {
-			x.skimPost()
+			x.skimPost(p)
 		} else if x.event.Kind == KindMCP && x.parser != nil {
-			x.refusePost(p)
+			x.refusePost(x.postSoFar(), p)
 		}
 	case x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
 		if x.noteFirstCopy() {
@@ -96,16 +96,19 @@ func (x *exchange) noteFirstCopy() (partial bool) {
 }
 
 // skimPost files a refused post by the keys in the rest of it, and by its length too unless all of it comes.
-func (x *exchange) skimPost() {
+func (x *exchange) skimPost(p *api.Problem) {
 	if x.parser == nil || x.length > readgate.MaxCommitBytes {
 		return
 	}
+	var ends mcpapi.Ends
 	whole := x.skimBody(func(post io.Reader) error {
-		keys, err := mcpapi.ScanKeys(post)
+		keys, err := mcpapi.ScanKeys(io.TeeReader(post, &ends))
 		x.fileKeys(keys)
 		return err
 	})
-	if !whole {
+	if whole {
+		x.refusePost(ends.Post(), p)
+	} else {
 		x.fileUnnamed(copyID{length: x.length})
 	}
 }

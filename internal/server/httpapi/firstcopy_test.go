@@ -14,6 +14,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // leaveStale has bob write the budget, and ann change it.
@@ -198,8 +199,8 @@ func TestEachChunkedPostThatWasRefusedForLoadDatesItsRetry(t *testing.T) {
 		put("/s/ann/v1/shards/budget")
 		idle := n.send("GET /healthz", "", asAdmin)
 		answerOn(t, idle).ok()
-		write("notes").want(http.StatusTooManyRequests, readgate.Overloaded)
-		write("budget").want(http.StatusTooManyRequests, readgate.Overloaded)
+		equal(t, "code", decode[toolResponse](write("notes").ok()).code(), readgate.Overloaded)
+		equal(t, "code", decode[toolResponse](write("budget").ok()).code(), readgate.Overloaded)
 		equal(t, "the error of closing", idle.Close(), nil)
 		synctest.Wait()
 		once(head("GET "+bobsBudget, asAdmin)).ok()
@@ -207,5 +208,41 @@ func TestEachChunkedPostThatWasRefusedForLoadDatesItsRetry(t *testing.T) {
 		for _, shard := range []string{"notes", "budget"} {
 			equal(t, "the code of a retry", decode[toolResponse](write(shard).ok()).code(), api.StaleRead)
 		}
+	})
+}
+
+func TestRetryIsDatedByAPostThatNeverShowedItsKey(t *testing.T) {
+	stale := withBody("POST /s/bob/mcp", keyedWrite("budget", "k", 1))
+	for name, brokeOff := range map[string]bool{"its upload has stalled": false, "it broke off, and another call came": true} {
+		t.Run(name, func(t *testing.T) {
+			withOneNode(t, func(t *testing.T, n *pipedNode) {
+				n.leaveStale(asAdmin)
+				first := n.dial(stale[:len(stale)-50])
+				defer first.Close()
+				if brokeOff {
+					answerOn(t, first).want(http.StatusRequestTimeout, api.TooSlow)
+					n.do("POST /s/bob/mcp", keyedWrite("gadget", "n", 1), asAdmin).ok()
+				}
+				knownbug.Open(t, "kb7-retry-after-503", n.overtake(stale), "the stale plan was accepted")
+			})
+		})
+	}
+}
+
+func TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, _, follower int, cut func()) {
+		n := pipeNode(t, nodes.Nodes[follower], 0)
+		old, _ := n.issue(0)
+		renewed, _ := n.issue(0)
+		n.leaveStale(old)
+		cut()
+		time.Sleep(10 * time.Second)
+		answerOn(t, n.send("PUT "+bobsBudget, "stale", old, "Idempotency-Key: k")).want(http.StatusServiceUnavailable, readgate.Unavailable)
+		nodes.Net.Heal()
+		time.Sleep(5 * time.Second)
+		n.do("GET "+bobsBudget, "", renewed).ok()
+		time.Sleep(100 * time.Millisecond)
+		got := answerOn(t, n.send("PUT "+bobsBudget, "stale", renewed, "Idempotency-Key: k")).status
+		knownbug.Open(t, "kb7-retry-after-503", got == http.StatusConflict, "the stale plan got %d", got)
 	})
 }

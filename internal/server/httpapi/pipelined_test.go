@@ -95,6 +95,9 @@ func TestPipelinedCommitThatWasBadInputDatesNoOtherWithItsKey(t *testing.T) {
 
 func TestRetryIsDatedByAFirstCopyThatItsNodeHasNotRead(t *testing.T) {
 	for name, send := range map[string]func(*pipedNode) net.Conn{
+		"it is behind a chunked body": func(n *pipedNode) net.Conn {
+			return n.dial(slowGet + head("PUT /s/bob/v1/shards/new", asAdmin, "Transfer-Encoding: chunked") + "0\r\n\r\n" + stalePut)
+		},
 		"it came later": func(n *pipedNode) net.Conn {
 			c := n.dial(slowGet)
 			synctest.Wait()

@@ -32,8 +32,7 @@ func (x *exchange) readUnidentified() {
 }
 
 // refusePost takes the 429 or 503 of a post that has come whole.
-func (x *exchange) refusePost(p *api.Problem) {
-	post := x.postSoFar()
+func (x *exchange) refusePost(post []byte, p *api.Problem) {
 	x.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
 	if p.Status != http.StatusServiceUnavailable {
 		return

@@ -2,6 +2,8 @@ package httpapi_test
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,8 +113,115 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 		t.Errorf("the refusal of %d bytes has %d", len(pings), size)
 	}
 
-	large := busy.postMCP(toolCall(4, "write", fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))))
-	knownbug.Open(t, "mcp-refusal-kills-python-agent", large.status == 200, "a large write got the status %d", large.status)
+	large := fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))
+	busy.call(4, "write", large, readgate.Overloaded)
+	busy.call(5, "write", large, readgate.Unavailable, "Proxy-Idempotency-Key: 3")
+	asTheSDKsDo := `{"method":"tools/call","params":{"name":"write","arguments":` + large + `},"jsonrpc":"2.0","id":6}`
+	got := decode[toolResponse](busy.postMCP(asTheSDKsDo).ok())
+	equal(t, "ID", got.ID, 6)
+	equal(t, "code", got.code(), readgate.Overloaded)
+
+	for name, post := range map[string]string{
+		"a large batch": "[" + asTheSDKsDo + "]", "a long batch": pings,
+		"a batch with a notification": fmt.Sprintf("[%s, %s]", toolCall(7, "read", readBudget), cancelFirst),
+		"a notification":              `{"jsonrpc": "2.0", "method": "notifications/initialized"}`,
+	} {
+		status := busy.postMCP(post).status
+		knownbug.Open(t, "mcp-refusal-kills-python-agent", status < 300, "%s got the status %d", name, status)
+	}
+}
+
+// sendWhenAsked posts to a node in an outage, as a client that waits for 100 Continue.
+func (n *pipedNode) sendWhenAsked(post, bearer string) answer {
+	c := n.dial(head("POST /s/a/mcp", bearer, "Expect: 100-continue", fmt.Sprint("Content-Length: ", len(post))))
+	defer c.Close()
+	asked := make([]byte, len("HTTP/1.1 100 Continue\r\n\r\n"))
+	if _, err := io.ReadFull(c, asked); err != nil || !strings.Contains(string(asked), " 100 ") {
+		n.t.Fatalf("got %q, %v", asked, err)
+	}
+	fmt.Fprint(c, post)
+	return answerOn(n.t, c)
+}
+
+func TestAnOutageIsAToolErrorForAPostThatWaitsToBeAskedFor(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, _, follower int, cut func()) {
+		cutOff := pipeNode(t, c.Nodes[follower], 0)
+		cut()
+		for _, size := range []int{1, 50 << 10} {
+			equal(t, "code", decode[toolResponse](cutOff.sendWhenAsked(keyedWrite("a", "k", size), asAdmin).ok()).code(), readgate.Unavailable)
+		}
+	})
+}
+
+var longNotice = strings.Replace(cancelFirst, `"params": {`, `"params": {"reason": "`+strings.Repeat("x", 3000)+`", `, 1)
+
+func TestWhichNoticesAFullNodeTakes(t *testing.T) {
+	for name, outage := range map[string]bool{"a short one in an outage": true, "a long one": false} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
+				server := httpapi.New(httpapi.Config{Gateway: c.Nodes[follower].Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", MaxConnections: 1})
+				sound, full := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
+				bearer, _ := sound.issue(0)
+				sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+				sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
+				full.do("GET /healthz", "", bearer).ok()
+				if !outage {
+					full.do("POST /s/a/mcp", longNotice, bearer).want(429, readgate.Overloaded)
+					time.Sleep(10 * time.Second)
+					write := sound.do("PUT /s/a/v1/shards/budget", "850", bearer)
+					knownbug.Open(t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
+					return
+				}
+				cut()
+				time.Sleep(access.MaxTableAge)
+				full.do("POST /s/a/mcp", cancelFirst, bearer).want(503, readgate.Unavailable)
+				c.Net.Heal()
+				time.Sleep(10 * time.Second)
+				sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
+			})
+		})
+	}
+}
+
+func TestWhichNoticesOutlastAnOutage(t *testing.T) {
+	for name, c := range map[string]struct {
+		send func(n *pipedNode, bearer string) answer
+		lost bool
+	}{
+		"one that waits to be asked for":        {func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(cancelFirst, bearer) }, false},
+		"a long one that waits to be asked for": {func(n *pipedNode, bearer string) answer { return n.sendWhenAsked(longNotice, bearer) }, true},
+		"one after 1,024 others": {func(n *pipedNode, bearer string) answer {
+			for range 1024 / 64 {
+				var others []net.Conn
+				for range 64 {
+					others = append(others, n.send("POST /s/b/mcp", cancelFirst, bearer))
+				}
+				for _, other := range others {
+					answerOn(n.t, other).want(503, readgate.Unavailable)
+				}
+			}
+			return n.do("POST /s/a/mcp", cancelFirst, bearer)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, cut func()) {
+				sound, cutOff := pipeNode(t, nodes.Nodes[leader], 0), pipeNode(t, nodes.Nodes[follower], 0)
+				bearer, _ := sound.issue(0)
+				sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+				sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
+				cut()
+				time.Sleep(access.MaxTableAge)
+				c.send(cutOff, bearer).want(503, readgate.Unavailable)
+				nodes.Net.Heal()
+				time.Sleep(10 * time.Second)
+				if write := sound.do("PUT /s/a/v1/shards/budget", "850", bearer); c.lost {
+					knownbug.Open(t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
+				} else {
+					write.want(409, api.UnreadTarget)
+				}
+			})
+		})
+	}
 }
 
 func TestPostsThatCannotBeIdentifiedLeaveRoomForOperators(t *testing.T) {

@@ -1,0 +1,51 @@
+package mcpapi
+
+import (
+	"bytes"
+	"regexp"
+
+	"github.com/go-json-experiment/json"
+
+	"readgate/internal/server/api"
+)
+
+// endBytes is how much is kept of each end of a post.
+const endBytes = 2 << 10
+
+// lastID matches an ID that is the last member of a post. Its quotes are bare and its brace is
+// the last, so in valid JSON it is neither in a string nor among the arguments.
+var lastID = regexp.MustCompile(`,\s*"id"\s*:\s*(-?\d+|"(?:[^"\\]|\\.)*")\s*}\s*$`)
+
+// Ends is given a post that there is no room for. It keeps the start and the end, where clients put a call's ID.
+type Ends struct {
+	start, end []byte
+	length     int
+}
+
+func (e *Ends) Write(p []byte) (int, error) {
+	e.start = append(e.start, p[:min(len(p), endBytes-len(e.start))]...)
+	last := p[max(0, len(p)-endBytes):]
+	e.end = append(append(e.end[:0], e.end[max(0, len(e.end)+len(last)-endBytes):]...), last...)
+	e.length += len(p)
+	return len(p), nil
+}
+
+// Post returns the post if it is short. For a long call of a tool it returns one that Refuse
+// answers alike, and which is good for nothing else. Otherwise it returns nil.
+func (e *Ends) Post() []byte {
+	if e.length <= endBytes {
+		return e.start
+	}
+	var m message
+	start := bytes.TrimRight(api.WithoutBOM(e.start), "0123456789") // a number may have been cut
+	_ = json.Unmarshal(start, &m, envelope)                         // as far as it goes
+	if id := lastID.FindSubmatch(e.end); id != nil {
+		m.ID = id[1]
+	}
+	if m.Method != "tools/call" || !m.isRequest() || malformed(m) {
+		return nil
+	}
+	// The tool and the protocol's version may be in the middle. Only a commit is long, and a result of the latest version suits all.
+	m.Params.Name, m.Params.Arguments, m.Params.Meta.Version = "commit", nil, "unknown"
+	return marshal(&m)
+}
