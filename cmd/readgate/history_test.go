@@ -42,6 +42,32 @@ func TestIfVersionTellsOneDeletionFromAnother(t *testing.T) {
 	typeIn(t, "final", `^\d+\n$`, "put", "plan", "--if-version", second)
 }
 
+func TestPutGivesAShardNoCharsetThatItsFileContradicts(t *testing.T) {
+	n := serveInMemory(t, nil)
+	for _, step := range []struct{ content, given, want string }{
+		{"\xff\xfe\xe9\x00", "", "text/plain; charset=utf-16"},
+		{"café", "", "text/plain; charset=utf-8"},
+		{"caf\xe9", "text/csv; charset=windows-1252", "text/csv; charset=windows-1252"},
+		{"tea", "", "text/csv; charset=windows-1252"},
+		{"th\xe9", "", "text/csv; charset=windows-1252"},
+		{"café", "", "text/csv; charset=utf-8"},
+		{"café", "text/csv; charset=windows-1252", "text/csv; charset=windows-1252"},
+		{"\x89PNG", "image/png", "image/png"},
+		{"\xff\xfe", "", "image/png"},
+	} {
+		args := []string{"put", "menu"}
+		if step.given != "" {
+			args = append(args, "--type", step.given)
+		}
+		typeIn(t, step.content, `^\d+\n$`, args...)
+		doc, err := n.Gateway().Peek(t.Context(), "menu", 0)
+		must(t, err)
+		if doc.ContentType != step.want || string(doc.Content) != step.content {
+			t.Errorf("%q is stored as %q, of type %q; want type %q", step.content, doc.Content, doc.ContentType, step.want)
+		}
+	}
+}
+
 func TestRevertToADeletionThatHistoryNoLongerLists(t *testing.T) {
 	n := serveInMemory(t, nil)
 	typeIn(t, "held", `^\d+\n$`, "put", "lock")

@@ -79,7 +79,7 @@ func putCommand() *cobra.Command {
 		Example: "  readgate put plans/q3.md q3.md\n  echo 'total: 100' | readgate put budget --if-version 1041",
 		Args:    cobra.RangeArgs(1, 2),
 	}
-	contentType := cmd.Flags().String("type", "", "the content `type` (default: the shard's own, or plain text for a new one)")
+	contentType := cmd.Flags().String("type", "", "the content `type` (default: the shard's own, or plain text for a new one, in a charset that fits the file)")
 	condition := ifVersionFlag(cmd, "write only if the shard is at this `version`; 0 if it must not exist")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		in := cmd.InOrStdin()

@@ -88,7 +88,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 	}
 	size, base := len(t.content), t.base
 	rev.Bytes, rev.Checksum = size, xxh3.Hash(t.content)
-	rev.ContentType = t.contentType()
+	rev.ContentType = c.contentType(t)
 	if size <= min(maxInlineBytes, room) {
 		rev.Form, rev.Data = event.Inline, t.content
 		return rev

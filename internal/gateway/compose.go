@@ -54,7 +54,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		switch {
 		case len(t.content) > readgate.MaxShardBytes:
 			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes), nil
-		case t.labelOverflows():
+		case c.labelOverflows(t):
 			return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes), nil
 		case total > readgate.MaxCommitBytes:
 			return commitTooLarge(), nil

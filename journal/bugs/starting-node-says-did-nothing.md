@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** The sentence no longer says so.
 
-**Siblings.** By reading, a batch whose time has run out says of each remaining call that it was not made, also under `unavailable`. That is left.
+**Siblings.** [A batch whose time has run out](batch-repeat-told-not-made.md) said the same.
 
 **Cost.** None.
 

@@ -60,6 +60,19 @@ func TestMountedPathNamesAShard(t *testing.T) {
 	}
 }
 
+// A command whose request reached a shard in place of its route would report success.
+func TestNoMountTakesTheCommandsRoutes(t *testing.T) {
+	g := newStub()
+	s := serve(t, httpapi.Config{Gateway: g, ShardMounts: mounts(t, "wiki.test=wiki/")})
+	for _, path := range []string{"/v1/admin/tokens/1", "/v1/%61dmin/tokens/1", "/v1/cluster"} {
+		s.do("DELETE", path, "", "Agent-Session: a", "Host: wiki.test")
+		equal(t, "commits after "+path, len(g.commits), 0)
+	}
+	equal(t, "status", s.do("GET", "/v1/cluster", "", "Agent-Session: a", "Host: wiki.test").ok().body, `{"leader":0}`+"\n")
+	_, err := httpapi.ParseShardMount("wiki.test/v1/admin")
+	equal(t, "a mount on them is refused", err != nil, true)
+}
+
 func TestMountIsGuardedLikeTheRest(t *testing.T) {
 	s := serveNode(t, httpapi.Config{ShardMounts: mounts(t, "/docs=a+b c/")})
 	s.do("PUT", "/s/ann/docs/budget", "900").ok()

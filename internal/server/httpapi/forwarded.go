@@ -9,7 +9,7 @@ import (
 // fromLoopback reports whether the request came to a listener on loopback, and no proxy says that it has
 // brought it from elsewhere. A client can forge such a header only to its own cost.
 func (x *exchange) fromLoopback() bool {
-	if !x.conn.loopback {
+	if !x.conn.loopback || x.conn.tunnel != nil && !x.conn.tunnel.fromLoopback {
 		return false
 	}
 	for _, header := range [...]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"} {

@@ -14,6 +14,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/node/nodetest"
@@ -426,6 +427,25 @@ func TestAnMCPCommitThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone(t *test
 	s := serve(t, httpapi.Config{Gateway: g})
 	s.call(1, "write", writePlan, readgate.Overloaded)
 	s.call(2, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 1")
+}
+
+// An overdue holds each commit until its time has run out.
+type overdue struct{ *stub }
+
+func (overdue) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
+	wait.Before(ctx)
+	<-ctx.Done()
+	return readgate.Outcome{}, ctx.Err()
+}
+
+func TestABatchThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone(t *testing.T) {
+	s := serve(t, httpapi.Config{Gateway: overdue{newStub()}, Timeout: 100 * time.Millisecond})
+	batch := "[" + toolCall(1, "write", writePlan) + "," + toolCall(2, "write", writeBudget) + "]"
+	for header, repeat := range map[string]bool{"Proxy-Idempotency-Key: 1": true, "X-Request-Id: 1": false} {
+		last := decode[[]toolResponse](s.postMCP(batch, header).ok())[1]
+		equal(t, "code", last.code(), readgate.Unavailable)
+		equal(t, header+" is told that the call was not made", strings.Contains(last.text(), "was not made"), !repeat)
+	}
 }
 
 func TestAnEmptyKeyIsLeftOut(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 type tunnel struct {
 	host          string
 	authorization []byte
+	// A proxy in between adds its headers only to the CONNECT.
+	proxied, fromLoopback bool
 }
 
 // hostOf returns the name in host[:port], as it is compared.
@@ -71,6 +73,11 @@ func (x *exchange) proxyAuthorization() []byte {
 	return value
 }
 
+// onProxysConnection reports whether the request, or the tunnel that it is in, came through another proxy.
+func (x *exchange) onProxysConnection() bool {
+	return x.cameThroughProxy() || x.conn.tunnel != nil && x.conn.tunnel.proxied
+}
+
 // challenge makes a 407 of a problem that proxy credentials would mend.
 // Some clients, such as Java's, send theirs only when they are asked in this way.
 func (x *exchange) challenge(p *api.Problem) {
@@ -92,7 +99,10 @@ func (x *exchange) openTunnel() *api.Problem {
 	if strings.HasSuffix(x.target.authority, ":443") {
 		return api.Problemf(api.Forbidden, "This proxy answers only http:// URLs: for https://, point the host's name at the node, and give the node a certificate for it.")
 	}
-	x.conn.tunnel = &tunnel{host: x.target.authority, authorization: bytes.Clone(x.proxyAuthorization())}
+	x.conn.tunnel = &tunnel{
+		host: x.target.authority, authorization: bytes.Clone(x.proxyAuthorization()),
+		proxied: x.onProxysConnection(), fromLoopback: x.fromLoopback(),
+	}
 	x.last = x.conn.surplus // "Connection: close" on a CONNECT is about the tunnel's end
 	x.begin(http.StatusOK)
 	x.send("", nil)

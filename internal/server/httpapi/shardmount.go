@@ -18,11 +18,13 @@ type ShardMount struct {
 	Folder string // empty for the root
 }
 
-// agentsPaths are served on every host, since a rejection links to them. operatorsPaths
-// yield to a mount that names a host. An entry covers itself and all beneath it.
+// agentsPaths are served on every host, since a rejection links to them. So are commandsPaths, since a
+// command would take a shard's answer for its own success. operatorsPaths yield to a mount that names a host.
+// An entry covers itself and all beneath it.
 var (
 	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/diffs", "/v1/session", "/mcp", "/s", "/t"}
-	operatorsPaths = []string{"/v1/admin", "/v1/cluster", "/v1/openapi.json", "/healthz", "/readyz", "/routez", metricsPath, "/dashboard", "/debug"}
+	commandsPaths  = []string{"/v1/admin", "/v1/cluster"}
+	operatorsPaths = []string{"/v1/openapi.json", "/healthz", "/readyz", "/routez", metricsPath, "/dashboard", "/debug"}
 )
 
 func beneathAny(path string, parents []string) bool {
@@ -49,7 +51,7 @@ func ParseShardMount(text string) (ShardMount, error) {
 	switch {
 	case !readgate.ValidPrefix(m.Folder):
 		return m, fmt.Errorf("%q is not a folder: give one such as plans/, or none", folder)
-	case beneathAny(m.Path, agentsPaths), m.Host == "" && beneathAny(m.Path, operatorsPaths):
+	case beneathAny(m.Path, agentsPaths), beneathAny(m.Path, commandsPaths), m.Host == "" && beneathAny(m.Path, operatorsPaths):
 		return m, fmt.Errorf("%s is one of Readgate's own paths: mount the shards elsewhere", m.Path)
 	}
 	return m, nil
@@ -63,7 +65,7 @@ func (x *exchange) followMount() *api.Problem {
 		return nil
 	}
 	path, p := unescape(t.path)
-	if p != nil {
+	if p != nil || beneathAny(path, commandsPaths) {
 		return p
 	}
 	host, ours := x.host(), beneathAny(path, operatorsPaths)

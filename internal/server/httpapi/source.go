@@ -50,7 +50,7 @@ func (x *exchange) rename() (bool, *api.Problem) {
 
 // connectionsSession returns the name that the request has from its connection, if any.
 func (x *exchange) connectionsSession(from cluster.SessionSource) string {
-	if x.cameThroughProxy() {
+	if x.onProxysConnection() {
 		return "" // the proxy's address or certificate would put all of its agents in one session
 	}
 	if from != cluster.FromCertificate {
