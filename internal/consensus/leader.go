@@ -63,7 +63,6 @@ type admitted struct {
 type flight struct {
 	index   uint64
 	answers []answer
-	longAt  time.Time // when it was proposed, if it has an operation of longOpBytes
 }
 
 func openLeaderState(m *member) *leaderState {
@@ -146,7 +145,7 @@ func (o *leaderState) propose() {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
-	answers, long := o.order()
+	answers := o.order()
 	o.proposed = time.Now()
 	for i := range answers {
 		v := &answers[i].verdicts
@@ -154,11 +153,7 @@ func (o *leaderState) propose() {
 		v.Horizon, v.SessionHorizon, v.MaxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
-	f := flight{index: o.Log.Standing().LastIndex + 1, answers: answers}
-	if long {
-		f.longAt = o.proposed
-	}
-	o.flying = append(o.flying, f)
+	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
 	if err := o.raft.Propose(o.sequencer.Close()); err != nil {
 		// The sequencer has run ahead of a log that will not follow.
 		o.vacate("a batch was dropped: " + err.Error())
@@ -167,8 +162,7 @@ func (o *leaderState) propose() {
 }
 
 // order puts waiting submissions through the sequencer until the batch is full.
-// It reports whether any one operation came to longOpBytes.
-func (o *leaderState) order() (answers []answer, long bool) {
+func (o *leaderState) order() (answers []answer) {
 	shed := o.Sheds()
 	taken, ordered := 0, 0
 	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
@@ -180,16 +174,14 @@ func (o *leaderState) order() (answers []answer, long bool) {
 			if op := ops.Op(i); shed && (op.Read != nil || op.Commit != nil) {
 				v.Results[i] = sequencer.Result{Status: sequencer.Shed}
 			} else {
-				before := o.sequencer.Bytes()
 				v.Results[i] = o.sequencer.Order(op)
-				long = long || o.sequencer.Bytes()-before >= longOpBytes
 			}
 		}
 		answers = append(answers, answer{s.from, s.Dated, v, s.decoded})
 		o.waitingBytes, ordered = o.waitingBytes-len(s.Ops), ordered+ops.Len()
 	}
 	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
-	return answers, long
+	return answers
 }
 
 // release sends the results of the batches that have committed.

@@ -285,8 +285,6 @@ func (m *member) send(msg *pb.Message) {
 	}
 	if !m.transmit(m.hasteOf(msg), m.address(cluster.MemberID(to).Node()), msg) {
 		m.raft.ReportUnreachable(to)
-	} else if msg.GetType() == pb.MsgHeartbeat && m.leaderState != nil {
-		m.leaderState.overtake(msg)
 	}
 }
 
@@ -306,12 +304,8 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 // transmit may be called from any goroutine. It names the tenure in which the member began to
 // run, since an acknowledgement that has waited for the disk may outlast that.
 func (m *member) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
-	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, m.enclose(msg))
-}
-
-func (m *member) enclose(msg *pb.Message) *envelope {
 	own := m.Log.Standing()
-	return &envelope{m.tenure, m.roster.Load().Grants, own.Generation, own.Committed, msg}
+	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, m.roster.Load().Grants, own.Generation, own.Committed, msg})
 }
 
 // reviewLeaderState opens the leader state once a new leader has applied an entry of its

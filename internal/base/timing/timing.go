@@ -95,10 +95,6 @@ const (
 	// NewLeaderSlowdown stretches a leader's lease, and the time between its heartbeats, until its first entry
 	// has committed. That lease must cover a whole round trip, and a later one only the gap between two answers.
 	NewLeaderSlowdown = 3
-	// OvertakeTicks is how long heartbeats may overtake a long entry, and OvertakeUnansweredTicks
-	// how long after the follower last answered one.
-	OvertakeTicks           = 200
-	OvertakeUnansweredTicks = 15
 )
 
 // Who is alive.

@@ -136,11 +136,6 @@ func (e *Endpoint) Urge(to string, kind Kind, m wire.Message) bool {
 	return e.send(transport.Whenever, to, transport.Control, header{kind, 0}, m)
 }
 
-// Overtake is Notify on the lane that queries take, for a message that must not wait behind Raft's entries.
-func (e *Endpoint) Overtake(to string, kind Kind, m wire.Message) bool {
-	return e.send(transport.Now, to, transport.Query, header{kind, 0}, m)
-}
-
 // Flush waits, for timeout at most, until the messages of a kind that were sent to
 // some peers have left the process or been dropped.
 func (e *Endpoint) Flush(kind Kind, timeout time.Duration, peers []string) {
