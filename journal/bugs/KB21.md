@@ -27,8 +27,19 @@ If A's disk is put back next, and A takes its bound from B and C, those three el
 5. D is heard again, and commits another entry at the same index.
 
 The exploration would not have found this even with four nodes, since its elections are one step. A stricter rule, that C must have seen a *commit* in a later term, stops this history.
-We have no proof of it across changes of the voters or beside a second host, and nothing to check one with, so it is not a fix that can be tried safely.
-It would save one vouch, and only when three members of five have failed and one of them has been away for a minute.
+
+**The stricter rule loses a commit too**, with one old disk, when the absent member comes back. A to D are the voters, D leads, and E is added by joint consensus. We played this by a script on five nodes of the Raft library, not on Readgate's own:
+
+1. The entry that begins the change commits on A, C and D. A does not hear that it has, and B lacks it.
+2. D appends the entry that ends the change, and then a write. C and E acknowledge both.
+3. C comes back on an old disk. A and B have stayed up and know only of four voters, so C takes its bound from them. That ends before the write.
+4. The entry that ends the change reaches A, and commits. Now three of five are enough, so the write commits on D, E and C's earlier acknowledgement.
+5. A, B and C elect A, which commits another entry at the write's index.
+
+C answers for nobody's proof here, so the rule never applies. Today C must hear D too, whose log has the write; with that bound the script elected nobody.
+A further condition would stop this history: no short proof from a voter whose log has a change of the voters that it has not applied. Replies do not say that, so it needs a new field.
+With the voters fixed, a short search on paper found no history that beats the stricter rule. That is no proof, and we did not look at a second host. Three rules in a row have now looked safe and were not.
+A short proof would save one vouch, and only when three members of five have failed and one of them has been away for a minute.
 
 The second case is the price of forming a pair. If A could go on with C while B is away, then A and B could not serve after a reboot without C: A's disk might be from before it went on with C. So one of those two waits has to stay.
 
