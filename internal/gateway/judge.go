@@ -9,6 +9,8 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
+	"readgate/internal/net/transport"
+	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 )
 
@@ -112,13 +114,28 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
-		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
+		return rejectStale(stale), err
 	}
 	j, err := c.judgeWrites(ctx)
 	if errors.Is(err, errOvertaken) {
 		return c.judge(ctx)
 	}
 	return j, err
+}
+
+// maxOutcomeBytes leaves room in a frame for the rest of the operation and of its batch.
+// Only a session with many times the default limit of reads can come to it.
+const maxOutcomeBytes = transport.MaxFrameBytes / 4 * 3
+
+// rejectStale rejects a commit for its stale reads. An entry that fits in no frame would stop the log, so a
+// list that is too long gets a refusal. That decides nothing, and no read is replaced, so only a reset helps.
+func rejectStale(stale []readgate.Stale) *judgement {
+	j := &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}
+	const maxStaleBytes = 2*readgate.MaxNameBytes + 64 // a shard, its writer, and their numbers
+	if len(stale) > maxOutcomeBytes/maxStaleBytes && len(wire.Marshal(&j.outcome)) > maxOutcomeBytes {
+		return &judgement{refusal: errPruned}
+	}
+	return j
 }
 
 // rejectUnproved rejects a commit whose reads at its arrival are no longer known, so that none

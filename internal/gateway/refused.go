@@ -144,7 +144,7 @@ func (c *commit) judgeForRejection(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
-		return &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}, err
+		return rejectStale(stale), err
 	}
 	if err := c.describeBases(ctx); err != nil {
 		return nil, err
