@@ -92,7 +92,7 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 			if r.first == e.first {
 				s.ended[i].record = r
 			} else {
-				s.ended = append(s.ended, ended{r, e.until, e.time})
+				s.ended = append(s.ended, ended{r, e.until, e.time, e.retired})
 			}
 		}
 	}
@@ -167,6 +167,18 @@ func (r *record) keepReplaced(records []record) {
 		replaced = append(replaced, old)
 	}
 	r.undo = &undo{r.undo.call, replaced}
+}
+
+// disowned returns an undo that gives back no right to write from up to a position.
+func (u *undo) disowned(upTo readgate.Position) *undo {
+	if u == nil || len(u.replaced) == 0 {
+		return u
+	}
+	replaced := slices.Clone(u.replaced)
+	for i := range replaced { // what these replaced is a summary, which has no such right
+		replaced[i].disown(upTo)
+	}
+	return &undo{u.call, replaced}
 }
 
 // summary returns at most one record, which is stale whenever any of some

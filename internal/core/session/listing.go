@@ -55,7 +55,7 @@ func (s *State) cutReaches(records []record, page *record) {
 	for i := range records {
 		old := &records[i]
 		if replaced, whole := page.against(old); replaced && !whole {
-			s.ended = append(s.ended, ended{*old, page.answered(), s.active.Time})
+			s.ended = append(s.ended, ended{record: *old, until: page.answered(), time: s.active.Time})
 			rest := old.names()
 			rest.After = page.names().Through
 			old.setNames(rest)

@@ -33,10 +33,13 @@ func (s *State) disown(upTo readgate.Position) {
 	for p := range s.pages.all() {
 		for i := range p.records {
 			r := &p.records[i]
-			r.fetched = r.fetched && r.last > upTo
+			r.disown(upTo)
+			r.undo = r.undo.disowned(upTo)
 		}
 	}
 }
+
+func (r *record) disown(upTo readgate.Position) { r.fetched = r.fetched && r.last > upTo }
 
 // decideLate applies a decision that may have been meant for a memory which a reset has since ended.
 func (s *State) decideLate(at readgate.Position, d *event.Decision) {

@@ -32,9 +32,7 @@ type record struct {
 	// this record. A fetch that begins after it replaces the record.
 	decided readgate.Position
 	// fetched is set if the session was sent the content, which lets it write.
-	fetched bool
-	// retired is set once it has ended with the agent's memory, and nothing has taken its place.
-	retired   bool
+	fetched   bool
 	suspicion suspicion
 	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
@@ -70,6 +68,8 @@ type ended struct {
 	record
 	until readgate.Position
 	time  time.Duration
+	// retired is where the memory that had the read ended, or 0 if it has not. That may be after until.
+	retired readgate.Position
 }
 
 // shortens reports whether r, once delivered, replaces a record that something else has ended
@@ -221,7 +221,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
 		s.retire(at, validated)
-		s.disown(d.Doubted)
+		s.disown(max(d.View, d.Doubted))
 	default:
 		for p := range s.pages.all() {
 			p.decide(at, validated)
@@ -346,7 +346,7 @@ func (s *State) end(records []record, until readgate.Position, match func(*recor
 	kept := records[:0]
 	for i := range records {
 		if r := &records[i]; match(r) {
-			s.ended = append(s.ended, ended{*r, until, s.active.Time})
+			s.ended = append(s.ended, ended{record: *r, until: until, time: s.active.Time})
 		} else {
 			kept = append(kept, *r)
 		}
@@ -358,12 +358,11 @@ func (s *State) end(records []record, until readgate.Position, match func(*recor
 // retire ends all records that match.
 func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	s.forgetEnded()
-	earlier := len(s.ended)
 	for p := range s.pages.all() {
 		p.records = s.end(p.records, until, match)
 	}
-	for i := earlier; i < len(s.ended); i++ {
-		s.ended[i].retired = true
+	for i := range s.ended {
+		s.ended[i].retired = cmp.Or(s.ended[i].retired, until)
 	}
 	s.pages.dropEmpty()
 	s.subjects, s.habit = s.pages.countSubjects(), 0

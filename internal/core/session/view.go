@@ -45,7 +45,7 @@ type Counted struct {
 	// its gateway's sent set has the request ID.
 	RequestID event.RequestID
 	Fetched   bool // it entitles the session to write the shard
-	// Retired is set if a reset, or an accepted commit in scope commit, ended it within the view's span.
+	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
@@ -81,7 +81,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for i := range s.ended {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from)
-			read.Until, read.Retired = r.until, r.retired && r.until <= to
+			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
 			since = append(since, read)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}

@@ -1,0 +1,64 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// endsOfAMemory are the decisions after which an agent starts from scratch.
+var endsOfAMemory = map[string]event.Effect{"a reset": event.Reset, "an accept in scope commit": event.AcceptedOnly}
+
+// permitsInDoubt reports whether a commit that arrived somewhere in a span may write.
+func (a *agent) permitsInDoubt(from, to readgate.Position) bool {
+	v, _ := a.Between(from, to)
+	return slices.ContainsFunc(v.Reads, func(r Counted) bool { return r.Fetched && !r.Retired })
+}
+
+func TestAReplacedReadPermitsNothingOnceItsMemoryMayHaveEnded(t *testing.T) {
+	for end, effect := range endsOfAMemory {
+		for how, replace := range map[string]func(*agent){
+			"a fetch": func(a *agent) { a.deliver(a.call(2, 10)) },
+			"its write": func(a *agent) {
+				a.now++
+				a.Decide(&a.header, a.now, &event.Decision{Effect: event.Accepted, View: a.now - 1, Written: []string{"plan"}})
+			},
+		} {
+			a := newAgent()
+			a.deliver(a.call(1, 10))
+			a.decide(event.Rejected, a.now)
+			from := a.now
+			replace(a)
+			replaced := a.now
+			a.decide(effect, a.now)
+			if !a.permitsInDoubt(from, replaced) {
+				t.Errorf("%s, then %s: a commit that came before the end may not write", how, end)
+			}
+			if a.permitsInDoubt(from, a.now) {
+				t.Errorf("%s, then %s: a commit that may have come after the end may write", how, end)
+			}
+			if a.cancel(2); a.permitsInDoubt(from, a.now) {
+				t.Errorf("%s, then %s: a cancellation lets that commit write", how, end)
+			}
+		}
+	}
+}
+
+// The second fetch is made while the decision is on its way, and so outlasts it.
+func TestACancellationBringsBackNoPermitFromAnEndedMemory(t *testing.T) {
+	for end, effect := range endsOfAMemory {
+		a := newAgent()
+		a.deliver(a.call(1, 10))
+		a.decide(event.Rejected, a.now)
+		arrived := a.now
+		a.deliver(a.call(2, 20))
+		a.now++
+		a.Decide(&a.header, a.now, &event.Decision{Effect: effect, View: arrived, Dated: true})
+		a.cancel(2)
+		if oldest, fetched := a.standing(); fetched || oldest != 10 {
+			t.Errorf("after %s: %+v", end, a.view().Reads)
+		}
+	}
+}
