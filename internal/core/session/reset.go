@@ -47,6 +47,7 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 		return
 	}
 	s.inherited = at
+	s.disown(d.Doubted)           // in scope commit it may have ended the next agent's memory
 	if d.Straddles && !s.pruned { // its writes may be the next agent's, who would then rely on them
 		for _, shard := range d.Written {
 			s.insert(record{Subject: readgate.Subject{Name: shard}, version: at, first: at, last: at, decided: at})

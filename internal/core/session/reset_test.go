@@ -62,3 +62,20 @@ func TestACancellationBringsBackNoPermitFromAnEndedMemory(t *testing.T) {
 		}
 	}
 }
+
+// The commit may be the earlier agent's, so it retires nothing. It may be the next one's too.
+func TestAnAcceptWhoseSpanHoldsAResetLeavesNoPermit(t *testing.T) {
+	a := newAgent()
+	a.now++
+	earliest := a.now
+	a.decide(event.Reset, a.now)
+	a.deliver(a.read("plan", 10))
+	latest := a.now
+	a.deliver(a.read("later", 10))
+	a.now++
+	a.Decide(&a.header, a.now, &event.Decision{Effect: event.AcceptedOnly, View: earliest, Doubted: latest})
+	reads := a.view().Reads
+	if len(reads) != 2 || slices.ContainsFunc(reads, func(r Counted) bool { return r.Fetched != (r.Name == "later") }) {
+		t.Errorf("%+v", reads)
+	}
+}
