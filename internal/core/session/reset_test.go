@@ -79,3 +79,16 @@ func TestAnAcceptWhoseSpanHoldsAResetLeavesNoPermit(t *testing.T) {
 		t.Errorf("%+v", reads)
 	}
 }
+
+func TestAResetWhoseSpanHoldsAnotherStillDivides(t *testing.T) {
+	a := newAgent()
+	a.now++
+	earliest := a.now
+	a.decide(event.Reset, a.now)
+	a.deliver(a.read("plan", 10))
+	a.now++
+	a.Decide(&a.header, a.now, &event.Decision{Effect: event.Reset, View: earliest, Dated: true})
+	if v := a.view(); len(v.Reads) != 1 || v.Reads[0].Fetched || v.Reset != a.now || v.Changed != a.now {
+		t.Errorf("%+v", v)
+	}
+}

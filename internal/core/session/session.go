@@ -214,7 +214,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	//sim:plant retirement-by-position true
 	validated := func(r *record) bool { return r.last <= d.View }
 	switch {
-	case d.View < s.reset:
+	case d.View < s.reset && (d.Effect != event.Reset || !d.Dated): // a dated reset spares what may be a later memory's
 		s.decideLate(at, d)
 	case d.Effect == event.Reset:
 		s.divide(at, d)
