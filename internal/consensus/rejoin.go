@@ -120,12 +120,20 @@ func (p *Peer) outdate() {
 	}
 }
 
-// mayHaveMoved is false if no other host can be using the node's member ID, since the map has the node at this address.
+// mayHaveMoved is false if no other host can be using the node's member ID, since the map has the node at this address
+// and with this key. The address alone would not do, as a name can lead to another host on each side of a cut.
 // A cluster of two is no exception. Its every majority has the other node in it, but that can be two hosts as well.
 func (p *Peer) mayHaveMoved() bool {
 	known := p.Directory.Map()
-	return known == nil || known.Node(p.Self.ID) == nil || known.Node(p.Self.ID).Address != p.Self.Address
+	if known == nil || known.Node(p.Self.ID) == nil {
+		return true
+	}
+	n := known.Node(p.Self.ID)
+	return n.Address != p.Self.Address || otherKey(n, &p.Self)
 }
+
+// otherKey reports whether two records of a node are known to be of hosts with different keys.
+func otherKey(a, b *cluster.Node) bool { return a.Host != 0 && b.Host != 0 && a.Host != b.Host }
 
 // needed reports whether the cluster can get a leader with one of this node's member IDs,
 // and cannot without it.

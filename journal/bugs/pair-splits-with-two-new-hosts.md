@@ -14,7 +14,7 @@ But the other node can be two hosts as well. The two majorities then share no pr
 **Why nothing less will do.** To a node and its new peer, a host that has been destroyed looks the same as one that is cut off and has a new peer of its own.
 
 **Siblings.** A vouch on both sides, against that advice, is [vouch-or-founder-beside-another-host](vouch-or-founder-beside-another-host.md). Copies of both directories that are started during a cut are old copies of a majority, which is [KB4](KB4.md).
-An emptied disk at its member's own address still resumes unaided, so one address must not lead to two hosts.
+A new host under its member's own name was left out, which is [pair-splits-under-one-name](pair-splits-under-one-name.md).
 
 **Cost.** Replacing a host of a two-node cluster at another address takes one more command, and so does starting an old copy of its disk there.
 

@@ -2,14 +2,15 @@
 
 Status: narrowed, still open.
 
-**Found by** the author of [the fixes for hosts](../hosts.md), a model, by reasoning. Tests of whole nodes have since shown all three cases.
+**Found by** the author of [the fixes for hosts](../hosts.md), a model, by reasoning. Tests of whole nodes have since shown every case.
 
 **How it shows.** Two sides of a cut both serve, and one lacks the other's commits:
 - after a vouch for a new host, while the old one still runs and a second voter is away, or in a cluster of two has a vouched successor too;
 - with `--trust-disks`, if a directory and its copy both run;
+- if each side of a pair has an empty clone of the other node, with its name and its key;
 - if a copy of node 0's directory from before any other node joined meets only new, empty nodes.
 
-**Cause.** In the first two an operator's word takes the place of the proof that fences off the other process. In the last, the nodes see exactly what they see when a cluster is founded.
+**Cause.** In the first two an operator's word takes the place of the proof that fences off the other process. In the third, each side sees a member whose disk was emptied. In the last, the nodes see exactly what they see when a cluster is founded.
 
 **What is fixed.** `--trust-disks` now holds only on the host where the disk has its [seat](../hosts.md#seats). A copy at another address, or with another key, must prove its disk.
 So after a reboot in which a member's address changes while another is away, that member needs a vouch. A new host that asks for a vouch while a voter is away now says that the old one must be off, which helps and is no fix.
@@ -20,6 +21,7 @@ So after a reboot in which a member's address changes while another is away, tha
 |---|---|---|
 | vouch | The hosts of B and C are destroyed. A new host joins as B, and the operator vouches, so that it and A go on with what A has. | B and C are only cut off from A, and commit with each other. |
 | `--trust-disks` | B reboots while A is down, and serves with C. That is all that the flag is for. | A clone of B's machine boots under B's name on C's side of a cut, and B commits with A on the other. |
+| empty clones | One of two nodes loses its data directory, and is started again. | Each side of a cut starts an empty host with the other node's name and key, or with its name in a cluster that has no keys. |
 | founder | `init` has made node 0, and two newly joined nodes call it. | The cluster was formed with two other nodes, which are out of reach, and node 0 runs on its image from before that. |
 
 **Attempts that lost.** These were weighed, and not built.
@@ -28,4 +30,4 @@ So after a reboot in which a member's address changes while another is away, tha
 - A mark outside node 0's directory that it has founded the cluster is put back with a machine's image. Its note does that job for one boot already.
 - Letting node 0 found a cluster only soon after `init`, or in the same boot, rests on a clock, or refuses an image that was built for later. The operator would then give a word that is as easily wrong.
 
-**Tests.** In `internal/node/words_test.go`. `TestATrustedCopyOnAnotherHostMustProveItsDisk` failed before the fix, and one test for each row is marked as expected to fail.
+**Tests.** In `words_test.go` and `newkey_test.go` of `internal/node`. `TestATrustedCopyOnAnotherHostMustProveItsDisk` failed before the fix, and one test for each row is marked as expected to fail.
