@@ -55,7 +55,7 @@ func (o *leaderState) hear(r *cluster.Report) {
 		// A stalled host keeps a leader in office. Only one that lasts without it may give its place away.
 		held.Silent -= held.Report.Stalled
 	}
-	if !o.posthumous(r) && placement.Admits(o.current, held, r) {
+	if !o.posthumous(r) && !o.barsNeededVoter(r) && placement.Admits(o.current, held, r) {
 		o.reports[r.Node.ID] = received{r, time.Now()}
 	}
 	if o.current.Node(r.Node.ID) != nil {
@@ -66,6 +66,19 @@ func (o *leaderState) hear(r *cluster.Report) {
 			o.Logger.Warn("a node cannot join, because "+obstacle, "peer", r.Node.ID, "at", r.Node.Address)
 		})
 	}
+}
+
+// barsNeededVoter reports whether r is from a host with a new key that runs no member ID, while the other voters
+// cannot commit without its node's. A map that bars the old host would wait in the log until that very host commits it.
+func (o *leaderState) barsNeededVoter(r *cluster.Report) bool {
+	n, voters := o.current.Node(r.Node.ID), o.applied.voters()
+	voter := rejoin.MemberOf(r.Node.ID, voters)
+	if n == nil || !otherKey(n, &r.Node) || voter == 0 || r.Node.MemberID != 0 {
+		return false
+	}
+	majority := len(voters)/2 + 1
+	others := slices.DeleteFunc(voters, func(s cluster.MemberID) bool { return s == voter })
+	return o.runningAmong(others) < majority || !o.logMoves()
 }
 
 // posthumous reports whether r may be a delayed report of an earlier incarnation, whose

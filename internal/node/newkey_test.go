@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
 )
@@ -67,4 +69,45 @@ func TestEmptyClonesOnBothSidesOfAPairLoseNoCommit(t *testing.T) {
 		got := s.Do("bob get plan within=20s node=1")
 		knownbug.Open(s.t, "vouch-or-founder-beside-another-host", got == "unavailable", "the other side answered %s", got)
 	})
+}
+
+// The third member's stalled disk keeps the leader in office, and commits nothing.
+func TestAStalledHostIsNotReplacedBesideAStalledThird(t *testing.T) {
+	disks := new(syncTimes)
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { keyed(cfg); disks.slow(cfg) }}, func(s *stage) {
+		defer disks.set(0, s.all()...)
+		leader, member, third := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		disks.set(stalled, third)
+		time.Sleep(5 * time.Second)
+		disks.set(stalled, member)
+		time.Sleep(4 * time.Second)
+		s.addHost(member, vfs.NewMem(), withKey(8))
+		time.Sleep(6 * time.Second)
+		disks.set(0, member)
+		s.on(leader, "sleep 10s", "auditor get plan => v1 1")
+	})
+}
+
+// The new host is heard while the leader is still in office, and the old one then has its name back.
+func TestAMemberThatIsNeededOutlastsANewHostUnderItsName(t *testing.T) {
+	for _, nodes := range []int{2, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: nodes, Configure: keyed}, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+				leader := int(s.Nodes[0].Status().Leader)
+				member := (leader + 1) % nodes
+				if nodes == 3 {
+					s.Crash((leader + 2) % nodes)
+					time.Sleep(2 * time.Second)
+				}
+				s.Kill(member)
+				s.startHost(member, member, vfs.NewMem(), withKey(8))
+				time.Sleep(8 * time.Second)
+				s.Stop(member)
+				s.Restart(member)
+				s.on(leader, "sleep 10s", "auditor get plan => v1 1")
+			})
+		})
+	}
 }
