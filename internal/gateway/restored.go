@@ -21,6 +21,14 @@ var errRestoring = &readgate.Refusal{
 	Detail: "The cluster is being restored from a backup and did nothing; send the same request again later.",
 }
 
+// Restoring returns the refusal that agents get while the cluster awaits a restore, or nil.
+func (g *Gateway) Restoring() error {
+	if m := g.Directory.Map(); m != nil && m.Settings.Awaits != 0 {
+		return errRestoring
+	}
+	return nil
+}
+
 // isOpen reports whether the cluster serves every agent.
 func (g *Gateway) isOpen() bool {
 	m := g.Directory.Map()

@@ -33,6 +33,7 @@ type Gateway interface {
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
+	Restoring() error
 	Arrive(began time.Time) *gateway.Arrival
 	Refused(session, key string, arrived time.Time)
 	Withdrawn(session, key string, arrived time.Time)

@@ -24,10 +24,12 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 	if x.header.IsGet() && showsHealth(x.target.path) {
 		authenticate = tokens.LastKnown
 	}
-	asked := time.Now()
+	asked, restoring := time.Now(), x.server.cfg.Gateway.Restoring()
 	grant, err := authenticate(x.ctx, x.token.value, now)
 	x.waited += time.Since(asked)
 	switch {
+	case errors.Is(err, access.ErrUnknownToken) && restoring != nil && !beneathAny(x.target.path, commandsPaths) && !beneathAny(x.target.path, operatorsPaths):
+		return nil, api.ProblemOf(restoring) // the restore may bring the token
 	case errors.Is(err, access.ErrUnknownToken):
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", x.token.source)
 	case errors.Is(err, access.ErrExpiredToken):
