@@ -174,10 +174,15 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer network.Close()
+	var bars cluster.Roster
 	if o.seedsFile != "" {
 		o.seeds = append(o.seeds, keptSeeds(string(o.seedsFile), logger)...)
+		if bars, err = enroll.ReadBars(enroll.BarsFile(string(o.seedsFile)), o.clusterID); err != nil {
+			logger.Warn("cannot read which hosts are barred; if this node has lost its data, keep replaced hosts off until it is ready", "error", err)
+		}
 	}
 	nodeConfig := o.nodeConfig(network, logger)
+	nodeConfig.KeptBars = bars
 	nodeConfig.Note = func() []byte {
 		note, err := o.openNote()
 		if err != nil {
@@ -191,6 +196,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	if o.seedsFile != "" {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
+		go enroll.KeepBars(ctx, enroll.BarsFile(string(o.seedsFile)), o.clusterID, n.KnownBars, logger)
 	}
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
 	config.Naming = n.Naming

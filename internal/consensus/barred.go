@@ -30,6 +30,15 @@ func (p *Peer) Bars(key transport.Key) string {
 // Barred implements transport.Guard.
 func (p *Peer) Barred(reason string) { p.post(func() { p.dismiss(rpc.Error(reason)) }) }
 
+// KnownBars returns the other hosts' keys and the other nodes' numbers that are no longer admitted.
+func (p *Peer) KnownBars() cluster.Roster {
+	roster := p.roster.Load()
+	return cluster.Roster{
+		Replaced: slices.DeleteFunc(slices.Clone(roster.Replaced), func(host cluster.HostID) bool { return host == p.Self.Host }),
+		Removed:  slices.DeleteFunc(slices.Clone(roster.Removed), func(id cluster.NodeID) bool { return id == p.Self.ID }),
+	}
+}
+
 // barring returns why a host may not speak for a node, or "".
 func (p *Peer) barring(node cluster.NodeID, host cluster.HostID) rpc.Error {
 	switch roster := p.roster.Load(); {

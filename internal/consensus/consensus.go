@@ -64,6 +64,8 @@ type Config struct {
 	Note []byte
 	// TrustDisk is the operator's word that the node's disk is never replaced by an older copy.
 	TrustDisk bool
+	// KeptBars is what KnownBars returned to an earlier process, which may have had another disk.
+	KeptBars cluster.Roster
 
 	Placement placement.Policy
 	// WindowSize is the least number of shards whose last write the sequencer remembers.
@@ -148,7 +150,8 @@ func NewPeer(cfg Config) *Peer {
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))
-	p.roster.Store(new(p.Log.Roster()))
+	roster, _ := p.Log.Roster().Merged(p.KeptBars)
+	p.roster.Store(&roster)
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		p.post(func() { p.onRaft(from, e) })
 	})

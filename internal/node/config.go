@@ -32,6 +32,8 @@ type Config struct {
 	PreferMember bool
 	// Host names the node's key, if it has one.
 	Host cluster.HostID
+	// KeptBars is what KnownBars returned to an earlier process, if that was kept outside Dir.
+	KeptBars cluster.Roster
 
 	FS  vfs.FS
 	Dir string

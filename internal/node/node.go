@@ -136,7 +136,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 			n.store.Holdings(r)
 			r.Stalled = n.stalledFor()
 		},
-		TrustDisk: cfg.TrustDisk, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+		TrustDisk: cfg.TrustDisk, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
 	n.store, err = replica.Open(replica.Config{
@@ -184,6 +184,9 @@ func (n *Node) Failed() <-chan error { return n.failed }
 
 // Left is closed if the node is removed from the cluster while it runs. It can then serve nobody.
 func (n *Node) Left() <-chan struct{} { return n.peer.Left() }
+
+// KnownBars returns the keys and numbers of others that the cluster no longer admits.
+func (n *Node) KnownBars() cluster.Roster { return n.peer.KnownBars() }
 
 // Gateway returns the node's gateway.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }

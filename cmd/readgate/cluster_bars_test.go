@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"readgate/internal/verify/ports"
+)
+
+func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
+	dir, port := t.TempDir(), ports.Reserve(t)
+	home := func(host int, name string) string { return filepath.Join(dir, fmt.Sprint(host), name) }
+	start := func(host int) func(os.Signal) error {
+		return startProgram(t, "node", "--config", home(host, "node.toml"))
+	}
+	enrol := func(host int, args ...string) func(os.Signal) error {
+		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB",
+			"--address", fmt.Sprint("127.0.0.1:", port+100+host), "--listen", fmt.Sprint("127.0.0.1:", port+host))...)
+		return start(host)
+	}
+	join := func(host, id int) func(os.Signal) error {
+		return enrol(host, "cluster", "join", "--secret", home(0, "cluster.secret"), "--id", fmt.Sprint(id))
+	}
+	stops := []func(os.Signal) error{enrol(0, "cluster", "init"), join(1, 1)}
+	stopLost := join(2, 2)
+	awaitReady(t, port, port+1, port+2)
+	_ = stopLost(syscall.SIGKILL)
+	stops = append(stops, join(3, 2))
+	eventually(t, "the bar is kept", func() bool {
+		_, err := os.Stat(home(0, "seeds.barred"))
+		return err == nil
+	})
+
+	for _, stop := range stops {
+		_ = stop(syscall.SIGKILL)
+	}
+	must(t, os.RemoveAll(home(0, "data")))
+	start(0)
+	expectKeyRefused(t, home(2, "node.pem"), fmt.Sprint("127.0.0.1:", port+100), "this host has been replaced")
+}
