@@ -14,9 +14,9 @@ Status: fixed.
 
 **Siblings.** A node that has just started and does not know how sessions are named lost the notice in the same way, and so did one that could not confirm the token after the body, or the naming after the notice. All now keep it.
 
-**Limits.** A node keeps 1,024 such notices. One more is lost as in [kb11-lost-cancellation](kb11-lost-cancellation.md), and so is one of over 2 KiB that waits for `100 Continue` during the outage, or that meets a full node.
+**Limits.** A node keeps 1,024 such notices whose token was in its last table, and 1,024 others. One more is lost as in [kb11-lost-cancellation](kb11-lost-cancellation.md), and so is one of over 2 KiB that waits for `100 Continue` during the outage, or that meets a full node.
 A shorter one that waited for `100 Continue` was lost too, until the node kept [the ends of a post that it passes over](mcp-refusal-kills-python-agent.md).
-A kept notice is logged two or three rounds after the majority is back, and undoes no commit that is decided before then.
+A kept notice is logged two or three rounds after the majority is back, and undoes no commit that is decided before then. Its sender's commits at that node [wait for it](write-overtakes-kept-notice.md).
 
 **Cost.** A goroutine and a copy of the request for each notice, while the outage lasts.
 

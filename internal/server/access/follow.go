@@ -11,7 +11,7 @@ import (
 
 // Operators need a node's metrics most when the cluster has no quorum, and the table of tokens
 // cannot be fetched then. So a node keeps its last copy fresh, and in a file for its next start.
-// That copy may have a token that has since been revoked, so only LastKnown goes by it.
+// That copy may have a token that has since been revoked, so only LastKnown allows anything by it.
 
 // LastKnown is Authenticate for requests that only watch the node. After a short wait
 // for the table it trusts the last copy, however old.
@@ -27,6 +27,9 @@ func (s *Store) LastKnown(ctx context.Context, secret string, now time.Time) (*G
 	}
 	return s.lastCopy().lookUp(sum, now)
 }
+
+// WasIssued reports whether a secret is in the last copy, however old. That allows nothing.
+func (s *Store) WasIssued(secret string) bool { return s.lastCopy().grants[digestOf(secret)] != nil }
 
 // lastCopy returns the table as last fetched, or as last saved if it has not been fetched since the start.
 func (s *Store) lastCopy() *snapshot {

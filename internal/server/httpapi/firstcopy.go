@@ -165,14 +165,20 @@ func (x *exchange) fileUnnamed(id copyID) {
 	})
 }
 
-// recallFirstCopy sees to it that the gateway has heard of the earlier copies of this request.
+// recallFirstCopy sees to it that the gateway has heard of the earlier copies of this request, and of its sender's kept notices.
 func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 	mayOvertake := x.server.backlog.cleared.Load() != nil || x.hiddenCopy() != nil
-	keyed := (mayOvertake || x.conn.unseen != nil) && x.fileKeys(mcpapi.Keys(post))
+	notices := x.noticesAhead()
+	keyed := (mayOvertake || notices != nil || x.conn.unseen != nil) && x.fileKeys(mcpapi.Keys(post))
 	x.handled = true
 	x.noteUnseen()
 	if keyed && mayOvertake {
 		if p := x.awaitEarlierCopies(); p != nil {
+			return p
+		}
+	}
+	if notices != nil {
+		if p := x.awaitNotices(notices, post); p != nil {
 			return p
 		}
 	}

@@ -58,6 +58,21 @@ func TestRetryIsDatedByAFirstCopyBehindASlowRequest(t *testing.T) {
 	}
 }
 
+func TestRetryIsDatedByAFirstCopyInAPipelineThatAnotherSenderBegan(t *testing.T) {
+	for _, front := range []string{"GET /healthz", "GET /s/eve/v1/shards/other"} {
+		withOneNode(t, func(t *testing.T, n *pipedNode) {
+			n.leaveStale(asAdmin)
+			flushed := make(chan struct{})
+			n.Stalled(func() { <-flushed })
+			pipeline := n.dial(head(front, asAdmin) + slowGet + stalePut)
+			defer pipeline.Close()
+			close(flushed)
+			answerOn(t, pipeline)
+			equal(t, "whether the budget is the teammate's behind "+front, n.overtake(stalePut), true)
+		})
+	}
+}
+
 func TestAPipelinedKeyDatesNoOtherCommit(t *testing.T) {
 	for name, behind := range map[string]string{
 		"another key":         withBody("PUT "+bobsBudget, "stale", "Idempotency-Key: other"),

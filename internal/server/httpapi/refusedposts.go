@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"readgate"
@@ -15,7 +16,8 @@ import (
 // node keeps that. And some clients' libraries end at such a status, so calls are refused inside a 200.
 
 const (
-	// maxKeptNotices bounds the posts that wait to be identified. Each has a head, and about maxNoticeBytes at most.
+	// maxKeptNotices bounds the posts that wait to be identified: those whose token was in the last table,
+	// and again the others. Each has a head, and about maxNoticeBytes at most.
 	maxKeptNotices = 1024
 	// keptNoticePause comes between two attempts to identify one.
 	keptNoticePause = 20 * time.Millisecond
@@ -52,10 +54,16 @@ func (x *exchange) sendToolErrors(p *api.Problem) {
 // keepNotice serves a post once its sender can be told, unless the server stops first.
 func (x *exchange) keepNotice(post []byte) {
 	s, c := x.server, x.conn
-	if s.keptNotices.Add(1) > maxKeptNotices {
-		s.keptNotices.Add(-1)
+	count := &s.keptOther
+	if s.tokens.WasIssued(x.token.value) {
+		count = &s.keptIssued
+	}
+	if count.Add(1) > maxKeptNotices {
+		count.Add(-1)
 		return
 	}
+	filed := &unseen{sender: x.sender(x.namingSoFar()), shown: make(chan struct{})}
+	s.keptNotices.replace(nil, filed)
 	// It is identified as a GET of its session would be, which has no arrival to fix, and uses no more of its connection than this.
 	kept := &exchange{
 		server: s, conn: &conn{socket: c.socket, stream: c.stream, loopback: c.loopback, tunnel: c.tunnel},
@@ -64,13 +72,46 @@ func (x *exchange) keepNotice(post []byte) {
 	x.header.CopyTo(&kept.header)
 	kept.header.SetMethod(http.MethodGet)
 	s.serving.Go(func() {
-		defer s.keptNotices.Add(-1)
+		defer count.Add(-1)
 		for !kept.tryNotice(post) {
 			if !wait.For(s.streams, keptNoticePause) {
-				return
+				return // it stays filed, so its sender's commits are refused
 			}
 		}
+		s.keptNotices.replace(filed, nil)
 	})
+}
+
+// noticesAhead returns the notices that the node keeps for the request's sender.
+func (x *exchange) noticesAhead() (notices []*unseen) {
+	k := &x.server.keptNotices
+	if k.count.Load() == 0 {
+		return nil
+	}
+	senders := x.senders()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, sender := range slices.Compact(senders[:]) {
+		notices = append(notices, k.bySender[sender]...)
+	}
+	return notices
+}
+
+// awaitNotices holds a commit until the gateway has those notices, or it could pass on a read that they cancel.
+// post is nil unless the request is one of MCP. One without a commit does not wait, since it may be a notice itself.
+func (x *exchange) awaitNotices(notices []*unseen, post []byte) *api.Problem {
+	if x.GoAlone(); post != nil && !mcpapi.Commits(post) {
+		return nil
+	}
+	x.arrive()
+	for _, notice := range notices {
+		select {
+		case <-notice.shown:
+		case <-x.ctx.Done():
+			return api.ProblemOf(x.ctx.Err())
+		}
+	}
+	return nil
 }
 
 // tryNotice reports whether a kept post is done with.

@@ -237,3 +237,102 @@ func TestPostsThatCannotBeIdentifiedLeaveRoomForOperators(t *testing.T) {
 		answerOn(t, dial(head("GET /v1/cluster"))).ok()
 	})
 }
+
+func TestACommitWaitsForTheNoticeThatItsNodeKept(t *testing.T) {
+	for name, write := range map[string][2]string{
+		"a PUT":          {"PUT /s/a/v1/shards/budget", "850"},
+		"a call of MCP":  {"POST /s/a/mcp", keyedWrite("budget", "k", 3)},
+		"one in a batch": {"POST /s/a/mcp", "[" + keyedWrite("budget", "k", 3) + "]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAKeptNotice(t, time.Second, func(_, keeping *pipedNode, bearer string) {
+				keeping.do(write[0], write[1], bearer)
+				equal(keeping.t, "the budget", keeping.do("GET /s/a/v1/shards/budget", "", bearer).ok().body, "900")
+				keeping.do("PUT /s/a/v1/shards/budget", "850", bearer).ok()
+			})
+		})
+	}
+}
+
+func TestACommitWaitsForAKeptNoticeOnlyUntilItsDeadline(t *testing.T) {
+	withAKeptNotice(t, time.Minute, func(_, keeping *pipedNode, bearer string) {
+		began := time.Now()
+		keeping.do("PUT /s/a/v1/shards/budget", "850", bearer).want(503, readgate.Unavailable)
+		equal(keeping.t, "whether it came in time", time.Since(began) < 4*time.Second, true)
+	})
+}
+
+func TestAKeptNoticeHoldsOnlyItsSendersCommits(t *testing.T) {
+	withAKeptNotice(t, time.Second, func(_, keeping *pipedNode, bearer string) {
+		began := time.Now()
+		keeping.do("PUT /s/b/v1/shards/new", "x", bearer).ok()
+		keeping.do("POST /s/a/mcp", toolCall(2, "read", readBudget), bearer).ok()
+		keeping.do("POST /s/a/mcp", cancelFirst, bearer).want(202, "")
+		equal(keeping.t, "whether they waited", time.Since(began) > 500*time.Millisecond, false)
+	})
+}
+
+func TestWhichCommitsOvertakeAKeptNotice(t *testing.T) {
+	for name, elsewhere := range map[string]bool{"at another node": true, "with another token": false} {
+		t.Run(name, func(t *testing.T) {
+			withAKeptNotice(t, time.Second, func(sound, n *pipedNode, bearer string) {
+				if elsewhere {
+					n = sound
+				} else {
+					bearer, _ = sound.issue(0)
+				}
+				write := n.do("PUT /s/a/v1/shards/budget", "850", bearer)
+				knownbug.Open(n.t, "kb11-lost-cancellation", write.status == 409, "a write on the cancelled read got %d", write.status)
+			})
+		})
+	}
+}
+
+// withAKeptNotice has session a cancel its read of the budget at a node that has just started.
+// The test begins when that node can identify requests, and the notice is held up for about hold.
+func withAKeptNotice(t *testing.T, hold time.Duration, test func(sound, keeping *pipedNode, bearer string)) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
+		var started, holding atomic.Bool
+		server := httpapi.New(httpapi.Config{Gateway: c.Nodes[follower].Gateway(), AdminToken: "root", Naming: func() (cluster.Naming, bool) {
+			if holding.CompareAndSwap(true, false) {
+				started.Store(true)
+				time.Sleep(hold)
+			}
+			return cluster.Naming{}, started.Load()
+		}})
+		sound, keeping := pipeNode(t, c.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
+		bearer, _ := sound.issue(0)
+		sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+		sound.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
+		keeping.do("POST /s/a/mcp", cancelFirst, bearer).want(503, readgate.Unavailable)
+		synctest.Wait()
+		holding.Store(true) // only the notice is asking
+		time.Sleep(300 * time.Millisecond)
+		test(sound, keeping, bearer)
+		time.Sleep(hold)
+	})
+}
+
+func TestUnknownTokensLeaveRoomForOtherNotices(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, cut func()) {
+		sound, cutOff := pipeNode(t, nodes.Nodes[leader], 0), pipeNode(t, nodes.Nodes[follower], 0)
+		bearer, _ := sound.issue(0)
+		sound.do("PUT /s/mate/v1/shards/budget", "900", bearer).ok()
+		cutOff.do("POST /s/a/mcp", toolCall(1, "read", readBudget), bearer).ok()
+		cut()
+		time.Sleep(access.MaxTableAge)
+		for range 1024 / 64 {
+			var others []net.Conn
+			for range 64 {
+				others = append(others, cutOff.send("POST /s/b/mcp", cancelFirst, bearer+"x"))
+			}
+			for _, other := range others {
+				answerOn(t, other).want(503, readgate.Unavailable)
+			}
+		}
+		cutOff.do("POST /s/a/mcp", cancelFirst, bearer).want(503, readgate.Unavailable)
+		nodes.Net.Heal()
+		time.Sleep(10 * time.Second)
+		sound.do("PUT /s/a/v1/shards/budget", "850", bearer).want(409, api.UnreadTarget)
+	})
+}

@@ -112,7 +112,9 @@ type Server struct {
 	renamings renamings
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
-	keptNotices atomic.Int64 // see refusedposts.go
+	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
+	keptNotices           unseenKeys
+	keptIssued, keptOther atomic.Int64
 
 	draining atomic.Bool        // each answer ends its connection
 	closing  atomic.Bool        // idle connections end too

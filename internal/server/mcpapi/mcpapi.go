@@ -213,6 +213,12 @@ func OnlyCancels(body []byte) bool {
 	return failed == nil && !slices.ContainsFunc(messages, func(m message) bool { return !m.cancels() })
 }
 
+// Commits reports whether a post has a call that commits.
+func Commits(body []byte) bool {
+	messages, _, _ := parse(body) // a post that is malformed commits nothing
+	return slices.ContainsFunc(messages, func(m message) bool { return m.commits() })
+}
+
 func (x *exchange) cancel(m *message) *api.Problem {
 	if len(m.Params.RequestID) == 0 {
 		return api.Problemf(api.BadRequest, `The notice names no call: give its ID as "requestId".`)

@@ -57,5 +57,5 @@ func forRepeat(p *api.Problem) *api.Problem {
 	if p.Code != readgate.Overloaded {
 		return p
 	}
-	return api.Problemf(readgate.Unavailable, `This node is too busy, and an earlier copy of the call may or may not have been applied: wait a second, then make the same call again, with the same "idempotency_key" if it had one.`)
+	return api.Problemf(readgate.Unavailable, "This node is too busy, and %s", earlierCopy)
 }
