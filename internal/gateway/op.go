@@ -74,7 +74,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 			decision.Doubted = c.fence
 		}
 	default:
-		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.Reset <= c.view.At
+		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
 		for _, t := range c.targets {
 			if slices.Contains(j.unseen, t) {
 				continue

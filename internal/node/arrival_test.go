@@ -257,6 +257,24 @@ func TestWriteThatMayHaveFollowedAResetIsARead(t *testing.T) {
 	})
 }
 
+// The reset is ordered long after it arrived, while the next agent's upload is under way.
+func TestWriteThatArrivedAfterALateResetIsARead(t *testing.T) {
+	for name, meanwhile := range map[string]string{"by itself": "", "after its repeat": "agent reset => done"} {
+		t.Run(name, func(t *testing.T) {
+			playOn(t, []int{3, 6}, nil, func(s *stage) {
+				s.Run("agent send late \n sleep 500ms \n" + meanwhile)
+				s.Run(`agent arrive upload
+					sleep 100ms
+					agent reset sent=late           => done
+					agent put plan 1 arrival=upload => accepted v1
+					owner get plan                  => v1 1
+					owner put plan 2                => accepted v2
+					agent put out x                 => stale_read plan:v1>v2`)
+			})
+		})
+	}
+}
+
 func TestEarlierAgentsLateCommitIsAnotherSessions(t *testing.T) {
 	for name, script := range map[string]string{
 		"to a listing": `agent arrive old

@@ -20,6 +20,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.reachFields(c)
 	s.resetFields(c)
 	s.suspicionFields(c)
+	s.resetFromField(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}

@@ -22,7 +22,7 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	if s.pruned && s.changed <= arrived { // or it has lost a read that must still count
 		s.pruned, s.floor = false, at
 	}
-	s.reset, s.changed = at, at
+	s.reset, s.resetFrom, s.changed = at, max(s.resetFrom, arrived), at
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
 	s.disown(at)
@@ -47,7 +47,10 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 		return
 	}
 	s.inherited = at
-	s.disown(d.Doubted)           // in scope commit it may have ended the next agent's memory
+	if d.Doubted != 0 { // in scope commit it may have ended the next agent's memory
+		s.disown(d.Doubted)
+		s.retireEnded(at)
+	}
 	if d.Straddles && !s.pruned { // its writes may be the next agent's, who would then rely on them
 		for _, shard := range d.Written {
 			s.insert(record{Subject: readgate.Subject{Name: shard}, version: at, first: at, last: at, decided: at})
@@ -64,5 +67,16 @@ func (s *State) resetFields(c *wire.Codec) {
 		wire.Int(c, &since)
 		wire.Int(c, &s.inherited)
 		s.changed = s.active.Position - since
+	}
+}
+
+// resetFromField codes how much earlier than its position the last reset may have arrived.
+func (s *State) resetFromField(c *wire.Codec) {
+	if c.Reading() {
+		s.resetFrom = s.reset
+	}
+	if earlier := s.reset - s.resetFrom; c.Added(5, earlier != 0) {
+		wire.Int(c, &earlier)
+		s.resetFrom = s.reset - earlier
 	}
 }

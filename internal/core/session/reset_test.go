@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 // endsOfAMemory are the decisions after which an agent starts from scratch.
@@ -90,5 +91,48 @@ func TestAResetWhoseSpanHoldsAnotherStillDivides(t *testing.T) {
 	a.Decide(&a.header, a.now, &event.Decision{Effect: event.Reset, View: earliest, Dated: true})
 	if v := a.view(); len(v.Reads) != 1 || v.Reads[0].Fetched || v.Reset != a.now || v.Changed != a.now {
 		t.Errorf("%+v", v)
+	}
+}
+
+func TestAnAcceptWhoseSpanHoldsAResetLeavesNoPermitInAReplacedRead(t *testing.T) {
+	a := newAgent()
+	a.now++
+	earliest := a.now
+	a.decide(event.Reset, a.now)
+	a.deliver(a.read("plan", 10))
+	a.decide(event.Rejected, a.now)
+	from := a.now
+	a.deliver(a.read("plan", 10))
+	a.now++
+	a.Decide(&a.header, a.now, &event.Decision{Effect: event.AcceptedOnly, View: earliest, Doubted: a.now - 1})
+	if a.permitsInDoubt(from, a.now) {
+		t.Error("a commit that may have come after the accept may write")
+	}
+}
+
+// An accept in scope commit ends the read while its answer is on its way.
+func TestALateAnswerComesBackUnlessItWasSurelyAnEarlierMemorys(t *testing.T) {
+	for _, resetCameFirst := range []bool{true, false} {
+		a := newAgent()
+		arrived := a.now
+		receipt := a.read("plan", 10)
+		receipt.Again = &event.Again{Version: 10, First: a.now, Fetch: true}
+		if !resetCameFirst {
+			arrived = a.now
+		}
+		a.now++
+		a.Decide(&a.header, a.now, &event.Decision{Effect: event.Reset, View: arrived, Dated: true})
+		a.decide(event.AcceptedOnly, a.now)
+		var stored State
+		if err := wire.Unmarshal(wire.Marshal(&a.State), &stored); err != nil {
+			t.Fatal(err)
+		}
+		a.State = stored
+		a.now++
+		a.Late(&a.header, a.now, receipt)
+		a.deliver(receipt)
+		if reads := a.view().Reads; (len(reads) == 1) != resetCameFirst || a.permitsInDoubt(a.now, a.now) {
+			t.Errorf("the reset came first: %t; reads: %+v", resetCameFirst, reads)
+		}
 	}
 }

@@ -86,6 +86,8 @@ type State struct {
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
 	accepted readgate.Position // of the last accepted commit
+	// resetFrom is a position that the order had reached before the last of the resets arrived.
+	resetFrom readgate.Position
 	// inherited is the position of the last commit that was accepted after a reset, and may have arrived before it.
 	inherited readgate.Position
 	// changed is that of the last read, late answer, accepted commit or reset. Other
@@ -361,11 +363,16 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	for p := range s.pages.all() {
 		p.records = s.end(p.records, until, match)
 	}
-	for i := range s.ended {
-		s.ended[i].retired = cmp.Or(s.ended[i].retired, until)
-	}
+	s.retireEnded(until)
 	s.pages.dropEmpty()
 	s.subjects, s.habit = s.pages.countSubjects(), 0
+}
+
+// retireEnded says of the records that have ended that their memory has too.
+func (s *State) retireEnded(at readgate.Position) {
+	for i := range s.ended {
+		s.ended[i].retired = cmp.Or(s.ended[i].retired, at)
+	}
 }
 
 // insert puts a record in its place among those of its subject, which is mostly the last.

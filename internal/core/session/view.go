@@ -24,6 +24,8 @@ type View struct {
 	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and of the
 	// latest commit that was accepted after a reset though it may have arrived before it.
 	Changed, Reset, Inherited readgate.Position
+	// ResetFrom is the earliest position at which the latest reset may have arrived.
+	ResetFrom readgate.Position
 }
 
 // HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
@@ -75,7 +77,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	}
 	v := View{
 		Pruned: s.pruned, Notices: slices.Clone(s.notices),
-		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, Inherited: s.inherited,
+		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
 	}
 	var since []Counted // those that have ended since
 	for i := range s.ended {
@@ -151,6 +153,7 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Int(c, &v.Progress)
 	wire.Int(c, &v.Changed)
 	wire.Int(c, &v.Reset)
+	wire.Int(c, &v.ResetFrom)
 	wire.Int(c, &v.Inherited)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
