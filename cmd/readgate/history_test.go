@@ -52,6 +52,9 @@ func TestPutGivesAShardNoCharsetThatItsFileContradicts(t *testing.T) {
 		{"th\xe9", "", "text/csv; charset=windows-1252"},
 		{"café", "", "text/csv; charset=utf-8"},
 		{"café", "text/csv; charset=windows-1252", "text/csv; charset=windows-1252"},
+		{"tea", "text/markdown; variant=GFM", "text/markdown; variant=GFM"},
+		{"café", "", "text/markdown; variant=GFM; charset=utf-8"},
+		{"\xff\xfe\xe9\x00", "", "text/markdown; variant=GFM; charset=utf-16"},
 		{"\x89PNG", "image/png", "image/png"},
 		{"\xff\xfe", "", "image/png"},
 	} {

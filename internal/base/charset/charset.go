@@ -117,11 +117,10 @@ func Guess(contentType string, content []byte) string {
 	if of(contentType) != "utf-8" || utf8.Valid(content) {
 		return contentType
 	}
-	mediaType, _, _ := strings.Cut(contentType, ";")
 	if marked := Marked(content); marked != "" {
-		return mediaType + "; charset=" + marked
+		return unlabelled(contentType) + "; charset=" + marked
 	}
-	return mediaType
+	return unlabelled(contentType)
 }
 
 // Refit returns a shard's type for new content from a file. Its charset changes only if the content shows another.
@@ -142,8 +141,7 @@ func Refit(contentType string, content []byte) string {
 	if fits {
 		return contentType
 	}
-	mediaType, _, _ := strings.Cut(contentType, ";")
-	return Guess(mediaType+utf8Parameter, content)
+	return Guess(unlabelled(contentType)+utf8Parameter, content)
 }
 
 // Label returns the type under which clients read UTF-8 content as it was meant. Many take
@@ -152,13 +150,18 @@ func Label(contentType string, content []byte) string {
 	if !Foreign(contentType) && (of(contentType) != "" || isASCII(content) || isJSON(contentType) || !utf8.Valid(content)) {
 		return contentType
 	}
+	return unlabelled(contentType) + utf8Parameter
+}
+
+// unlabelled returns a type without its charset.
+func unlabelled(contentType string) string {
 	mediaType, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil {
 		mediaType, _, _ = strings.Cut(contentType, ";")
-		return mediaType + utf8Parameter
+		return mediaType
 	}
 	delete(parameters, "charset")
-	return mime.FormatMediaType(mediaType, parameters) + utf8Parameter
+	return mime.FormatMediaType(mediaType, parameters)
 }
 
 // isJSON reports whether a type is JSON's, which is UTF-8 by definition.
