@@ -7,7 +7,7 @@ Status: narrowed, still open.
 **How it showed.** By reading: only the operators' routes recover from a panic. Any other bug that a request meets ends its node, and a proxy then carries that request to the next.
 And where a panic is recovered, it could leave a replica's mutex held, so that the node would hang in place of stopping.
 
-**What was fixed.** The two panics that a request is known to cause: [observe-repeat-crash](observe-repeat-crash.md) and [token-refresh-panic](token-refresh-panic.md).
+**What was fixed.** The panics that a request is known to cause: [observe-repeat-crash](observe-repeat-crash.md), [token-refresh-panic](token-refresh-panic.md) and [full-node-panics-on-expect](full-node-panics-on-expect.md).
 And the hang: a panic under a replica's mutex now frees it, takes the replica out of use, and stops the node as a failed disk does.
 
 **What is left, and why.** An agent's request that meets an unknown bug still ends the process. I did not add `recover` there. One goroutine serves a batch of requests that share a round,

@@ -11,8 +11,9 @@ func From(ctx context.Context) *Pass {
 }
 
 // In returns a context that carries the pass. To spare an allocation the context is part of
-// the pass, so nothing may use it once the pass has been moved or has left. That rules out a child
+// the pass, so nothing may use it once the pass has been moved or cleared. That rules out a child
 // with an earlier deadline, whose timer may look at its parent even after it has been cancelled.
+// Enter and Leave keep it.
 func (p *Pass) In(ctx context.Context) context.Context {
 	p.carrier = carrier{ctx, p}
 	return &p.carrier

@@ -35,7 +35,7 @@ type Pass struct {
 // Enter starts a request's pass, unless the node has no memory left for it or for its session.
 // Call Leave when the request has been answered.
 func (c *Controller) Enter(p *Pass, holder, session string) bool {
-	*p = Pass{controller: c, holder: holder, hash: maphash.String(c.seed, session)}
+	*p = Pass{controller: c, carrier: p.carrier, holder: holder, hash: maphash.String(c.seed, session)}
 	p.slot, p.ownsSlot = c.slots.take(p.hash)
 	p.present = c.present.chargeOf(requestBytes)
 	if !c.present.try(p.slot, p.present) {
@@ -45,7 +45,7 @@ func (c *Controller) Enter(p *Pass, holder, session string) bool {
 	return true
 }
 
-// Leave gives back all that the request holds.
+// Leave gives back all that the request holds. It may go on with its context, and is charged no more.
 func (p *Pass) Leave() {
 	if p.free() {
 		return
@@ -63,7 +63,7 @@ func (p *Pass) end() {
 	if p.ownsSlot {
 		p.controller.slots.release(p.slot)
 	}
-	*p = Pass{}
+	*p = Pass{carrier: p.carrier}
 }
 
 func (p *Pass) free() bool { return p == nil || p.controller == nil }
