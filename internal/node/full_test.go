@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,5 +66,25 @@ func TestANearlyFullNodeFetchesNothingUntilItHasRoom(t *testing.T) {
 		}
 		full.Store(false)
 		s.AwaitReady()
+	})
+}
+
+func TestANodeThatJoinsNearlyFullIsMadeNoMember(t *testing.T) {
+	const newcomer = 3
+	var full atomic.Bool
+	full.Store(true)
+	play(t, nodetest.Options{Nodes: 3, Configure: fillingOn(newcomer, &full)}, func(s *stage) {
+		leader, _, dead := s.roles()
+		s.Crash(dead)
+		time.Sleep(30 * time.Second)
+		s.Add()
+		isMember := func() bool {
+			return slices.ContainsFunc(s.Nodes[leader].Status().Nodes, func(m node.Member) bool { return m.ID == newcomer && m.Sequencer })
+		}
+		if time.Sleep(5 * time.Second); isMember() {
+			s.t.Fatal("the nearly full node is a member")
+		}
+		full.Store(false)
+		s.eventually("it to be a member, now that it has room", isMember)
 	})
 }

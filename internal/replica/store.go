@@ -195,6 +195,7 @@ func Open(cfg Config) (*Store, error) {
 			s.publish(r)
 		}
 	}
+	s.noteDisk() // before the first heartbeat, on which the node may be made a member
 	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()

@@ -17,9 +17,7 @@ import (
 func (s *Store) sweep(ctx context.Context) {
 	// While blobs arrive the disk can fill quickly, and each of them rings the bell.
 	for s.bells.sweep.awaitFor(ctx, idleReviewEvery) && wait.For(ctx, 2*reviewEvery) {
-		if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
-			s.stager.NoteDisk(disk)
-		}
+		s.noteDisk()
 		m := s.confirmedMap()
 		if m == nil {
 			continue
@@ -39,6 +37,12 @@ func (s *Store) sweep(ctx context.Context) {
 				s.sweepShard(m, ids)
 			}
 		}
+	}
+}
+
+func (s *Store) noteDisk() {
+	if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
+		s.stager.NoteDisk(disk)
 	}
 }
 

@@ -22,7 +22,7 @@ type Space struct {
 	fullFor time.Duration
 }
 
-// NoteDisk takes a new reading. Only one goroutine may call it.
+// NoteDisk takes a new reading. Only one goroutine at a time may call it.
 func (s *Space) NoteDisk(disk vfs.DiskUsage) {
 	reserve := min(reserveBytes, disk.TotalBytes/10)
 	low := disk.AvailBytes < reserve
