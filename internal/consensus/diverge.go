@@ -30,7 +30,7 @@ func (p *Peer) landmark() raftlog.Landmark {
 // serving reports whether the node's side of the cluster is taking commits.
 func (p *Peer) serving() bool {
 	_, alive := p.Directory.Leader()
-	return alive && p.Directory.Map() != nil && p.Directory.Map().Formed
+	return alive && p.Directory.Map() != nil && !p.forming()
 }
 
 // diverged takes in that a peer has another history, and whether that one is being served.

@@ -23,6 +23,16 @@ func (p *Peer) awaitCallers() error {
 	return nil
 }
 
+// forming reports whether the cluster has yet to form, in the history that the node follows. A member
+// goes by its own log too: on a founder's first disk, it may have learned the real cluster's map from a peer.
+func (p *Peer) forming() bool {
+	if m := p.member; m != nil && m.applied.cluster != nil && !m.applied.cluster.Formed {
+		return true
+	}
+	known := p.Directory.Map()
+	return known != nil && !known.Formed
+}
+
 func (p *Peer) soleVoter() bool {
 	own := p.rejoin.Voters()
 	return len(own.Members) == 1 && len(own.Outgoing) == 0 && own.Of(p.Self.ID) != 0

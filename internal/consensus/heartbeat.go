@@ -104,7 +104,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	if known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
-	e.forming = known != nil && !known.Formed
+	e.forming = p.forming()
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/rejoin"
 	"readgate/internal/storage/pebbledb"
@@ -95,7 +96,7 @@ func reply(from cluster.NodeID, follows bool, index uint64, voters []cluster.Mem
 // be lost. A member that does not know would ask for the old member ID's vote for ever.
 func TestAMemberLearnsFromAPeerThatAJointSwapIsOver(t *testing.T) {
 	log := swapLog(t, nil, 1)
-	p := &Peer{Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
+	p := &Peer{feeds: new(feed.Source), Config: Config{Log: log, Directory: cluster.NewDirectory(time.Now), Logger: slog.New(slog.DiscardHandler), WindowSize: 2}}
 	p.roster.Store(new(cluster.Roster))
 	p.beginSearch()
 	p.sit()
