@@ -68,6 +68,7 @@ type conn struct {
 	began     time.Time // when the request's first bytes were taken
 	unhurried bool      // the request is an operator's
 	stall     admission.Stall
+	waited    bool // the socket may have made a read or a write wait; whoever asks clears it first
 
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.
@@ -250,6 +251,7 @@ func (c *conn) readNow(p []byte) (int, error) {
 
 // beforeWaiting is called when the socket has no bytes to read, or no room to write.
 func (c *conn) beforeWaiting() {
+	c.waited = true
 	x := c.exchange
 	if x == nil {
 		return

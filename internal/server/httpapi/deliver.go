@@ -28,12 +28,16 @@ func (x *exchange) deliver() {
 	looked := time.Now()
 	x.broken = x.broken || x.conn.hasLeft()
 	x.lookBehind()
+	x.conn.waited = x.conn.paced == nil // such a socket gives no notice of a wait
 	x.transmit(x.head, x.content)
+	stalled := !x.conn.waited
 	// The write may have had to wait, or the process have stalled. A stall after it does no harm.
 	if by := looked.Add(timing.MaxBlindSpell); !x.broken && time.Now().After(by) && !socket.SentBy(x.conn.socket, by) {
 		x.broken = x.conn.hasLeft()
 		x.lookBehind()
-		if x.caller.Late(x.ctx) != nil {
+		// The agent's next commit may come before this record, and so not retire it. The read must then permit
+		// nothing. A slow client is spared that, since its write may wait every time.
+		if x.caller.Late(x.ctx) != nil || stalled {
 			x.caller.Settle(false)
 		}
 	}
