@@ -123,17 +123,27 @@ func (p *Peer) outdate() {
 // mayHaveMoved is false if no other host can be using the node's member ID, since the map has the node at this address
 // and with this key. The address alone would not do, as a name can lead to another host on each side of a cut.
 // A cluster of two is no exception. Its every majority has the other node in it, but that can be two hosts as well.
+// Nor is one that has not formed, since the map that says so may be an old disk's.
 func (p *Peer) mayHaveMoved() bool {
 	known := p.Directory.Map()
-	if known == nil || known.Node(p.Self.ID) == nil {
-		return true
-	}
-	n := known.Node(p.Self.ID)
-	return n.Address != p.Self.Address || otherKey(n, &p.Self)
+	return known == nil || known.Node(p.Self.ID) == nil || p.mappedElsewhere(&p.Self)
 }
 
-// otherKey reports whether two records of a node are known to be of hosts with different keys.
-func otherKey(a, b *cluster.Node) bool { return a.Host != 0 && b.Host != 0 && a.Host != b.Host }
+// mappedElsewhere reports whether the map has a host's node at another address, or with another key.
+func (p *Peer) mappedElsewhere(host *cluster.Node) bool {
+	known := p.Directory.Map()
+	if known == nil {
+		return false
+	}
+	n := known.Node(host.ID)
+	return n != nil && (n.Address != host.Address || otherKey(n, host))
+}
+
+// otherKey reports whether a host has another key than the one that a map has for its node.
+// An even key is recorded at its first report, so a record with none is of a host from before format 6.
+func otherKey(recorded, host *cluster.Node) bool {
+	return host.Host != 0 && host.Host != recorded.Host && (recorded.Host != 0 || host.Host%2 == 0)
+}
 
 // needed reports whether the cluster can get a leader with one of this node's member IDs,
 // and cannot without it.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,7 +48,7 @@ func (p *Peer) reviewWait() {
 	}
 	var waiting *Waiting
 	if time.Since(p.search.led) > timing.StragglerWait {
-		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger())
+		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger() || p.mappedElsewhere(&p.Self), p.newHosts())
 		if p.rivalled() {
 			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
 			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
@@ -64,8 +65,22 @@ func (p *Peer) reviewWait() {
 	}
 }
 
-func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool) *Waiting {
-	if len(wait.For) == 0 && !wait.Unproven {
+// newHosts returns the other voters' nodes that answer from another host than their own, without their member IDs.
+func (p *Peer) newHosts() (hosts []cluster.Node) {
+	for _, voter := range p.rejoin.Voters().Members {
+		e, ok := p.search.replies[voter.Node()]
+		if !ok || e.member == voter || slices.Contains(e.Kept, voter) {
+			continue
+		}
+		if host := (cluster.Node{ID: e.From, Host: e.host, Address: e.address}); e.Stranger || p.mappedElsewhere(&host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cluster.Node) *Waiting {
+	if len(wait.For) == 0 && !wait.Unproven && len(newHosts) == 0 {
 		return nil
 	}
 	w := &Waiting{For: append([]cluster.NodeID{}, wait.For...)}
@@ -92,6 +107,10 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool) *Waiting {
 			sentences = append(sentences, fmt.Sprintf("The disk of node %d is empty or an older copy. To go on and lose any commit that the running nodes lack, run: %s", self, w.Command))
 		} else {
 			sentences = append(sentences, fmt.Sprintf("Node %d cannot prove that its disk is not an older copy. If you know that it is not, run: %s", self, w.Command))
+		}
+	} else {
+		for _, n := range newHosts {
+			sentences = append(sentences, fmt.Sprintf("Node %d answers from a new host, at %s, and may need a vouch: run readgate cluster status there.", n.ID, n.Address))
 		}
 	}
 	w.Reason = strings.Join(sentences, " ")

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/placement"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
@@ -107,6 +109,98 @@ func TestAMemberThatIsNeededOutlastsANewHostUnderItsName(t *testing.T) {
 				s.Stop(member)
 				s.Restart(member)
 				s.on(leader, "sleep 10s", "auditor get plan => v1 1")
+			})
+		})
+	}
+}
+
+// pointsToNewHost checks that a node's status sends the operator to the host that asks for a vouch.
+func (s *stage) pointsToNewHost(from, id int) {
+	s.t.Helper()
+	want := fmt.Sprintf("Node %d answers from a new host, at %s, and may need a vouch: run readgate cluster status there.", id, nodetest.Address(id))
+	if w := s.Nodes[from].Status().Waiting; w == nil || !strings.Contains(w.Reason, want) {
+		s.t.Errorf("node %d says %+v", from, w)
+	}
+	if w := s.Nodes[id].Status().Waiting; w == nil || w.Command == "" || !strings.Contains(w.Reason, "make sure that no other host has its number") {
+		s.t.Errorf("the new host says %+v", w)
+	}
+}
+
+func TestTheSurvivorOfTwoNamesTheHostThatNeedsAVouch(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Configure: keyed}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+		s.Crash(1)
+		s.startHost(1, 1, vfs.NewMem(), withKey(8))
+		time.Sleep(20 * time.Second)
+		s.pointsToNewHost(0, 1)
+		s.Crash(1)
+		time.Sleep(5 * time.Second)
+		if w := s.Nodes[0].Status().Waiting; w == nil || w.Reason != "Node 0 is waiting for node 1." {
+			s.t.Errorf("once that host is off, node 0 says %+v", w)
+		}
+	})
+}
+
+// formingPair replaces a cluster of three by one that is being set up, with nodes 0 and 1 so far.
+func (s *stage) formingPair() {
+	s.Crash(0, 1, 2)
+	founder, disk := []cluster.Node{{Address: nodetest.Address(0), MemberID: cluster.NewMemberID(0, 0)}}, vfs.NewMem()
+	s.must(node.Format(disk, "/data", "test", 0, placement.Genesis(founder, 16, cluster.Settings{Replicas: 3, MaxReads: 10})))
+	s.startHost(0, 0, disk, withKey(100))
+	s.startHost(1, 1, vfs.NewMem(), withKey(102))
+	time.Sleep(10 * time.Second)
+}
+
+func TestEveryNodeOfAFormingClusterNamesTheHostThatNeedsAVouch(t *testing.T) {
+	for again := range 2 {
+		t.Run(fmt.Sprint("node ", again), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.formingPair()
+				s.Crash(again)
+				s.startHost(again, again, vfs.NewMem(), withKey(8))
+				s.startHost(2, 2, vfs.NewMem(), withKey(104))
+				time.Sleep(20 * time.Second)
+				s.pointsToNewHost(1-again, again)
+				s.pointsToNewHost(2, again)
+				s.must(s.vouch(2, again))
+				s.awaitReady(0, 1, 2)
+			})
+		})
+	}
+}
+
+// The first map has no key for node 0.
+func TestAHostOfAFormingClusterThatKeepsItsKeyLosesItsDiskUnaided(t *testing.T) {
+	for emptied := range 2 {
+		t.Run(fmt.Sprint("node ", emptied), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.formingPair()
+				s.Crash(emptied)
+				s.startHost(emptied, emptied, vfs.NewMem(), withKey(100+2*cluster.HostID(emptied)))
+				s.startHost(2, 2, vfs.NewMem(), withKey(104))
+				time.Sleep(20 * time.Second)
+				s.awaitReady(0, 1, 2)
+			})
+		})
+	}
+}
+
+// The map of a pair has no keys until both have run format 6.
+func TestAPairWithNoRecordedKeysTellsANewKeyFromAnOldOne(t *testing.T) {
+	for name, key := range map[string]cluster.HostID{"old key": 103, "new key": 8} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
+				s.Crash(1)
+				s.startHost(1, 1, vfs.NewMem(), withKey(key))
+				time.Sleep(20 * time.Second)
+				if key%2 == 0 {
+					s.on(0, "ann get plan => unavailable")
+					s.pointsToNewHost(0, 1)
+					s.must(s.vouch(0, 1))
+				}
+				s.awaitReady(0, 1)
+				s.on(1, "auditor get plan => v1 1")
 			})
 		})
 	}
