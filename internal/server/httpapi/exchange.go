@@ -153,6 +153,7 @@ func (x *exchange) readHeader() *api.Problem {
 	if x.unread {
 		x.awaitsContinue = x.isHTTP11 && bytes.EqualFold(x.header.Peek("Expect"), []byte("100-continue"))
 	}
+	x.fileFollowersEarly()
 	return x.allowForProxy()
 }
 

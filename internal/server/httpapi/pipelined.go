@@ -14,8 +14,24 @@ import (
 // fileFollowers files the keys of the requests that have come behind this one, as far as they have been read.
 // It takes none of the input, and does not wait.
 func (x *exchange) fileFollowers() {
+	if !x.unread {
+		x.fileFollowersAfter(0)
+	}
+}
+
+// fileFollowersEarly is for a request whose head has just been parsed. Its body may never be read, or it may
+// be the connection's last, and fileFollowers then does not see what lies behind it.
+func (x *exchange) fileFollowersEarly() {
+	bodyBytes := max(x.length, 0)
+	if (x.unread || x.last) && x.length != chunked && x.in.Buffered()+len(x.conn.pending) > bodyBytes && !x.header.IsConnect() {
+		x.fileFollowersAfter(bodyBytes)
+	}
+}
+
+// fileFollowersAfter passes over the first bodyBytes of the input, which must all have come.
+func (x *exchange) fileFollowersAfter(bodyBytes int) {
 	c := x.conn
-	if c.searched || x.unread {
+	if c.searched {
 		return
 	}
 	c.searched = true
@@ -24,7 +40,7 @@ func (x *exchange) fileFollowers() {
 		buffered, _ := x.in.Peek(x.in.Buffered())
 		input = slices.Concat(buffered, input)
 	}
-	if len(bytes.TrimLeft(input, "\r\n")) == 0 {
+	if input = input[bodyBytes:]; len(bytes.TrimLeft(input, "\r\n")) == 0 {
 		return
 	}
 	next := &exchange{server: x.server, conn: c, parser: &parser{in: bufio.NewReaderSize(bytes.NewReader(input), len(input))}}
