@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -38,6 +39,17 @@ func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
 		_ = stop(syscall.SIGKILL)
 	}
 	must(t, os.RemoveAll(home(0, "data")))
-	start(0)
-	expectKeyRefused(t, home(2, "node.pem"), fmt.Sprint("127.0.0.1:", port+100), "this host has been replaced")
+	log, err := os.Create(home(0, "log"))
+	must(t, err)
+	defer log.Close()
+	emptied := program(t, "node", "--config", home(0, "node.toml"))
+	emptied.Stderr = log
+	must(t, emptied.Start())
+	t.Cleanup(func() { _ = emptied.Wait() })
+	start(2)
+	eventually(t, "the replaced host is ignored", func() bool {
+		said, err := os.ReadFile(log.Name())
+		must(t, err)
+		return strings.Contains(string(said), "ignoring a host that seeds.barred lists")
+	})
 }

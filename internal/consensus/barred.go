@@ -32,10 +32,46 @@ func (p *Peer) Barred(reason string) { p.post(func() { p.dismiss(rpc.Error(reaso
 
 // KnownBars returns the other hosts' keys and the other nodes' numbers that are no longer admitted.
 func (p *Peer) KnownBars() cluster.Roster {
-	roster := p.roster.Load()
+	kept := p.kept.Load() // first, as it is dropped only after the roster has grown
+	roster := *p.roster.Load()
+	if kept != nil {
+		roster, _ = roster.Merged(*kept)
+	}
 	return cluster.Roster{
 		Replaced: slices.DeleteFunc(slices.Clone(roster.Replaced), func(host cluster.HostID) bool { return host == p.Self.Host }),
 		Removed:  slices.DeleteFunc(slices.Clone(roster.Removed), func(id cluster.NodeID) bool { return id == p.Self.ID }),
+	}
+}
+
+// shuns reports whether to ignore a host that only the kept bars list. They may be of a history
+// that was given up, so they never enter the roster, and the host is not told of them.
+func (p *Peer) shuns(s speaker) bool {
+	kept := p.kept.Load()
+	if kept == nil {
+		return false
+	}
+	if !slices.Contains(kept.Removed, s.node) && !slices.Contains(kept.Replaced, s.host) {
+		// A Raft message names no key, so it must come from where another message has been admitted.
+		return s.host == 0 && len(kept.Replaced) > 0 && p.addresses[s.node].address != s.address
+	}
+	p.shunned.Do(func() {
+		p.Logger.Warn("ignoring a host that seeds.barred lists; if its replacement or removal was given up, "+
+			"and this node goes on waiting, stop this node and delete that file", "peer", s.node, "at", s.address)
+	})
+	return true
+}
+
+// reviewKeptBars drops the kept bars once a leader commits. The roster then says who is barred.
+func (p *Peer) reviewKeptBars() {
+	if p.kept.Load() == nil {
+		return
+	}
+	led := p.leaderState() != nil && p.logMoves()
+	for _, e := range p.search.replies {
+		led = led || e.follows
+	}
+	if led {
+		p.kept.Store(nil)
 	}
 }
 

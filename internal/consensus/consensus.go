@@ -90,6 +90,7 @@ type Peer struct {
 	counted    atomic.Bool
 	waiting    atomic.Pointer[Waiting]
 	roster     atomic.Pointer[cluster.Roster]
+	kept       atomic.Pointer[cluster.Roster] // KeptBars, if the disk lacks any, until a leader commits
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
 
@@ -110,7 +111,7 @@ type Peer struct {
 	retiring  bool             // it is shutting down and will not stand for election
 	ticks     int
 
-	twins, strays, refusals, obstacles, divergences rate.Sometimes // for the log
+	twins, strays, refusals, obstacles, divergences, shunned rate.Sometimes // for the log
 }
 
 // Found writes the log with which a founding member of a cluster starts.
@@ -147,11 +148,14 @@ func NewPeer(cfg Config) *Peer {
 		addresses: map[cluster.NodeID]sighting{}, stalls: map[cluster.NodeID]sighting{}, twins: rate.Sometimes{Interval: time.Minute},
 		refusals: rate.Sometimes{Interval: time.Minute}, obstacles: rate.Sometimes{Interval: time.Minute},
 		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
+		shunned: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.silent.Store(new([]cluster.NodeID))
-	roster, _ := p.Log.Roster().Merged(p.KeptBars)
-	p.roster.Store(&roster)
+	p.roster.Store(new(p.Log.Roster()))
+	if _, news := p.Log.Roster().Merged(p.KeptBars); news {
+		p.kept.Store(&p.KeptBars)
+	}
 	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
 		p.post(func() { p.onRaft(from, e) })
 	})

@@ -75,6 +75,7 @@ func (p *Peer) reviewRoster() {
 		}
 		p.extendRoster(known.Roster(func(id cluster.NodeID) bool { return p.rejoin.Voters().Of(id) != 0 }))
 	}
+	p.reviewKeptBars()
 }
 
 // extendRoster stores what is news, and acts on what concerns this process.
@@ -115,7 +116,7 @@ func (p *Peer) admit(s speaker) bool {
 		if s.address != p.Self.Address || s.tenure != p.rejoin.Tenure() {
 			return false
 		}
-	case s.tenure < granted, p.barring(s.node, s.host) != "", p.givesWay(s):
+	case s.tenure < granted, p.barring(s.node, s.host) != "", p.shuns(s), p.givesWay(s):
 		return false
 	case s.tenure != granted && p.occupied(s):
 		if live, heard := p.addresses[s.node]; heard { // or else the node may only have moved

@@ -36,8 +36,11 @@ func TestAnEmptiedNodeOfTwoRefusesTheHostThatWasReplaced(t *testing.T) {
 		s.startHost(0, 0, vfs.NewMem(), keyed, func(cfg *node.Config) { cfg.KeptBars = bars })
 		s.Restart(1)
 		s.on(0, "sleep 20s", "bob get plan => unavailable")
-		s.stopsWith(1, consensus.ErrReplaced)
+		if kept := s.Nodes[0].KnownBars(); len(kept.Replaced) != 1 {
+			s.t.Errorf("with no leader, the bars have become %+v", kept)
+		}
 		s.startHost(2, 1, disk, withKey(7))
+		s.stopsWith(1, consensus.ErrReplaced)
 		s.awaitReady(0, 2)
 		s.on(0, "auditor get plan => v2 2")
 	})
@@ -51,5 +54,49 @@ func TestAnEmptiedNodeOfTwoThatHasLostItsBarsServesNoOldData(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		got := s.Do("bob get plan node=0")
 		knownbug.Open(s.t, "replaced-host-leads-emptied-peer", got == "unavailable", "it answered %s", got)
+	})
+}
+
+// The bars are those of a history that was given up after a wrong vouch.
+func TestBarsKeptFromAnotherHistoryShutNobodyOut(t *testing.T) {
+	for name, bar := range map[string]func(id int) cluster.Roster{
+		"key": func(id int) cluster.Roster {
+			return cluster.Roster{Replaced: []cluster.HostID{101 + 2*cluster.HostID(id)}}
+		},
+		"number": func(id int) cluster.Roster { return cluster.Roster{Removed: []cluster.NodeID{cluster.NodeID(id)}} },
+	} {
+		for _, role := range []string{"leader", "follower"} {
+			t.Run(name+" of the "+role, func(t *testing.T) {
+				play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
+					sound, emptied, follower := s.roles()
+					if role == "follower" {
+						sound = follower
+					}
+					s.Run("owner put plan 1 => accepted v1")
+					s.Crash(emptied)
+					s.startHost(emptied, emptied, vfs.NewMem(), keyed, func(cfg *node.Config) { cfg.KeptBars = bar(sound) })
+					time.Sleep(10 * time.Second)
+					for id, n := range s.Nodes {
+						if bars := n.KnownBars(); !bars.IsZero() {
+							s.t.Fatalf("node %d bars %+v", id, bars)
+						}
+					}
+					s.awaitReady(0, 1, 2)
+					s.on(emptied, "auditor get plan => v1 1")
+				})
+			})
+		}
+	}
+}
+
+func TestATrustedOldDiskFollowsNoHostThatWasReplaced(t *testing.T) {
+	trusting := func(cfg *node.Config) { keyed(cfg); cfg.TrustDisk = true }
+	play(t, nodetest.Options{Nodes: 2, Configure: trusting}, func(s *stage) {
+		s.Run("owner put other 1 => accepted v1 \n sleep 1s")
+		s.Crash(0, 1)
+		old := s.copyOfDisk(0)
+		s.startHost(0, 0, old, trusting, func(cfg *node.Config) { cfg.KeptBars.Replaced = []cluster.HostID{103} })
+		s.Restart(1)
+		s.on(1, "sleep 20s", "bob get other => unavailable")
 	})
 }

@@ -9,8 +9,8 @@ In 4 s the two served the data from before the replacement. With three nodes the
 
 **Cause.** Old B still has the voters A and B. Only A could tell it otherwise, and A's record that B is barred was in its data directory. So A learned the voters from B, and resumed as one of two that has lost its disk may.
 
-**Fix.** A node keeps the keys and numbers that it bars in `seeds.barred`, beside its file of seeds, and starts with them. A then refuses B, which exits, and waits for N.
-The file names its cluster, so a new or restored cluster in the same home ignores it. It has a checksum, since a wrong number would spread. Damage, or a write that fails, is logged and stops nothing. The nodes of `up` have no keys and no such file.
+**Fix.** A node keeps the keys and numbers that it bars in `seeds.barred`, beside its file of seeds, and starts with them. A then ignores B and waits for N, after which B is told and exits. At first the file's bars went into the roster, which caused [another bug](emptied-node-bars-sound-member.md).
+The file names its cluster, so a new or restored cluster in the same home ignores it. It has a checksum, since a wrong number would have it ignore a sound peer. Damage, or a write that fails, is logged and stops nothing. The nodes of `up` have no keys and no such file.
 
 **What lost.** These were weighed, and not built.
 - An emptied node of a pair could always wait for a vouch. Then neither of two could lose its disk unaided, and the operator would be asked for a word that is wrong in just this case.

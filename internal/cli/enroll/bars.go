@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"readgate/internal/core/cluster"
@@ -20,7 +21,7 @@ const (
 )
 
 // keptBars is the file of the keys and numbers that a cluster no longer admits. It has a checksum, since a
-// wrong number would spread, and shut a sound node out for good. It names its cluster, since a home can be used again.
+// wrong number would have the node ignore a sound peer. It names its cluster, since a home can be used again.
 type keptBars struct {
 	Version  int              `json:"version"`
 	Cluster  string           `json:"cluster"`
@@ -55,10 +56,11 @@ func ReadBars(path, clusterID string) (cluster.Roster, error) {
 	return cluster.Roster{Replaced: b.Replaced, Removed: b.Removed}, nil
 }
 
-// KeepBars keeps a node's bars, which only grow, in a file until ctx ends. In a pair no other node
+// KeepBars keeps a node's bars in a file until ctx ends. In a pair no other node
 // need know of them, so one that has lost its data would take a replaced host for its peer.
 func KeepBars(ctx context.Context, path, clusterID string, current func() cluster.Roster, logger *slog.Logger) {
-	kept, warned := 0, false
+	kept, _ := ReadBars(path, clusterID) // one that cannot be read has none
+	warned := false
 	for tick := time.Tick(barsInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -66,15 +68,14 @@ func KeepBars(ctx context.Context, path, clusterID string, current func() cluste
 		case <-tick:
 		}
 		now := current()
-		count := len(now.Replaced) + len(now.Removed)
-		if count == kept {
+		if slices.Equal(now.Replaced, kept.Replaced) && slices.Equal(now.Removed, kept.Removed) {
 			continue
 		}
 		b := keptBars{Version: barsVersion, Cluster: clusterID, Replaced: now.Replaced, Removed: now.Removed}
 		b.Sum = b.sum()
 		text, _ := json.Marshal(b) // strings and integers always encode
 		if err := writePrivate(path, append(text, '\n')); err == nil {
-			kept, warned = count, false
+			kept, warned = now, false
 		} else if !warned {
 			warned = true
 			logger.Warn("cannot record which hosts are barred, and would not know them after losing the data directory", "file", path, "error", err)

@@ -47,3 +47,16 @@ func TestBarsAreReadOnlyWholeAndInTheirOwnCluster(t *testing.T) {
 		}
 	})
 }
+
+func TestBarsThatANodeHasDroppedLeaveTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "seeds.barred")
+	for _, bars := range []cluster.Roster{{Replaced: []cluster.HostID{2}}, {Replaced: []cluster.HostID{4}}, {}} {
+		synctest.Test(t, func(t *testing.T) {
+			go KeepBars(t.Context(), path, "blue", func() cluster.Roster { return bars }, slog.New(slog.DiscardHandler))
+			time.Sleep(time.Second)
+			if got, err := ReadBars(path, "blue"); err != nil || !reflect.DeepEqual(got, bars) {
+				t.Errorf("got %+v, %v, want %+v", got, err, bars)
+			}
+		})
+	}
+}
