@@ -20,6 +20,20 @@ func TestALauncherAsksWhyOfItsOwnSessions(t *testing.T) {
 	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: httpapi.TokensRequired, AdminToken: "root", Timeout: time.Minute})
 	operator.Mount(server, n)
 	server.Observe(monitor.New(n, slog.New(slog.DiscardHandler)).Observe)
+	observed := make(chan struct{}, 1)
+	server.Observe(func(e *httpapi.Event) {
+		if e.Kind == httpapi.KindRead || e.Kind == httpapi.KindCommit {
+			observed <- struct{}{}
+		}
+	})
+	// The monitor sees a request only after its answer.
+	ask := func(method, url, body string) {
+		t.Helper()
+		if status, text := ask(method, url, body); status == 0 {
+			t.Fatal(text)
+		}
+		<-observed
+	}
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(ln) }()

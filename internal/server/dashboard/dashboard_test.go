@@ -27,6 +27,8 @@ type site struct {
 	server  *httpapi.Server
 	host    string
 	monitor *monitor.Monitor
+	// rejected has a value for each 409 that the monitor has seen, which is only after its answer.
+	rejected chan struct{}
 }
 
 func serve(t *testing.T, n *node.Node) *site {
@@ -39,6 +41,12 @@ func serve(t *testing.T, n *node.Node) *site {
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	go m.Run(t.Context())
 	server.Observe(m.Observe)
+	rejected := make(chan struct{}, 1<<20)
+	server.Observe(func(e *httpapi.Event) {
+		if e.Status == http.StatusConflict {
+			rejected <- struct{}{}
+		}
+	})
 	dashboard.Mount(server, n)
 	operator.Mount(server, n)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -46,7 +54,7 @@ func serve(t *testing.T, n *node.Node) *site {
 		t.Fatal(err)
 	}
 	go func() { _ = server.Serve(listener) }()
-	s := &site{t, server, listener.Addr().String(), m}
+	s := &site{t, server, listener.Addr().String(), m, rejected}
 	t.Cleanup(s.stop)
 	return s
 }
@@ -74,6 +82,9 @@ func (s *site) do(status int, method, path, body string) (http.Header, string) {
 	text, err := io.ReadAll(answer.Body)
 	if err != nil || answer.StatusCode != status {
 		s.t.Fatalf("%s %s: got %d %s (%v), want %d", method, path, answer.StatusCode, text, err, status)
+	}
+	if status == http.StatusConflict {
+		<-s.rejected
 	}
 	return answer.Header, string(text)
 }
