@@ -215,3 +215,12 @@ func TestAFileThatIsImportedAgainLosesACharsetThatItNoLongerHas(t *testing.T) {
 		equal(t, step[0], s.want("", "a", "GET", "notes.md", "").contentType, step[1])
 	}
 }
+
+func TestAnImportMakesNoTypeTooLong(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	long := "text/csv; name=" + strings.Repeat("n", readgate.MaxContentTypeBytes-20)
+	s.want("", "a", "PUT", "menu", "tea", "Content-Type: "+long)
+	writeTree(t, dir, map[string]string{"menu": "café"})
+	s.importAs(dir, "", true)
+	equal(t, "type", s.want("", "b", "GET", "menu", "").contentType, "text/csv; charset=utf-8")
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
@@ -148,6 +149,10 @@ func (o *routes) compare(ctx context.Context, batch []readgate.Write, overwrite 
 			}
 			if doc.Exists {
 				w.ContentType = charset.Refit(doc.ContentType, w.Content) // a file says little of the rest of its type
+				if len(w.ContentType) > max(len(doc.ContentType), readgate.MaxContentTypeBytes) {
+					mediaType, _, _ := strings.Cut(doc.ContentType, ";")
+					w.ContentType = charset.Guess(mediaType+"; charset=utf-8", w.Content)
+				}
 			}
 			var theirs *Change
 			if !overwrite {
