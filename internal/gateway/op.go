@@ -66,6 +66,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	switch {
 	case c.reset:
 		decision.Effect, decision.Dated = event.Reset, true
+		decision.View = min(decision.View, c.earliest) // the same reads end, but a commit in flight may have come since
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:

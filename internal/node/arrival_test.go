@@ -275,6 +275,23 @@ func TestWriteThatArrivedAfterALateResetIsARead(t *testing.T) {
 	}
 }
 
+// The session has not changed since the reset arrived, but the order has gone on.
+func TestWriteThatArrivedAfterALateResetIsAReadInABusyCluster(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.Run(`agent send late
+			sleep 500ms
+			agent arrive upload
+			sleep 100ms
+			owner put other 1               => accepted v1
+			sleep 100ms
+			agent reset sent=late           => done
+			agent put plan 1 arrival=upload => accepted v2
+			owner get plan                  => v2 1
+			owner put plan 2                => accepted v3
+			agent put out x                 => stale_read plan:v2>v3`)
+	})
+}
+
 func TestEarlierAgentsLateCommitIsAnotherSessions(t *testing.T) {
 	for name, script := range map[string]string{
 		"to a listing": `agent arrive old
