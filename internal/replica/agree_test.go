@@ -150,10 +150,12 @@ func forgetHints(got, want *session.View, cutoff readgate.Position) {
 	}
 	for _, p := range [][2]*readgate.Position{
 		{&got.Progress, &want.Progress}, {&got.Changed, &want.Changed}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
-		{&got.ResetFrom, &want.ResetFrom},
 	} {
 		if *p[0] == 0 && *p[1] <= cutoff {
 			*p[1] = 0
 		}
+	}
+	if want.Reset == 0 {
+		want.ResetFrom = 0
 	}
 }
