@@ -532,10 +532,12 @@ This one took 704, 687 and 670, at 7,021 to 7,215. On 6, 5 and 4 cores it took 6
 
 ## What the fixes of correctness cost
 
-`6f358d0` against `82e9b8e`, alternately, three runs each, with each build's own swarm. [The performance page](../docs/performance.md#results) has the table: every range overlaps.
+`6f358d0` against `82e9b8e`, alternately, three runs each, with each build's own swarm. Every range overlapped: at the highest rate, 10,738 to 11,818 accepts a second at 680 to 852 µs, against 10,977 to 11,675 at 691 to 810.
 The host took up to 12 s of CPU from a run, and the slowest run of the new build was that one.
 
-`6f82664` was later run against `6f358d0` too, and was slower by more than the runs differ. Only the rates and the ratios on that page were kept.
+`6f82664` was later run against `6f358d0` too, and was slower by more than the runs differ. It made 10,982 to 11,244 accepts a second against 11,296 to 11,793, for about 9% more CPU each.
+
+`4a6d553`, with all the fixes, is on [the performance page](../docs/performance.md#results). The first run of `6f358d0` there waited 31 s for the host's CPUs, and the first of `4a6d553` 7 s. In the other two runs of each, the ranges of CPU per accept do not overlap.
 
 The page had these figures until `82e9b8e`, for the build before the fixes against `3862369`, on a quieter host:
 

@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"readgate/internal/verify/ports"
 )
@@ -52,4 +54,13 @@ func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
 		must(t, err)
 		return strings.Contains(string(said), "ignoring a host that seeds.barred lists")
 	})
+	time.Sleep(2 * time.Second) // many heartbeats, any of which would name the voters
+	var status string
+	eventually(t, "the node gives its status", func() bool {
+		_, status = ask(http.MethodGet, urlOf(port)+"/v1/cluster", "")
+		return strings.Contains(status, "has not found its cluster")
+	})
+	if strings.Contains(status, `"for":[1]`) {
+		t.Errorf("the node counts the replaced host as a voter, and waits only for the other: %s", status)
+	}
 }

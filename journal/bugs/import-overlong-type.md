@@ -1,6 +1,6 @@
 # import-overlong-type
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the independent test of the fix of [put-drops-type-parameters](put-drops-type-parameters.md), by a model. That fix caused it.
 
@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Where that would pass the limit, `import` drops the other parameters, as it used to. A refusal, which `put` gives, would stop the whole import for one label.
 
+**What is left.** A later test found that a `text/` media type of over 241 bytes, with no parameter to drop, still grows past the limit. Using it without a charset should do. That was found after the last change of behaviour, and not tried.
+
 **Cost.** None.
 
-**Test.** `TestAnImportMakesNoTypeTooLong` in `internal/cli/transfer`, which failed before.
+**Tests.** `TestAnImportMakesNoTypeTooLong` in `internal/cli/transfer`, which failed before. `TestAnImportMakesNoBareMediaTypeTooLong` is expected to fail.

@@ -21,6 +21,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
+	"readgate/internal/verify/knownbug"
 )
 
 func writeTree(t *testing.T, dir string, files map[string]string) {
@@ -223,4 +224,13 @@ func TestAnImportMakesNoTypeTooLong(t *testing.T) {
 	writeTree(t, dir, map[string]string{"menu": "café"})
 	s.importAs(dir, "", true)
 	equal(t, "type", s.want("", "b", "GET", "menu", "").contentType, "text/csv; charset=utf-8")
+}
+
+func TestAnImportMakesNoBareMediaTypeTooLong(t *testing.T) {
+	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
+	s.want("", "a", "PUT", "menu", "tea", "Content-Type: text/"+strings.Repeat("n", readgate.MaxContentTypeBytes-6))
+	writeTree(t, dir, map[string]string{"menu": "café"})
+	s.importAs(dir, "", true)
+	length := len(s.want("", "b", "GET", "menu", "").contentType)
+	knownbug.Open(t, "import-overlong-type", length <= readgate.MaxContentTypeBytes, "the type has %d bytes", length)
 }
