@@ -1,6 +1,6 @@
 # join-revives-admin-token
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the independent test of the operator's tools, by a model.
 
@@ -18,4 +18,4 @@ To refuse it, the cluster would have to store the hashes of retired first tokens
 
 **Cost.** None.
 
-**Test.** `TestAHostJoinsWithTheAdminTokenThatWasWrittenIntoTheSecret` in `internal/cli/enroll` follows the new step. It passes without any change to the code.
+**Tests.** `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate` is expected to fail. `TestAHostJoinsWithTheAdminTokenThatWasWrittenIntoTheSecret` in `internal/cli/enroll` follows the new step. It passes without any change to the code.

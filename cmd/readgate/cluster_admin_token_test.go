@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"readgate/internal/verify/knownbug"
+	"readgate/internal/verify/ports"
+)
+
+func TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken(t *testing.T) {
+	dir, port := t.TempDir(), ports.Reserve(t)
+	home := func(host int, name string) string { return filepath.Join(dir, fmt.Sprint(host), name) }
+	enrol := func(host int, args ...string) {
+		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB",
+			"--address", fmt.Sprint("127.0.0.1:", port+100+host), "--listen", fmt.Sprint("127.0.0.1:", port+host))...)
+	}
+	enrol(0, "cluster", "init", "--replicas", "1")
+	first, err := os.ReadFile(home(0, "admin.token"))
+	must(t, err)
+	must(t, os.WriteFile(home(0, "admin.token"), []byte("rg_"+strings.Repeat("A", 26)), 0o600))
+	enrol(1, "cluster", "join", "--secret", home(0, "cluster.secret"), "--id", "1")
+	for host := range 2 {
+		startProgram(t, "node", "--config", home(host, "node.toml"))
+	}
+	awaitReady(t, port, port+1)
+
+	takesIt := func(host int) bool {
+		var status int
+		eventually(t, "the token is judged", func() bool {
+			status, _ = ask(http.MethodGet, urlOf(port+host)+"/t/"+strings.TrimSpace(string(first))+"/v1/admin/tokens", "")
+			return status == http.StatusOK || status == http.StatusUnauthorized
+		})
+		return status == http.StatusOK
+	}
+	if takesIt(0) {
+		t.Error("the node whose file was replaced takes the first token")
+	}
+	knownbug.Open(t, "join-revives-admin-token", !takesIt(1), "the new host takes the first token")
+}
