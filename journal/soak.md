@@ -198,7 +198,17 @@ Idle local shards now [leave the cache](bugs/KB18.md#memory-fixed). These are al
 | a name for each task, `e24ad63` | 9 and 4 | 4,279, 4,461 | Passed every row |
 | fixed names, `3127bd5` | 9 and 4 | 3,589, 3,752 | Passed every row |
 
-[Faults](../docs/faults.md#pruning) has the figures of the last two. With fixed names memory was flat but for two steps, at the 10th and the 20th minute. Each followed a sample with a read p99 of about half a second.
+The last two took 944 and 814 µs an accept, with 9 and 0 needless rejections, and their p99 of reads was 25 s and 23 ms. With fixed names memory was flat but for two steps, at the 10th and the 20th minute. Each followed a sample with a read p99 of about half a second.
 Most likely the requests that had piled up raised the heap's peak, and Go kept that memory. So one such stall late in a run can decide the row.
 
 With a name for each task the load fell behind by up to 31 s in minutes 5 to 7, and by 3 to 5 s at about minutes 11, 16 and 21. That was not traced. No request was given up, and the waits are not judged.
+
+## Both soaks at `4a6d553`
+
+They ran side by side, to fit the time that was left, with 13 cores each and one disk. [Faults](../docs/faults.md#pruning) has the table. Both passed every row, and each ran once.
+
+The waits were far worse than in the runs above. The clusters fell behind from the 4th and the 6th minute, and both were at their slowest at about the 7th and the 14th, with 5,900 to 7,200 attempts a second.
+That points at something that they shared: the disk, the host, or the memory that six busy cores of tests used too. The same build kept a p99 of 17 ms at that load on a quiet machine, in [runs of 10 s](../docs/performance.md#results).
+We did not run the release beside it, so we cannot say that the fixes played no part. They do cost 8 to 16% more CPU, and 9 cores left little room.
+
+The row on memory passed for a poor reason: the backlog held one node near its budget through the middle third. With a name for each task, the other two were at about 4,150 MiB from the 13th minute to the end.
