@@ -5,7 +5,6 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
-	"readgate/internal/verify/knownbug"
 )
 
 // Node 1 has lost its place in the map, but Raft cannot do without its vote.
@@ -30,5 +29,7 @@ func TestASpareBecomesAMemberThoughAVoterHasLostItsPlace(t *testing.T) {
 	if !spareIsChosen(true) {
 		t.Error("the spare is not chosen in any case")
 	}
-	knownbug.Open(t, "voter-without-place-stops-moves", spareIsChosen(false), "the spare is never made a member")
+	if !spareIsChosen(false) {
+		t.Error("the spare is never made a member")
+	}
 }
