@@ -31,6 +31,7 @@ func newRuleFlags() ruleFlags {
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
+	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")

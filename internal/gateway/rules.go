@@ -22,6 +22,12 @@ const rulesInterval = 10 * time.Millisecond
 // rules returns the rules as far as this node knows them. The cluster must have formed.
 func (g *Gateway) rules() *cluster.Rules { return &g.Directory.Map().Settings.Rules }
 
+// BehindHTTPProxy reports whether the cluster takes agents' requests through an HTTP proxy, as far as this node knows.
+func (g *Gateway) BehindHTTPProxy() bool {
+	m := g.Directory.Map()
+	return m != nil && m.Settings.Rules.BehindHTTPProxy
+}
+
 // Settings returns the cluster's settings, with every change of its rules that was complete before the call.
 func (g *Gateway) Settings(ctx context.Context) (cluster.Settings, error) {
 	for {

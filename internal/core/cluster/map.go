@@ -245,6 +245,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(4, m.Settings.Rules.Naming != Naming{}) {
 		m.Settings.Rules.Naming.Fields(c)
 	}
+	if c.Added(5, m.Settings.Rules.BehindHTTPProxy) {
+		c.Bool(&m.Settings.Rules.BehindHTTPProxy)
+	}
 }
 
 // Fields implements wire.Message.

@@ -31,6 +31,9 @@ type Rules struct {
 	Observe bool
 	// Naming is left out by Fields, since format 5 had none; the map codes it apart.
 	Naming Naming
+	// BehindHTTPProxy is set if agents' requests may come through an HTTP proxy. A connection then proves
+	// nothing about what an agent received. The map codes it apart too, and it has no entry in Defaults.
+	BehindHTTPProxy bool
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -55,6 +58,8 @@ const (
 	Turns        = "turns"
 	KeyRetention = "key-retention"
 	MaxReads     = "max-reads"
+
+	BehindHTTPProxy = "behind-http-proxy"
 )
 
 // Defaults returns the rules of a cluster whose founder chose none.
@@ -131,6 +136,10 @@ var choosable = []rule{
 		return nil
 	}},
 	sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule,
+	{BehindHTTPProxy, func(s *Settings) string { return strconv.FormatBool(s.Rules.BehindHTTPProxy) }, func(s *Settings, text string) (err error) {
+		s.Rules.BehindHTTPProxy, err = parseSwitch(text)
+		return err
+	}},
 }
 
 func parseSwitch(text string) (bool, error) {
