@@ -1,6 +1,6 @@
 # Touching less memory
 
-Chosen: a replica's rarely read bodies go through **borrowed buffers** (`internal/gateway/borrow.go`), and the heap stays small.
+Chosen: a replica's rarely read bodies go through **borrowed buffers** (`internal/gateway/content/borrow.go`), and the heap stays small.
 
 ## The problem
 

@@ -94,12 +94,12 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 		return rev
 	}
 	// A chain ends once its deltas would come to half the content.
-	limit := min(maxDeltaBytes, room, size/2-base.deltaBytes)
-	diffable := base.Exists && base.withheld == nil && (t.changesBase() || base.size() <= maxDiffedBytes(size))
-	if diffable && base.depth < maxDepth && limit > 0 {
-		if d, ok := base.body.Diff(t.content, limit); ok {
+	limit := min(maxDeltaBytes, room, size/2-base.DeltaBytes)
+	diffable := base.Exists && !base.Withheld() && (t.changesBase() || base.Size() <= maxDiffedBytes(size))
+	if diffable && base.Depth < maxDepth && limit > 0 {
+		if d, ok := base.Body.Diff(t.content, limit); ok {
 			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
-			rev.Depth, rev.DeltaBytes = base.depth+1, base.deltaBytes+len(d)
+			rev.Depth, rev.DeltaBytes = base.Depth+1, base.DeltaBytes+len(d)
 			return rev
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/edit"
 	"readgate/internal/replica"
 )
 
@@ -40,8 +42,8 @@ func (c *commit) describeBases(ctx context.Context) error {
 		if t.base != nil && t.base.Version == s.head.Version {
 			continue
 		}
-		base := c.bodies.versionWithin(s.id, s.head.Version, c.unchargedBytes(t))
-		if base == nil || base.withheld != nil {
+		base := c.cache.VersionWithin(s.id, s.head.Version, c.unchargedBytes(t))
+		if base == nil || base.Withheld() {
 			missing = append(missing, t)
 		} else {
 			*t = target{Write: t.Write, subject: s, base: base}
@@ -62,7 +64,7 @@ func (c *commit) unchargedBytes(t *target) int {
 	case t.Kind == readgate.Put && len(t.Content) > maxInlineBytes:
 		return maxDiffedBytes(len(t.Content))
 	}
-	return noContent
+	return content.NoContent
 }
 
 // completeBases takes the second step, unless it finds that the commit could never be done in time.
@@ -73,35 +75,35 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		if !t.changesBase() {
 			continue
 		}
-		if t.base.withheld != nil {
+		if t.base.Withheld() {
 			withheld = append(withheld, t)
 		}
-		size := t.base.size()
-		inEdits, _ := searchedBytes(size, t.Edits)
+		size := t.base.Size()
+		inEdits, _ := edit.SearchedBytes(size, t.Edits)
 		for _, e := range t.Edits {
 			size -= len(e.Old)
 		}
-		loaded, kept, searched = loaded+t.base.bytes(), kept+max(0, size), searched+inEdits
+		loaded, kept, searched = loaded+t.base.Bytes(), kept+max(0, size), searched+inEdits
 	}
 	switch {
 	case kept > readgate.MaxCommitBytes:
 		return commitTooLarge(), nil
-	case searched > maxSearchedBytes:
+	case searched > edit.MaxSearchedBytes:
 		return tooLarge("The edits would have to search %d MiB of text, and the limit is %d; send fewer or shorter edits in one commit, or each shard's whole content.",
-			searched>>20, maxSearchedBytes>>20), nil
+			searched>>20, edit.MaxSearchedBytes>>20), nil
 	}
 	c.bill.bases = loaded + searched/searchesPerWork
 	if err := c.pay(ctx); err != nil || withheld == nil {
 		return nil, err
 	}
 	c.beforeWaiting()
-	return nil, forEach(ctx, withheld, func(t *target) error { return c.loadBase(ctx, t, anySize) })
+	return nil, forEach(ctx, withheld, func(t *target) error { return c.loadBase(ctx, t, content.AnySize) })
 }
 
 // loadBase finds a write's base, and forgets what was worked out from any other.
 func (c *commit) loadBase(ctx context.Context, t *target, maxBytes int) error {
 	s := t.subject
-	base, err := c.bodies.version(ctx, s.id, s.head.Version, maxBytes)
+	base, err := c.cache.Version(ctx, s.id, s.head.Version, maxBytes)
 	if errors.Is(err, replica.ErrGone) {
 		if err = pause(ctx); err == nil {
 			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)

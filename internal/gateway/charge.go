@@ -8,6 +8,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/content"
 )
 
 // This file says what each step of a request costs. A step is charged before it is taken, to
@@ -18,18 +19,20 @@ const (
 	listingWork = 128 << 10
 	// An inspection of a session goes through its reads, whose number may not be known beforehand.
 	inspectionWork = 128 << 10
+	// searchesPerWork is how many bytes edits search in one unit of work.
+	searchesPerWork = 8
 )
 
 func charge(ctx context.Context, cost int) error { return admission.From(ctx).Work(ctx, cost, nil) }
 
 // content returns a version of a shard for an answer. A large one is loaded only once the
 // request has been given the memory for it.
-func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
-	doc, err := g.bodies.version(ctx, shard, version, admission.SmallBytes)
-	if err != nil || doc.small() {
+func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (*content.Document, error) {
+	doc, err := g.cache.Version(ctx, shard, version, admission.SmallBytes)
+	if err != nil || doc.Small() {
 		return doc, err
 	}
-	bytes, cached := doc.bytes(), doc.withheld == nil
+	bytes, cached := doc.Bytes(), !doc.Withheld()
 	if err := admission.From(ctx).Hold(ctx, bytes, nil); err != nil {
 		return nil, err
 	}
@@ -38,14 +41,14 @@ func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readga
 			return nil, err
 		}
 	}
-	return g.bodies.version(ctx, shard, version, anySize)
+	return g.cache.Version(ctx, shard, version, content.AnySize)
 }
 
 // chargeForWhole charges for large content that is wanted in one piece, in order to be encoded or compared.
-func chargeForWhole(ctx context.Context, doc *document) error {
+func chargeForWhole(ctx context.Context, doc *content.Document) error {
 	const passesPerWrite = 2 // in cost, for each byte
 	wait.Before(ctx)
-	return charge(ctx, doc.bytes()/passesPerWrite)
+	return charge(ctx, doc.Bytes()/passesPerWrite)
 }
 
 // A bill is the work of a commit, as far as that is known.

@@ -171,7 +171,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			c.arrival.Close()
 		}
 		for _, t := range c.targets {
-			t.base.release()
+			t.base.Release()
 		}
 	}()
 	for c.err == nil && !c.hasOutcome() {

@@ -9,6 +9,8 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/edit"
 	"readgate/internal/storage/delta"
 )
 
@@ -19,7 +21,7 @@ const defaultContentType = "text/plain; charset=utf-8"
 type target struct {
 	*readgate.Write
 	subject *subject
-	base    *document // the version that it follows
+	base    *content.Document // the version that it follows
 
 	content      []byte // the shard's content after it
 	failure      error  // in place of content
@@ -67,7 +69,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 func (c *commit) composeSlowest(ctx context.Context) {
 	var slow []*target
 	for _, t := range c.targets {
-		if _, indexed := searchedBytes(t.base.size(), t.Edits); indexed {
+		if _, indexed := edit.SearchedBytes(t.base.Size(), t.Edits); indexed {
 			slow = append(slow, t)
 		}
 	}
@@ -94,7 +96,7 @@ func (t *target) compose(ctx context.Context) {
 	case t.Kind == readgate.Append:
 		t.content = append(text, t.Content...)
 	default:
-		t.content, t.failure = edit(ctx, t.Shard, text, t.Edits)
+		t.content, t.failure = edit.Apply(ctx, t.Shard, text, t.Edits)
 	}
 }
 
@@ -118,14 +120,14 @@ func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate
 }
 
 // written returns the version that the write made.
-func (t *target) written(at readgate.Position) *document {
+func (t *target) written(at readgate.Position) *content.Document {
 	if t.revision.Form == event.Delta {
-		if body, err := t.base.body.Apply(t.revision.Data); err == nil {
-			return newDocument(at, at, t.revision, body)
+		if body, err := t.base.Body.Apply(t.revision.Data); err == nil {
+			return content.NewDocument(at, at, t.revision, body)
 		}
 	}
 	if t.Kind == readgate.Put {
 		t.content = bytes.Clone(t.content) // it is the request's memory
 	}
-	return newDocument(at, at, t.revision, delta.Whole(t.content))
+	return content.NewDocument(at, at, t.revision, delta.Whole(t.content))
 }

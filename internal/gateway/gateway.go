@@ -20,6 +20,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/observe"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/gateway/views"
@@ -44,9 +45,8 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	bodies         *bodies
-	prefetcher     prefetcher
-	forecast       forecast
+	cache          *content.Cache
+	forecast       content.Forecast
 	views          *views.Table
 	refused        refusals
 	holding        *holding
@@ -57,12 +57,14 @@ type Gateway struct {
 
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	g := &Gateway{Config: cfg, bodies: newBodies(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g := &Gateway{Config: cfg, cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.holding = newHolding(cfg.ViewBytes)
-	g.prefetcher.bodies = g.bodies
 	cfg.Sequencer.Watch(g.views)
 	return g
 }
+
+// Cache returns the gateway's cache of content, so that the node can size and stop it.
+func (g *Gateway) Cache() *content.Cache { return g.cache }
 
 // Serving reports whether the cluster has formed and has a leader.
 func (g *Gateway) Serving() bool {

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -101,10 +102,10 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 	if err != nil {
 		return readgate.Document{}, refusal(err)
 	}
-	return g.bodies.whole(readgate.ShardID(shard), doc), nil
+	return g.cache.Whole(readgate.ShardID(shard), doc), nil
 }
 
-func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*document, error) {
+func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*content.Document, error) {
 	if err := g.formed(ctx); err != nil {
 		return nil, err
 	}
@@ -154,5 +155,5 @@ func (g *Gateway) Latest(ctx context.Context, shard string) (readgate.Document, 
 	if err != nil {
 		return readgate.Document{}, 0, refusal(err)
 	}
-	return g.bodies.whole(r.shard, r.doc), r.result.Position, nil
+	return g.cache.Whole(r.shard, r.doc), r.result.Position, nil
 }

@@ -13,8 +13,8 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			if c.bodies.wantsSuccessor(t.subject.id, t.base) {
-				c.bodies.keep(t.subject.id, t.written(at))
+			if c.cache.WantsSuccessor(t.subject.id, t.base) {
+				c.cache.Keep(t.subject.id, t.written(at))
 			}
 		}
 	}

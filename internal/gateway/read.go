@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/content"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 	"readgate/internal/storage/delta"
@@ -20,7 +21,7 @@ type Reading struct {
 	Receipt
 	g     *Gateway
 	shard readgate.ID
-	doc   *document // some version of the shard, or nil
+	doc   *content.Document // some version of the shard, or nil
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 	call     event.Call
@@ -28,11 +29,10 @@ type Reading struct {
 	named    Named
 
 	// These are for a shard of which this node has no replica; see remote.go.
-	remote     bool
-	unguessed  bool      // the node knew no version that the sequencer would take as a guess
-	age        uint8     // of the guess otherwise
-	prefetch   *prefetch // of the shard, or nil
-	prefetched int       // the shard's index in it
+	remote    bool
+	unguessed bool  // the node knew no version that the sequencer would take as a guess
+	age       uint8 // of the guess otherwise
+	prefetch  content.Prefetch
 
 	// These are from its last round of Raft, if it has had one.
 	tried  bool
@@ -111,13 +111,13 @@ func (r *Reading) content(ctx context.Context) (delta.Body, error) {
 	if err := r.run(ctx); err != nil {
 		return delta.Body{}, err
 	}
-	if !r.encoded || r.doc.small() {
-		return r.doc.body, nil
+	if !r.encoded || r.doc.Small() {
+		return r.doc.Body, nil
 	}
 	if err := chargeForWhole(ctx, r.doc); err != nil {
 		return delta.Body{}, err
 	}
-	return delta.Whole(r.g.bodies.whole(r.shard, r.doc).Content), nil
+	return delta.Whole(r.g.cache.Whole(r.shard, r.doc).Content), nil
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -138,14 +138,14 @@ func (r *Reading) takeRequestID() {
 // Release lets a later read use the memory of the content, which nothing may still refer to.
 // Without it that memory is garbage, which is only slower.
 func (r *Reading) Release() {
-	r.doc.release()
+	r.doc.Release()
 	r.doc = nil
 }
 
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
-	if r.prefetch != nil && r.err == nil && !r.atHand() {
+	if r.prefetch.Asked() && r.err == nil && !r.atHand() {
 		r.takePrefetched(ctx)
 		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
@@ -171,10 +171,10 @@ func (r *Reading) run(ctx context.Context) (err error) {
 		r.record(ctx, &guess) // which is sent back if it is older than the window
 	}
 	if r.unguessed {
-		r.g.forecast.forgotten.observe(r.g.beforeWindow(r.doc.Version))
+		r.g.forecast.NoteUnguessed(r.g.beforeWindow(r.doc.Version))
 	}
-	r.prefetch = nil // or a slow client would keep all of its content in memory
-	r.doc.confirm(r.result.Position)
+	r.prefetch = content.Prefetch{} // or a slow client would keep all of its content in memory
+	r.doc.Confirm(r.result.Position)
 	return nil
 }
 
@@ -210,7 +210,7 @@ func (r *Reading) startAgain() {
 
 // atHand reports whether the read is recorded and has its content, so that FinishRead will not wait.
 func (r *Reading) atHand() bool {
-	return r.placed() && r.hasVersion() && (r.doc.small() || r.charged)
+	return r.placed() && r.hasVersion() && (r.doc.Small() || r.charged)
 }
 
 func (r *Reading) hasVersion() bool { return r.doc != nil && r.doc.Version == r.result.Version }
@@ -267,25 +267,25 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 
 // guessHere returns a shard's version as of atLeast or later, if this node knows
 // it, and any version that is cached.
-func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h replica.Head, doc *document, ok bool) {
-	if doc = g.bodies.cached(shard); doc != nil && doc.head().AsOf >= atLeast {
-		return doc.head(), doc, true
+func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h replica.Head, doc *content.Document, ok bool) {
+	if doc = g.cache.Cached(shard); doc != nil && doc.Head().AsOf >= atLeast {
+		return doc.Head(), doc, true
 	}
 	h, ok = g.Partitions.LocalHead(shard)
 	return h, doc, ok && h.AsOf >= atLeast
 }
 
 // guess is guessHere, but asks another node if it has to.
-func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (replica.Head, *document, error) {
+func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (replica.Head, *content.Document, error) {
 	h, doc, ok := g.guessHere(shard, atLeast)
 	if ok {
 		return h, doc, nil
 	}
-	doc, err := g.bodies.load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
+	doc, err := g.cache.Load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
 	if err != nil {
 		return replica.Head{}, nil, err
 	}
-	return doc.head(), doc, nil
+	return doc.Head(), doc, nil
 }
 
 // List records that the session reads a prefix, and returns a page of its names.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"readgate"
-	"readgate/internal/base/wait"
+	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -18,19 +18,19 @@ func (r *Reading) beginRemote(ctx context.Context, round *Round, guess *replica.
 	r.remote, r.unguessed = true, !guessed
 	switch {
 	case guessed:
-		r.age = ageClass(guess.AsOf, g.Directory.Stamp().Position)
-		if g.forecast.worthChecking(r.age) {
-			round.lacking = append(round.lacking, r)
+		r.age = content.AgeClass(guess.AsOf, g.Directory.Stamp().Position)
+		if g.forecast.WorthChecking(r.age) {
+			round.lacking = append(round.lacking, r.wanted())
 		}
-	case g.forecast.needsGuess():
+	case g.forecast.NeedsGuess():
 		// Waiting for the call is quicker than a round of Raft that comes to nothing.
-		g.prefetcher.request([]*Reading{r}, nil)
+		g.cache.Prefetch([]*content.Prefetch{r.wanted()}, nil)
 		r.takePrefetched(ctx)
 		if r.doc != nil {
-			*guess = r.doc.head()
+			*guess = r.doc.Head()
 		}
 	default:
-		round.lacking = append(round.lacking, r)
+		round.lacking = append(round.lacking, r.wanted())
 	}
 }
 
@@ -38,37 +38,37 @@ func (r *Reading) beginRemote(ctx context.Context, round *Round, guess *replica.
 // It reports whether the read's own version has yet to be asked for.
 func (r *Reading) takeCached() (lacking bool) {
 	if !r.unguessed {
-		r.g.forecast.replaced[r.age].observe(r.result.Version != r.guess)
+		r.g.forecast.NoteGuess(r.age, r.result.Version != r.guess)
 	}
 	switch {
 	case r.hasVersion():
 	case r.result.Version == 0:
-		r.doc = new(document)
+		r.doc = new(content.Document)
 	default:
-		r.doc = r.g.bodies.cached(r.shard)
+		r.doc = r.g.cache.Cached(r.shard)
 	}
-	return !r.hasVersion() && r.prefetch == nil
+	return !r.hasVersion() && !r.prefetch.Asked()
 }
 
 // Fetching reports whether the read lacks its content, and the call for that has yet to end.
 func (r *Reading) Fetching() bool {
-	return r.prefetch != nil && r.err == nil && !r.atHand() && !r.prefetch.ended()
+	return r.prefetch.Pending() && r.err == nil && !r.atHand()
 }
 
 // takePrefetched waits for the read's prefetch, if it has one, and takes whatever version that brought.
 func (r *Reading) takePrefetched(ctx context.Context) {
-	p := r.prefetch
-	if p == nil {
-		return
-	}
-	if !p.ended() {
-		wait.Before(ctx)
-		<-p.done
-	}
-	if doc := p.docs[r.prefetched]; doc != nil {
+	if doc := r.prefetch.Take(ctx); doc != nil {
 		r.doc = doc
 	}
-	r.prefetch = nil
+}
+
+// wanted says what to prefetch for the read: its own version once it has been placed, and until then the current one.
+func (r *Reading) wanted() *content.Prefetch {
+	r.prefetch = content.Prefetch{Shard: r.shard, Have: r.doc}
+	if r.placed() {
+		r.prefetch.Want = r.result.Version
+	}
+	return &r.prefetch
 }
 
 // beforeWindow reports whether a shard's current version is too old for the sequencer to know.

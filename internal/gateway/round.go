@@ -6,6 +6,7 @@ import (
 
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/content"
 )
 
 // A Round is reads and commits that go to the sequencer together, so that one goroutine can
@@ -17,8 +18,8 @@ type Round struct {
 	members []member
 	scratch readOp
 
-	lacking []*Reading    // its reads whose content has yet to be asked for
-	fetched chan struct{} // gets a token when a call for that ends
+	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
+	fetched chan struct{}       // gets a token when a call for that ends
 }
 
 // A member is a read or a commit that awaits the answer to its operation.
@@ -45,7 +46,7 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 	err := r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent)
 	now := time.Now()
 	if !began.IsZero() {
-		r.g.prefetcher.noteRound(now.Sub(began))
+		r.g.cache.NoteRound(now.Sub(began))
 	}
 	for i, m := range r.members {
 		m.hear(r.ops.Answer(i), err, submitted)
@@ -54,10 +55,10 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 		case !ok || !reading.placed():
 		case reading.remote:
 			if reading.takeCached() {
-				r.lacking = append(r.lacking, reading)
+				r.lacking = append(r.lacking, reading.wanted())
 			}
 		case !reading.atHand() && time.Since(now) < buildTimeout:
-			reading.doc = r.g.bodies.versionHere(reading.shard, reading.result.Version)
+			reading.doc = r.g.cache.VersionHere(reading.shard, reading.result.Version)
 		}
 	}
 	r.prefetch()
@@ -74,7 +75,7 @@ func (r *Round) prefetch() time.Time {
 	if r.fetched == nil {
 		r.fetched = make(chan struct{}, 1)
 	}
-	r.g.prefetcher.request(r.lacking, r.fetched)
+	r.g.cache.Prefetch(r.lacking, r.fetched)
 	clear(r.lacking)
 	r.lacking = r.lacking[:0]
 	return time.Now()

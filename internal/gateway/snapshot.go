@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -57,14 +58,14 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 		if e.Deleted {
 			return visit(e.Shard, readgate.Document{Version: e.Version})
 		}
-		doc, err := patiently(ctx, func(ctx context.Context) (*document, error) {
+		doc, err := patiently(ctx, func(ctx context.Context) (*content.Document, error) {
 			// Not through the cache, which has what agents read.
-			return s.gateway.bodies.fetch(ctx, nil, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
+			return s.gateway.cache.Fetch(ctx, nil, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
 		})
 		if err != nil {
 			return err
 		}
-		return visit(e.Shard, s.gateway.bodies.whole(readgate.ShardID(e.Shard), doc))
+		return visit(e.Shard, s.gateway.cache.Whole(readgate.ShardID(e.Shard), doc))
 	})
 }
 

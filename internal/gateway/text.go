@@ -11,7 +11,7 @@ import (
 // baseText returns a copy of the content that an append or an edit changes. What those add
 // is UTF-8, so content in another charset is converted first.
 func (t *target) baseText() ([]byte, *readgate.Refusal) {
-	content := t.base.body.AppendTo(make([]byte, 0, t.base.body.Len()+len(t.Content)))
+	content := t.base.Body.AppendTo(make([]byte, 0, t.base.Body.Len()+len(t.Content)))
 	text, ok, declared := content, false, t.base.ContentType
 	switch {
 	case charset.Foreign(declared):

@@ -1,4 +1,13 @@
-package gateway
+// Package edit applies the edits of one write to a text, and explains an edit that does not fit.
+//
+// Each edit must find its passage exactly once, in the text that the edits before it have left.
+//
+// Searching the whole text for each edit takes the product of the two sizes: half a minute, for
+// 1,000 edits in each of four large and repetitive shards. So for many edits the original text is
+// indexed once, and the result is kept as a list of pieces, each either new or a slice of the
+// original. An occurrence then lies within one original piece, where the index finds it, or
+// else it touches a seam between pieces. Only the text around the seams has to be searched.
+package edit
 
 import (
 	"bytes"
@@ -10,26 +19,16 @@ import (
 	"readgate"
 )
 
-// Each edit must find its passage exactly once, in the text that the edits before it have left.
-//
-// Searching the whole text for each edit takes the product of the two sizes: half a minute, for
-// 1,000 edits in each of four large and repetitive shards. So for many edits the original text is
-// indexed once, and the result is kept as a list of pieces, each either new or a slice of the
-// original. An occurrence then lies within one original piece, where the index finds it, or
-// else it touches a seam between pieces. Only the text around the seams has to be searched.
-
 const (
-	// maxSearchedBytes bounds the text that one commit's edits go through. Repetitive text is
+	// MaxSearchedBytes bounds the text that one commit's edits go through. Repetitive text is
 	// searched at 500 MB/s, so this is two seconds at worst.
-	maxSearchedBytes = 1 << 30
+	MaxSearchedBytes = 1 << 30
 	// indexCost is how many searches of a text take as long as indexing it, at worst.
 	indexCost = 32
-	// searchesPerWork is how many bytes are searched in a unit of admission's work.
-	searchesPerWork = 8
 )
 
-// searchedBytes returns the most text that some edits go through, and whether that is with an index.
-func searchedBytes(size int, edits []readgate.Replacement) (searched int, indexed bool) {
+// SearchedBytes returns the most text that some edits go through, and whether that is with an index.
+func SearchedBytes(size int, edits []readgate.Replacement) (searched int, indexed bool) {
 	plain, withIndex, added := 0, indexCost*size, 0
 	for i, e := range edits {
 		plain += size + added
@@ -47,10 +46,10 @@ type draft interface {
 	bytes() []byte
 }
 
-// edit returns the result of some edits, and may change content. It fails with a *readgate.Refusal, or when ctx ends.
-func edit(ctx context.Context, shard string, content []byte, edits []readgate.Replacement) ([]byte, error) {
+// Apply returns the result of some edits, and may change content. It fails with a *readgate.Refusal, or when ctx ends.
+func Apply(ctx context.Context, shard string, content []byte, edits []readgate.Replacement) ([]byte, error) {
 	var d draft = (*plainDraft)(&content)
-	if _, indexed := searchedBytes(len(content), edits); indexed {
+	if _, indexed := SearchedBytes(len(content), edits); indexed {
 		d = newIndexedDraft(content)
 	}
 	return applyEdits(ctx, shard, d, edits)

@@ -1,4 +1,4 @@
-package gateway
+package content
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
@@ -34,45 +35,69 @@ const (
 	maxPrefetchShards = 64
 )
 
-// A prefetch is one call to one node, for the content of several shards.
-type prefetch struct {
+// A call asks one node for the content of several shards.
+type call struct {
 	source   string
 	requests []replica.ContentRequest
 	// docs has, for each request, the version that was cached. Once done is closed, it has
 	// what the call brought instead, or nil.
-	docs   []*document
+	docs   []*Document
 	done   chan struct{}
 	rounds []chan<- struct{} // each gets a token when it is done, unless it has one
 }
 
 // A prefetcher gathers the prefetches of all of a gateway's rounds.
 type prefetcher struct {
-	bodies *bodies
-
 	mu        sync.Mutex
-	gathering []*prefetch
+	gathering []*call
 	due       time.Time     // for the next calls
 	timed     bool          // a timer is going to make them
 	roundTime time.Duration // a moving average
 }
 
-// request has the shards of some reads fetched, and sends a token to fetched as each call ends.
-// A read that has been placed gets its own version, and any other the current one.
-func (f *prefetcher) request(readings []*Reading, fetched chan<- struct{}) {
+// A Prefetch is one read's share of a call. The zero value asks for nothing.
+type Prefetch struct {
+	Shard readgate.ID
+	Have  *Document         // the version that is cached, or nil
+	Want  readgate.Position // 0 for the current version
+
+	call  *call
+	index int // of its request in the call
+}
+
+// Asked reports whether the content has been asked for.
+func (p *Prefetch) Asked() bool { return p.call != nil }
+
+// Pending reports whether the call has yet to end.
+func (p *Prefetch) Pending() bool { return p.call != nil && !p.call.ended() }
+
+// Take waits for the call, returns the version that it brought or nil, and empties p.
+func (p *Prefetch) Take(ctx context.Context) (doc *Document) {
+	if p.Pending() {
+		wait.Before(ctx)
+		<-p.call.done
+	}
+	if p.Asked() {
+		doc = p.call.docs[p.index]
+	}
+	*p = Prefetch{}
+	return doc
+}
+
+// Prefetch has some shards fetched, and sends a token to fetched as each call ends.
+func (c *Cache) Prefetch(wanted []*Prefetch, fetched chan<- struct{}) {
+	f := &c.prefetcher
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, r := range readings {
-		source, ok := f.bodies.partitions.Source(r.shard)
+	for _, w := range wanted {
+		source, ok := c.partitions.Source(w.Shard)
 		if !ok {
 			continue
 		}
-		have := r.doc.versionOrNone()
-		request := replica.ContentRequest{Shard: r.shard, Have: have, AtLeast: have, MaxBytes: admission.SmallBytes}
-		if r.placed() {
-			request.Want = r.result.Version
-		}
-		p := f.prefetchFrom(source)
-		r.prefetch, r.prefetched = p, p.add(request, r.doc)
+		have := w.Have.versionOrNone()
+		request := replica.ContentRequest{Shard: w.Shard, Have: have, Want: w.Want, AtLeast: have, MaxBytes: admission.SmallBytes}
+		p := f.callTo(source)
+		w.call, w.index = p, p.add(request, w.Have)
 		if fetched != nil && !slices.Contains(p.rounds, fetched) {
 			p.rounds = append(p.rounds, fetched)
 		}
@@ -81,48 +106,49 @@ func (f *prefetcher) request(readings []*Reading, fetched chan<- struct{}) {
 	switch {
 	case f.timed || len(f.gathering) == 0:
 	case left <= 0:
-		f.send()
+		f.send(c)
 	default:
 		f.timed = true
 		time.AfterFunc(left, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			f.send()
+			f.send(c)
 		})
 	}
 }
 
-// prefetchFrom returns a prefetch from a source that has room for another shard. It requires f.mu.
-func (f *prefetcher) prefetchFrom(source string) *prefetch {
+// callTo returns a call to a source that has room for another shard. It requires f.mu.
+func (f *prefetcher) callTo(source string) *call {
 	for _, p := range f.gathering {
 		if p.source == source && len(p.requests) < maxPrefetchShards {
 			return p
 		}
 	}
-	p := &prefetch{source: source, done: make(chan struct{})}
+	p := &call{source: source, done: make(chan struct{})}
 	f.gathering = append(f.gathering, p)
 	return p
 }
 
 // send makes the calls that have been gathered. It requires f.mu.
-func (f *prefetcher) send() {
+func (f *prefetcher) send(c *Cache) {
 	for _, p := range f.gathering {
-		go p.run(f.bodies)
+		go p.run(c)
 	}
 	f.due = time.Now().Add(min(time.Duration(len(f.gathering))*callSpacing, f.roundTime, maxGathering))
 	clear(f.gathering)
 	f.gathering, f.timed = f.gathering[:0], false
 }
 
-// noteRound takes in how long a round of Raft took. One that spanned a failover counts for little.
-func (f *prefetcher) noteRound(took time.Duration) {
+// NoteRound takes in how long a round of Raft took. One that spanned a failover counts for little.
+func (c *Cache) NoteRound(took time.Duration) {
+	f := &c.prefetcher
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.roundTime += (min(took, 4*maxGathering) - f.roundTime) / 16
 }
 
 // add returns the index of a request, which it adds unless it is there.
-func (p *prefetch) add(request replica.ContentRequest, have *document) int {
+func (p *call) add(request replica.ContentRequest, have *Document) int {
 	i := slices.Index(p.requests, request)
 	if i < 0 {
 		i, p.requests, p.docs = len(p.requests), append(p.requests, request), append(p.docs, have)
@@ -130,9 +156,9 @@ func (p *prefetch) add(request replica.ContentRequest, have *document) int {
 	return i
 }
 
-func (p *prefetch) run(b *bodies) {
-	for i, parts := range b.partitions.Contents(context.Background(), p.source, p.requests) {
-		p.docs[i] = b.buildAndKeep(p.requests[i].Shard, p.docs[i], parts)
+func (p *call) run(c *Cache) {
+	for i, parts := range c.partitions.Contents(context.Background(), p.source, p.requests) {
+		p.docs[i] = c.buildAndKeep(p.requests[i].Shard, p.docs[i], parts)
 	}
 	close(p.done)
 	for _, round := range p.rounds {
@@ -144,15 +170,15 @@ func (p *prefetch) run(b *bodies) {
 }
 
 // buildAndKeep makes and caches a version. It returns nil if there are no parts, or they do not check out.
-func (b *bodies) buildAndKeep(shard readgate.ID, have *document, parts *replica.Content) *document {
+func (c *Cache) buildAndKeep(shard readgate.ID, have *Document, parts *replica.Content) *Document {
 	if parts == nil {
 		return nil
 	}
-	doc, _ := b.build(shard, have, parts, new([]byte)) // a read will meet the same error
-	return b.keep(shard, doc)
+	doc, _ := c.build(shard, have, parts, new([]byte)) // a read will meet the same error
+	return c.Keep(shard, doc)
 }
 
-func (p *prefetch) ended() bool {
+func (p *call) ended() bool {
 	select {
 	case <-p.done:
 		return true

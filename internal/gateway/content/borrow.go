@@ -1,4 +1,4 @@
-package gateway
+package content
 
 import (
 	"encoding/binary"
@@ -31,9 +31,9 @@ type buffer struct {
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // borrow makes a version from this node's replica for one request, or returns nil.
-func (b *bodies) borrow(request replica.ContentRequest) *document {
+func (c *Cache) borrow(request replica.ContentRequest) *Document {
 	borrowed := buffers.Get().(*buffer)
-	doc := b.buildHere(nil, request, borrowed)
+	doc := c.buildHere(nil, request, borrowed)
 	if doc == nil || doc.withheld != nil {
 		buffers.Put(borrowed)
 		return doc
@@ -42,18 +42,18 @@ func (b *bodies) borrow(request replica.ContentRequest) *document {
 	return doc
 }
 
-// release gives back the document's buffer, if it has borrowed one. Its body is then gone.
-func (d *document) release() {
+// Release gives back the document's buffer, if it has borrowed one. Its body is then gone.
+func (d *Document) Release() {
 	if d != nil && d.buffer != nil {
 		buffers.Put(d.buffer)
-		*d = document{}
+		*d = Document{}
 	}
 }
 
-// wantsSuccessor reports whether to cache the version that a commit has written over base.
-func (b *bodies) wantsSuccessor(shard readgate.ID, base *document) bool {
+// WantsSuccessor reports whether to cache the version that a commit has written over base.
+func (c *Cache) WantsSuccessor(shard readgate.ID, base *Document) bool {
 	if base.Version == 0 {
-		_, remote := b.partitions.Source(shard)
+		_, remote := c.partitions.Source(shard)
 		return remote
 	}
 	return base.buffer == nil

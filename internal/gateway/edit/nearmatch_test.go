@@ -1,4 +1,4 @@
-package gateway
+package edit
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 )
 
 func refusalOfEdit(content, old string) string {
-	_, err := edit(context.Background(), "a", []byte(content), []readgate.Replacement{{Old: old}})
+	_, err := Apply(context.Background(), "a", []byte(content), []readgate.Replacement{{Old: old}})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok {
 		return refusal.Detail
 	}
@@ -58,7 +58,7 @@ func (nearlyDue) Deadline() (time.Time, bool) { return time.Now(), true }
 
 func TestExplainingANearMatchLeavesTimeForTheAnswer(t *testing.T) {
 	text := strings.Repeat("ж", 1<<18)
-	_, err := edit(nearlyDue{t.Context()}, "a", []byte("Ж"+text), []readgate.Replacement{{Old: "ж" + text}})
+	_, err := Apply(nearlyDue{t.Context()}, "a", []byte("Ж"+text), []readgate.Replacement{{Old: "ж" + text}})
 	refusal, ok := errors.AsType[*readgate.Refusal](err)
 	if !ok || refusal.Code != readgate.EditMismatch || strings.Contains(refusal.Detail, "letter case") {
 		t.Errorf("want a mismatch with no explanation, got %.500v", err)

@@ -1,4 +1,4 @@
-package gateway
+package edit
 
 import (
 	"bytes"
@@ -63,11 +63,11 @@ func repetitive(size, count int) (text []byte, edits []readgate.Replacement) {
 
 func TestManyEditsInFourLargeShardsAreWithinTheLimit(t *testing.T) {
 	text, edits := repetitive(readgate.MaxShardBytes, 1000)
-	if searched, indexed := searchedBytes(len(text), edits); !indexed || 4*searched > maxSearchedBytes {
+	if searched, indexed := SearchedBytes(len(text), edits); !indexed || 4*searched > MaxSearchedBytes {
 		t.Errorf("each goes through %d bytes; indexed: %v", searched, indexed)
 	}
 	want := strings.NewReplacer("<", "[", ">", "]").Replace(string(text))
-	if got, err := edit(t.Context(), "a", text, edits); err != nil || string(got) != want {
+	if got, err := Apply(t.Context(), "a", text, edits); err != nil || string(got) != want {
 		t.Errorf("the result differs, with the error %v", err)
 	}
 }
@@ -75,7 +75,7 @@ func TestManyEditsInFourLargeShardsAreWithinTheLimit(t *testing.T) {
 func TestEditsStopWhenTheirRequestEnds(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := edit(ctx, "a", []byte("x"), []readgate.Replacement{{Old: "x"}}); !errors.Is(err, context.Canceled) {
+	if _, err := Apply(ctx, "a", []byte("x"), []readgate.Replacement{{Old: "x"}}); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -83,6 +83,6 @@ func TestEditsStopWhenTheirRequestEnds(t *testing.T) {
 func BenchmarkManyEdits(b *testing.B) {
 	text, edits := repetitive(readgate.MaxShardBytes, 1000)
 	for b.Loop() {
-		_, _ = edit(b.Context(), "a", text, edits)
+		_, _ = Apply(b.Context(), "a", text, edits)
 	}
 }

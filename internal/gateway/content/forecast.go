@@ -1,4 +1,4 @@
-package gateway
+package content
 
 import (
 	"math/bits"
@@ -7,10 +7,10 @@ import (
 	"readgate"
 )
 
-// A forecast says what a read of another node's shard is likely to need, from what earlier
+// A Forecast says what a read of another node's shard is likely to need, from what earlier
 // reads did. No fixed rule could: how soon a cached version is replaced depends on the number
 // of shards and on who writes them. A wrong forecast costs time, never a wrong answer.
-type forecast struct {
+type Forecast struct {
 	// replaced is the share of cached versions that were no longer current, for each order of
 	// magnitude of the positions since they had last been confirmed.
 	replaced [65]share
@@ -19,17 +19,23 @@ type forecast struct {
 	forgotten share
 }
 
-// ageClass returns the index in forecast.replaced for a version that was confirmed at one position.
-func ageClass(confirmed, now readgate.Position) uint8 {
+// AgeClass returns the order of magnitude of the age of a version that was confirmed at one position.
+func AgeClass(confirmed, now readgate.Position) uint8 {
 	return uint8(bits.Len64(uint64(now - min(confirmed, now))))
 }
 
-// worthChecking reports whether to ask about a cached version before the sequencer has said that
+// WorthChecking reports whether to ask about a cached version before the sequencer has said that
 // it is out of date. Asking in vain costs a share of a packet, and asking late costs the read a wait.
-func (f *forecast) worthChecking(age uint8) bool { return f.replaced[age].exceeds(1.0 / 8) }
+func (f *Forecast) WorthChecking(age uint8) bool { return f.replaced[age].exceeds(1.0 / 8) }
 
-// needsGuess reports whether a read without a guess would probably be sent back.
-func (f *forecast) needsGuess() bool { return f.forgotten.exceeds(1.0 / 2) }
+// NeedsGuess reports whether a read without a guess would probably be sent back.
+func (f *Forecast) NeedsGuess() bool { return f.forgotten.exceeds(1.0 / 2) }
+
+// NoteGuess takes in whether a cached version of some AgeClass had been replaced.
+func (f *Forecast) NoteGuess(age uint8, replaced bool) { f.replaced[age].observe(replaced) }
+
+// NoteUnguessed takes in whether a read without a guess found a shard that the sequencer had forgotten.
+func (f *Forecast) NoteUnguessed(forgotten bool) { f.forgotten.observe(forgotten) }
 
 // A share is a moving average of how often something was so. A race loses one observation at worst.
 type share struct{ parts atomic.Int32 }
