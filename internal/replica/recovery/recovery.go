@@ -2,7 +2,7 @@
 // a page at a time. It knows nothing of what the records mean.
 //
 // All pages come from one iterator, and so from one checkpoint. If a page is lost, the copy
-// starts again.
+// starts again. A page may end inside a record, since a session's can be larger than any frame.
 package recovery
 
 import (
@@ -42,7 +42,7 @@ type Target struct {
 // Batches reach the disk in order, and the checkpoint's own record goes last, so a
 // crash leaves the old replica, the new one or none.
 func (t *Target) CopyFrom(ctx context.Context, endpoint *rpc.Endpoint, source string) error {
-	var last []byte
+	var last, begun []byte // begun is the start of the record in which the page before ended
 	for request := (copyRequest{partition: t.Partition}); ; request.page++ {
 		var page copyPage
 		if err := endpoint.CallWatched(ctx, source, rpc.Copy, &request, &page); err != nil {
@@ -54,10 +54,16 @@ func (t *Target) CopyFrom(ctx context.Context, endpoint *rpc.Endpoint, source st
 		t.Copied(t.Partition, request.page+1)
 		batch := t.DB.NewBatch()
 		var err error
-		for _, record := range page.records {
-			if bytes.Equal(record.key, t.Marker) {
+		for i, record := range page.records {
+			if begun != nil {
+				record.value, begun = append(begun, record.value...), nil
+			}
+			switch {
+			case page.unfinished && i == len(page.records)-1:
+				begun = record.value
+			case bytes.Equal(record.key, t.Marker):
 				last = record.value
-			} else {
+			default:
 				err = errors.Join(err, batch.Set(record.key, record.value, nil))
 			}
 		}
@@ -85,7 +91,9 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 type copyPage struct {
 	id      uint64
 	records []copyRecord
-	final   bool
+	// unfinished is set if the last record's value goes on in the next page's first record.
+	unfinished bool
+	final      bool
 }
 
 type copyRecord struct{ key, value []byte }
@@ -96,6 +104,7 @@ func (p *copyPage) Fields(c *wire.Codec) {
 		c.Bytes(&p.records[i].key)
 		c.Bytes(&p.records[i].value)
 	}
+	c.Bool(&p.unfinished)
 	c.Bool(&p.final)
 }
 
@@ -109,6 +118,7 @@ type Sender struct {
 
 type openCopy struct {
 	iterator *pebble.Iterator // it sees the database as it was when it was made
+	sent     int              // bytes of the iterator's value
 	used     time.Time
 }
 
@@ -133,8 +143,14 @@ func (s *Sender) serveCopy(ctx context.Context, request *copyRequest) (*copyPage
 	}
 	page, size := &copyPage{id: request.id}, 0
 	for it := c.iterator; it.Valid() && size < copyPageBytes; it.Next() {
-		page.records = append(page.records, copyRecord{bytes.Clone(it.Key()), bytes.Clone(it.Value())})
-		size += len(it.Key()) + len(it.Value())
+		rest := it.Value()[c.sent:]
+		piece := rest[:min(len(rest), copyPageBytes-size)]
+		page.records = append(page.records, copyRecord{bytes.Clone(it.Key()), bytes.Clone(piece)})
+		if page.unfinished = len(piece) < len(rest); page.unfinished {
+			c.sent += len(piece)
+			break
+		}
+		c.sent, size = 0, size+len(it.Key())+len(piece)
 	}
 	if page.final = !c.iterator.Valid(); page.final {
 		return page, c.iterator.Close()

@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,11 +14,10 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/transport/memnet"
-	"readgate/internal/verify/knownbug"
 )
 
-// copyOneRecord copies a partition that has one record of some size.
-func copyOneRecord(t *testing.T, bytes int) (err error) {
+// copyRecords copies a partition whose records have some sizes, and compares the copy. The first record is the marker.
+func copyRecords(t *testing.T, sizes ...int) {
 	synctest.Test(t, func(t *testing.T) {
 		db, openErr := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 		if openErr != nil {
@@ -25,8 +26,13 @@ func copyOneRecord(t *testing.T, bytes int) (err error) {
 		defer db.Close()
 		checkpoint := db.NewIndexedBatch()
 		defer checkpoint.Close()
-		if err := checkpoint.Set([]byte("session"), make([]byte, bytes), nil); err != nil {
-			t.Fatal(err)
+		values := make([][]byte, len(sizes))
+		for i, size := range sizes {
+			values[i] = make([]byte, size)
+			rand.Read(values[i])
+			if err := checkpoint.Set([]byte{byte(i)}, values[i], nil); err != nil {
+				t.Fatal(err)
+			}
 		}
 		net := memnet.New(1)
 		defer net.Close()
@@ -38,17 +44,22 @@ func copyOneRecord(t *testing.T, bytes int) (err error) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		to := Target{DB: db, Marker: []byte("marker"), Erase: func(int) {}, Copied: func(int, int) {}}
-		err = to.CopyFrom(ctx, target, "source")
+		to := Target{DB: db, Marker: []byte{0}, Erase: func(int) {}, Copied: func(int, int) {}}
+		if err := to.CopyFrom(ctx, target, "source"); err != nil {
+			t.Fatal(err)
+		}
+		for i, want := range values {
+			got, held, err := db.Get([]byte{byte(i)})
+			if err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("record %d of %d bytes came as another of %d, with the error %v", i, len(want), len(got), err)
+			}
+			held.Close()
+		}
 	})
-	return err
 }
 
 // A session's first part is one record, which grows with its reads.
 func TestARecordOfAnySizeIsCopied(t *testing.T) {
-	if err := copyOneRecord(t, 2*copyPageBytes); err != nil {
-		t.Fatal(err)
-	}
-	err := copyOneRecord(t, transport.MaxFrameBytes)
-	knownbug.Open(t, "huge-session-never-copied", err == nil, "the copy ended with: %v", err)
+	copyRecords(t, transport.MaxFrameBytes)
+	copyRecords(t, 1, copyPageBytes, 0, copyPageBytes-1, 2*copyPageBytes+1, 7, copyPageBytes)
 }
