@@ -22,7 +22,7 @@ import (
 // from oldestFormat on opens as it is, because those formats only added to what can be stored.
 // Its label is raised first, so that an earlier build refuses it from then on.
 const (
-	diskFormat   = 6
+	diskFormat   = 7
 	oldestFormat = 4
 )
 

@@ -13,7 +13,7 @@ import (
 
 // WireVersion names the format of all that nodes send each other, the contents
 // of frames included. Nodes of different versions do not connect.
-const WireVersion = 6
+const WireVersion = 7
 
 const (
 	// A frame's header is its length and its CRC-32C, both big-endian.
