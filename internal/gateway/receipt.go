@@ -22,6 +22,8 @@ type Receipt struct {
 	// These are from the sequencer's result.
 	replaceable bool
 	decided     readgate.Position
+	// needsProof is set if the read may help only once its client has shown that it took the answer.
+	needsProof bool
 	// The request came no earlier than arrived, and was recorded no earlier than submitted. Its last round took round.
 	arrived, submitted time.Time
 	round              time.Duration

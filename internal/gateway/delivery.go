@@ -1,0 +1,178 @@
+package gateway
+
+// This file takes the steps that package delivery names. A server goes through them in this order:
+//
+//	d.Add(receipt)         for each read that the answer shows
+//	d.NeedsProof()         if so, the answer says Connection: close
+//	d.Write(...)           the last write
+//	announcement.Add(d)    for each answer of a batch, and then announcement.Send
+//	d.Settle(log, watch)   which leaves the reads with their connection's watch
+//	watch.End(log, fate)   once the connection has shown what became of the answer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"readgate/internal/base/assert"
+	"readgate/internal/core/delivery"
+)
+
+// A DeliveryLog is told what becomes of answers. A *Gateway is one.
+type DeliveryLog interface {
+	Late(context.Context, ...Receipt) error
+	Announce(...Receipt)
+	Settle(r Receipt, delivered bool)
+	TakeBack(proved bool, receipts ...Receipt)
+}
+
+// A Delivery is the reads that one answer shows, until they are settled. The zero value has none.
+type Delivery struct {
+	answer   delivery.Answer
+	receipts []Receipt
+}
+
+// Add says that the answer shows a read.
+func (d *Delivery) Add(r Receipt) {
+	if d.receipts = append(d.receipts, r); r.needsProof {
+		d.answer.RequireProof()
+	}
+}
+
+// Pending reports whether the answer shows a read that has been neither settled nor withheld.
+func (d *Delivery) Pending() bool { return len(d.receipts) > 0 }
+
+// NeedsProof reports whether the answer must ask its client to close the connection.
+func (d *Delivery) NeedsProof() bool { return d.answer.NeedsProof() }
+
+// Withhold says that the answer will not show the reads' content. They count, and do not help.
+func (d *Delivery) Withhold(log DeliveryLog) {
+	d.answer.Withhold()
+	d.fail(log)
+}
+
+// Write completes the answer with write, which must not have to wait for the client.
+// It fails, and does not call write, if the reads had to be recorded again and could not be.
+func (d *Delivery) Write(ctx context.Context, log DeliveryLog, route delivery.Route, write func() delivery.Write) error {
+	if d.answer.Begin(time.Since(d.receipts[0].submitted), route) == delivery.Overdue {
+		if err := log.Late(ctx, d.receipts...); d.answer.RecordedAgain(err == nil) == delivery.Failed {
+			d.fail(log)
+			return err
+		}
+	}
+	if d.answer.Wrote(write()) == delivery.Stalled {
+		d.answer.RecordedAgain(log.Late(ctx, d.receipts...) == nil)
+	}
+	if d.answer.State() == delivery.Failed {
+		d.fail(log)
+	}
+	return nil
+}
+
+func (d *Delivery) fail(log DeliveryLog) {
+	for _, r := range d.receipts {
+		log.Settle(r, false)
+	}
+	d.clear()
+}
+
+func (d *Delivery) clear() {
+	clear(d.receipts)
+	*d = Delivery{receipts: d.receipts[:0]}
+}
+
+// An Announcement tells the sequencer, in one message, of the answers that a batch has written.
+type Announcement struct{ receipts []Receipt }
+
+// Add takes an answer's reads, unless they have failed or await proof. Call Send before the answer is settled.
+func (a *Announcement) Add(d *Delivery) {
+	if d.answer.State() == delivery.Written {
+		a.receipts = append(a.receipts, d.receipts...)
+		d.answer.Announced()
+	}
+}
+
+// Send announces what has been added.
+func (a *Announcement) Send(log DeliveryLog) {
+	if len(a.receipts) > 0 {
+		log.Announce(a.receipts...)
+		clear(a.receipts)
+		a.receipts = a.receipts[:0]
+	}
+}
+
+// Settle settles the reads unless they await proof, and moves them to their connection's watch.
+// It reports whether there were any. If so, the watch must be given a fate.
+func (d *Delivery) Settle(log DeliveryLog, w *Watch) (watched bool) {
+	if !d.Pending() {
+		return false
+	}
+	if d.answer.State() != delivery.Unproved {
+		d.answer.Settled()
+		for _, r := range d.receipts {
+			log.Settle(r, true)
+		}
+	}
+	w.add(log, d)
+	d.clear()
+	return true
+}
+
+// maxWatchedReads bounds those of a pipeline's earlier answers. The oldest are the likeliest to have been taken.
+const maxWatchedReads = 256
+
+// A Watch has the reads whose answers await their fate on one connection. There are several
+// answers only if the client pipelines, and they share one fate. It is safe for concurrent use.
+type Watch struct {
+	mu    sync.Mutex
+	reads []watchedRead
+}
+
+type watchedRead struct {
+	Receipt
+	answer  delivery.Answer
+	written time.Time
+}
+
+func (w *Watch) add(log DeliveryLog, d *Delivery) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if surplus := len(w.reads) - maxWatchedReads; surplus > 0 {
+		end(log, w.reads[:surplus], delivery.Unknown)
+		w.reads = slices.Delete(w.reads, 0, surplus)
+	}
+	now := time.Now()
+	for _, r := range d.receipts {
+		w.reads = append(w.reads, watchedRead{r, d.answer, now})
+	}
+}
+
+// End gives the watched answers their fate.
+func (w *Watch) End(log DeliveryLog, fate delivery.Fate) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	end(log, w.reads, fate)
+	if clear(w.reads); cap(w.reads) > 1 {
+		w.reads = nil
+	}
+	w.reads = w.reads[:0]
+}
+
+func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
+	for i := range reads {
+		switch r := &reads[i]; r.answer.End(fate, time.Since(r.written)) {
+		case delivery.Written:
+			log.Announce(r.Receipt)
+			r.answer.Announced()
+			log.Settle(r.Receipt, true)
+			r.answer.Settled()
+		case delivery.Failed:
+			log.Settle(r.Receipt, false)
+		case delivery.TakenBack:
+			log.TakeBack(true, r.Receipt)
+		default:
+			assert.That(r.answer.State() == delivery.Delivered, "a fate ends an answer")
+		}
+	}
+}
