@@ -23,6 +23,8 @@ type Write struct {
 	Text bool
 	// Condition, if set, must hold for the shard as it stands.
 	Condition *Condition
+	// RestsOn, if set, is the version that the write's author says it has read, or 0 if it found none.
+	RestsOn *Position
 }
 
 // A Replacement swaps Old, which must occur exactly once, for New.

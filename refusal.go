@@ -10,6 +10,7 @@ const (
 	KeyReused          Code = "key_reused"
 	PreconditionFailed Code = "precondition_failed"
 	EditMismatch       Code = "edit_mismatch"
+	VersionNeeded      Code = "version_needed"
 	TooLarge           Code = "too_large"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
 	Cancelled          Code = "cancelled"    // by its client, with a notice

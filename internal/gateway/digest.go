@@ -53,5 +53,11 @@ func digest(writes []readgate.Write, hash func([]byte) [16]byte) [16]byte {
 			}
 		}
 	}
+	for i := range writes { // last, so that a request which names no version has the digest that older formats stored
+		if version := writes[i].RestsOn; version != nil {
+			wire.Int(&c, new(i))
+			wire.Int(&c, version)
+		}
+	}
 	return hash(c.Buffer())
 }

@@ -157,6 +157,12 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if unread := c.unread(); unread != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
+	if stale := c.mismatched(); stale != nil {
+		return rejectStale(stale), nil
+	}
+	if refusal := c.missingVersion(); refusal != nil {
+		return &judgement{refusal: refusal}, nil
+	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
 	}

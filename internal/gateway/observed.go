@@ -72,6 +72,9 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if stale != nil || c.view.Pruned {
 		unread = nil // those outrank it
 	}
+	if stale == nil && unread == nil {
+		stale = c.mismatched()
+	}
 	found := c.finding(stale, unread)
 	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
 

@@ -70,7 +70,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
-		decision.Effect = event.AcceptedOnly
+		decision.Effect, decision.Refetched = event.AcceptedOnly, c.refetchedReads()
 		if c.early && c.vague {
 			decision.Doubted = c.fence
 		}

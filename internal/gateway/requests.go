@@ -61,6 +61,8 @@ type CommitRequest struct {
 	ProxyKey string
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
+	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
+	AskForVersions bool
 	// Blind marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be a system session that never reads.
 	Blind bool

@@ -61,8 +61,9 @@ type deferred struct {
 	restored bool
 
 	// These are copied from a decision's body, once replica.remember has decoded it.
-	effect event.Effect
-	view   readgate.Position
+	effect    event.Effect
+	view      readgate.Position
+	refetched event.ShardFilter
 }
 
 func (d *deferred) header() event.Header {

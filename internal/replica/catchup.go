@@ -104,7 +104,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 	s := r.findSession(id, events[0].restored, w.spare)
 	for i := range events {
 		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
-			d.effect, d.view = w.decoded.Decision.Effect, w.decoded.Decision.View
+			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched
 			r.remember(s, d, &w.decoded.Decision)
 		}
 	}
@@ -190,6 +190,9 @@ scan:
 	if from > 0 {
 		//sim:probe retired reads skipped
 		s.Skip(events[from].Position)
+		for i := range from {
+			s.KeepRefetched(events[i].refetched)
+		}
 	}
 	return events[from:]
 }

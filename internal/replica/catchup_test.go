@@ -50,7 +50,11 @@ func (f *follower) fetch(id readgate.ID, shard string) *event.Read {
 
 func (f *follower) decide(id readgate.ID, effect event.Effect, view readgate.Position) readgate.ID {
 	key := readgate.KeyID(id, fmt.Sprint(f.header.Position))
-	f.next(event.KindDecision, id, &event.Decision{Effect: effect, View: view, Written: []string{"0"}, Key: key, Outcome: wire.Marshal(new(event.Outcome))})
+	d := &event.Decision{Effect: effect, View: view, Written: []string{"0"}, Key: key, Outcome: wire.Marshal(new(event.Outcome))}
+	if effect == event.AcceptedOnly {
+		d.Refetched = event.FilterOf(key)
+	}
+	f.next(event.KindDecision, id, d)
 	return key
 }
 

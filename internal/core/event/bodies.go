@@ -137,6 +137,8 @@ type Decision struct {
 	Straddles bool
 	// Doubted is set in AcceptedOnly if the commit may have arrived well after View, and as late as this.
 	Doubted readgate.Position
+	// Refetched has, in AcceptedOnly, the retired shards of which the session had fetched one version twice.
+	Refetched ShardFilter
 }
 
 // Fields implements wire.Message.
@@ -147,7 +149,7 @@ func (d *Decision) Fields(c *wire.Codec) {
 	c.Array(d.Key[:])
 	c.Bytes(&d.Outcome)
 	if c.Reading() {
-		d.Interrupted, d.Dated, d.Straddles, d.Doubted = nil, false, false, 0
+		d.Interrupted, d.Dated, d.Straddles, d.Doubted, d.Refetched = nil, false, false, 0, 0
 	}
 	if c.Added(1, len(d.Interrupted) > 0) {
 		c.Strings(&d.Interrupted)
@@ -158,6 +160,9 @@ func (d *Decision) Fields(c *wire.Codec) {
 	}
 	if c.Added(3, d.Doubted != 0) {
 		wire.Int(c, &d.Doubted)
+	}
+	if c.Added(4, d.Refetched != 0) {
+		wire.Int(c, &d.Refetched)
 	}
 }
 

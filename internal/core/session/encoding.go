@@ -21,6 +21,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.resetFields(c)
 	s.suspicionFields(c)
 	s.resetFromField(c)
+	s.refetchedFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}

@@ -26,6 +26,7 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
 	s.disown(at)
+	s.forgetRefetched()
 }
 
 // disown takes the right to write from the reads up to a position, which may be those of a memory that has ended.

@@ -33,6 +33,7 @@ type record struct {
 	decided readgate.Position
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched   bool
+	refetched bool // see refetch.go
 	suspicion suspicion
 	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
@@ -94,6 +95,8 @@ type State struct {
 	// events change no view from their own positions on, but only what earlier ones meant.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
+	// refetched has the refetched shards whose records were retired in scope commit.
+	refetched event.ShardFilter
 	// habit is for how many more accepted commits the client is taken to reset connections that it has read.
 	habit uint8
 
@@ -222,6 +225,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		s.divide(at, d)
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
+		s.KeepRefetched(d.Refetched)
 		s.retire(at, validated)
 		s.disown(max(d.View, d.Doubted))
 	default:
@@ -299,9 +303,9 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 	for _, shard := range d.Written {
 		superseded := func(r *record) bool { return validated(r) || r.written() && !slices.Contains(d.Interrupted, shard) }
 		subject := readgate.Subject{Name: shard}
-		crowd := s.crowdAfterWrite(subject)
+		crowd, refetched := s.crowdAfterWrite(subject), s.isRefetched(subject)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
-		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true, crowd: crowd})
+		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true, refetched: refetched, crowd: crowd})
 	}
 }
 
@@ -387,6 +391,7 @@ func (s *State) insert(r record) {
 	if r.requestID != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.requestID == r.requestID }) {
 		return
 	}
+	r.refetched = r.refetched || r.refetches(p.records[from:to])
 	if p.records == nil {
 		p.records = make([]record, 0, usualRecords)
 	}

@@ -26,6 +26,8 @@ type View struct {
 	Changed, Reset, Inherited readgate.Position
 	// ResetFrom is the earliest position at which the latest reset may have arrived.
 	ResetFrom readgate.Position
+	// Refetched has the refetched shards that Reads may not show as such.
+	Refetched event.ShardFilter
 }
 
 // HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
@@ -47,6 +49,7 @@ type Counted struct {
 	// its gateway's sent set has the request ID.
 	RequestID event.RequestID
 	Fetched   bool // it entitles the session to write the shard
+	Refetched bool // the session has fetched some version of the shard twice
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
@@ -76,7 +79,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		return View{}, false
 	}
 	v := View{
-		Pruned: s.pruned, Notices: slices.Clone(s.notices),
+		Pruned: s.pruned, Notices: slices.Clone(s.notices), Refetched: s.refetched,
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
 	}
 	var since []Counted // those that have ended since
@@ -116,7 +119,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, RequestID: r.requestID, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, RequestID: r.requestID, Crowd: r.crowd.size()}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {
 			r.id = r.ID()
@@ -155,6 +158,7 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Int(c, &v.Reset)
 	wire.Int(c, &v.ResetFrom)
 	wire.Int(c, &v.Inherited)
+	wire.Int(c, &v.Refetched)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)
@@ -163,6 +167,7 @@ func (v *View) Fields(c *wire.Codec) {
 		wire.Int(c, &r.AsOf)
 		wire.Int(c, &r.Until)
 		c.Bool(&r.Fetched)
+		c.Bool(&r.Refetched)
 		c.Bool(&r.Retired)
 		wire.Int(c, &r.Crowd)
 		r.RequestID.Fields(c)

@@ -38,6 +38,7 @@ import (
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
 //	sent=NAME        of a commit or a reset whose first byte came at "SESSION send NAME",
 //	                 and that its node has not looked at until now
+//	version=V        that a commit's writes rest on; mcp=yes if it can be asked for that
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -271,7 +272,7 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	r.mu.Lock()
 	commit.Arrival = r.arrivals[r.options["arrival"]]
 	r.mu.Unlock()
-	commit.Observe = r.options["observe"] != ""
+	commit.Observe, commit.AskForVersions = r.options["observe"] != "", r.options["mcp"] != ""
 	if r.options["scope"] == "commit" {
 		commit.Scope = readgate.ScopeCommit
 	}
@@ -328,6 +329,9 @@ func (r *request) write(words []string) readgate.Write {
 	if condition := (readgate.Condition{Match: r.tags("if-match"), NoneMatch: r.tags("if-none-match")}); condition != (readgate.Condition{}) {
 		w.Condition = &condition
 	}
+	if named := r.tags("version"); named != nil {
+		w.RestsOn = &named.List[0]
+	}
 	return w
 }
 
@@ -337,6 +341,8 @@ func (r *request) tags(option string) *readgate.Versions {
 	switch tag := r.options[option]; tag {
 	case "":
 		return nil
+	case "v0":
+		return &readgate.Versions{List: []readgate.Position{0}}
 	case "*":
 		return &readgate.Versions{Any: true}
 	default:

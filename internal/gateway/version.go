@@ -1,0 +1,64 @@
+package gateway
+
+// A write can name the version that it rests on. That tells apart the sub-agents who share a session:
+// each one's accepted write counts as read by all of them (rule 5), but each knows what it was shown.
+
+import (
+	"fmt"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// mismatched returns the named versions that are not current, as the stale reads that they are.
+// Version 0 stands for any absence. The bases must have been described.
+func (c *commit) mismatched() (stale []readgate.Stale) {
+	for _, t := range c.targets {
+		if t.RestsOn == nil {
+			continue
+		}
+		named, current := *t.RestsOn, t.base.Version
+		if named == current || named == c.shown(current) || named == 0 && !t.base.Exists {
+			continue
+		}
+		read := readgate.Read{Subject: t.subject.Subject, Version: named}
+		stale = append(stale, readgate.Stale{Read: read, Current: c.shown(current), By: t.subject.head.By})
+	}
+	return stale
+}
+
+// missingVersion refuses a whole write or a delete of a refetched shard, if it names no version.
+// The refusal does not say which is current, since a model would only copy that.
+func (c *commit) missingVersion() *readgate.Refusal {
+	if !c.AskForVersions {
+		return nil
+	}
+	for _, t := range c.targets {
+		if t.subject.replaced && t.RestsOn == nil && c.isRefetched(t.subject) {
+			return &readgate.Refusal{Code: readgate.VersionNeeded, Detail: fmt.Sprintf(
+				`Nothing was written, because another agent in this session may have changed %q: make the call again with "version" set to `+
+					`the version that your own last read of it showed (or the position of your own later write, or 0 if it did not exist).`, t.Shard)}
+		}
+	}
+	return nil
+}
+
+// isRefetched reports whether the session may have fetched one version of a shard twice since its last reset.
+func (c *commit) isRefetched(s *subject) bool {
+	for i := range s.reads {
+		if s.reads[i].Refetched {
+			return true
+		}
+	}
+	return c.view.Refetched.MayHave(s.id)
+}
+
+// refetchedReads returns the refetched shards whose marks would be lost if the commit retired its reads.
+func (c *commit) refetchedReads() (shards event.ShardFilter) {
+	for i := range c.view.Reads {
+		if r := &c.view.Reads[i]; r.Refetched {
+			shards |= event.FilterOf(r.ID())
+		}
+	}
+	return shards &^ c.view.Refetched
+}
