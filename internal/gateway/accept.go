@@ -103,7 +103,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 			return rev
 		}
 	}
-	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: c.began, Nonce: rand.Uint64()}
+	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: c.born, Nonce: rand.Uint64()}
 	return rev
 }
 

@@ -9,20 +9,16 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
-// A commit is judged by the reads that its session had when its first byte arrived (rule 11).
-//
-// Where the order stood at that time is known only as a span. The span begins at the last position
-// that can have been answered by the earliest time at which the request may have arrived; see
-// submit.Client.ReachedBy. It ends at a barrier that was asked for after the request had arrived.
-//
-// The invariant is that a read counts for a commit if it did anywhere in the span, and permits a
-// write only if it did at the span's start. So doubt can reject a commit, but cannot let one pass.
-// The rejection is the key's outcome, like any other. A 503 would not do: its retry is a new arrival.
+// A commit is judged by the reads that its session had when its first byte arrived (rule 11). An
+// arrival.Span says where in the order that was. This file gives the span its facts: the start comes
+// from submit.Client.ReachedBy, and the end is a barrier. A rejection for doubt within the span is the
+// key's outcome, like any other. A 503 would not do: its retry on another node is a new arrival.
 //
 // Most sessions do nothing while their commits are in flight. Their latest reads are then those of the
 // whole span, the sequencer confirms that in the commit's own round, and no barrier is needed. But whoever
@@ -31,19 +27,29 @@ import (
 //
 // The other half of the rule is the fetch's: see Gateway.Late.
 
-// An Arrival is the span in which a request began to arrive, on its way from the sequencer.
+// An Arrival is a request's span while its barrier is on its way from the sequencer.
 type Arrival struct {
 	g      *Gateway
-	began  time.Time
 	ctx    context.Context // a request's own may be reused once it is over
 	cancel context.CancelFunc
 	held   *heldReads
 
-	done     chan struct{} // closed once the fields below are final
-	from, to readgate.Position
-	vague    bool // see commit
-	err      error
+	done chan struct{} // closed once the fields below are final
+	span arrival.Span  // whose first byte is final from the start
+	err  error
 }
+
+// sinceStart returns a time as package arrival takes it.
+func (g *Gateway) sinceStart(t time.Time) time.Duration { return t.Sub(g.started) }
+
+// firstByte returns the earliest time at which a span's request may have come.
+func (g *Gateway) firstByte(span *arrival.Span) time.Time { return g.started.Add(span.FirstByte()) }
+
+// age returns how long ago that was.
+func (g *Gateway) age(span *arrival.Span) time.Duration { return time.Since(g.firstByte(span)) }
+
+// date moves the start of an open span as late as is now known.
+func (g *Gateway) date(span *arrival.Span) { span.Reached(g.Sequencer.ReachedBy(g.firstByte(span))) }
 
 // orNow returns a time, or the present if it is zero.
 func orNow(t time.Time) time.Time {
@@ -56,7 +62,8 @@ func orNow(t time.Time) time.Time {
 // Arrive notes that a request has begun to arrive, at a time that was no earlier
 // than began. It does not wait. Close the result.
 func (g *Gateway) Arrive(began time.Time) *Arrival {
-	a := &Arrival{g: g, began: began, from: g.Sequencer.ReachedBy(began), done: make(chan struct{})}
+	a := &Arrival{g: g, span: arrival.Since(g.sinceStart(began)), done: make(chan struct{})}
+	g.date(&a.span)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	go func() {
 		defer close(a.done)
@@ -68,21 +75,21 @@ func (g *Gateway) Arrive(began time.Time) *Arrival {
 }
 
 // arrivedBy returns an arrival whose barrier has just come back.
-func (g *Gateway) arrivedBy(began time.Time, barrier readgate.Position) *Arrival {
-	a := &Arrival{g: g, began: began, done: closed}
+func (g *Gateway) arrivedBy(firstByte time.Duration, barrier readgate.Position) *Arrival {
+	a := &Arrival{g: g, span: arrival.Since(firstByte), done: closed}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.end(barrier)
 	return a
 }
 
 func (a *Arrival) end(barrier readgate.Position) {
-	a.from, a.to = min(max(a.from, a.g.Sequencer.ReachedBy(a.began)), barrier), barrier
-	a.vague = a.g.isVague(a.began, a.from)
+	a.g.date(&a.span)
+	a.span.Bound(barrier, a.g.isVague(&a.span, barrier))
 }
 
-// isVague reports whether a span that has just become known may begin well before its request arrived.
-func (g *Gateway) isVague(began time.Time, from readgate.Position) bool {
-	return time.Since(began) > timing.MaxBlindSpell || !g.Sequencer.DatesExactly(from)
+// isVague reports whether a span whose barrier has just come may start well before its request arrived.
+func (g *Gateway) isVague(span *arrival.Span, barrier readgate.Position) bool {
+	return g.age(span) > timing.MaxBlindSpell || !g.Sequencer.DatesExactly(min(span.From(), barrier))
 }
 
 var closed = func() chan struct{} {
@@ -125,11 +132,19 @@ func (a *Arrival) Await(ctx context.Context) error {
 	}
 }
 
-// beforeWaiting fixes the commit's arrival, unless that is taken care of.
+// beforeWaiting asks for the end of the commit's span, unless that is taken care of.
 func (c *commit) beforeWaiting() {
-	if !c.fenced && c.arrival == nil {
-		c.arrival = c.Arrive(c.Arrived)
+	if !c.span.Closed() && c.barrier == nil {
+		c.barrier = c.Arrive(c.firstByte(&c.span))
 	}
+}
+
+// dropBarrier ends the work of a barrier that the commit has asked for. One that came with the request is its caller's to close.
+func (c *commit) dropBarrier() {
+	if c.barrier != c.Arrival {
+		c.barrier.Close()
+	}
+	c.barrier = nil
 }
 
 // beforeAsking is beforeWaiting for a question to a replica, which may be on another node.
@@ -141,15 +156,15 @@ func (c *commit) beforeAsking() {
 
 // dateArrival moves the start of the commit's span as late as is now known.
 func (c *commit) dateArrival() {
-	if c.earliest = max(c.earliest, c.Sequencer.ReachedBy(c.Arrived)); c.arrival.known() {
-		c.earliest = min(max(c.earliest, c.arrival.from), c.arrival.to)
+	if c.date(&c.span); c.barrier.known() {
+		c.span.StartWithin(&c.barrier.span)
 	}
 }
 
-// forgettable reports whether replicas may have forgotten a session, with all that it had read, since a
-// request arrived. They would then take it for one that had never read.
-func forgettable(view *replica.View, arrived time.Time, earliest readgate.Position) bool {
-	return view.Cutoff > earliest && time.Since(arrived) > timing.CommitLifetime
+// forgettable reports whether replicas may have forgotten the session, with all that it had read, since the
+// commit arrived. They would then take it for one that had never read.
+func (c *commit) forgettable() bool {
+	return c.view.Cutoff > c.span.From() && c.age(&c.span) > timing.CommitLifetime
 }
 
 // awaitHangUp fails if the request turns out to be one that the network has held back, and that its client has
@@ -174,20 +189,23 @@ func (c *commit) awaitHangUp(ctx context.Context) error {
 func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position) error {
 	c.recallFirstCopy()
 	c.dateArrival()
-	c.fenced, c.fence, c.early = true, barrier, c.earliest < barrier && !c.Blind
-	if c.vague = c.isVague(c.Arrived, c.earliest); c.arrival.known() {
-		c.vague = c.arrival.vague
+	//sim:plant arrival-when-looked-at insert c.span.Reached(barrier)
+	switch {
+	case c.Blind: // its session never reads
+		c.span.Confirm(barrier)
+	case c.barrier.known():
+		c.span.Bound(barrier, c.barrier.span.Vague())
+	default:
+		c.span.Bound(barrier, c.isVague(&c.span, barrier))
 	}
-	//sim:plant arrival-when-looked-at insert c.early = false
 	return c.look(ctx, max(barrier, atLeast))
 }
 
-// inDoubt reports whether the commit may have arrived after some of the decisions in its span. Usually
-// the span's start is exact, and those are its parallel commits, which must not cost it its right to write.
-func (c *commit) inDoubt() bool { return c.early && (c.vague || c.retried || c.precedesReset()) }
+// inDoubt reports whether the commit may have been sent after some of the decisions in its span, or after a reset there.
+func (c *commit) inDoubt() bool { return c.span.InDoubt() || c.span.Wide() && c.precedesReset() }
 
 // precedesReset reports whether the commit may be from a memory that a reset has since ended.
-func (c *commit) precedesReset() bool { return c.arrived() < c.view.Reset }
+func (c *commit) precedesReset() bool { return c.judgedFrom() < c.view.Reset }
 
 // asker returns on whose behalf to look up the subject of a read. What the session's name has written
 // counts as the commit's own only if both are sure to be from the same side of every reset (rule 7).
@@ -195,7 +213,7 @@ func (c *commit) asker(read readgate.Read) replica.Asker {
 	if c.precedesReset() {
 		return stranger
 	}
-	return askerOf(c.CommitRequest.Session, c.view.Inherited, read, c.arrived())
+	return askerOf(c.CommitRequest.Session, c.view.Inherited, read, c.judgedFrom())
 }
 
 // stranger has written nothing.
@@ -210,15 +228,17 @@ func askerOf(name string, inherited readgate.Position, read readgate.Read, arriv
 
 // viewRequest asks for the reads at the commit's arrival, as far as that is known.
 func (c *commit) viewRequest(atLeast readgate.Position) replica.ViewRequest {
-	return replica.ViewRequest{
-		Session: c.session, Key: c.key, AtLeast: atLeast, Fenced: c.fenced, At: c.fence, Early: c.early, Earliest: c.earliest,
+	request := replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast}
+	if c.span.Closed() {
+		request.Fenced, request.At, request.Early, request.Earliest = true, c.span.To(), c.span.Wide(), c.span.From()
 	}
+	return request
 }
 
-// arrived returns the earliest position at which the commit may have arrived, as far as its session can tell.
-func (c *commit) arrived() readgate.Position {
-	if c.early {
-		return c.earliest
+// judgedFrom returns the earliest position at which the commit may have arrived, as far as its session can tell.
+func (c *commit) judgedFrom() readgate.Position {
+	if c.span.Wide() {
+		return c.span.From()
 	}
 	return c.view.At
 }

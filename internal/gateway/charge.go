@@ -86,7 +86,7 @@ func (c *commit) admit(ctx context.Context) error {
 	return b.pass.WorkWithReads(ctx, b.writes, func() {
 		c.beforeWaiting()
 		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival
-			c.arrival.Hold(c.CommitRequest.Session)
+			c.barrier.Hold(c.CommitRequest.Session)
 		}
 	})
 }

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/assert"
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -40,7 +42,7 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 	case c.err != nil || c.attempt == nil:
 	case !c.retractable():
 		c.addAttempt(round)
-	case c.arrival == nil:
+	case c.barrier == nil:
 		c.addBarrier(round)
 	}
 	return Committing{c}
@@ -90,29 +92,21 @@ type commit struct {
 	digest       [16]byte
 	requestID    event.RequestID
 	asCall       event.Call
-	began        time.Duration
-	// arrival is set once the commit has had to wait. It arrived no earlier than the
-	// position earliest, and early is set if that is before its fence.
-	arrival  *Arrival
-	early    bool
-	earliest readgate.Position
-	// vague is set if that span was not known soon after the request may have arrived.
-	vague bool
-	// retried is set if it is dated by an earlier copy, and onlyRejects if it has had its answer; see refused.go.
-	retried, onlyRejects bool
-	// readsUnknown is set if the view has the latest reads, since those at its arrival are gone.
-	readsUnknown bool
+	// onlyRejects is set if the commit has had its answer, and is being pursued; see refused.go.
+	onlyRejects bool
+
+	// span is where in the order it arrived. barrier brings the span's end, and is set once the commit has had to wait.
+	span    arrival.Span
+	barrier *Arrival
+	// born is the log time from which its timing.CommitLifetime counts.
+	born time.Duration
 
 	bill bill
 	// attempt is the one that has not been acted on yet, and err ends the commit.
 	attempt *attempt
 	err     error
 
-	view *replica.View
-	// fence is the position whose reads the commit is judged by, once the
-	// sequencer has fixed it. Later rounds cannot bring in later reads.
-	fence    readgate.Position
-	fenced   bool
+	view     *replica.View
 	subjects []subject
 	targets  []*target
 	// readSet stands for the rest of the subjects, if there are many.
@@ -140,11 +134,11 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		Gateway: g, CommitRequest: request, reset: reset,
 		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
-	c.Arrived = orNow(c.Arrived)
-	//sim:plant arrival-too-early insert c.Arrived = c.Arrived.Add(-2 * time.Second)
-	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.Arrived, request.Arrival = time.Now(), nil }
+	c.span = arrival.Since(g.sinceStart(orNow(request.Arrived)))
+	//sim:plant arrival-too-early insert c.span = arrival.Since(c.span.FirstByte() - 2*time.Second)
+	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.span, request.Arrival = arrival.Since(g.sinceStart(time.Now())), nil }
 	if request.Arrival != nil {
-		c.arrival, c.Arrived = request.Arrival, request.Arrival.began
+		c.barrier, c.span = request.Arrival, arrival.Since(request.Arrival.span.FirstByte())
 	}
 	if request.ProxyKey != "" {
 		// The copies are one request, so the client, who sent it once, is told of no replay.
@@ -167,9 +161,7 @@ func (c *commit) givenKey() string { return cmp.Or(c.Key, c.ProxyKey) }
 // knowledge and order the judgement in one step. Mostly that takes one round.
 func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	defer func() {
-		if c.arrival != c.Arrival {
-			c.arrival.Close()
-		}
+		c.dropBarrier()
 		for _, t := range c.targets {
 			t.base.Release()
 		}
@@ -202,6 +194,7 @@ func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expi
 
 // prepare judges the commit, and makes the operation that orders the judgement.
 func (c *commit) prepare(ctx context.Context) error {
+	assert.That(!c.hasOutcome(), "a commit whose key has been used is not judged again")
 	j, err := c.judgeByRules(ctx)
 	if err == nil {
 		c.attempt = &attempt{judgement: j, op: c.op(j)}
@@ -216,6 +209,7 @@ func (c *commit) addAttempt(round *Round) {
 
 // take notes the sequencer's answer to the attempt.
 func (c *commit) take(answer submit.Answer, err error) {
+	assert.That(!c.attempt.submitted, "an attempt has one answer")
 	c.attempt.submitted, c.attempt.answer, c.err = true, answer, err
 	c.bill.resent = c.bill.resent || answer.Resent
 	if err == nil && answer.Status == sequencer.Placed {
@@ -244,8 +238,8 @@ func (c *commit) begin(ctx context.Context) error {
 		return err
 	}
 	now := c.Directory.Stamp()
-	if c.began = now.Time; c.reset {
-		c.began -= time.Since(c.Arrived) // see forgettable: it must be refused before then
+	if c.born = now.Time; c.reset {
+		c.born -= c.age(&c.span) // see forgettable: it must be refused before then
 	}
 	if err := c.firstLook(ctx, now.Position); err != nil {
 		return err
@@ -258,15 +252,15 @@ func (c *commit) begin(ctx context.Context) error {
 
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
-	if !c.fenced {
-		c.fenced, c.fence = true, c.view.At
+	if !c.span.Closed() {
 		if answer.Status == sequencer.Behind {
 			barrier := answer.Barrier
-			if _ = c.arrival.Await(ctx); c.arrival.known() { // without it the answer's own barrier does
-				barrier = min(barrier, c.arrival.to)
+			if _ = c.barrier.Await(ctx); c.barrier.known() { // without it the answer's own barrier does
+				barrier = min(barrier, c.barrier.span.To())
 			}
 			return c.fenceAt(ctx, barrier, answer.Position)
 		}
+		c.span.Confirm(c.view.At)
 	}
 	switch answer.Status {
 	case sequencer.Placed:

@@ -45,6 +45,7 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
+	started        time.Time // the times of arrivals count from it
 	cache          *content.Cache
 	forecast       content.Forecast
 	views          *views.Table
@@ -57,7 +58,7 @@ type Gateway struct {
 
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	g := &Gateway{Config: cfg, cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g := &Gateway{Config: cfg, started: time.Now(), cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.holding = newHolding(cfg.ViewBytes)
 	cfg.Sequencer.Watch(g.views)
 	return g

@@ -91,8 +91,8 @@ func (a *Arrival) takeReads(id readgate.ID) *session.View {
 	case <-a.ctx.Done():
 		return nil
 	}
-	view, err := a.g.settledView(a.ctx, id, a.from, a.to)
-	if err != nil || time.Since(a.began) > timing.CommitLifetime { // see forgettable
+	view, err := a.g.settledView(a.ctx, id, a.span.From(), a.span.To())
+	if err != nil || a.g.age(&a.span) > timing.CommitLifetime { // see forgettable
 		return nil
 	}
 	bytes := int64(len(view.Reads)) * admission.ReadBytes
@@ -117,17 +117,18 @@ func (a *Arrival) heldView(ctx context.Context) *session.View {
 	}
 }
 
-// lookAtHeldReads is look when replicas no longer know the reads at the commit's arrival.
+// lookAtHeldReads is look when no replica knows all the reads of the commit's span any more.
+// Unless this gateway has held them, the view is partial: it has only those that a replica still knows.
 func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position) (*replica.View, error) {
-	held := c.arrival.heldView(ctx)
-	view, err := c.Partitions.View(ctx, replica.ViewRequest{Session: c.session, Key: c.key, AtLeast: atLeast})
+	held, request := c.barrier.heldView(ctx), c.viewRequest(atLeast)
+	request.OrPartial = true
+	view, err := c.Partitions.View(ctx, request)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	// A cancellation changes the past: it brings back the reads that its call had replaced.
-	if c.readsUnknown = held == nil || view.HasNoticeSince(held); !c.readsUnknown {
+	if view.Partial = held == nil || view.HasNoticeSince(held); !view.Partial {
 		view.Reads, view.Pruned = held.Reads, view.Pruned || held.Pruned
 	}
-	view.At = c.fence
 	return view, nil
 }

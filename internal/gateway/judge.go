@@ -102,19 +102,22 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.reset:
 		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
+	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
+		return nil, errUnavailable
 	case c.cancelled():
 		return &judgement{refusal: errCancelled}, nil
 	case c.isObserved():
 		return c.judgeObserved(ctx)
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
-	case c.readsUnknown && !c.Blind:
-		return c.rejectUnproved(), nil
 	}
 	c.fetches = nil
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
 		return rejectStale(stale), err
+	}
+	if c.view.Partial && !c.Blind {
+		return c.rejectUnproved(), nil
 	}
 	j, err := c.judgeWrites(ctx)
 	if errors.Is(err, errOvertaken) {
@@ -138,10 +141,9 @@ func rejectStale(stale []readgate.Stale) *judgement {
 	return j
 }
 
-// rejectUnproved rejects a commit whose reads at its arrival are no longer known, so that none
-// of them can permit its writes. Judging it by later reads could accept a stale plan.
+// rejectUnproved rejects a commit whose known reads are current, but whose view is partial. A read
+// that the session has replaced since the commit arrived may be missing there, and may be stale.
 func (c *commit) rejectUnproved() *judgement {
-	c.fetches = nil
 	j := &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget}}
 	for _, t := range c.targets {
 		j.outcome.Shards = append(j.outcome.Shards, t.Shard)
@@ -163,6 +165,9 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if refusal := c.missingVersion(); refusal != nil {
 		return &judgement{refusal: refusal}, nil
 	}
+	if c.onlyRejects {
+		return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
+	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
 	}
@@ -175,7 +180,7 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	for i := range c.subjects {
 		s := &c.subjects[i]
 		// A target that was not read may have been created by a parallel commit.
-		needsWriter := s.moved() || s.head.Version > c.arrived()
+		needsWriter := s.moved() || s.head.Version > c.judgedFrom()
 		if !s.known || needsWriter && s.head.By == "" {
 			ask = append(ask, s)
 		}

@@ -90,7 +90,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 // It enters one queue at most, so no two commits wait for each other.
 func (c *commit) queueIfOvertaken(ctx context.Context) error {
 	i := slices.IndexFunc(c.targets, func(t *target) bool { return t.base != nil && t.base.Version != t.subject.head.Version })
-	if i < 0 || !c.fenced || c.leaveQueue != nil {
+	if i < 0 || !c.span.Closed() || c.leaveQueue != nil {
 		return nil
 	}
 	contended := c.targets[i].subject

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/assert"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
@@ -15,7 +16,14 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	if j.refusal != nil || j.deferred {
 		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
 	}
+	if j.outcome.Verdict == readgate.Accepted {
+		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")
+		assert.That(!c.view.Pruned && !c.view.Partial || c.reset || c.Blind || c.isObserved(), "an accepted commit's reads are known in full")
+	} else {
+		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
+	}
 	decision := c.decision(j)
+	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
 	evidence.Divides = c.reset || c.precedesReset()
@@ -25,8 +33,8 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 // evidence returns the claims that a judgement rests on.
 func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	evidence := &sequencer.Commit{
-		Began:   c.began,
-		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.fenced || c.Blind,
+		Began:   c.born,
+		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Blind,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
 		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
 	}
@@ -46,7 +54,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 // seen describes the counted reads, so that the sequencer can reject the commit by itself.
 // It returns nil if a write since a read might not call for that.
 func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
-	if evidence.Checks == nil || evidence.ReadSet != nil || c.early || c.readsUnknown || c.isObserved() {
+	if evidence.Checks == nil || evidence.ReadSet != nil || c.span.Wide() || c.view.Partial || c.isObserved() {
 		return nil
 	}
 	seen := make([]sequencer.Seen, 0, len(c.subjects))
@@ -62,17 +70,17 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Strong = true
-	decision := event.Decision{View: c.arrived(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
+	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {
 	case c.reset:
 		decision.Effect, decision.Dated = event.Reset, true
-		decision.View = min(decision.View, c.earliest) // the same reads end, but a commit in flight may have come since
+		decision.View = min(decision.View, c.span.From()) // the same reads end, but a commit in flight may have come since
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
 		decision.Effect, decision.Refetched = event.AcceptedOnly, c.refetchedReads()
-		if c.early && c.vague {
-			decision.Doubted = c.fence
+		if c.span.Vague() {
+			decision.Doubted = c.span.To()
 		}
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At

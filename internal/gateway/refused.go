@@ -9,7 +9,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/recent"
-	"readgate/internal/core/event"
+	"readgate/internal/core/arrival"
 )
 
 // A commit that gets 429, 503 or no answer in time is sent again with its key. Its plan is as old as its
@@ -30,10 +30,9 @@ const (
 
 // A firstArrival is when a key came with a commit that is in flight, or was refused.
 type firstArrival struct {
-	time     time.Time
-	earliest readgate.Position
-	digest   [16]byte // zero if the body was not read
-	pursued  bool
+	span    arrival.Span
+	digest  [16]byte // zero if the body was not read
+	pursued bool
 }
 
 // matches reports whether a request with a digest may be a copy of the one that arrived.
@@ -55,10 +54,10 @@ func (r *refusals) add(key readgate.ID, this firstArrival) (before firstArrival,
 			return this
 		}
 		switch {
-		case this.time.Before(first.time):
-			first.time, first.earliest = this.time, this.earliest
-		case this.time.Equal(first.time):
-			first.earliest = max(first.earliest, this.earliest)
+		case this.span.FirstByte() < first.span.FirstByte():
+			first.span = this.span
+		case this.span.FirstByte() == first.span.FirstByte() && this.span.From() > first.span.From():
+			first.span = this.span
 		}
 		first.pursued = first.pursued || this.pursued
 		return first
@@ -68,13 +67,15 @@ func (r *refusals) add(key readgate.ID, this firstArrival) (before firstArrival,
 
 // Refused notes that a commit with a key has been turned away, or held up, before it reached the gateway.
 func (g *Gateway) Refused(session, key string, arrived time.Time) {
-	g.refused.add(readgate.KeyID(readgate.SessionID(session), key), firstArrival{time: arrived, earliest: g.Sequencer.ReachedBy(arrived)})
+	span := arrival.Since(g.sinceStart(arrived))
+	g.date(&span)
+	g.refused.add(readgate.KeyID(readgate.SessionID(session), key), firstArrival{span: span})
 }
 
 // Withdrawn undoes Refused for a request that has turned out to be bad. Another with its key is no copy of it.
 func (g *Gateway) Withdrawn(session, key string, arrived time.Time) {
 	id := readgate.KeyID(readgate.SessionID(session), key)
-	if first, found := g.refused.keys.Get(id); found && first.time.Equal(arrived) {
+	if first, found := g.refused.keys.Get(id); found && first.span.FirstByte() == g.sinceStart(arrived) {
 		g.refused.keys.Delete(id)
 	}
 }
@@ -88,8 +89,9 @@ func (c *commit) recallFirstCopy() {
 	if !c.hasCopies() {
 		return
 	}
-	if first, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, false}); known && first.time.Before(c.Arrived) {
-		c.retried, c.Arrived, c.earliest, c.arrival = true, first.time, first.earliest, nil
+	if first, known := c.refused.add(c.key, firstArrival{c.span, c.digest, false}); known && first.span.FirstByte() < c.span.FirstByte() {
+		c.span.Backdate(first.span)
+		c.dropBarrier() // its start, and the reads that it holds, are those of this copy
 	}
 }
 
@@ -100,7 +102,7 @@ func (c *commit) noteEnd(err error) {
 	case !c.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
 		pursue := r.Code == readgate.Unavailable
-		if before, known := c.refused.add(c.key, firstArrival{c.Arrived, c.earliest, c.digest, pursue}); pursue && (!known || !before.pursued) {
+		if before, known := c.refused.add(c.key, firstArrival{c.span, c.digest, pursue}); pursue && (!known || !before.pursued) {
 			c.pursue()
 		}
 	default:
@@ -115,42 +117,21 @@ func (c *commit) pursue() {
 		g.refused.pursued.Add(-writes)
 		return
 	}
-	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Observe: c.Observe, Arrived: c.Arrived}
+	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Observe: c.Observe, Arrived: c.firstByte(&c.span)}
 	for _, w := range c.Writes {
 		request.Writes = append(request.Writes, readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind})
 	}
 	again := g.newCommit(request, false)
-	again.Key, again.key, again.digest, again.earliest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, c.earliest, true
+	again.Key, again.key, again.digest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, true
+	again.span.Reached(c.span.From())
 	go func() {
 		defer g.refused.pursued.Add(-writes)
 		ctx, cancel := context.WithTimeout(g.Sequencer.Running(), pursueFor)
 		defer cancel()
 		again.beforeWaiting()
-		if again.err = again.arrival.Await(ctx); again.err == nil {
+		if again.err = again.barrier.Await(ctx); again.err == nil {
 			again.err = again.begin(ctx)
 		}
 		_, _ = again.run(ctx) // a copy that comes later is told
 	}()
-}
-
-// judgeForRejection is judge for a commit that is being pursued.
-func (c *commit) judgeForRejection(ctx context.Context) (*judgement, error) {
-	switch {
-	case c.isObserved() || c.view.Pruned:
-		return nil, errUnavailable
-	case c.readsUnknown:
-		return c.rejectUnproved(), nil
-	}
-	c.fetches = nil
-	stale, err := c.stale(ctx)
-	if err != nil || stale != nil {
-		return rejectStale(stale), err
-	}
-	if err := c.describeBases(ctx); err != nil {
-		return nil, err
-	}
-	if unread := c.unread(); unread != nil {
-		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
-	}
-	return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
 }

@@ -29,14 +29,14 @@ type roundBarrier commit
 func (c *commit) addBarrier(round *Round) { round.add(c.Gateway, (*roundBarrier)(c), &sequencer.Op{}) }
 
 func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
-	b.arrival, b.err = b.arrivedBy(b.Arrived, answer.Barrier), err
+	b.barrier, b.err = b.arrivedBy(b.span.FirstByte(), answer.Barrier), err
 }
 
 // NeedsRound reports whether the commit's round has only cleared it to be sent. It may then
 // be added to another with Continue. Otherwise FinishCommit gives it a round of its own.
 func (begun Committing) NeedsRound() bool {
 	c := begun.commit
-	return c != nil && c.err == nil && c.attempt != nil && !c.attempt.inRound && !c.attempt.submitted && c.arrival.known()
+	return c != nil && c.err == nil && c.attempt != nil && !c.attempt.inRound && !c.attempt.submitted && c.barrier.known()
 }
 
 // Continue adds a commit that NeedsRound to a round of such commits, which must not be moved afterwards.
@@ -59,7 +59,7 @@ func (r *Round) anyHungUp() bool {
 // submit sends the attempt outside any round, unless the commit's client has gone.
 func (c *commit) submit(ctx context.Context) {
 	if c.retractable() {
-		c.err = c.arrival.Await(ctx)
+		c.err = c.barrier.Await(ctx)
 	}
 	if c.err == nil {
 		answer, err := c.Sequencer.Submit(ctx, c.attempt.op, c.HungUp)

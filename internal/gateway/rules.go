@@ -64,7 +64,7 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 		}
 	}
 	if c.held.Load() {
-		if c.fenced {
+		if c.span.Closed() {
 			wait.For(ctx, rulesInterval)
 		}
 		return &judgement{deferred: true}, ctx.Err()
@@ -74,9 +74,6 @@ func (c *commit) judgeByRules(ctx context.Context) (*judgement, error) {
 	}
 	if j, err := c.judgeByRestore(ctx); j != nil {
 		return j, err
-	}
-	if c.onlyRejects {
-		return c.judgeForRejection(ctx)
 	}
 	return c.judge(ctx)
 }

@@ -44,15 +44,15 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 	}
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
 	var limit time.Duration
-	if c.fenced {
-		limit = timing.MaxCommitHold - (c.Directory.Stamp().Time - c.began)
+	if c.span.Closed() {
+		limit = timing.MaxCommitHold - (c.Directory.Stamp().Time - c.born)
 	}
 	if slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
 		c.beforeAsking()
 		c.bill.pass.Rest()
 	}
 	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, limit); {
-	case !c.fenced && !answer.Clear():
+	case !c.span.Closed() && !answer.Clear():
 		return &judgement{deferred: true}, nil
 	case len(answer.Reserved) > 0:
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NotYourTurn, Shards: answer.Reserved}}, nil

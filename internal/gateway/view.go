@@ -15,15 +15,15 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Blind {
 		return err
 	}
-	if c.dateArrival(); c.view.Changed <= c.earliest && !forgettable(c.view, c.Arrived, c.earliest) {
+	if c.dateArrival(); c.view.Changed <= c.span.From() && !c.forgettable() {
 		return nil
 	}
 	//sim:probe arrival in doubt
 	c.beforeWaiting()
-	if err := c.arrival.Await(ctx); err != nil {
+	if err := c.barrier.Await(ctx); err != nil {
 		return err
 	}
-	return c.fenceAt(ctx, c.arrival.to, c.view.KeyAt)
+	return c.fenceAt(ctx, c.barrier.span.To(), c.view.KeyAt)
 }
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
@@ -39,9 +39,8 @@ func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) er
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	c.readsUnknown = false
 	c.view, err = c.Gateway.view(ctx, c.viewRequest(atLeast), c.beforeWaiting)
-	if errors.Is(err, replica.ErrGone) || err == nil && c.fenced && forgettable(c.view, c.Arrived, c.earliest) {
+	if errors.Is(err, replica.ErrGone) || err == nil && c.span.Closed() && c.forgettable() {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
 	if err != nil {
@@ -87,7 +86,11 @@ func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeW
 	for p := g.newTimeout(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
 		beforeWaiting()
 		if err = pause(ctx); err == nil {
-			request.Fenced, request.At, request.AtLeast = true, view.At, view.KeyAt
+			again := request
+			again.Fenced, again.At, again.AtLeast = true, view.At, view.KeyAt
+			view, err = g.Partitions.View(ctx, again)
+		}
+		if errors.Is(err, replica.ErrGone) && !request.Fenced { // the caller wants the latest reads, which are never gone
 			view, err = g.Partitions.View(ctx, request)
 		}
 	}

@@ -209,7 +209,7 @@ func TestUploadDoesNotRestOnAFetchThatIsCancelledMeanwhile(t *testing.T) {
 		if err := g.Cancel(context.Background(), "agent", call); err != nil {
 			s.t.Fatal(err)
 		}
-		s.Run("agent put plan old arrival=upload => unread_target plan")
+		s.Run("agent put plan old arrival=upload => stale_read plan:v1>v2")
 	})
 }
 
@@ -340,7 +340,9 @@ func TestOneSessionsUploadsHoldABoundedNumberOfCopiesOfItsReads(t *testing.T) {
 		for i := range 20 {
 			s.on(0, fmt.Sprint("agent arrive ", i), "sleep 10ms")
 		}
+		// The second fetch replaces the first, so that only a copy knows of that.
 		s.Run(`sleep 400ms
+			agent get plan    => v0 absent
 			agent put notes y => accepted v2
 			sleep 2s
 			agent put notes z => accepted v3

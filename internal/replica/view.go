@@ -18,6 +18,8 @@ type View struct {
 	At readgate.Position
 	// Cutoff is the position up to which idle sessions may have been pruned, or forgotten if they had no reads.
 	Cutoff readgate.Position
+	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
+	Partial bool
 
 	// Outcome, if the key has one, was decided at Decided. Otherwise the key has
 	// either Expired or was unused as of KeyAt.
@@ -32,6 +34,7 @@ func (v *View) Fields(c *wire.Codec) {
 	v.View.Fields(c)
 	wire.Int(c, &v.At)
 	wire.Int(c, &v.Cutoff)
+	c.Bool(&v.Partial)
 	wire.Int(c, &v.Decided)
 	c.Bool(&v.Expired)
 	wire.Int(c, &v.KeyAt)
@@ -51,6 +54,8 @@ type ViewRequest struct {
 	// See session.State.Between.
 	Early    bool
 	Earliest readgate.Position
+	// OrPartial asks for a partial view in place of ErrGone.
+	OrPartial bool
 }
 
 // Arrival returns the earliest position at which the commit may have arrived, given the latest.
@@ -98,6 +103,7 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	wire.Int(c, &q.At)
 	c.Bool(&q.Early)
 	wire.Int(c, &q.Earliest)
+	c.Bool(&q.OrPartial)
 }
 
 func (q *viewQuery) answer(r *replica) (*View, error) {
@@ -134,6 +140,9 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	switch {
 	case err != nil || kept || v.Outcome != nil || v.Expired:
 		return v, err
+	case q.OrPartial:
+		v.Partial = true
+		return v, nil
 	case q.Fenced, q.Early:
 		return nil, ErrGone
 	default:

@@ -66,7 +66,7 @@ func (c *Counted) ID() readgate.ID {
 }
 
 // View returns the reads that counted at a position. It reports false if that
-// is too long ago to tell.
+// is so long ago that some which have ended since may be missing.
 //
 // A commit is judged by the reads at its arrival, though its gateway may look a
 // little later: what was replaced or retired in between still counts for it.
@@ -75,9 +75,6 @@ func (s *State) View(at readgate.Position) (View, bool) { return s.Between(at, a
 // Between is View for a commit that arrived somewhere between two positions. A read
 // counts if it did at any of them, and lets the session write only if it did at the first.
 func (s *State) Between(from, to readgate.Position) (View, bool) {
-	if from < s.floor {
-		return View{}, false
-	}
 	v := View{
 		Pruned: s.pruned, Notices: slices.Clone(s.notices), Refetched: s.refetched,
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
@@ -101,7 +98,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		}
 	}
 	v.Reads = merge(v.Reads, since)
-	return v, true
+	return v, from >= s.floor
 }
 
 // merge adds a few reads to many that are in order. It works from the end, so each moves only once.
