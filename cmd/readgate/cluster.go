@@ -56,6 +56,7 @@ func (e *enrolment) complete(home *enroll.Home, secret *enroll.Secret, id cluste
 		return err
 	}
 	settings := map[string]any{"dir": home.Data, "identity": home.Identity, "admin-token-file": home.AdminToken, "seeds-file": home.Seeds}
+	settings["tokens"] = "required" // also on loopback, where a balancer's clients look like local ones
 	maps.Copy(settings, givenSettings(e.nodeFlags))
 	settings["address"], settings["listen"] = e.address, e.listen
 	settings["seeds"] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.seeds, secret.Seeds))))

@@ -28,6 +28,11 @@ func TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken(t *testing.T) {
 		startProgram(t, "node", "--config", home(host, "node.toml"))
 	}
 	awaitReady(t, port, port+1)
+	for host := range 2 {
+		if status, _ := ask(http.MethodGet, urlOf(port+host)+"/v1/admin/tokens", ""); status != http.StatusUnauthorized {
+			t.Errorf("host %d answers %d to a request from loopback without a token", host, status)
+		}
+	}
 
 	takesIt := func(host int) bool {
 		var status int

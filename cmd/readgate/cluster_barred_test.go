@@ -20,7 +20,7 @@ func TestABarredHostIsRefusedAndExits(t *testing.T) {
 	home := func(host int, name string) string { return filepath.Join(dir, fmt.Sprint(host), name) }
 	node := func(host int) []string { return []string{"node", "--config", home(host, "node.toml")} }
 	enrol := func(host, slot int, args ...string) func(os.Signal) error {
-		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB",
+		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB", "--tokens", "auto",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+slot), "--listen", fmt.Sprint("127.0.0.1:", port+slot))...)
 		return startProgram(t, node(host)...)
 	}

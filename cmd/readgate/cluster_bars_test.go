@@ -20,7 +20,7 @@ func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
 		return startProgram(t, "node", "--config", home(host, "node.toml"))
 	}
 	enrol := func(host int, args ...string) func(os.Signal) error {
-		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB",
+		runProgram(t, append(args, "--home", home(host, ""), "--memory", "256MiB", "--tokens", "auto",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+host), "--listen", fmt.Sprint("127.0.0.1:", port+host))...)
 		return start(host)
 	}

@@ -174,7 +174,7 @@ func TestAClusterIsFoundedJoinedAndLeft(t *testing.T) {
 	home := func(i int, name string) string { return filepath.Join(dir, fmt.Sprint(i), name) }
 	run := func(i int) func(os.Signal) error { return startProgram(t, "node", "--config", home(i, "node.toml")) }
 	enrol := func(i int, args ...string) func(os.Signal) error {
-		runProgram(t, append(args, "--home", home(i, ""), "--memory", "256MiB", "--tokens", "required",
+		runProgram(t, append(args, "--home", home(i, ""), "--memory", "256MiB",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+i), "--listen", fmt.Sprint("127.0.0.1:", port+i))...)
 		return run(i)
 	}

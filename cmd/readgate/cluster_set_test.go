@@ -32,7 +32,7 @@ func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
 	dir, port := t.TempDir(), ports.Reserve(t)
 	config := func(i int) string { return filepath.Join(dir, fmt.Sprint(i), "node.toml") }
 	enrol := func(i int, args ...string) string {
-		return runProgram(t, append(args, "--home", filepath.Dir(config(i)), "--memory", "256MiB",
+		return runProgram(t, append(args, "--home", filepath.Dir(config(i)), "--memory", "256MiB", "--tokens", "auto",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+i), "--listen", fmt.Sprint("127.0.0.1:", port+i))...)
 	}
 	enrol(0, "cluster", "init", "--replicas", "2", "--read-scope", "commit", "--session-from", "address", "--session-query", "task")

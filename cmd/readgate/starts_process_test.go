@@ -15,7 +15,7 @@ import (
 // singleNode founds a cluster of one, and returns the arguments that run it.
 func singleNode(t *testing.T, port int, notes string) []string {
 	home := t.TempDir()
-	runProgram(t, "cluster", "init", "--home", home, "--replicas", "1", "--memory", "256MiB", "--note-dir", notes,
+	runProgram(t, "cluster", "init", "--home", home, "--replicas", "1", "--memory", "256MiB", "--note-dir", notes, "--tokens", "auto",
 		"--address", fmt.Sprint("127.0.0.1:", port+100), "--listen", fmt.Sprint("127.0.0.1:", port))
 	return []string{"node", "--config", filepath.Join(home, "node.toml")}
 }

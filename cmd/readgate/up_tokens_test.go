@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"readgate/internal/verify/knownbug"
 	"readgate/internal/verify/ports"
 )
 
@@ -57,12 +56,18 @@ func TestUpRequiresTokensUntilItIsToldOtherwise(t *testing.T) {
 func TestAProxyDoesNotOpenUpToTheNetwork(t *testing.T) {
 	dir, port := t.TempDir(), ports.Reserve(t)
 	startProgram(t, "up", "--nodes", "1", "--dir", dir, "--port", fmt.Sprint(port), "--memory", "256MiB")
-	request, err := http.NewRequest(http.MethodGet, awaitClusterFile(t, dir, 1)[0].URL+"/v1/cluster", nil)
-	must(t, err)
-	request.Close = true
-	request.Header.Set("X-Forwarded-For", "10.0.0.7")
-	answer, err := http.DefaultClient.Do(request)
-	must(t, err)
-	defer answer.Body.Close()
-	knownbug.Open(t, "KB26", answer.StatusCode == http.StatusUnauthorized, "a request from the network got %s without a token", answer.Status)
+	url := awaitClusterFile(t, dir, 1)[0].URL + "/v1/admin/tokens"
+	for client, want := range map[string]int{"": http.StatusOK, "10.0.0.7": http.StatusUnauthorized} {
+		request, err := http.NewRequest(http.MethodGet, url, nil)
+		must(t, err)
+		if request.Close = true; client != "" {
+			request.Header.Set("X-Forwarded-For", client)
+		}
+		answer, err := http.DefaultClient.Do(request)
+		must(t, err)
+		must(t, answer.Body.Close())
+		if answer.StatusCode != want {
+			t.Errorf("a request that was forwarded for %q got %s without a token", client, answer.Status)
+		}
+	}
 }
