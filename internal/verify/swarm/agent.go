@@ -104,9 +104,23 @@ func (a *agent) attempt() ending {
 	}
 	end := a.commit()
 	for end == rejected && a.chance(a.habits.BlindRetries) && !a.over() {
+		if a.chance(a.habits.Drops) {
+			a.dropRefetches()
+		}
 		end = a.commit()
 	}
 	return end
+}
+
+// dropRefetches fetches each shard that the last rejection named, and drops the answer.
+func (a *agent) dropRefetches() {
+	for _, stale := range a.stale {
+		if plainShard.MatchString(stale.Shard) {
+			r := getRequest(a.session, stale.Shard)
+			r.drop = true
+			a.fetch(r)
+		}
+	}
 }
 
 func (a *agent) chooseTask() {

@@ -26,6 +26,7 @@ type request struct {
 	body        []byte
 	mcp         bool                 // the answer is a tool's result
 	hangUp      bool                 // close the connection in place of reading the first answer
+	drop        bool                 // reset the connection after the answer, and make no use of it
 	onContent   func(content []byte) // sees the body of a GET's 200, and must not keep it
 }
 
@@ -41,6 +42,7 @@ type client struct {
 	onFailure func(kind string)
 
 	conn       *connection
+	idle       idlePool // if its habit is to reset idle connections
 	head       []byte
 	parts      [2][]byte
 	unsent     net.Buffers
@@ -130,7 +132,10 @@ func (c *client) try(n *node, r *request) {
 	if c.Direct {
 		c.conn.date(op)
 	}
-	c.release(reusable)
+	if op.Unseen = r.drop; r.drop {
+		c.conn.reset()
+	}
+	c.release(reusable && !r.drop)
 	if c.history != nil {
 		c.history.record(op)
 	}
@@ -157,8 +162,11 @@ func (c *client) connect(n *node) (err error) {
 	if c.conn != nil && c.conn.node == n && !c.conn.closedByServer() {
 		return nil
 	}
-	c.close()
-	if c.habits.RandomNode && !c.habits.NewConnections {
+	c.hangUp()
+	if c.conn = c.idle.take(n); c.conn != nil {
+		return c.connect(n)
+	}
+	if c.habits.RandomNode && !c.habits.NewConnections && c.habits.ResetIdle == 0 {
 		select {
 		case c.conn = <-n.spare:
 			return c.connect(n)
@@ -174,7 +182,13 @@ func (c *client) connect(n *node) (err error) {
 func (c *client) release(reusable bool) {
 	switch {
 	case !reusable:
-		c.close()
+		c.hangUp()
+	case c.habits.ResetIdle > 0:
+		if c.idle == nil {
+			c.idle = idlePool{}
+		}
+		c.idle.put(c.conn, c.habits.ResetIdle)
+		c.conn = nil
 	case c.habits.RandomNode:
 		select {
 		case c.conn.node.spare <- c.conn:
@@ -185,6 +199,11 @@ func (c *client) release(reusable bool) {
 }
 
 func (c *client) close() {
+	c.hangUp()
+	c.idle.close()
+}
+
+func (c *client) hangUp() {
 	if c.conn != nil {
 		c.conn.Close()
 		c.conn = nil

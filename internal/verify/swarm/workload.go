@@ -84,13 +84,15 @@ type Group struct {
 	Reset          bool          `toml:"reset"` // after each task
 	RandomNode     bool          `toml:"random_node"`
 	NewConnections bool          `toml:"new_connections"`
-	Timeout        time.Duration `toml:"timeout"` // of one try of a request
-	GiveUp         time.Duration `toml:"give_up"` // no new try starts after this long
+	ResetIdle      time.Duration `toml:"reset_idle"` // a connection that lies idle so long is reset
+	Timeout        time.Duration `toml:"timeout"`    // of one try of a request
+	GiveUp         time.Duration `toml:"give_up"`    // no new try starts after this long
 	ObeyRetryAfter bool          `toml:"obey_retry_after"`
 	MoveAfter429   bool          `toml:"move_after_429"`
 
 	// The chances of each careless habit.
 	BlindRetries float64 `toml:"blind_retries"`
+	Drops        float64 `toml:"drops"` // before a blind retry
 	Duplicates   float64 `toml:"duplicates"`
 	NoKeys       float64 `toml:"no_keys"`
 	HangUps      float64 `toml:"hang_ups"`
@@ -277,7 +279,7 @@ func (w *Workload) validate() error {
 		g := w.Groups[name]
 		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
 		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
-			min(g.Think, g.Rest, g.GiveUp) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
+			min(g.Think, g.Rest, g.GiveUp, g.ResetIdle) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
 		need(g.Parallel <= max(g.Writes, 1), "group %s: parallel must not be above writes", name)
 		need(g.Writes > 0 || g.Reads > 0, "group %s neither reads nor writes", name)
 		need(g.Writes == 0 || w.Folders[g.WriteTo] != nil, "group %s: write_to must name a folder", name)
@@ -291,7 +293,7 @@ func (w *Workload) validate() error {
 		// A tool's result has neither the version of a deleted shard nor a mark of a replay, which the checker needs.
 		need(!g.MCP || g.Write != writeDelete && g.Duplicates == 0 && g.HangUps == 0 && !g.Diffs,
 			"group %s: mcp cannot go with deletes, duplicates, hang_ups or diffs", name)
-		chances := []float64{g.Rewrites, g.Listings, g.BlindRetries, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
+		chances := []float64{g.Rewrites, g.Listings, g.BlindRetries, g.Drops, g.Duplicates, g.NoKeys, g.HangUps, g.WalkAways}
 		need(slices.Min(chances) >= 0 && slices.Max(chances) <= 1, "group %s: a chance must be from 0 to 1", name)
 	}
 	return errors.Join(problems...)
