@@ -2,13 +2,10 @@ package socket
 
 import (
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/net/socket/kernel"
 )
 
 // Bytes may lie in the kernel for any time before they are read: for a tick, or for as long as
@@ -78,37 +75,13 @@ func wallClockSet(from, to time.Time) bool {
 // The kernel counts only a connection's packets, so the count is noted whenever all of them have been read.
 func (c *pacedConn) tookOnePacket(fd, bytes int) bool {
 	c.takenBytes += uint64(bytes)
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	info, ok := kernel.InfoOf(fd)
+	if !ok {
 		return false
 	}
-	one := info.Data_segs_in == c.takenPackets+1 && info.State == unix.BPF_TCP_ESTABLISHED // the end of a stream is stamped too
-	if info.Bytes_received == c.takenBytes {
-		c.takenPackets = info.Data_segs_in
+	one := info.PacketsIn == c.takenPackets+1 && info.Established // the end of a stream is stamped too
+	if info.BytesIn == c.takenBytes {
+		c.takenPackets = info.PacketsIn
 	}
 	return one
-}
-
-func askForStamps(fd int) {
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // it fails only if the next read will too
-}
-
-// receiveStamped also returns the kernel's stamp, or the zero time if there is none.
-func receiveStamped(fd int, p []byte) (n int, stamp time.Time, _ syscall.Errno) {
-	var control struct {
-		unix.Cmsghdr
-		stamp unix.Timespec
-	}
-	vector := unix.Iovec{Base: &p[0]}
-	vector.SetLen(len(p))
-	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
-	message.SetControllen(int(unsafe.Sizeof(control)))
-	received, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), 0)
-	switch {
-	case errno != 0:
-		return 0, stamp, errno
-	case control.Type != unix.SCM_TIMESTAMPNS:
-		return int(received), stamp, 0
-	}
-	return int(received), time.Unix(control.stamp.Unix()), 0
 }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"readgate/internal/net/socket/kernel"
 )
 
 // A descriptor is a non-blocking socket that a poller watches. It allows one
@@ -51,17 +51,16 @@ const (
 // notify passes on events, and reports whether that has ended the descriptor's parking.
 // They are from after the start of the last poll.
 func (d *descriptor) notify(events uint32, lastPoll int64) (unparked bool) {
-	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	if events&ended != 0 {
+	if events&kernel.Ended != 0 {
 		d.hungUp.Store(true)
 	}
-	if events&unix.EPOLLIN != 0 {
+	if events&kernel.Input != 0 {
 		d.unread.notified.CompareAndSwap(0, lastPoll)
 	}
-	if events&(unix.EPOLLOUT|ended) != 0 {
+	if events&(kernel.Room|kernel.Ended) != 0 {
 		d.out.change()
 	}
-	return events&(unix.EPOLLIN|ended) != 0 && d.in.change()
+	return events&(kernel.Input|kernel.Ended) != 0 && d.in.change()
 }
 
 func (w *direction) change() (unparked bool) {
@@ -144,7 +143,7 @@ func (d *descriptor) Park(owner any) {
 	if !d.in.exhausted { // the last read filled its buffer
 		_ = d.try(&d.in, func(fd int) syscall.Errno {
 			d.beforeTaking()
-			_, errno := receive(uintptr(fd), make([]byte, 1), unix.MSG_PEEK)
+			errno := kernel.Peek(fd)
 			d.unread.left = errno != syscall.EAGAIN
 			return errno
 		})
@@ -156,7 +155,7 @@ func (d *descriptor) Park(owner any) {
 func (d *descriptor) ParkUntilOver(owner any) error {
 	d.in.exhausted = false
 	err := d.try(&d.in, func(fd int) syscall.Errno {
-		if polls(uintptr(fd), unix.POLLHUP) {
+		if kernel.Over(fd) {
 			return syscall.ENOTCONN
 		}
 		return syscall.EAGAIN

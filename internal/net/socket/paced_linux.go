@@ -11,34 +11,25 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"readgate/internal/net/socket/kernel"
 )
 
 // Paced takes over a TCP listener, and returns one whose connections are Conns.
 // Any other listener is returned as it is.
 func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
-	tcp, ok := ln.(*net.TCPListener)
-	if !ok {
+	fd, err := kernel.Adopt(ln)
+	if errors.Is(err, errors.ErrUnsupported) {
 		return ln, nil
 	}
-	defer tcp.Close()
-	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil, err
-	}
-	var fd int
-	var dupErr error
-	if err := raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }); err != nil || dupErr != nil {
-		return nil, cmp.Or(err, dupErr)
 	}
 	l := &pacedListener{addr: ln.Addr()}
 	p, err := newPoller(pacing, l)
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
+		return nil, errors.Join(err, kernel.Close(fd))
 	}
-	askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
 	return l, p.watch(&l.descriptor, fd)
 }
 
@@ -100,8 +91,8 @@ func (l *pacedListener) Close() error {
 func (l *pacedListener) come() (n uint64) {
 	if l.Control(func(fd uintptr) {
 		n = l.taken.Load()
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			n += uint64(info.Unacked) // a listener's queue
+		if info, ok := kernel.InfoOf(int(fd)); ok {
+			n += uint64(info.Queued)
 		}
 	}) != nil {
 		return l.taken.Load()
@@ -124,15 +115,12 @@ func (l *pacedListener) flushTo(come uint64) {
 
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	l.beforeTaking()
-	fd, peer, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-	l.unread.left = !errors.Is(err, unix.EAGAIN)
-	if err == nil || errors.Is(err, unix.ECONNABORTED) {
+	fd, peer, err := kernel.Accept(listening)
+	l.unread.left = !errors.Is(err, syscall.EAGAIN)
+	if err == nil || errors.Is(err, syscall.ECONNABORTED) {
 		l.taken.Add(1)
 	}
 	if err == nil {
-		// This fails only if the next read will too. A multipath listener would not pass it on.
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
-		askForStamps(fd)
 		c.unread.left, c.unread.since = true, l.unread.since
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
 		c.watched = time.Now()
@@ -144,7 +132,7 @@ func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 type pacedConn struct {
 	descriptor
 	local net.Addr
-	peer  unix.Sockaddr
+	peer  netip.AddrPort
 	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
 	unsentAtMost     int
 	watched, arrived time.Time
@@ -159,7 +147,7 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 	err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
 		var stamp time.Time
 		c.beforeTaking()
-		if n, stamp, errno = receiveStamped(fd, p); n > 0 {
+		if n, stamp, errno = kernel.ReceiveStamped(fd, p); n > 0 {
 			c.arrived = c.dateOf(stamp, c.tookOnePacket(fd, n))
 		}
 		c.unread.left = n == len(p)
@@ -186,15 +174,12 @@ func (c *pacedConn) WriteTo(w io.Writer) (total int64, err error) {
 	for n := 1; n > 0 && err == nil; total += int64(n) {
 		n = 0
 		err = c.do(&c.in, func(fd int) (errno syscall.Errno) {
-			n, errno = receive(uintptr(fd), unwritten[:], unix.MSG_TRUNC)
+			n, errno = kernel.Discard(fd)
 			return errno
 		})
 	}
 	return total, err
 }
-
-// unwritten gives the size of a read that discards. The kernel never touches it.
-var unwritten [1 << 20]byte
 
 func (c *pacedConn) Write(p []byte) (int, error) {
 	parts := [][]byte{p}
@@ -206,7 +191,7 @@ func (c *pacedConn) send(parts [][]byte) error {
 	for _, part := range parts {
 		c.unsentAtMost += len(part)
 	}
-	return c.do(&c.out, func(fd int) syscall.Errno { return writeAll(uintptr(fd), parts) })
+	return c.do(&c.out, func(fd int) syscall.Errno { return kernel.Send(fd, parts) })
 }
 
 // hangUpAge is how old a poll may be and still say that a client has not hung up.
@@ -221,31 +206,19 @@ func (c *pacedConn) stalled(bytes int) bool {
 	if c.unsentAtMost+bytes <= MaxUnsentBytes {
 		return false
 	}
-	var unsentBytes int32
-	_ = c.Control(func(fd uintptr) { // if it is closed, the next write fails
-		_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&unsentBytes)))
-	})
-	c.unsentAtMost = int(unsentBytes)
-	return unsentBytes > 0
+	c.unsentAtMost = 0
+	_ = c.Control(func(fd uintptr) { c.unsentAtMost = kernel.UnsentBytes(int(fd)) }) // if it is closed, the next write fails
+	return c.unsentAtMost > 0
 }
 
 func (c *pacedConn) CloseWrite() (err error) {
-	closed := c.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	closed := c.Control(func(fd uintptr) { err = kernel.CloseWrite(int(fd)) })
 	return cmp.Or(closed, os.NewSyscallError("shutdown", err))
 }
 
 func (c *pacedConn) LocalAddr() net.Addr { return c.local }
 
-func (c *pacedConn) RemoteAddr() net.Addr {
-	var peer netip.AddrPort
-	switch a := c.peer.(type) {
-	case *unix.SockaddrInet4:
-		peer = netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
-	case *unix.SockaddrInet6:
-		peer = netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
-	}
-	return net.TCPAddrFromAddrPort(peer)
-}
+func (c *pacedConn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.peer) }
 
 func (c *pacedConn) SetDeadline(t time.Time) error {
 	c.in.deadline, c.out.deadline = t, t

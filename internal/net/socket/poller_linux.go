@@ -1,17 +1,13 @@
 package socket
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/net/socket/kernel"
 )
 
 // A poller learns which sockets are ready, and under load does so only now and then.
@@ -20,11 +16,7 @@ import (
 // than reading it. Requests wait for the next batch of the log anyway, so here they
 // wait in the kernel, and one wake-up serves all of them.
 type poller struct {
-	sockets int // an epoll instance that Go's poller does not watch
-	// Between polls it waits on one of these, which Go's poller does watch. The gate is
-	// an epoll instance that can be armed for one event of the sockets. The alarm is
-	// no Go timer, since those run late while idle cores help the garbage collector.
-	gate, alarm *os.File
+	sockets *kernel.Epoll
 	Pacing
 	listener *pacedListener
 
@@ -33,7 +25,7 @@ type poller struct {
 	polled atomic.Int64 // the start of the last finished poll, since began
 
 	mu       sync.Mutex // held for a poll
-	events   [512]unix.EpollEvent
+	events   [512]kernel.Event
 	watched  []*descriptor // by their numbers, with gaps
 	watching int
 	unparked []any
@@ -42,67 +34,25 @@ type poller struct {
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
 func newPoller(pacing Pacing, listener *pacedListener) (*poller, error) {
-	p, err := openPoller(pacing)
-	if err == nil {
-		p.listener = listener
-		go p.keepPulse()
-		go p.run()
-	}
-	return p, err
-}
-
-func openPoller(pacing Pacing) (*poller, error) {
-	sockets, err1 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	gate, err2 := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	alarm, err3 := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	err := errors.Join(err1, err2, err3, unix.SetNonblock(gate, true),
-		unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
-	p := &poller{
-		sockets: sockets, gate: os.NewFile(uintptr(gate), "gate"), alarm: os.NewFile(uintptr(alarm), "alarm"),
-		Pacing: pacing, began: time.Now(), closed: make(chan struct{}),
-	}
+	sockets, err := kernel.NewEpoll()
 	if err != nil {
-		p.close()
-		return nil, errors.Join(err, unix.Close(sockets))
+		return nil, err
 	}
+	p := &poller{sockets: sockets, Pacing: pacing, listener: listener, began: time.Now(), closed: make(chan struct{})}
 	p.polled.Store(1) // 0 stands for no poll
+	go p.keepPulse()
+	go p.run()
 	return p, nil
 }
 
-func (p *poller) close() {
-	_, _ = p.gate.Close(), p.alarm.Close() // which ends run, and that closes the rest
-}
-
 func (p *poller) run() {
-	defer unix.Close(p.sockets)
+	defer p.sockets.Close()
 	defer close(p.closed)
-	// Each of these is called to start a wait, and again when that is over.
-	var pause time.Duration
-	waiting := false
-	armGate := func(fd uintptr) (done bool) {
-		wanted := uint32(unix.EPOLLONESHOT)
-		if waiting = !waiting; waiting {
-			// Go has just forgotten any earlier event of the gate's, and while the gate
-			// still holds that one, arming it raises no other.
-			readyNow(int(fd), make([]unix.EpollEvent, 1))
-			wanted |= unix.EPOLLIN
-		}
-		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: wanted})
-		return !waiting
-	}
-	setAlarm := func(fd uintptr) (done bool) {
-		if waiting = !waiting; waiting {
-			_ = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(untilBeat(time.Now(), pause)))}, nil)
-		}
-		return !waiting
-	}
-	gateConn, _ := p.gate.SyscallConn()
-	alarmConn, _ := p.alarm.SyscallConn()
 	for err := error(nil); err == nil; {
-		if pause = p.Pause(); p.beat(pause > 0) {
-			err = alarmConn.Read(setAlarm)
+		if pause := p.Pause(); p.beat(pause > 0) {
+			err = p.sockets.Sleep(untilBeat(time.Now(), pause))
 		} else {
-			err = gateConn.Read(armGate)
+			err = p.sockets.Await()
 		}
 	}
 }
@@ -151,7 +101,7 @@ func (p *poller) refresh(maxAge time.Duration) {
 func (p *poller) poll() (events int) {
 	now := time.Since(p.began)
 	for n := len(p.events); n == len(p.events) && p.watching > 0; events += n {
-		n = readyNow(p.sockets, p.events[:])
+		n = p.sockets.Poll(p.events[:])
 		for _, e := range p.events[:n] {
 			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events, p.polled.Load()) {
 				p.unparked = append(p.unparked, d.owner)
@@ -173,14 +123,6 @@ func (p *poller) handOver() {
 	}
 }
 
-func readyNow(epoll int, events []unix.EpollEvent) int {
-	n, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno != 0 { // it does not wait, so it is not interrupted
-		return 0
-	}
-	return int(n)
-}
-
 // watch takes over a non-blocking socket.
 func (p *poller) watch(d *descriptor, fd int) error {
 	d.poller, d.fd = p, fd
@@ -189,8 +131,7 @@ func (p *poller) watch(d *descriptor, fd int) error {
 	p.watched[fd] = d
 	p.watching++
 	p.mu.Unlock()
-	err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd,
-		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
+	err := p.sockets.Add(fd)
 	if err != nil {
 		_ = d.Close()
 	}
@@ -200,13 +141,13 @@ func (p *poller) watch(d *descriptor, fd int) error {
 // forget closes a socket. No event of it can then reach another that is given its number.
 func (p *poller) forget(fd int) error {
 	p.mu.Lock()
-	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil) // it fails only if it was never added
+	p.sockets.Remove(fd)
 	p.watched[fd] = nil
 	p.watching--
 	if p.watching == 0 {
 		p.handOver()
-		p.close()
+		p.sockets.Interrupt() // which ends run, and that closes the rest
 	}
 	p.mu.Unlock()
-	return unix.Close(fd)
+	return kernel.Close(fd)
 }

@@ -4,7 +4,7 @@ import (
 	"net"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"readgate/internal/net/socket/kernel"
 )
 
 // HangUpProbe returns a function that asks the kernel whether the other side has
@@ -15,11 +15,11 @@ func HangUpProbe(c net.Conn) (hungUp func() bool) {
 	if paced, ok := c.(interface{ hasHungUp() bool }); ok {
 		return paced.hasHungUp
 	}
-	return func() bool { return pending(c, pollHangUp) }
+	return func() bool { return pending(c, kernel.HungUp) }
 }
 
 // Readable reports whether a read of c would return at once. It may be called from any goroutine.
-func Readable(c net.Conn) bool { return pending(c, unix.POLLIN) }
+func Readable(c net.Conn) bool { return pending(c, kernel.Readable) }
 
 // MayStall reports whether a write of some size could have to wait for the other side:
 // it is large, or is known to follow bytes that are still unsent. It is for c's writer.
@@ -47,15 +47,7 @@ func control(c net.Conn, f func(fd uintptr)) error {
 	return nil
 }
 
-// pending reports whether c is a socket that has one of some events, or has been closed.
-func pending(c net.Conn, events int16) (has bool) {
-	return control(c, func(fd uintptr) { has = polls(fd, events) }) != nil || has
-}
-
-func polls(fd uintptr, events int16) (has bool) {
-	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
-	for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
-		n, err = unix.Poll(fds[:], 0)
-	}
-	return has
+// pending reports whether c is a socket that passes a test, or has been closed.
+func pending(c net.Conn, test func(fd int) bool) (has bool) {
+	return control(c, func(fd uintptr) { has = test(int(fd)) }) != nil || has
 }

@@ -4,17 +4,15 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"readgate/internal/net/socket/kernel"
 )
-
-const pollHangUp = unix.POLLRDHUP
 
 // Acknowledge has TCP acknowledge at once what has come on c, and returns the time of a round trip.
 func Acknowledge(c net.Conn) (roundTrip time.Duration) {
 	_ = control(c, func(fd uintptr) { // on a closed connection there is nothing to wait for
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		kernel.Acknowledge(int(fd))
+		if info, ok := kernel.InfoOf(int(fd)); ok {
+			roundTrip = info.RoundTrip
 		}
 	})
 	return roundTrip
@@ -23,8 +21,8 @@ func Acknowledge(c net.Conn) (roundTrip time.Duration) {
 // SentBy reports whether all that has been written to c had left by some time. It is exact to a few milliseconds.
 func SentBy(c net.Conn, t time.Time) (sent bool) {
 	_ = control(c, func(fd uintptr) { // of a closed connection nothing is known
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		sent = err == nil && info.Notsent_bytes == 0 && time.Since(t) <= time.Duration(info.Last_data_sent)*time.Millisecond
+		info, ok := kernel.InfoOf(int(fd))
+		sent = ok && info.UnsentBytes == 0 && time.Since(t) <= info.SinceSent
 	})
 	return sent
 }
@@ -33,9 +31,7 @@ func SentBy(c net.Conn, t time.Time) (sent bool) {
 // bytes unacknowledged, and whether it has sent a reset that no read has reported yet.
 func Ending(c net.Conn) (unacknowledged, reset bool) {
 	_ = control(c, func(fd uintptr) { // one that this side has closed shows neither
-		bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-		errno, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR)
-		unacknowledged, reset = bytes > 0, errno == int(unix.ECONNRESET) || errno == int(unix.EPIPE) // the second follows the end of its stream
+		unacknowledged, reset = kernel.Unacknowledged(int(fd)), kernel.TakeReset(int(fd))
 	})
 	return unacknowledged, reset
 }
@@ -44,8 +40,8 @@ func Ending(c net.Conn) (unacknowledged, reset bool) {
 // been acknowledged since. It may be called from any goroutine.
 func BackingOff(c net.Conn) (backingOff bool) {
 	_ = control(c, func(fd uintptr) { // a closed connection retransmits nothing that matters
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		backingOff = err == nil && info.Retransmits > 0
+		info, ok := kernel.InfoOf(int(fd))
+		backingOff = ok && info.BackingOff
 	})
 	return backingOff
 }

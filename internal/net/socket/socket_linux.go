@@ -5,9 +5,8 @@ import (
 	"io"
 	"net"
 	"syscall"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"readgate/internal/net/socket/kernel"
 )
 
 // A conn allows one reader and one writer at a time.
@@ -54,7 +53,7 @@ func (c *conn) Read(p []byte) (int, error) {
 
 func (c *conn) tryRead(fd uintptr) (done bool) {
 	var errno syscall.Errno
-	switch c.received, errno = receive(fd, c.into, 0); {
+	switch c.received, errno = kernel.Receive(int(fd), c.into); {
 	case errno == syscall.EAGAIN:
 		return false
 	case errno != 0:
@@ -88,43 +87,9 @@ func (c *conn) send(parts [][]byte) error {
 }
 
 func (c *conn) tryWrite(fd uintptr) (done bool) {
-	errno := writeAll(fd, c.unsent)
+	errno := kernel.Send(int(fd), c.unsent)
 	if errno != 0 && errno != syscall.EAGAIN {
 		c.writeErr = errno
 	}
 	return errno != syscall.EAGAIN || c.offering
-}
-
-func receive(fd uintptr, p []byte, flags uintptr) (int, syscall.Errno) {
-	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
-}
-
-// writeAll writes and shortens parts until they are empty, or a system call fails.
-func writeAll(fd uintptr, parts [][]byte) syscall.Errno {
-	for {
-		vector := make([]unix.Iovec, 0, 40)
-		for _, part := range parts {
-			if len(part) > 0 && len(vector) < cap(vector) {
-				vector = append(vector, unix.Iovec{Base: &part[0]})
-				vector[len(vector)-1].SetLen(len(part))
-			}
-		}
-		if len(vector) == 0 {
-			return 0
-		}
-		message := unix.Msghdr{Iov: &vector[0]}
-		message.SetIovlen(len(vector))
-		n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
-		if errno != 0 {
-			return errno
-		}
-		for i, part := range parts {
-			written := min(int(n), len(part))
-			parts[i], n = part[written:], n-uintptr(written)
-		}
-	}
 }

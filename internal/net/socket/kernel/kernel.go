@@ -1,0 +1,54 @@
+// Package kernel makes every system call on a socket for package socket, and decides nothing.
+//
+// The simulation builds package socket against internal/verify/sim/kernel, a model of Linux's
+// TCP, in place of this package. So a function that is added here must be added there too.
+package kernel
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// MaxUnsentBytes is the limit that LimitUnsent sets.
+const MaxUnsentBytes = 64 << 10
+
+// LimitUnsent makes a write wait while about MaxUnsentBytes are waiting to be sent.
+func LimitUnsent(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes) // it fails only if the next write will too
+}
+
+// Readable reports whether a read would return at once.
+func Readable(fd int) bool { return polls(fd, unix.POLLIN) }
+
+// HungUp reports whether the other side has ended its stream, or has reset the connection.
+func HungUp(fd int) bool { return polls(fd, pollHangUp) }
+
+// Over reports whether the connection has been reset, or both sides have ended their streams.
+func Over(fd int) bool { return polls(fd, unix.POLLHUP) }
+
+func polls(fd int, events int16) (has bool) {
+	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
+	for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
+		n, err = unix.Poll(fds[:], 0)
+	}
+	return has
+}
+
+// Info is what TCP says of a socket.
+type Info struct {
+	// Established is set until either side ends its stream.
+	Established bool
+	// PacketsIn counts the packets with data that have come. BytesIn counts their bytes, and one for the end of the stream.
+	PacketsIn uint32
+	BytesIn   uint64
+	// UnsentBytes have been written, and have not left. The last that did left SinceSent ago.
+	UnsentBytes int
+	SinceSent   time.Duration
+	// RoundTrip is the shortest so far.
+	RoundTrip time.Duration
+	// BackingOff is set if TCP's timer has had to retransmit, and nothing has been acknowledged since.
+	BackingOff bool
+	// Queued counts the connections that wait at a listener.
+	Queued int
+}

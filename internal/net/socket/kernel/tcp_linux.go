@@ -1,0 +1,169 @@
+package kernel
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollHangUp = unix.POLLRDHUP
+
+// Adopt takes a TCP listener's socket from Go, and closes the listener.
+// It leaves any other listener alone, and fails with errors.ErrUnsupported.
+func Adopt(ln net.Listener) (fd int, err error) {
+	tcp, ok := ln.(*net.TCPListener)
+	if !ok {
+		return 0, errors.ErrUnsupported
+	}
+	defer tcp.Close()
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(closed, err); err == nil {
+		askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
+	}
+	return fd, err
+}
+
+// Accept takes a connection from a listener's queue.
+func Accept(listening int) (fd int, peer netip.AddrPort, _ error) {
+	fd, address, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	if err != nil {
+		return 0, peer, err
+	}
+	// This fails only if the next read will too. A multipath listener would not pass it on.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	askForStamps(fd)
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		peer = netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		peer = netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return fd, peer, nil
+}
+
+func askForStamps(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // it fails only if the next read will too
+}
+
+// Close closes a socket. If any of its input is unread, that resets the connection.
+func Close(fd int) error { return unix.Close(fd) }
+
+// CloseWrite ends this side's stream.
+func CloseWrite(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) }
+
+// Receive reads into p, which must not be empty. Like every call here, it does not wait.
+func Receive(fd int, p []byte) (int, syscall.Errno) { return receive(fd, p, 0) }
+
+// Peek fails as a read would, and takes no input.
+func Peek(fd int) syscall.Errno {
+	_, errno := receive(fd, make([]byte, 1), unix.MSG_PEEK)
+	return errno
+}
+
+// Discard is a read that copies nothing.
+func Discard(fd int) (int, syscall.Errno) { return receive(fd, unwritten[:], unix.MSG_TRUNC) }
+
+// unwritten gives the size of a read that discards. The kernel never touches it.
+var unwritten [1 << 20]byte
+
+func receive(fd int, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// ReceiveStamped is Receive for a socket from Accept. It also returns when the input came, by the wall clock,
+// or the zero time. Where the kernel has joined several packets, that is the time of the last.
+func ReceiveStamped(fd int, p []byte) (n int, stamp time.Time, _ syscall.Errno) {
+	var control struct {
+		unix.Cmsghdr
+		stamp unix.Timespec
+	}
+	vector := unix.Iovec{Base: &p[0]}
+	vector.SetLen(len(p))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	received, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), 0)
+	switch {
+	case errno != 0:
+		return 0, stamp, errno
+	case control.Type != unix.SCM_TIMESTAMPNS:
+		return int(received), stamp, 0
+	}
+	return int(received), time.Unix(control.stamp.Unix()), 0
+}
+
+// Send writes and shortens parts until they are empty, or a system call fails.
+func Send(fd int, parts [][]byte) syscall.Errno {
+	for {
+		vector := make([]unix.Iovec, 0, 40)
+		for _, part := range parts {
+			if len(part) > 0 && len(vector) < cap(vector) {
+				vector = append(vector, unix.Iovec{Base: &part[0]})
+				vector[len(vector)-1].SetLen(len(part))
+			}
+		}
+		if len(vector) == 0 {
+			return 0
+		}
+		message := unix.Msghdr{Iov: &vector[0]}
+		message.SetIovlen(len(vector))
+		n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		if errno != 0 {
+			return errno
+		}
+		for i, part := range parts {
+			written := min(int(n), len(part))
+			parts[i], n = part[written:], n-uintptr(written)
+		}
+	}
+}
+
+// InfoOf asks TCP about a socket.
+func InfoOf(fd int) (_ Info, ok bool) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Info{}, false
+	}
+	return Info{
+		Established: info.State == unix.BPF_TCP_ESTABLISHED, PacketsIn: info.Data_segs_in, BytesIn: info.Bytes_received,
+		UnsentBytes: int(info.Notsent_bytes), SinceSent: time.Duration(info.Last_data_sent) * time.Millisecond,
+		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, BackingOff: info.Retransmits > 0, Queued: int(info.Unacked),
+	}, true
+}
+
+// UnsentBytes is a quick way to that field of an Info.
+func UnsentBytes(fd int) int {
+	var bytes int32
+	_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&bytes)))
+	return int(bytes)
+}
+
+// Unacknowledged reports whether the other side has yet to acknowledge anything that has been written, or the end of the stream.
+func Unacknowledged(fd int) bool {
+	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	return bytes > 0
+}
+
+// TakeReset reports whether the other side has sent a reset that no call has reported yet.
+func TakeReset(fd int) bool {
+	errno, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	return errno == int(unix.ECONNRESET) || errno == int(unix.EPIPE) // the second follows the end of its stream
+}
+
+// Acknowledge has TCP acknowledge at once what has come.
+func Acknowledge(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // it is only later if this fails
+}
