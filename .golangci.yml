@@ -140,6 +140,15 @@ linters:
           deny: *internal
           allow:
             - readgate/internal/base/
+        # HTTP/1.1 knows no session, key or gateway. Package delivery has the type of an answer's fate.
+        http1:
+          files: ["**/internal/server/http1/**", "!$test"]
+          list-mode: lax
+          deny: *internal
+          allow:
+            - readgate/internal/base/
+            - readgate/internal/core/delivery$
+            - readgate/internal/net/socket$
         cli:
           files: ["**/internal/cli/**", "!$test"]
           list-mode: lax

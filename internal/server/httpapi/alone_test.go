@@ -9,8 +9,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/net/socket"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/server/http1"
 )
+
+type pipeListener chan net.Conn
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if c, open := <-l; open {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) Close() error { close(l); return nil }
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv6loopback} }
 
 // Each of these requests has to wait for something of its own. They share one batch with
 // two plain reads, which must not wait with them.
@@ -26,16 +40,20 @@ func TestRequestThatWaitsHoldsUpNoOtherInItsBatch(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
 				s := New(Config{Gateway: n.Gateway(), Tokens: TokensOptional})
+				ln, polled := make(pipeListener), make(chan any)
+				s.http1 = http1.New(http1.Config{ // whose connections wait for the test to batch them
+					Own: s.own, MaxConnections: 3, Pacing: socket.Pacing{Ready: func(owners []any) { polled <- owners[0] }},
+				})
+				go func() { _ = s.Serve(ln) }()
 				defer func() { _ = s.Shutdown(t.Context()) }()
 				var clients []net.Conn
 				var ready []any
 				for _, request := range []string{plain, slow, plain} {
 					client, server := net.Pipe()
 					defer client.Close()
-					c := newConn(s, server, true)
-					c.pending = []byte(request)
-					s.admit(c)
-					clients, ready = append(clients, client), append(ready, c)
+					ln <- server
+					_, _ = io.WriteString(client, request)
+					clients, ready = append(clients, client), append(ready, <-polled)
 				}
 				began := time.Now()
 				s.serveReady(ready)

@@ -2,17 +2,17 @@ package httpapi
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
-	"time"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"readgate"
-	"readgate/internal/net/socket"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/storage/delta"
 )
 
@@ -24,53 +24,70 @@ const (
 	maxKeptTextBytes = 16 << 10
 )
 
-// appendStatus starts an answer. A cached one would be a read that nobody
+// everyAnswer has the headers of all answers. A cached one would be a read that nobody
 // recorded, and a transformed one not the version that was.
-func appendStatus(head []byte, status int) []byte {
-	head = strconv.AppendInt(append(head, "HTTP/1.1 "...), int64(status), 10)
-	head = append(append(head, ' '), http.StatusText(status)...)
-	return append(head, "\r\nCache-Control: no-store, no-transform\r\nX-Content-Type-Options: nosniff\r\n"...)
+const everyAnswer = "Cache-Control: no-store, no-transform\r\nX-Content-Type-Options: nosniff\r\n"
+
+// notTLS returns the answer to plain HTTP on a port that speaks TLS.
+func notTLS() []byte {
+	const body = `{"title":"Bad Request","status":400,"code":"bad_request","detail":"This port speaks TLS: use an https:// URL."}`
+	return fmt.Appendf(nil, "HTTP/1.1 400 Bad Request\r\n%sContent-Type: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", everyAnswer, problemType, len(body), body)
 }
 
-func appendHeader[T string | []byte](head []byte, name string, value T) []byte {
-	return append(append(append(append(head, name...), ": "...), value...), "\r\n"...)
+// An answer adds Readgate's headers to an http1.Answer, and makes the bodies that are not a shard's content.
+type answer struct {
+	http1.Answer
+	text bytes.Buffer
+	page *[]byte // from pages
 }
 
-func appendNumber(head []byte, before string, n uint64, after string) []byte {
-	return append(strconv.AppendUint(append(head, before...), n, 10), after...)
+// pages holds room for listings, since a usual one is over maxKeptTextBytes.
+var pages = sync.Pool{New: func() any { return new([]byte) }}
+
+func (a *answer) setVersion(v readgate.Position) { a.SetNumber("Shard-Version", uint64(v)) }
+
+func (a *answer) setReplayed(replayed bool) {
+	if replayed {
+		a.Set("Idempotent-Replayed", "true")
+	}
+}
+
+// json returns a value's JSON, which is valid until the next body is made. So are the next two.
+func (a *answer) json(value any) []byte {
+	a.text.Reset()
+	// Our own types always encode, given that text is allowed to be anything.
+	_ = json.MarshalWrite(&a.text, value, jsontext.AllowInvalidUTF8(true))
+	a.text.WriteByte('\n')
+	return a.text.Bytes()
+}
+
+func (a *answer) accepted(position readgate.Position) []byte {
+	a.text.Reset()
+	a.text.Grow(64)
+	return append(strconv.AppendUint(append(a.text.AvailableBuffer(), `{"position":`...), uint64(position), 10), "}\n"...)
+}
+
+func (a *answer) listing(l api.Listing) []byte {
+	a.page = pages.Get().(*[]byte)
+	*a.page = append(l.AppendJSON((*a.page)[:0]), '\n')
+	return *a.page
+}
+
+// release gives back the memory that is too large to keep for the next answer.
+func (a *answer) release() {
+	if a.text.Cap() > maxKeptTextBytes {
+		a.text = bytes.Buffer{}
+	}
+	if a.page != nil {
+		pages.Put(a.page)
+		a.page = nil
+	}
 }
 
 // begin starts the answer. Headers may then be added, until send.
 func (x *exchange) begin(status int) {
 	x.event.Status = status
-	x.head = appendHeader(appendStatus(x.head[:0], status), "Date", x.date)
-}
-
-func (x *exchange) set(name, value string) { x.head = appendHeader(x.head, name, value) }
-
-func (x *exchange) setVersion(v readgate.Position) {
-	x.head = appendNumber(x.head, "Shard-Version: ", uint64(v), "\r\n")
-}
-
-func (x *exchange) setETag(v readgate.Position) {
-	x.head = appendNumber(x.head, `ETag: "`, uint64(v), "\"\r\n")
-}
-
-func (x *exchange) setReplayed(replayed bool) {
-	if replayed {
-		x.set("Idempotent-Replayed", "true")
-	}
-}
-
-// endHead decides the fate of the connection, and tells the client.
-func (x *exchange) endHead() {
-	x.last = x.last || x.server.draining.Load() || x.unread && !x.skippable()
-	if x.last {
-		x.set("Connection", "close")
-	} else if !x.isHTTP11 {
-		x.set("Connection", "keep-alive")
-	}
-	x.head = append(x.head, "\r\n"...)
+	x.answer.Start(status, everyAnswer, x.budget.date)
 }
 
 // send finishes the answer. The type is empty for a status that has no body.
@@ -78,78 +95,16 @@ func (x *exchange) send(contentType string, body []byte) { x.sendBody(contentTyp
 
 func (x *exchange) sendBody(contentType string, body delta.Body) {
 	if contentType != "" {
-		x.set("Content-Type", contentType)
-		x.head = appendNumber(x.head, "Content-Length: ", uint64(body.Len()), "\r\n")
+		x.answer.Set("Content-Type", contentType)
+		x.answer.SetNumber("Content-Length", uint64(body.Len()))
 	}
-	x.endHead()
-	x.complete(x.head, body)
+	x.complete(x.answer.EndHead(), body)
 }
 
-// complete writes the end of the answer. If that shows a read, it leaves that to the
-// batch, which then announces it.
-func (x *exchange) complete(head []byte, body delta.Body) {
-	if !x.caller.Unsettled() {
-		x.lookBehind()
-		x.transmit(head, body)
-		return
-	}
-	if !x.isHead && body.Len() > 0 && socket.MayStall(x.conn.socket, body.Len()) {
-		head, body, x.begunToSend = x.transmitAllButLastByte(head, body), delta.Body{}, true
-	}
-	x.head, x.content = head, body
-}
-
-// transmit writes part of the answer, and notes if the client cannot have it.
-func (x *exchange) transmit(head []byte, body delta.Body) {
-	x.sendParts(x.partsOf(head, body), body.Len())
-}
-
-// maxTrailingSpace bounds what is held back with the last byte.
-const maxTrailingSpace = 4 << 10
-
-// trailingSpace counts the white space at the end of parts. A decoder of JSON is done without it.
-func trailingSpace(parts [][]byte) (n int) {
-	for _, part := range slices.Backward(parts) {
-		kept := len(bytes.TrimRight(part, " \t\r\n"))
-		if n += len(part) - kept; kept > 0 {
-			break
-		}
-	}
-	return min(n, maxTrailingSpace)
-}
-
-// transmitAllButLastByte holds back the last byte that is no white space, and what follows it.
-func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
-	parts := x.partsOf(head, body)
-	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
-	last = slices.Concat(rest...)
-	used := x.server.clock.Timeout - time.Until(x.deadline())
-	x.sendParts(first, body.Len())
-	x.setDeadline(x.server.clock.Before(used).Deadline) // a slow download does not use up the gateway's time
-	return last
-}
-
-func (x *exchange) partsOf(head []byte, body delta.Body) [][]byte {
-	b := x.batch
-	clear(b.parts)
-	b.parts = append(b.parts[:0], head)
-	if !x.isHead {
-		b.parts = body.AppendPieces(b.parts)
-		x.event.SentBytes += body.Len()
-	}
-	return b.parts
-}
-
-func (x *exchange) sendJSON(contentType string, value any) {
-	x.text.Reset()
-	// Our own types always encode, given that text is allowed to be anything.
-	_ = json.MarshalWrite(&x.text, value, jsontext.AllowInvalidUTF8(true))
-	x.text.WriteByte('\n')
-	x.send(contentType, x.text.Bytes())
-}
+func (x *exchange) sendJSON(contentType string, value any) { x.send(contentType, x.answer.json(value)) }
 
 func (x *exchange) refuse(p *api.Problem) {
-	if x.toolErrors != nil {
+	if x.post.toolErrors != nil {
 		x.sendToolErrors(p)
 		return
 	}
@@ -160,15 +115,15 @@ func (x *exchange) refuse(p *api.Problem) {
 func (x *exchange) beginProblem(p *api.Problem) {
 	x.begin(p.Status)
 	x.event.Code = p.Code
-	x.setReplayed(x.caller.Outcome.Replayed)
+	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	switch {
 	case p.Status == http.StatusUnauthorized:
-		x.set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
-		x.set("WWW-Authenticate", `Bearer realm="Readgate"`)
+		x.answer.Set("WWW-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+		x.answer.Set("WWW-Authenticate", `Bearer realm="Readgate"`)
 	case p.Status == http.StatusProxyAuthRequired:
-		x.set("Proxy-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+		x.answer.Set("Proxy-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
 	case retryable(p.Status):
-		x.set("Retry-After", "1")
+		x.answer.Set("Retry-After", "1")
 	}
 }
 

@@ -63,9 +63,9 @@ func (b *backlog) stalled(flush func()) {
 }
 
 // leaveBacklog notes that the request has been taken up.
-func (x *exchange) leaveBacklog() {
-	if x.untaken != nil {
-		x.untaken.Done()
-		x.untaken = nil
+func (f *filing) leaveBacklog() {
+	if f.untaken != nil {
+		f.untaken.Done()
+		f.untaken = nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 )
 
 // maxBatch bounds the connections in a batch, so that a busy node uses more cores.
@@ -32,7 +33,7 @@ const maxBatch = 64
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
 	server *Server
-	parser parser
+	parser *http1.Parser
 	parts  [][]byte // of one write
 
 	work
@@ -89,7 +90,7 @@ func (b *batch) Serve() {
 		b.finish(x)
 	}
 	for x := range b.continued.drain() {
-		x.committing.Continue(&b.round)
+		x.change.committing.Continue(&b.round)
 		b.advance(x, nil)
 	}
 	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
@@ -121,14 +122,15 @@ func (b *batch) Serve() {
 
 // begin takes the request that has come on a connection as far as it can go without the sequencer.
 func (b *batch) begin(c readyConn) {
-	if !c.receive(b.parser.in) {
+	if !c.Receive(b.parser) {
 		c.untaken.Done()
 		return
 	}
+	b.server.ticker.CountConn(&c.window)
 	x := newExchange(c.conn)
 	b.turnTo(x)
-	x.parser, x.untaken = &b.parser, c.untaken
-	p := x.readHeader()
+	x.filing.untaken = c.untaken
+	p := x.readHead(b.parser)
 	if p == nil {
 		p = x.route()
 	}
@@ -137,18 +139,16 @@ func (b *batch) begin(c readyConn) {
 
 // finish takes a request on from the sequencer's answer, or from a lobby.
 func (b *batch) finish(x *exchange) {
-	if x.reading.Fetching() {
+	if x.fetch.reading.Fetching() {
 		b.fetching.push(x)
 		return
 	}
-	if x.committing.NeedsRound() {
+	if x.change.committing.NeedsRound() {
 		b.cleared.push(x)
 		return
 	}
 	b.turnTo(x)
-	resume := x.resume
-	x.resume = nil
-	b.advance(x, resume(x))
+	b.advance(x, x.next.takeResume()(x))
 }
 
 // handOverCleared gives the commits that need another round a batch of their own.
@@ -167,11 +167,11 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.noteRefusal(p)
 	}
-	if !x.handled {
-		x.handled = true
+	if !x.filing.handled {
+		x.filing.handled = true
 		x.noteUnseen()
 	}
-	x.leaveBacklog()
+	x.filing.leaveBacklog()
 	if p == overloaded {
 		x.turnAway()
 		return
@@ -179,13 +179,13 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.refuse(p)
 	}
-	x.releaseParser()
+	x.req.ReleaseParser()
 	switch {
-	case x.admitted != nil:
+	case x.next.admitted != nil:
 		b.queueForWork(x)
-	case x.resume != nil:
+	case x.next.resume != nil:
 		if b.deadline == nil {
-			b.deadline = x.shared.Context
+			b.deadline = x.budget.bare()
 		}
 		b.begun.push(x)
 	case x.caller.Unsettled():
@@ -199,7 +199,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 // Only then do they let their sessions write.
 func (b *batch) announce() {
 	for x := range b.written.drain() {
-		if !x.broken {
+		if !x.answer.Broken() {
 			b.receipts = append(b.receipts, x.caller.Receipts()...)
 		}
 		b.answered.push(x)

@@ -13,7 +13,7 @@ import (
 // cameThroughProxy reports whether the request has a header that proxies add.
 func (x *exchange) cameThroughProxy() bool {
 	for _, header := range [...]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"} {
-		if len(x.header.Peek(header)) > 0 {
+		if len(x.req.Header.Peek(header)) > 0 {
 			return true
 		}
 	}
@@ -25,23 +25,23 @@ func (x *exchange) cameThroughProxy() bool {
 // X-Request-Id would not do. Agents send that too, some with one value for a whole
 // task, and the second of two equal appends would then be taken for a repeat.
 func (x *exchange) proxyKey() string {
-	if x.header.IsGet() {
+	if x.req.Header.IsGet() {
 		return ""
 	}
-	return string(x.header.Peek("Proxy-Idempotency-Key"))
+	return string(x.req.Header.Peek("Proxy-Idempotency-Key"))
 }
 
 // proxyMayRepeat reports whether the request may have come through a proxy that gives it no key.
 // nginx by default adds no header, and speaks HTTP/1.0.
 func (x *exchange) proxyMayRepeat() bool {
-	return x.caller.ProxyKey == "" && (x.cameThroughProxy() || !x.isHTTP11)
+	return x.caller.ProxyKey == "" && (x.cameThroughProxy() || !x.req.IsHTTP11)
 }
 
 // warnOfRepeat adds to the refusal of a commit that has no key, if a proxy may have repeated
 // it. The first copy may then be the very change that this one is refused for.
 func (x *exchange) warnOfRepeat(p *api.Problem) *api.Problem {
 	decidedByState := p.Status == http.StatusConflict || p.Status == http.StatusPreconditionFailed || p.Status == http.StatusUnprocessableEntity
-	if decidedByState && x.mayBeRepeat {
+	if decidedByState && x.change.mayBeRepeat {
 		p.Detail += " A proxy may have sent this request twice, so check whether your change is already there."
 	}
 	return p

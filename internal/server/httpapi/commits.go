@@ -11,29 +11,38 @@ import (
 	"readgate/internal/server/api"
 )
 
+// A change is a commit, from its request until its outcome.
+type change struct {
+	key         string
+	writes      []readgate.Write
+	write       [1]readgate.Write // room for the writes of a PUT or DELETE
+	committing  gateway.Committing
+	mayBeRepeat bool // see warnOfRepeat
+}
+
 // commitOne serves a PUT, POST or DELETE of a shard.
 func (x *exchange) commitOne() *api.Problem {
 	p := x.caller.HasSession()
 	if p != nil {
 		return p
 	}
-	w := &x.write[0]
+	w := &x.change.write[0]
 	if w.Shard, p = x.shardAfter(shardsPath); p != nil {
 		return p
 	}
 	w.Condition = x.condition()
-	if x.header.IsDelete() {
+	if x.req.Header.IsDelete() {
 		w.Kind = readgate.Delete
-		return x.commit(x.write[:])
+		return x.commit(x.change.write[:])
 	}
-	if len(x.header.Peek("Content-Range")) > 0 {
+	if len(x.req.Header.Peek("Content-Range")) > 0 {
 		return api.Problemf(api.BadRequest, "A write replaces the whole shard: leave out Content-Range, or send edits to /v1/commits.")
 	}
-	w.ContentType = string(x.header.ContentType())
+	w.ContentType = string(x.req.Header.ContentType())
 	if w.Content, p = x.readBody(readgate.MaxShardBytes); p != nil {
 		return p
 	}
-	return x.commit(x.write[:])
+	return x.commit(x.change.write[:])
 }
 
 // commitMany serves /v1/commits. The body is JSON whatever its Content-Type says.
@@ -60,42 +69,40 @@ func (x *exchange) commitMany() *api.Problem {
 
 func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	var p *api.Problem
-	if x.key, p = x.idempotencyKey(); p != nil {
+	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
 	if p := x.recallFirstCopy(nil); p != nil {
 		return p
 	}
-	x.writes, x.mayBeRepeat = writes, x.key == "" && x.proxyMayRepeat()
+	x.change.writes, x.change.mayBeRepeat = writes, x.change.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
 	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).beginCommit)
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {
-	x.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.key, x.writes)
+	x.change.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.change.key, x.change.writes)
 	if p == nil {
-		x.resume = (*exchange).answerCommit
+		x.next.then((*exchange).answerCommit)
 	}
 	return p
 }
 
 func (x *exchange) answerCommit() *api.Problem {
-	position, p := x.caller.FinishCommit(x.ctx, x.committing)
+	position, p := x.caller.FinishCommit(x.ctx, x.change.committing)
 	if p != nil {
 		return x.warnOfRepeat(p)
 	}
 	x.begin(http.StatusOK)
-	x.setVersion(position)
-	x.setETag(position)
-	x.setReplayed(x.caller.Outcome.Replayed)
+	x.answer.setVersion(position)
+	x.answer.SetETag(uint64(position))
+	x.answer.setReplayed(x.caller.Outcome.Replayed)
 	if observed := x.caller.Outcome.Observed; observed != 0 {
-		x.set("Readgate-Observed", string(observed.Code()))
+		x.answer.Set("Readgate-Observed", string(observed.Code()))
 		x.sendJSON(jsonType, x.caller.Accepted())
 		return nil
 	}
-	x.text.Reset()
-	x.text.Grow(64)
-	x.send(jsonType, appendNumber(x.text.AvailableBuffer(), `{"position":`, uint64(position), "}\n"))
+	x.send(jsonType, x.answer.accepted(position))
 	return nil
 }
 
@@ -109,7 +116,7 @@ func (x *exchange) reset() *api.Problem {
 		return p
 	}
 	x.begin(http.StatusNoContent)
-	x.setReplayed(replayed)
+	x.answer.setReplayed(replayed)
 	x.send("", nil)
 	return nil
 }
@@ -117,7 +124,7 @@ func (x *exchange) reset() *api.Problem {
 // idempotencyKey refuses an empty key: its sender believes that a retry is safe.
 func (x *exchange) idempotencyKey() (string, *api.Problem) {
 	var key string
-	for i, value := range x.header.PeekAll("Idempotency-Key") {
+	for i, value := range x.req.Header.PeekAll("Idempotency-Key") {
 		this := unquote(string(value))
 		if this == "" || i > 0 && this != key {
 			return "", api.Problemf(api.BadRequest, "The Idempotency-Key is empty or given twice: send one key, such as a UUID.")

@@ -11,8 +11,8 @@ import (
 
 // condition returns the request's If-Match and If-None-Match, or nil.
 func (x *exchange) condition() *readgate.Condition {
-	match := parseVersions(x.header.PeekAll("If-Match"))
-	noneMatch := parseVersions(x.header.PeekAll("If-None-Match"))
+	match := parseVersions(x.req.Header.PeekAll("If-Match"))
+	noneMatch := parseVersions(x.req.Header.PeekAll("If-None-Match"))
 	if match == nil && noneMatch == nil {
 		return nil
 	}

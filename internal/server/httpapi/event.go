@@ -48,11 +48,9 @@ func (x *exchange) observe() {
 		return
 	}
 	e := &x.event
-	e.Began, e.Duration = x.conn.began, time.Since(x.conn.began)
+	e.Began, e.Duration = x.conn.Began(), time.Since(x.conn.Began())
 	e.Session, e.Outcome = x.caller.Session, x.caller.Outcome
-	if x.body != nil {
-		e.ReceivedBytes = len(*x.body)
-	}
+	e.ReceivedBytes = len(x.body.bytes())
 	for _, f := range x.server.observers {
 		f(e)
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -10,6 +11,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
 )
 
@@ -27,6 +29,13 @@ const (
 	maxPostGrowth = 4
 )
 
+// A filing says how far the node has got with noting a request's keys.
+type filing struct {
+	untaken *sync.WaitGroup // counts the request until it has been taken up; see backlog.go
+	filed   []string        // the keys of its calls, if they have been filed
+	handled bool            // its keys are known, or it has been refused
+}
+
 // noteRefusal takes the problem with which a request ends.
 func (x *exchange) noteRefusal(p *api.Problem) {
 	switch {
@@ -34,12 +43,12 @@ func (x *exchange) noteRefusal(p *api.Problem) {
 	case retryable(p.Status):
 		if x.noteFirstCopy() {
 			x.skimPost(p)
-		} else if x.event.Kind == KindMCP && x.parser != nil {
+		} else if x.event.Kind == KindMCP && x.req.Header != nil {
 			x.refusePost(x.postSoFar(), p)
 		}
-	case x.unread && (p.Code == api.TooSlow || x.conn.hasLeft()): // its upload broke off
+	case x.req.Unread() && (p.Code == api.TooSlow || x.conn.HasLeft()): // its upload broke off
 		if x.noteFirstCopy() {
-			x.fileUnnamed(copyID{length: x.length})
+			x.fileUnnamed(copyID{length: x.req.Length})
 		}
 	case p.Status != http.StatusUnauthorized:
 		x.withdrawUnnamed()
@@ -54,15 +63,15 @@ func (x *exchange) withdrawKeys() {
 			x.server.cfg.Gateway.Withdrawn(x.caller.Session, key, x.caller.Arrived)
 		}
 	}
-	withdraw(x.key)
-	for _, key := range x.filed {
+	withdraw(x.change.key)
+	for _, key := range x.filing.filed {
 		withdraw(key)
 	}
 }
 
 // withdrawUnnamed is withdrawKeys for the key in a head that was filed before its session was known.
 func (x *exchange) withdrawUnnamed() {
-	if x.parser == nil || x.server.unnamed.Empty() {
+	if x.req.Header == nil || x.server.unnamed.Empty() {
 		return
 	}
 	key, _ := x.idempotencyKey()
@@ -74,16 +83,16 @@ func (x *exchange) withdrawUnnamed() {
 
 // noteWait files the key in the head of a request that is about to wait, on its way to the gateway.
 func (x *exchange) noteWait() {
-	if !x.handled && x.parser != nil {
+	if !x.filing.handled && x.req.Header != nil {
 		if x.mayCommit() {
 			x.fileKeys(nil)
 		}
 		x.noteUnseen()
 		if x.needsSession() && !x.mayCommit() { // it has no more to show, and may go on to wait in several goroutines
-			x.handled = true
+			x.filing.handled = true
 		}
 	}
-	x.leaveBacklog()
+	x.filing.leaveBacklog()
 }
 
 func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
@@ -92,12 +101,12 @@ func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.eve
 func (x *exchange) noteFirstCopy() (partial bool) {
 	post := x.postSoFar()
 	x.fileKeys(mcpapi.Keys(post))
-	return x.event.Kind == KindMCP && x.unread && (x.length == chunked || len(post) < x.length)
+	return x.event.Kind == KindMCP && x.req.Unread() && (x.req.Length == http1.Chunked || len(post) < x.req.Length)
 }
 
 // skimPost files a refused post by the keys in the rest of it, and by its length too unless all of it comes.
 func (x *exchange) skimPost(p *api.Problem) {
-	if x.parser == nil || x.length > readgate.MaxCommitBytes {
+	if x.req.Header == nil || x.req.Length > readgate.MaxCommitBytes {
 		return
 	}
 	var ends mcpapi.Ends
@@ -109,7 +118,7 @@ func (x *exchange) skimPost(p *api.Problem) {
 	if whole {
 		x.refusePost(ends.Post(), p)
 	} else {
-		x.fileUnnamed(copyID{length: x.length})
+		x.fileUnnamed(copyID{length: x.req.Length})
 	}
 }
 
@@ -117,23 +126,23 @@ func (x *exchange) skimPost(p *api.Problem) {
 func (x *exchange) postSoFar() (body []byte) {
 	switch {
 	case x.event.Kind != KindMCP:
-	case x.body != nil:
-		body = *x.body
-	case x.unread && x.parser != nil && x.skippable() && x.length <= x.in.Size():
-		body, _ = x.in.Peek(x.length) // or what comes of it
+	case x.body.bytes() != nil:
+		body = x.body.bytes()
+	default:
+		body = x.req.Peek()
 	}
 	return body
 }
 
 // fileKeys files the request's own key and those of its calls, and reports whether it has any.
 func (x *exchange) fileKeys(ofCalls []string) (keyed bool) {
-	if x.parser != nil {
-		x.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
+	if x.req.Header != nil {
+		x.change.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
 	}
 	if ofCalls != nil {
-		x.filed = ofCalls
+		x.filing.filed = ofCalls
 	}
-	for _, key := range append(ofCalls, x.key) {
+	for _, key := range append(ofCalls, x.change.key) {
 		keyed = keyed || key != ""
 		switch {
 		case key == "":
@@ -153,7 +162,7 @@ type copyID struct {
 }
 
 func (x *exchange) fileUnnamed(id copyID) {
-	if x.parser == nil {
+	if x.req.Header == nil {
 		return
 	}
 	id.sender = x.atPath(x.sender(x.namingSoFar()))
@@ -170,7 +179,7 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 	mayOvertake := x.server.backlog.cleared.Load() != nil || x.hiddenCopy() != nil
 	notices := x.noticesAhead()
 	keyed := (mayOvertake || notices != nil || x.conn.unseen != nil) && x.fileKeys(mcpapi.Keys(post))
-	x.handled = true
+	x.filing.handled = true
 	x.noteUnseen()
 	if keyed && mayOvertake {
 		if p := x.awaitEarlierCopies(); p != nil {
@@ -186,14 +195,14 @@ func (x *exchange) recallFirstCopy(post []byte) *api.Problem {
 		return nil
 	}
 	keys := mcpapi.Keys(post)
-	x.filed = keys // as they may be by spend
+	x.filing.filed = keys // as they may be by spend
 	for _, sender := range x.senders() {
 		sender = x.atPath(sender)
-		for _, key := range append(keys, x.key) {
+		for _, key := range append(keys, x.change.key) {
 			x.spend(copyID{sender: sender, key: xxh3.HashString(key)}, key)
 		}
 		for shorter := -maxPostGrowth; shorter <= maxPostGrowth && post != nil; shorter++ {
-			x.spend(copyID{sender: sender, length: x.length - shorter}, keys...)
+			x.spend(copyID{sender: sender, length: x.req.Length - shorter}, keys...)
 		}
 	}
 	return nil

@@ -9,11 +9,11 @@ import (
 // fromLoopback reports whether the request came to a listener on loopback, and no proxy says that it has
 // brought it from elsewhere. A client can forge such a header only to its own cost.
 func (x *exchange) fromLoopback() bool {
-	if !x.conn.loopback || x.conn.tunnel != nil && !x.conn.tunnel.fromLoopback {
+	if !x.conn.OnLoopback() || x.conn.tunnel != nil && !x.conn.tunnel.fromLoopback {
 		return false
 	}
 	for _, header := range [...]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"} {
-		for _, value := range x.header.PeekAll(header) {
+		for _, value := range x.req.Header.PeekAll(header) {
 			for client := range strings.FieldsFuncSeq(strings.ToLower(string(value)), func(r rune) bool { return strings.ContainsRune(",; \t", r) }) {
 				client, named := strings.CutPrefix(client, "for=")
 				if (named || header != "Forwarded") && !isLoopback(strings.Trim(client, `"`)) {

@@ -95,7 +95,7 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 		if header == "" {
 			continue
 		}
-		for _, value := range x.header.PeekAll(header) {
+		for _, value := range x.req.Header.PeekAll(header) {
 			session.add(header, string(value))
 		}
 	}
@@ -110,7 +110,7 @@ func (x *exchange) readClaims(secret, session *claim, naming *cluster.Naming, to
 		}
 	}
 	if naming.Cookie != "" {
-		for key, value := range x.header.Cookies() {
+		for key, value := range x.req.Header.Cookies() {
 			if string(key) == naming.Cookie {
 				session.add("the cookie", string(value))
 			}
@@ -145,7 +145,7 @@ func (x *exchange) readCredentials(secret, session *claim, from cluster.SessionS
 		addSecret("the proxy's credentials", proxyPassword, tokenRequired && secret.value == "")
 	}
 	mustBeOurs := tokenRequired && secret.value == "" && !proxied
-	for _, value := range x.header.PeekAll("Authorization") {
+	for _, value := range x.req.Header.PeekAll("Authorization") {
 		user, password := parseAuthorization(value)
 		if !proxied && from == cluster.FromRequest {
 			addUser("the Basic user name", user, password)

@@ -3,14 +3,13 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
-	"sync"
 
 	"readgate/internal/server/api"
 )
 
 func (x *exchange) list() *api.Problem {
-	limit := api.DefaultPageNames
-	if text := x.query.Peek("limit"); len(text) > 0 {
+	limit, query := api.DefaultPageNames, x.target.args()
+	if text := query.Peek("limit"); len(text) > 0 {
 		n, err := strconv.Atoi(string(text))
 		if err != nil || n < 1 {
 			return api.Problemf(api.BadRequest, "The limit must be a whole number from 1 up: fix it or leave it out.")
@@ -21,21 +20,15 @@ func (x *exchange) list() *api.Problem {
 	if p != nil {
 		return p
 	}
-	listing, p := x.listWhicheverExists(prefixes, string(x.query.Peek("cursor")), limit)
+	listing, p := x.listWhicheverExists(prefixes, string(query.Peek("cursor")), limit)
 	if p != nil {
 		x.caller.Settle(false) // the agent has seen no names
 		return p
 	}
 	x.begin(http.StatusOK)
-	text := listingTexts.Get().(*[]byte)
-	*text = append(listing.AppendJSON((*text)[:0]), '\n')
-	x.afterAnswer = func() { listingTexts.Put(text) }
-	x.send(jsonType, *text)
+	x.send(jsonType, x.answer.listing(listing))
 	return nil
 }
-
-// listingTexts holds room for answers, since a usual page is larger than an exchange keeps.
-var listingTexts = sync.Pool{New: func() any { return new([]byte) }}
 
 // listWhicheverExists lists each folder that the prefix may mean, and returns the one
 // that holds shards. All are recorded, so a create is noticed in whichever was meant.

@@ -40,13 +40,13 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 	if x.event.Kind == KindCommit {
 		x.fileKeys(nil)
 	}
-	x.admitted, x.cost = rest, cost
+	x.next.whenAdmitted(cost, rest)
 	return nil
 }
 
 // queueForWork sees to a request whose handler has stopped in inTurn.
 func (b *batch) queueForWork(x *exchange) {
-	asleep, err := x.pass.Queue(x.ctx, x.cost, x)
+	asleep, err := x.pass.Queue(x.ctx, x.next.cost, x)
 	if !asleep {
 		b.advance(x, x.afterQueue(err))
 	}
@@ -61,15 +61,14 @@ func (x *exchange) BeforeSleep() {
 
 // Wake implements admission.Sleeper.
 func (x *exchange) Wake() {
-	x.resume = (*exchange).afterSleep
+	x.next.then((*exchange).afterSleep)
 	x.server.woken.Enter(x)
 }
 
 func (x *exchange) afterSleep() *api.Problem { return x.afterQueue(x.pass.Woken()) }
 
 func (x *exchange) afterQueue(err error) *api.Problem {
-	rest := x.admitted
-	x.admitted = nil
+	rest := x.next.takeAdmitted()
 	switch {
 	case err == nil:
 		return rest(x)
@@ -82,20 +81,16 @@ func (x *exchange) afterQueue(err error) *api.Problem {
 
 // turnAway gives back all that a refused request holds, and leaves its answer to a later batch.
 func (x *exchange) turnAway() {
-	if x.parser != nil && x.unread && x.skippable() { // or returnInput would copy the body
-		skipped, _ := x.in.Discard(min(x.in.Buffered(), x.length))
-		x.length -= skipped
-		x.unread = x.length > 0
-	}
-	x.releaseParser()
-	x.releaseBody()
-	x.dismiss()
-	x.resume = (*exchange).sendOverloaded
+	x.req.SkipBuffered()
+	x.req.ReleaseParser()
+	x.body.release()
+	x.pass.Leave()
+	x.next.then((*exchange).sendOverloaded)
 	x.server.refused.Enter(x)
 }
 
 func (x *exchange) sendOverloaded() *api.Problem {
-	if x.toolErrors != nil {
+	if x.post.toolErrors != nil {
 		x.sendToolErrors(overloaded)
 		return nil
 	}
@@ -106,20 +101,15 @@ func (x *exchange) sendOverloaded() *api.Problem {
 
 // serveLobby starts batches in which the requests from a lobby take their next step.
 func (s *Server) serveLobby(waiting []*exchange) {
-	slices.SortFunc(waiting, func(x, y *exchange) int { return x.deadline().Compare(y.deadline()) })
+	slices.SortFunc(waiting, func(x, y *exchange) int { return x.budget.deadline().Compare(y.budget.deadline()) })
 	for len(waiting) > 0 {
 		b := s.batches.Get().(*batch)
 		b.polled = true
-		latest := waiting[0].deadline().Add(maxDeadlineSpread)
-		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].deadline().Before(latest); n++ {
+		latest := waiting[0].budget.deadline().Add(maxDeadlineSpread)
+		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].budget.deadline().Before(latest); n++ {
 			b.returning.push(waiting[0])
 			waiting = waiting[1:]
 		}
 		s.workers.Run(b)
 	}
-}
-
-func (x *exchange) deadline() time.Time {
-	deadline, _ := x.shared.Deadline()
-	return deadline
 }

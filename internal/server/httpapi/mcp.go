@@ -19,12 +19,18 @@ var kindOfAction = [...]Kind{
 	mcpapi.Protocol: KindMCP, mcpapi.Read: KindRead, mcpapi.Diff: KindDiff, mcpapi.List: KindList, mcpapi.Commit: KindCommit,
 }
 
+// A post has the result of an MCP post: one of the two.
+type post struct {
+	answer     *mcpapi.Answer
+	toolErrors []byte // the body with which it is refused
+}
+
 // serveMCP serves /mcp. The body and the answer are JSON, whatever Content-Type and Accept say.
 func (x *exchange) serveMCP() *api.Problem {
 	if p := x.caller.HasSession(); p != nil {
 		return p
 	}
-	if !x.header.IsPost() {
+	if !x.req.Header.IsPost() {
 		// Clients ask for a stream of events and for the end of their transport. The
 		// protocol declines both with 405, so that is no failure to count.
 		p := allow("POST")(x)
@@ -40,13 +46,13 @@ func (x *exchange) serveMCP() *api.Problem {
 
 // mayBeNotice reports whether the request is a post that has yet to be read, and could be a cancellation.
 func (x *exchange) mayBeNotice() bool {
-	return x.event.Kind == KindMCP && x.header.IsPost() && x.unread && x.chunks == nil && x.length <= maxNoticeBytes
+	return x.event.Kind == KindMCP && x.req.Header.IsPost() && x.req.Untouched() && x.req.Length <= maxNoticeBytes
 }
 
 // takeNotice serves a post that the node has no room for, if it only cancels calls. No client
 // sends a notice twice, and without it an answer that was ignored would count as read.
 func (x *exchange) takeNotice(refusal *api.Problem) *api.Problem {
-	x.dismiss() // so that nothing is charged
+	x.pass.Leave() // so that nothing is charged
 	if x.caller.HasSession() != nil {
 		return refusal
 	}
@@ -58,15 +64,15 @@ func (x *exchange) takeNotice(refusal *api.Problem) *api.Problem {
 
 func (x *exchange) servePost(body []byte) *api.Problem {
 	var p *api.Problem
-	if x.key, p = x.idempotencyKey(); p != nil {
+	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
 	if p := x.recallFirstCopy(body); p != nil {
 		return p
 	}
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
-		Caller: &x.caller, Body: body, Key: x.key, Client: x.header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
-		Round: &x.batch.round, Reading: &x.reading, Committing: &x.committing,
+		Caller: &x.caller, Body: body, Key: x.change.key, Client: x.req.Header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
+		Round: &x.batch.round, Reading: &x.fetch.reading, Committing: &x.change.committing,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.
 	if answer.Status == http.StatusAccepted && mcpapi.OnlyCancels(body) {
@@ -77,15 +83,17 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 			return x.servePost(body)
 		}
 	}
-	if !answer.Pending() {
+	if x.post.answer = answer; answer.Pending() {
+		x.next.then((*exchange).finishPost)
+	} else {
 		x.sendMCP(answer)
-		return nil
 	}
-	x.resume = func(x *exchange) *api.Problem {
-		answer.Finish(x.ctx)
-		x.sendMCP(answer)
-		return nil
-	}
+	return nil
+}
+
+func (x *exchange) finishPost() *api.Problem {
+	x.post.answer.Finish(x.ctx)
+	x.sendMCP(x.post.answer)
 	return nil
 }
 
@@ -104,21 +112,25 @@ func (x *exchange) sendMCP(answer *mcpapi.Answer) {
 	} else {
 		x.withdrawKeys()
 	}
-	x.afterAnswer = func() {
-		x.observeCalls(answer.Calls)
-		answer.Release()
-	}
 	x.begin(answer.Status)
 	if answer.Client != "" {
-		x.set(mcpClientHeader, answer.Client)
+		x.answer.Set(mcpClientHeader, answer.Client)
 	}
 	if retryable(answer.Status) {
-		x.set("Retry-After", "1")
+		x.answer.Set("Retry-After", "1")
 	}
 	if len(answer.Body) == 0 {
 		x.send(textType, nil) // a client would try to parse JSON
 	} else {
 		x.send(jsonType, answer.Body)
+	}
+}
+
+// concludePost is called once the answer has been written.
+func (x *exchange) concludePost() {
+	if answer := x.post.answer; answer != nil {
+		x.observeCalls(answer.Calls)
+		answer.Release()
 	}
 }
 
@@ -128,7 +140,7 @@ func (x *exchange) observeCalls(calls []mcpapi.Call) {
 	for i, call := range calls {
 		if i > 0 {
 			x.observe()
-			x.releaseBody()
+			x.body.release()
 			x.event.ReceivedBytes, x.event.SentBytes = 0, 0
 		}
 		e := &x.event

@@ -8,11 +8,11 @@ import (
 	"net/url"
 	"runtime/debug"
 	"slices"
-	"strconv"
 
 	"readgate"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/storage/delta"
 )
 
@@ -26,7 +26,7 @@ func (s *Server) Mount(pattern string, h http.Handler) { s.admin.Handle(pattern,
 
 func (x *exchange) serveAdmin() *api.Problem {
 	ctx := access.WithGrant(x.server.streams, x.caller.Grant)
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.conn.hungUp))
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, hungUpKey{}, x.conn.HungUp))
 	defer cancel()
 	r, p := x.standardRequest(ctx)
 	if p != nil {
@@ -41,8 +41,8 @@ func (x *exchange) serveAdmin() *api.Problem {
 	if !x.mayOperate() && !asLauncher {
 		return api.Problemf(api.Forbidden, "This path is for operators: use an admin token, or keep to /v1/shards/ and /v1/commits.")
 	}
-	x.conn.unhurried = x.mayOperate() // a restore sends several batches at once, over any link
-	defer func() { x.conn.unhurried = false }()
+	x.conn.SetUnhurried(x.mayOperate()) // a restore sends several batches at once, over any link
+	defer x.conn.SetUnhurried(false)
 	if p := x.attachBody(r); p != nil {
 		return p
 	}
@@ -61,15 +61,15 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 		return nil, p
 	}
 	r := &http.Request{
-		Method: string(x.header.Method()),
+		Method: string(x.req.Header.Method()),
 		URL:    &url.URL{Path: path, RawPath: x.target.path, RawQuery: query},
 		Proto:  "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
 		Header:     make(http.Header),
-		Host:       string(x.header.Host()),
-		RemoteAddr: x.conn.socket.RemoteAddr().String(),
+		Host:       string(x.req.Header.Host()),
+		RemoteAddr: x.conn.RemoteAddr().String(),
 	}
 	r.RequestURI = r.URL.RequestURI()
-	for name, value := range x.header.All() {
+	for name, value := range x.req.Header.All() {
 		r.Header.Add(string(name), string(value))
 	}
 	if key := r.Header.Get("Idempotency-Key"); key != "" {
@@ -90,13 +90,13 @@ func (x *exchange) serveStandard(h http.Handler, r *http.Request, onBroken func(
 	defer func() {
 		// As in net/http, a panic cuts the answer short, so that the client can tell.
 		if cause := recover(); cause != nil {
-			x.broken = true
+			x.answer.Break()
 			if cause != http.ErrAbortHandler { //nolint:errorlint // compared as net/http does
 				x.server.cfg.Logger.Error("handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 			}
 		}
 	}()
-	x.text.Reset()
+	x.answer.text.Reset()
 	w := &responseWriter{x: x, request: r, header: make(http.Header), onBroken: onBroken}
 	h.ServeHTTP(w, r)
 	w.close()
@@ -126,10 +126,10 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(p []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	if w.x.text.Write(p); w.x.text.Len() >= streamAfterBytes {
+	if w.x.answer.text.Write(p); w.x.answer.text.Len() >= streamAfterBytes {
 		w.Flush()
 	}
-	if w.x.broken {
+	if w.x.answer.Broken() {
 		return 0, io.ErrClosedPipe
 	}
 	return len(p), nil
@@ -139,32 +139,27 @@ func (w *responseWriter) Write(p []byte) (int, error) {
 func (w *responseWriter) begin() (contentType string) {
 	w.WriteHeader(http.StatusOK)
 	w.x.begin(w.status)
-	head := bytes.NewBuffer(w.x.head)
-	_ = w.header.WriteSubset(head, map[string]bool{
+	w.x.answer.SetAll(w.header, map[string]bool{
 		"Cache-Control": true, "Connection": true, "Content-Length": true, "Content-Type": true,
 		"Date": true, "Transfer-Encoding": true, "X-Content-Type-Options": true,
 	})
-	w.x.head = head.Bytes()
 	if w.status == http.StatusNoContent || w.status == http.StatusNotModified {
-		w.x.text.Reset()
+		w.x.answer.text.Reset()
 		return ""
 	}
 	if contentType = w.header.Get("Content-Type"); contentType == "" {
-		contentType = http.DetectContentType(w.x.text.Bytes())
+		contentType = http.DetectContentType(w.x.answer.text.Bytes())
 	}
 	return contentType
 }
 
-// chunking reports whether a stream can be framed. Otherwise it ends with its connection.
-func (w *responseWriter) chunking() bool { return w.x.header.IsHTTP11() && !w.x.header.IsHead() }
-
 // checkToken refuses to show anything more once the request's token has ended. The
 // answer to a change is given all the same, since the change has been made.
 func (w *responseWriter) checkToken() error {
-	if !w.x.header.IsGet() && !w.x.isHead || showsHealth(w.x.target.path) {
+	if !w.x.req.Header.IsGet() && !w.x.req.IsHead || showsHealth(w.x.target.path) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.request.Context(), sendTimeout)
+	ctx, cancel := context.WithTimeout(w.request.Context(), http1.SendTimeout)
 	defer cancel()
 	return w.x.caller.Grant.Check(ctx)
 }
@@ -173,31 +168,23 @@ func (w *responseWriter) checkToken() error {
 func (w *responseWriter) Flush() {
 	x := w.x
 	if w.checkToken() != nil {
-		x.broken, w.streaming = true, true // which cuts the answer short, so that the client can tell
+		w.streaming = true
+		x.answer.Break() // which cuts the answer short, so that the client can tell
 		w.onBroken()
-		x.text.Reset()
+		x.answer.text.Reset()
 		return
 	}
-	x.head = x.head[:0]
 	if !w.streaming {
 		w.streaming = true
 		contentType := w.begin()
-		x.set("Content-Type", contentType)
-		if w.chunking() {
-			x.set("Transfer-Encoding", "chunked")
-		} else {
-			x.last = true
-		}
-		x.endHead()
+		x.answer.Set("Content-Type", contentType)
+		x.answer.BeginStream()
 	}
-	if w.chunking() && x.text.Len() > 0 {
-		x.head = append(strconv.AppendInt(x.head, int64(x.text.Len()), 16), "\r\n"...)
-		x.text.WriteString("\r\n")
-	}
-	if x.transmit(x.head, delta.Whole(x.text.Bytes())); x.broken {
+	ahead := x.answer.Frame(&x.answer.text)
+	if x.transmit(ahead, delta.Whole(x.answer.text.Bytes())); x.answer.Broken() {
 		w.onBroken()
 	}
-	x.text.Reset()
+	x.answer.text.Reset()
 }
 
 func (w *responseWriter) close() {
@@ -207,15 +194,10 @@ func (w *responseWriter) close() {
 			return
 		}
 		contentType := w.begin()
-		w.x.send(contentType, w.x.text.Bytes())
+		w.x.send(contentType, w.x.answer.text.Bytes())
 		return
 	}
-	var end []byte
-	if w.Flush(); w.x.broken {
-		return
+	if w.Flush(); !w.x.answer.Broken() {
+		w.x.complete(w.x.answer.EndStream(), delta.Body{})
 	}
-	if w.chunking() {
-		end = []byte("0\r\n\r\n")
-	}
-	w.x.complete(end, delta.Body{})
 }

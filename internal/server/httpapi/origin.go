@@ -11,15 +11,15 @@ import (
 // passes for the same origin. Such a page has no token.
 func (x *exchange) checkHost() *api.Problem {
 	c := x.conn
-	if !c.loopback || string(x.header.Host()) == c.checkedHost {
+	if !c.OnLoopback() || string(x.req.Header.Host()) == c.checkedHost {
 		return nil
 	}
-	host := hostOf(string(x.header.Host()))
+	host := hostOf(string(x.req.Header.Host()))
 	_, notIP := netip.ParseAddr(host)
 	if notIP != nil && !isLocalhost(host) && !x.server.cfg.isNamed(host) {
 		return api.Problemf(api.Forbidden, "This cluster has no tokens and does not answer to the host %.80q: use 127.0.0.1 or localhost, or have the operator allow that name.", host)
 	}
-	c.checkedHost = string(x.header.Host())
+	c.checkedHost = string(x.req.Header.Host())
 	return nil
 }
 
@@ -27,16 +27,16 @@ func (x *exchange) checkHost() *api.Problem {
 // because a GET changes what a session has read, and requests with a token
 // too, because a browser adds the Basic password by itself.
 func (x *exchange) checkOrigin() *api.Problem {
-	switch string(x.header.Peek("Sec-Fetch-Site")) {
+	switch string(x.req.Header.Peek("Sec-Fetch-Site")) {
 	case "same-origin", "none":
 		return nil
 	case "":
-		origin := x.header.Peek("Origin")
-		if _, host, _ := bytes.Cut(origin, []byte("://")); len(origin) == 0 || len(host) > 0 && bytes.EqualFold(host, x.header.Host()) {
+		origin := x.req.Header.Peek("Origin")
+		if _, host, _ := bytes.Cut(origin, []byte("://")); len(origin) == 0 || len(host) > 0 && bytes.EqualFold(host, x.req.Header.Host()) {
 			return nil
 		}
 	default:
-		if x.event.Kind == KindAdmin && x.header.IsGet() && string(x.header.Peek("Sec-Fetch-Dest")) == "document" {
+		if x.event.Kind == KindAdmin && x.req.Header.IsGet() && string(x.req.Header.Peek("Sec-Fetch-Dest")) == "document" {
 			return nil // someone followed a link to the dashboard
 		}
 	}

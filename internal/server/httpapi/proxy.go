@@ -32,7 +32,7 @@ func hostOf(authority string) string {
 
 // host returns the name by which the request addresses this node.
 func (x *exchange) host() string {
-	return hostOf(cmp.Or(x.target.authority, string(x.header.Host())))
+	return hostOf(cmp.Or(x.target.authority, string(x.req.Header.Host())))
 }
 
 // isNamed reports whether the operator has said that this node answers to a host.
@@ -47,7 +47,7 @@ func isLocalhost(host string) bool {
 
 // checkProxied refuses a request that asks this node, as a proxy, for another host.
 func (x *exchange) checkProxied() *api.Problem {
-	if x.header.IsConnect() {
+	if x.req.Header.IsConnect() {
 		x.target = target{authority: x.target.path}
 	}
 	if tunnel := x.conn.tunnel; tunnel != nil && x.target.authority == "" {
@@ -58,7 +58,7 @@ func (x *exchange) checkProxied() *api.Problem {
 	}
 	cfg, host := &x.server.cfg, x.host()
 	address, _ := netip.ParseAddr(host)
-	if cfg.isNamed(host) || isLocalhost(host) || address.IsLoopback() || host == hostOf(cfg.OwnHost) || host == hostOf(x.conn.socket.LocalAddr().String()) {
+	if cfg.isNamed(host) || isLocalhost(host) || address.IsLoopback() || host == hostOf(cfg.OwnHost) || host == hostOf(x.conn.LocalAddr().String()) {
 		return nil
 	}
 	return api.Problemf(api.Forbidden, "This proxy forwards nothing, and does not answer for the host %.80q: reach that host directly, by listing it in NO_PROXY, or have the operator name it in --mount or --allowed-hosts.", host)
@@ -66,7 +66,7 @@ func (x *exchange) checkProxied() *api.Problem {
 
 // proxyAuthorization returns the credentials that were meant for this node as a proxy.
 func (x *exchange) proxyAuthorization() []byte {
-	value := x.header.Peek("Proxy-Authorization")
+	value := x.req.Header.Peek("Proxy-Authorization")
 	if len(value) == 0 && x.conn.tunnel != nil {
 		return x.conn.tunnel.authorization
 	}
@@ -103,7 +103,7 @@ func (x *exchange) openTunnel() *api.Problem {
 		host: x.target.authority, authorization: bytes.Clone(x.proxyAuthorization()),
 		proxied: x.onProxysConnection(), fromLoopback: x.fromLoopback(),
 	}
-	x.last = x.conn.surplus // "Connection: close" on a CONNECT is about the tunnel's end
+	x.req.OpenTunnel()
 	x.begin(http.StatusOK)
 	x.send("", nil)
 	return nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"readgate/internal/base/wait"
-	"readgate/internal/net/socket"
 )
 
 const (
@@ -15,11 +14,8 @@ const (
 	maxHangUpWait = 200 * time.Millisecond
 )
 
-// QuietSince implements gateway.Connection.
-func (c *conn) QuietSince() time.Time { return c.parked }
-
 // AwaitHangUp implements gateway.Connection. A kernel that has to repeat a request
 // sends the end of its stream only once the request has been acknowledged.
 func (c *conn) AwaitHangUp(ctx context.Context) {
-	wait.For(ctx, min(2*socket.Acknowledge(c.socket)+time.Millisecond, maxHangUpWait))
+	wait.For(ctx, min(2*c.Acknowledge()+time.Millisecond, maxHangUpWait))
 }

@@ -19,6 +19,12 @@ const (
 	diffsPath  = "/v1/diffs/"
 )
 
+// A fetch is a read of one shard, from its round until its answer.
+type fetch struct {
+	wanted  *readgate.Condition
+	reading gateway.Reading
+}
+
 // shardAfter returns the name that follows a route in the path.
 func (x *exchange) shardAfter(route string) (name string, p *api.Problem) {
 	x.event.Shard, p = unescape(strings.TrimPrefix(x.target.path, route))
@@ -30,21 +36,21 @@ func (x *exchange) read() *api.Problem {
 	if _, p := x.shardAfter(shardsPath); p != nil {
 		return p
 	}
-	x.wanted = x.condition()
+	x.fetch.wanted = x.condition()
 	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
 }
 
 func (x *exchange) beginRead() *api.Problem {
-	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.reading, gateway.ReadRequest{Shard: x.event.Shard, Head: x.isHead})
+	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.fetch.reading, gateway.ReadRequest{Shard: x.event.Shard, Head: x.req.IsHead})
 	if p == nil {
-		x.resume = (*exchange).answerRead
+		x.next.then((*exchange).answerRead)
 	}
 	return p
 }
 
 func (x *exchange) answerRead() *api.Problem {
-	shard, condition := x.event.Shard, x.wanted
-	doc, content, p := x.caller.FinishRead(x.ctx, &x.reading)
+	shard, condition := x.event.Shard, x.fetch.wanted
+	doc, content, p := x.caller.FinishRead(x.ctx, &x.fetch.reading)
 	switch {
 	case p != nil:
 		return p
@@ -65,17 +71,17 @@ func (x *exchange) answerRead() *api.Problem {
 
 func (x *exchange) beginShard(status int, version readgate.Position) {
 	x.begin(status)
-	x.setVersion(version)
-	x.setETag(version)
+	x.answer.setVersion(version)
+	x.answer.SetETag(uint64(version))
 	// A shard that holds HTML must not run as a page of the dashboard's origin.
-	x.set("Content-Security-Policy", "sandbox")
+	x.answer.Set("Content-Security-Policy", "sandbox")
 }
 
 func (x *exchange) sendShard(shard string, doc readgate.Document, content delta.Body) {
 	if !doc.Exists {
 		p := api.Absent(shard)
 		x.beginProblem(p)
-		x.setVersion(doc.Version)
+		x.answer.setVersion(doc.Version)
 		x.sendJSON(problemType, p)
 		return
 	}
@@ -88,7 +94,7 @@ func (x *exchange) diff() *api.Problem {
 	if p != nil {
 		return p
 	}
-	from, err := strconv.ParseUint(string(x.query.Peek("from")), 10, 64)
+	from, err := strconv.ParseUint(string(x.target.args().Peek("from")), 10, 64)
 	if err != nil {
 		return api.Problemf(api.BadRequest, "The diff needs a version to start from: add ?from= and the version that you read.")
 	}
@@ -100,8 +106,8 @@ func (x *exchange) diff() *api.Problem {
 		x.sendShard(shard, doc, delta.Whole(doc.Content))
 	default:
 		x.begin(http.StatusOK)
-		x.setVersion(doc.Version)
-		x.head = appendNumber(x.head, "Diff-From: ", from, "\r\n")
+		x.answer.setVersion(doc.Version)
+		x.answer.SetNumber("Diff-From", from)
 		x.send("text/x-diff; charset=utf-8", []byte(diff))
 	}
 	return nil

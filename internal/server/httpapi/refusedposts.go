@@ -9,6 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
 )
 
@@ -27,15 +28,14 @@ const (
 
 // readUnidentified reads a post whose sender cannot be told for now, if there is room. All such posts are charged to one session.
 func (x *exchange) readUnidentified() {
-	if x.event.Kind == KindMCP && x.header.IsPost() && x.server.admission.Enter(&x.pass, "", unidentified) {
-		x.setDeadline(x.shared.Context)
+	if x.event.Kind == KindMCP && x.req.Header.IsPost() && x.server.admission.Enter(&x.pass, "", unidentified) {
 		_, _ = x.readBody(readgate.MaxCommitBytes) // the refusal stands, whatever comes of this
 	}
 }
 
 // refusePost takes the 429 or 503 of a post that has come whole.
 func (x *exchange) refusePost(post []byte, p *api.Problem) {
-	x.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
+	x.post.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
 	if p.Status != http.StatusServiceUnavailable {
 		return
 	}
@@ -47,7 +47,7 @@ func (x *exchange) refusePost(post []byte, p *api.Problem) {
 // sendToolErrors sends what refusePost has made of p. Observers are shown p itself.
 func (x *exchange) sendToolErrors(p *api.Problem) {
 	x.begin(http.StatusOK)
-	x.send(jsonType, x.toolErrors)
+	x.send(jsonType, x.post.toolErrors)
 	x.event.Status, x.event.Code = p.Status, p.Code
 }
 
@@ -66,12 +66,12 @@ func (x *exchange) keepNotice(post []byte) {
 	s.keptNotices.replace(nil, filed)
 	// It is identified as a GET of its session would be, which has no arrival to fix, and uses no more of its connection than this.
 	kept := &exchange{
-		server: s, conn: &conn{socket: c.socket, stream: c.stream, loopback: c.loopback, tunnel: c.tunnel},
-		batch: new(batch), parser: new(parser), target: x.target, event: Event{Kind: KindSession}, handled: true,
+		server: s, conn: &conn{Conn: c.Conn, tunnel: c.tunnel},
+		batch: new(batch), req: http1.Request{Header: new(http1.Header)}, target: x.target, event: Event{Kind: KindSession}, filing: filing{handled: true},
 	}
-	x.header.CopyTo(&kept.header)
-	kept.header.SetMethod(http.MethodGet)
-	s.serving.Go(func() {
+	x.req.Header.CopyTo(kept.req.Header)
+	kept.req.Header.SetMethod(http.MethodGet)
+	s.http1.Go(func() {
 		defer count.Add(-1)
 		for !kept.tryNotice(post) {
 			if !wait.For(s.streams, keptNoticePause) {
@@ -124,7 +124,7 @@ func (x *exchange) tryNotice(post []byte) bool {
 		_, p = x.rename()
 	}
 	if p == nil && x.caller.Grant.HasSessions() { // from here the gateway keeps trying
-		mcpapi.Serve(ctx, mcpapi.Post{Caller: &x.caller, Body: post, Client: x.header.Peek(mcpClientHeader)}).Release()
+		mcpapi.Serve(ctx, mcpapi.Post{Caller: &x.caller, Body: post, Client: x.req.Header.Peek(mcpClientHeader)}).Release()
 	}
 	return p == nil || !retryable(p.Status)
 }

@@ -31,6 +31,5 @@ func (r *renamings) heardOf(changes uint64) time.Time {
 
 // mayRepeatFromBefore reports whether the request is a write that a proxy may have sent once already, before a time.
 func (x *exchange) mayRepeatFromBefore(t time.Time) bool {
-	held := x.caller.Arrived.Before(x.conn.arrived)
-	return held && x.needsSession() && x.caller.Arrived.Before(t) && x.proxyKey() != ""
+	return x.caller.Arrived.Before(t) && x.needsSession() && x.proxyKey() != "" && x.caller.Arrived.Before(x.conn.Arrived())
 }

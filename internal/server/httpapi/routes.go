@@ -9,9 +9,6 @@ import (
 	"readgate/internal/server/api"
 )
 
-// A handler either answers its request or returns the problem that does.
-type handler func(*exchange) *api.Problem
-
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	handle, p := x.match()
@@ -35,7 +32,7 @@ func (x *exchange) route() *api.Problem {
 
 // match takes the request's URL apart, and returns its handler.
 func (x *exchange) match() (handle handler, p *api.Problem) {
-	if x.target, p = parseTarget(string(x.header.RequestURI())); p != nil {
+	if x.target, p = parseTarget(string(x.req.Header.RequestURI())); p != nil {
 		return nil, p
 	}
 	if p := x.checkProxied(); p != nil {
@@ -44,13 +41,12 @@ func (x *exchange) match() (handle handler, p *api.Problem) {
 	if p := x.followMount(); p != nil {
 		return nil, p
 	}
-	x.query.Parse(x.target.query)
 	x.event.Kind, handle = x.handler()
 	return handle, nil
 }
 
 func (x *exchange) handler() (Kind, handler) {
-	h, path := &x.header, x.target.path
+	h, path := x.req.Header, x.target.path
 	fetch := h.IsGet() || h.IsHead()
 	switch {
 	case path == "/v1/shards", path == "/v1/shards/" && fetch:
@@ -102,9 +98,9 @@ func (x *exchange) handler() (Kind, handler) {
 
 func allow(methods string) handler {
 	return func(x *exchange) *api.Problem {
-		p := api.Problemf(api.MethodNotAllowed, "This path does not take %.20s: use %s.", x.header.Method(), methods)
+		p := api.Problemf(api.MethodNotAllowed, "This path does not take %.20s: use %s.", x.req.Header.Method(), methods)
 		x.beginProblem(p)
-		x.set("Allow", methods)
+		x.answer.Set("Allow", methods)
 		x.sendJSON(problemType, p)
 		return nil
 	}
@@ -120,7 +116,7 @@ func (x *exchange) ready() *api.Problem { return x.freeOf(node.Unready) }
 
 // freeOf answers 200 unless the node is stopping, or has a reason with an effect.
 func (x *exchange) freeOf(effect node.Effect) *api.Problem {
-	if x.server.draining.Load() {
+	if x.server.streams.Err() != nil {
 		return api.Problemf(readgate.Unavailable, "This node is stopping: use another node.")
 	}
 	reasons := x.server.cfg.Check(effect)

@@ -1,21 +1,16 @@
-// Package httpapi serves Readgate over HTTP/1.1. It owns the connections, the
-// routes, and everything that a request says about who sent it.
+// Package httpapi serves Readgate over HTTP/1.1. It takes the requests of package http1
+// through batches, and has their routes and answers.
 //
 // It promises that a read is announced, and settled as delivered, only after its
 // answer has been written to a client that was still there;
 // that a usual answer costs one write, with its body never copied outside TLS; and
 // that the memory held for requests is bounded.
-//
-// fasthttp parses the headers, but the loop around it is ours. Its server
-// neither tells a handler how the write went nor asks before it buffers a body.
 package httpapi
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,6 +26,7 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/schedule"
 )
 
@@ -92,6 +88,8 @@ type Config struct {
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
 	cfg       Config
+	http1     *http1.Server
+	streams   context.Context // ends at Shutdown, for streams, which never finish by themselves
 	tokens    *access.Store
 	anyone    *access.Grant // of a request that needs no token
 	admin     *http.ServeMux
@@ -115,27 +113,11 @@ type Server struct {
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
 	keptNotices           unseenKeys
 	keptIssued, keptOther atomic.Int64
-
-	draining atomic.Bool        // each answer ends its connection
-	closing  atomic.Bool        // idle connections end too
-	drain    context.CancelFunc // ends streams, which never finish by themselves
-	streams  context.Context
-	serving  sync.WaitGroup // counts listeners and conns
-
-	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
-	listeners []net.Listener
-	conns     map[*conn]struct{}
 }
 
 // New returns a server that is ready for Mount, Observe and then Serve.
 func New(cfg Config) *Server {
-	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	if cfg.TLS != nil {
-		cfg.TLS = cfg.TLS.Clone()
-		cfg.TLS.NextProtos = []string{"http/1.1"}
-		cfg.TLS.DynamicRecordSizingDisabled = true // an agent has no use for part of a shard
-	}
 	s := &Server{
 		cfg:       cfg,
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
@@ -144,118 +126,41 @@ func New(cfg Config) *Server {
 		openAPI:   sync.OnceValue(openAPIJSON),
 		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
 		admission: admission.New(cfg.Admission),
-		conns:     make(map[*conn]struct{}),
 	}
-	s.batches.New = func() any { return &batch{server: s, parser: parser{in: bufio.NewReaderSize(nil, MaxHeaderBytes)}} }
+	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
 	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.refused = schedule.Lobby[*exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
-	s.streams, s.drain = context.WithCancel(context.Background())
+	s.http1 = http1.New(http1.Config{
+		Own:            s.own,
+		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.backlog.stalled},
+		Listening:      s.followTokens,
+		TLS:            cfg.TLS,
+		NotTLS:         notTLS(),
+		MaxConnections: cmp.Or(cfg.MaxConnections, DefaultMaxConnections),
+		Drain:          cmp.Or(cfg.Drain, DefaultDrain),
+		Logger:         cfg.Logger,
+	})
+	s.streams = s.http1.Running()
 	s.mountAdmin()
 	return s
 }
 
 // Serve accepts connections until Shutdown, and then returns nil.
-func (s *Server) Serve(ln net.Listener) error {
-	s.mu.Lock()
-	if s.draining.Load() {
-		s.mu.Unlock()
-		return ln.Close() // before it is paced, or its connections would be kept for an Accept
-	}
-	ln, err := socket.Paced(ln, socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.backlog.stalled})
-	if err != nil {
-		s.mu.Unlock()
-		return err
-	}
-	s.listeners = append(s.listeners, ln)
-	s.serving.Add(1)
-	defer s.serving.Done()
-	s.mu.Unlock()
-	socket.Reserve(s.cfg.MaxConnections)
-	if room := socket.Plentiful(); room < s.cfg.MaxConnections {
-		s.cfg.Logger.Warn("the limit on open files allows fewer connections than --max-connections; raise ulimit -n", "connections_and_files", room)
-	}
-	addr, ok := ln.Addr().(*net.TCPAddr)
-	loopback := ok && addr.IP.IsLoopback()
-	if s.cfg.Tokens.requiresToken(loopback) {
-		s.serving.Go(func() { s.tokens.Follow(s.streams, s.cfg.TokensFile) })
+func (s *Server) Serve(ln net.Listener) error { return s.http1.Serve(ln) }
+
+// followTokens keeps the table of tokens up to date for a listener.
+func (s *Server) followTokens(onLoopback bool) {
+	if s.cfg.Tokens.requiresToken(onLoopback) {
+		s.http1.Go(func() { s.tokens.Follow(s.streams, s.cfg.TokensFile) })
 	} else {
-		s.serving.Go(func() { s.tokens.FollowOnceUsed(s.streams) })
+		s.http1.Go(func() { s.tokens.FollowOnceUsed(s.streams) })
 	}
-	for {
-		accepted, err := ln.Accept()
-		switch {
-		case err == nil:
-			if c := newConn(s, accepted, loopback); s.admit(c) {
-				c.start()
-			}
-		case s.draining.Load():
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // out of descriptors, most likely, and that passes
-			s.cfg.Logger.Warn("cannot accept a connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
-		}
-	}
-}
-
-func (s *Server) admit(c *conn) bool {
-	scarcity := socket.ScarcityAt(c.socket)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// Some connections past the limit are kept, just long enough to be told so.
-	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections || scarcity >= socket.OnlyForPeers {
-		_ = c.socket.Close()
-		return false
-	}
-	c.surplus = len(s.conns) >= s.cfg.MaxConnections || scarcity == socket.Scarce
-	s.conns[c] = struct{}{}
-	s.serving.Add(1)
-	return true
-}
-
-func (s *Server) forget(c *conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.conns, c)
-	s.serving.Done()
 }
 
 // Shutdown stops accepting, ends each connection with its next answer, and closes
 // those that stay idle. If ctx ends first, it cuts the requests in flight.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.mu.Lock()
-	s.draining.Store(true)
-	s.drain()
-	for _, ln := range s.listeners {
-		_ = ln.Close()
-	}
-	s.listeners = nil
-	s.mu.Unlock()
-
-	grace := time.AfterFunc(cmp.Or(s.cfg.Drain, DefaultDrain), s.closeIdle)
-	defer grace.Stop()
-	stop := context.AfterFunc(ctx, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for c := range s.conns {
-			_ = c.socket.Close()
-		}
-	})
-	s.serving.Wait()
-	s.workers.Close()
-	if !stop() {
-		return ctx.Err()
-	}
-	return nil
-}
-
-func (s *Server) closeIdle() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closing.Store(true)
-	for c := range s.conns {
-		c.closeIfIdle()
-	}
+	defer s.workers.Close()
+	return s.http1.Shutdown(ctx)
 }

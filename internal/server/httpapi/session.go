@@ -25,17 +25,18 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 	if _, p := x.rename(); p != nil {
 		return api.Memory{}, p
 	}
-	if !x.query.Has("wait") {
+	query := x.target.args()
+	if !query.Has("wait") {
 		return x.look()
 	}
 	// By default a quarter of the request's time is kept for the answer.
 	timeout := x.server.clock.Timeout
-	wait, p := parseWait(string(x.query.Peek("wait")), timeout-timeout/4)
+	wait, p := parseWait(string(query.Peek("wait")), timeout-timeout/4)
 	if p != nil {
 		return api.Memory{}, p
 	}
 	x.GoAlone()
-	began := time.Now().Add(-x.waited)
+	began := time.Now().Add(-x.budget.waited)
 	waiting, stop := context.WithDeadline(x.server.streams, began.Add(wait))
 	defer stop()
 	answering, cancel := context.WithDeadline(context.Background(), began.Add(max(timeout, wait+timeout/4)))
@@ -52,7 +53,7 @@ func (x *exchange) memory() (api.Memory, *api.Problem) {
 		// However long the wait may be, a look has no more time than any request.
 		look, cancel := context.WithTimeout(answering, timeout)
 		_ = cancel // the end of answering frees it
-		x.setDeadline(look)
+		x.budget.endWith(look)
 	}
 }
 

@@ -80,7 +80,7 @@ func (x *exchange) followMount() *api.Problem {
 		return nil
 	}
 	name := best.Folder + path[len(best.Path):]
-	isFetch := x.header.IsGet() || x.header.IsHead()
+	isFetch := x.req.Header.IsGet() || x.req.Header.IsHead()
 	switch {
 	case isFetch && strings.HasSuffix(path, "/"):
 		t.path, t.query = "/v1/shards", "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query

@@ -7,27 +7,19 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/server/http1"
 )
 
 // skimBody passes all of a refused body through scan, which returns its reader's error, and keeps no more of it.
-// It reports whether all of it came. It begins no read after lingerTimeout.
+// It reports whether all of it came. It begins no read after http1.LingerTimeout.
 func (x *exchange) skimBody(scan func(io.Reader) error) (whole bool) {
 	x.leaveBatch()
-	x.askForBody()
-	var begun []byte
-	if x.body != nil {
-		begun = *x.body
+	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout)}
+	if err := scan(io.MultiReader(bytes.NewReader(x.body.bytes()), rest)); err != nil || x.req.Unread() {
+		x.req.MakeLast()
+		return false
 	}
-	rest := io.LimitedReader{R: (*unbuffered)(x), N: int64(x.length - len(begun))}
-	if x.length == chunked {
-		rest = io.LimitedReader{R: x.chunks, N: readgate.MaxCommitBytes}
-	}
-	err := scan(io.MultiReader(bytes.NewReader(begun), timedReader{&rest, time.Now().Add(lingerTimeout)}))
-	if whole = err == nil && rest.N == 0; x.length == chunked {
-		whole = err == nil && rest.N > 0 && x.skipTrailers() == nil
-	}
-	x.unread, x.last = !whole, x.last || !whole
-	return whole
+	return true
 }
 
 type timedReader struct {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"time"
@@ -26,7 +25,7 @@ func (x *exchange) naming() (cluster.Naming, *api.Problem) {
 		if x.GoAlone(); !wait.For(x.ctx, namingInterval) {
 			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet: send the same request again, to any node, with the same Idempotency-Key if it had one.")
 		}
-		x.waited += time.Since(began)
+		x.budget.charge(began)
 	}
 	return cluster.Naming{}, nil
 }
@@ -56,21 +55,16 @@ func (x *exchange) connectionsSession(from cluster.SessionSource) string {
 	if from != cluster.FromCertificate {
 		return x.addressSession(from)
 	}
-	secure, ok := x.conn.stream.(*tls.Conn)
-	if !ok {
-		return ""
+	if certificate := x.conn.PeerCertificate(); certificate != nil {
+		return subjectOf(certificate)
 	}
-	chain := secure.ConnectionState().PeerCertificates
-	if len(chain) == 0 {
-		return ""
-	}
-	return subjectOf(chain[0])
+	return ""
 }
 
 // addressSession returns the client's address, if sessions are named by those of its family. A client that has both
 // families may choose anew for each connection. It would have two sessions, each without the other's reads.
 func (x *exchange) addressSession(from cluster.SessionSource) string {
-	address, ok := x.conn.socket.RemoteAddr().(*net.TCPAddr)
+	address, ok := x.conn.RemoteAddr().(*net.TCPAddr)
 	if !ok {
 		return ""
 	}

@@ -4,6 +4,8 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/valyala/fasthttp"
+
 	"readgate/internal/server/api"
 )
 
@@ -58,6 +60,13 @@ func parseTarget(uri string) (target, *api.Problem) {
 		}
 		t.path = t.path[end:]
 	}
+}
+
+// args parses the query.
+func (t *target) args() *fasthttp.Args {
+	args := new(fasthttp.Args)
+	args.Parse(t.query)
+	return args
 }
 
 func unescape(s string) (string, *api.Problem) {

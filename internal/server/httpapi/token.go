@@ -17,16 +17,16 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 		return grant, nil
 	}
 	x.GoAlone()
-	if !x.header.IsGet() {
+	if !x.req.Header.IsGet() {
 		x.arrive()
 	}
 	authenticate := tokens.Authenticate
-	if x.header.IsGet() && showsHealth(x.target.path) {
+	if x.req.Header.IsGet() && showsHealth(x.target.path) {
 		authenticate = tokens.LastKnown
 	}
 	asked, restoring := time.Now(), x.server.cfg.Gateway.Restoring()
 	grant, err := authenticate(x.ctx, x.token.value, now)
-	x.waited += time.Since(asked)
+	x.budget.charge(asked)
 	switch {
 	case errors.Is(err, access.ErrUnknownToken) && restoring != nil && !beneathAny(x.target.path, commandsPaths) && !beneathAny(x.target.path, operatorsPaths):
 		return nil, api.ProblemOf(restoring) // the restore may bring the token

@@ -77,8 +77,8 @@ func (x *exchange) noteUnseen() {
 	if now.followed {
 		x.fileFollowers()
 	}
-	if x.event.Kind == KindMCP && !x.handled {
-		now.isPost, now.length = true, x.length
+	if x.event.Kind == KindMCP && !x.filing.handled {
+		now.isPost, now.length = true, x.req.Length
 	}
 	switch c := x.conn; {
 	case now == hidden{}:
@@ -92,14 +92,14 @@ func (x *exchange) noteUnseen() {
 func (x *exchange) mayBeFollowed() bool {
 	stalled := x.server.backlog.isRecent()
 	switch {
-	case x.last:
+	case x.req.Last():
 		return false
-	case x.unread: // its body is in the way
+	case x.req.Unread(): // its body is in the way
 		return stalled
 	case stalled:
-		x.conn.lookAhead()
+		x.conn.LookAhead()
 	}
-	return x.in.Buffered() > 0 || len(x.conn.pending) > 0
+	return x.req.Buffered() > 0
 }
 
 // hiddenCopy returns what may be an earlier copy of the request on another connection, or nil.
@@ -113,7 +113,7 @@ func (x *exchange) hiddenCopy() *unseen {
 	defer k.mu.Unlock()
 	for _, sender := range senders {
 		for _, u := range k.bySender[sender] {
-			alike := u.isPost && x.event.Kind == KindMCP && max(u.length-x.length, x.length-u.length) <= maxLengthChange
+			alike := u.isPost && x.event.Kind == KindMCP && max(u.length-x.req.Length, x.req.Length-u.length) <= maxLengthChange
 			if (alike || u.followed && x.server.backlog.isRecent()) && u != x.conn.unseen && u.arrived.Before(x.caller.Arrived) {
 				return u
 			}
@@ -133,7 +133,7 @@ func (x *exchange) awaitEarlierCopies() *api.Problem {
 			return api.ProblemOf(x.ctx.Err())
 		}
 	}
-	patience := time.After(min(maxUnseenWait, time.Until(x.deadline())/2))
+	patience := time.After(min(maxUnseenWait, time.Until(x.budget.deadline())/2))
 	for u := x.hiddenCopy(); u != nil; u = x.hiddenCopy() {
 		select {
 		case <-u.shown:

@@ -1,7 +1,6 @@
-package httpapi
+package http1
 
 import (
-	"bufio"
 	"crypto/tls"
 	"net"
 	"net/http/httptest"
@@ -37,13 +36,13 @@ func TestRequestIsDatedByTheFirstOfTheReadsThatItsRecordTakes(t *testing.T) {
 		_, _ = tls.Client(far, &tls.Config{InsecureSkipVerify: true}).Write([]byte("PUT /v1/shards/plan"))
 	}()
 	paced := &trickle{pipe: near, arrived: time.Now()}
-	c := &conn{server: new(Server), paced: paced, records: &records{Conn: paced}}
+	c := &Conn{server: new(Server), paced: paced, records: &records{Conn: paced}}
 	secure := tls.Server(c.records, keys.TLS)
 	if c.stream = secure; secure.Handshake() != nil {
 		t.Fatal("the handshake failed")
 	}
 	first := paced.arrived.Add(time.Second)
-	if !c.receive(bufio.NewReader(nil)) || !c.arrived.Equal(first) {
+	if !c.Receive(NewParser()) || !c.arrived.Equal(first) {
 		t.Errorf("it is dated %v after its first bytes", c.arrived.Sub(first))
 	}
 }

@@ -1,33 +1,35 @@
-package httpapi
+package http1
 
 import (
 	"bufio"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"net"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
 	"readgate/internal/net/socket"
 )
 
-const plainToTLS = `{"title":"Bad Request","status":400,"code":"bad_request","detail":"This port speaks TLS: use an https:// URL."}`
-
-func (c *conn) handshake(secure *tls.Conn) bool {
-	_ = c.socket.SetDeadline(time.Now().Add(2 * stallTimeout))
-	err := secure.Handshake()
+func (c *Conn) handshake() bool {
+	err := c.stream.(*tls.Conn).Handshake()
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
-		var head []byte
-		head = appendStatus(head, http.StatusBadRequest)
-		head = appendHeader(head, "Content-Type", problemType)
-		head = appendHeader(head, "Content-Length", strconv.Itoa(len(plainToTLS)))
-		_, _ = c.socket.Write(append(head, "Connection: close\r\n\r\n"+plainToTLS...))
+		_, _ = c.socket.Write(c.server.cfg.NotTLS)
 	}
-	_ = c.socket.SetDeadline(time.Time{})
+	c.records.began = time.Time{}
 	return err == nil
+}
+
+// PeerCertificate returns the certificate that the client has shown, or nil.
+func (c *Conn) PeerCertificate() *x509.Certificate {
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		if chain := secure.ConnectionState().PeerCertificates; len(chain) > 0 {
+			return chain[0]
+		}
+	}
+	return nil
 }
 
 const (
@@ -42,7 +44,7 @@ type records struct {
 	net.Conn
 	gathered *bufio.Writer // during send
 	began    time.Time     // when the first bytes came that have been read since it was cleared
-	reader   *conn         // while it waits for more of a request. Part of a record is progress too
+	reader   *Conn         // while it waits for more of a request. Part of a record is progress too
 
 	header       [recordHeaderBytes]byte
 	headerBytes  int // of the record that is coming in

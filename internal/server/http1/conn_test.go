@@ -1,9 +1,8 @@
-package httpapi
+package http1
 
 import (
 	"errors"
 	"net"
-	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -25,18 +24,29 @@ func TestBytesThatHaveComeAreNotTooSlow(t *testing.T) {
 	}
 	defer client.Close()
 	defer accepted.Close()
-	c := newConn(New(Config{}), accepted, true)
-	newExchange(c).batch = new(batch)
-	c.exchange.event.Status = http.StatusOK // so that waiting asks no gateway for an arrival
+	c := newConn(New(Config{Own: func(c *Conn) Owner { return &owner{Conn: c} }}), accepted, true)
+	c.serving = true
 	c.began = time.Now().Add(-2 * receiveTimeout)
 
-	if _, err := c.Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := (*input)(c).Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("with nothing sent: %v", err)
 	}
 	for _, _ = client.Write([]byte("body")); !socket.Readable(accepted); {
 		time.Sleep(time.Millisecond)
 	}
-	if n, err := c.Read(make([]byte, 8)); n != len("body") || err != nil {
+	if n, err := (*input)(c).Read(make([]byte, 8)); n != len("body") || err != nil {
 		t.Errorf("read %d bytes: %v", n, err)
 	}
 }
+
+// An owner passes on the fates that it learns.
+type owner struct {
+	*Conn
+	fates chan Fate
+}
+
+func (*owner) GoAlone()                       {}
+func (*owner) BeginWait()                     {}
+func (*owner) EndWait()                       {}
+func (*owner) Idle()                          {}
+func (o *owner) Learn(fate Fate, _ time.Time) { o.fates <- fate }

@@ -1,0 +1,225 @@
+package http1
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/assert"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/net/socket"
+)
+
+// Limits on a client's pace.
+const (
+	idleTimeout    = 30 * time.Minute      // between requests
+	stallTimeout   = 4 * time.Second       // between two bytes of a request
+	receiveTimeout = time.Minute           // for a whole request, unless it is unhurried
+	SendTimeout    = time.Minute           // for a whole answer
+	LingerTimeout  = 4 * time.Second       // for the rest of a refused body
+	hangUpDelay    = 50 * time.Millisecond // for a client to read a refusal and close
+
+	// Half of this outlasts any pause of the node that a command waits out.
+	unhurriedSendTimeout = 2*timing.MaxSilence + time.Minute
+)
+
+// An Owner serves one connection's requests, and is told what happens on it.
+type Owner interface {
+	// GoAlone is called before a step of a request blocks.
+	wait.Sharer
+	// BeginWait follows GoAlone if the step waits for the client to send a byte, or to take one.
+	BeginWait()
+	// EndWait follows every read or write that may have waited.
+	EndWait()
+	// Idle is called when no request is left in the input that has been taken, or the connection ends.
+	Idle()
+	// Learn is told the fate of all answers that have been watched since it was last called, and when the
+	// last of them was written. It may be called on any goroutine, and must not block or use the connection.
+	Learn(fate Fate, written time.Time)
+}
+
+// The states of a Conn. Shutdown may close only an idle one.
+const (
+	idle int32 = iota
+	busy
+	closed
+)
+
+// A Conn is a client's connection, used by one goroutine at a time.
+// It holds nothing large: the buffers are in a Parser and an Answer.
+type Conn struct {
+	server   *Server
+	owner    Owner
+	socket   net.Conn
+	stream   net.Conn    // the socket, or TLS over it
+	records  *records    // under TLS
+	paced    socket.Conn // the socket, if it needs no goroutine between requests
+	hungUp   func() bool
+	loopback bool
+	surplus  bool
+
+	state   atomic.Int32
+	serving bool // from Receive until Next
+	ending  bool // it takes no more requests, and is only being watched
+	watch   watch
+
+	pending  []byte   // has been taken from the stream, and not yet used
+	ended    bool     // the stream has nothing after pending
+	searched bool     // no input has come since Request.Followers
+	ahead    [64]byte // room for LookAhead
+
+	parked    time.Time // when it last had nothing to do
+	requested bool      // it has had a request since
+	arrived   time.Time
+	began     time.Time
+	followed  bool
+
+	unhurried bool
+	waited    bool // the socket may have made the last write wait
+	// Moving a deadline moves a timer, so those that are set stay for as long
+	// as they are at least half as far off as wanted.
+	readDeadline, writeDeadline time.Time
+}
+
+// Receive takes the first bytes of a request into a parser: for most, that is all of them.
+// If there are none it parks or ends the connection, and reports false.
+func (c *Conn) Receive(p *Parser) bool {
+	assert.That(!c.serving, "a connection has one request at a time")
+	if c.ending {
+		c.awaitEnd()
+		return false
+	}
+	if c.records != nil {
+		c.records.began = time.Time{}
+	}
+	p.in.Reset((*input)(c))
+	err := c.skipBlankLines(p)
+	nothingYet := errors.Is(err, socket.ErrWouldWait)
+	switch {
+	case nothingYet && !c.records.midRecord():
+		c.park()
+	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
+		c.endAfterWatch(err)
+	default:
+		if !c.followed {
+			c.report(Taken)
+			c.watch.asked = false
+		}
+		c.dateRequest()
+		c.serving, c.requested, c.began = true, true, time.Now()
+		return true
+	}
+	return false
+}
+
+// skipBlankLines reads up to a request's first byte. Some clients send a blank line after a body.
+func (c *Conn) skipBlankLines(p *Parser) error {
+	for range MaxHeadBytes + 1 {
+		first, err := p.in.Peek(1)
+		if err != nil || first[0] != '\r' && first[0] != '\n' {
+			return err
+		}
+		_, _ = p.in.Discard(1)
+		if p.in.Buffered() == 0 && len(c.pending) == 0 && c.records == nil {
+			return socket.ErrWouldWait // a stream of them must not hold up other connections
+		}
+	}
+	return io.ErrNoProgress // TLS may hold more of them, so the connection cannot be parked
+}
+
+// Next follows Answer.Finish, and is given its result. It leaves the connection to its next
+// request, or ends it. The caller may not use the connection again until its owner is ready.
+func (c *Conn) Next(keep bool) {
+	assert.That(c.serving, "a request ends once")
+	if c.serving = false; keep {
+		c.park()
+	} else {
+		c.endAfterAnswer()
+	}
+}
+
+// park leaves the connection to wait for its next request.
+func (c *Conn) park() {
+	if len(c.pending) > 0 {
+		c.server.cfg.Pacing.Ready([]any{c.owner})
+		return
+	}
+	c.owner.Idle()
+	if c.requested || c.parked.IsZero() {
+		c.parked, c.requested = time.Now(), false
+	}
+	switch {
+	case !c.rest():
+		c.end()
+	case c.paced != nil:
+		c.paced.Park(c.owner)
+	default:
+		go c.awaitRequest()
+	}
+}
+
+// awaitRequest stands in for the poller, on a connection that has none.
+func (c *Conn) awaitRequest() {
+	first := make([]byte, lookAheadBytes)
+	n, err := c.stream.Read(first)
+	if n == 0 {
+		c.endAfterWatch(err)
+		return
+	}
+	c.pending, c.searched = first[:n], false
+	c.server.cfg.Pacing.Ready([]any{c.owner})
+}
+
+// rest makes the connection idle, and reports whether it may have another request.
+func (c *Conn) rest() bool {
+	// Shutdown sets closing and then looks for idle connections. This does the
+	// reverse, so one of the two sees the other.
+	c.state.Store(idle)
+	if c.server.closing.Load() {
+		return false
+	}
+	if c.surplus {
+		c.setReadDeadline(time.Now().Add(stallTimeout))
+	} else if time.Until(c.readDeadline) < idleTimeout/2 {
+		c.setReadDeadline(time.Now().Add(idleTimeout))
+	}
+	return true
+}
+
+func (c *Conn) end() {
+	c.report(Unknown)
+	c.owner.Idle()
+	finish := func() {
+		_ = c.stream.Close()
+		c.server.forget(c)
+	}
+	if c.records == nil {
+		finish()
+	} else {
+		go finish() // TLS's farewell may have to wait
+	}
+}
+
+// closeIfIdle spares a connection whose request has arrived, and is yet to be read.
+func (c *Conn) closeIfIdle() {
+	if !socket.Readable(c.socket) && c.state.CompareAndSwap(idle, closed) {
+		_ = c.socket.Close()
+	}
+}
+
+// Close cuts the connection, so that its request fails. It may be called from any goroutine.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// SetUnhurried lifts the limit on the time for a whole request, and lengthens that for its answer, or undoes that.
+func (c *Conn) SetUnhurried(unhurried bool) { c.unhurried = unhurried }
+
+// beginWait is called when the socket has no bytes to read, or no room to write.
+func (c *Conn) beginWait() {
+	if c.waited = true; c.serving {
+		c.owner.GoAlone()
+		c.owner.BeginWait()
+	}
+}

@@ -1,0 +1,172 @@
+package http1
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"readgate/internal/core/delivery"
+	"readgate/internal/net/socket"
+)
+
+// A write that succeeds shows only that this host's kernel has the answer. This file
+// watches the connection afterwards, for what TCP shows of whether the client took it.
+
+// A Fate is what became of a watched answer.
+type Fate = delivery.Fate
+
+const (
+	// Taken says that the client closed in good order after the answer, or sent a later request
+	// that was not pipelined. It is reported before that request is served.
+	Taken = delivery.Taken
+	// Reset says that the client reset the connection, as a kernel does that is told to close with
+	// bytes unread. Proxies and firewalls also reset connections that have been read to the end.
+	Reset = delivery.Reset
+	// Lost says that the answer was still being retransmitted after a while, or that the client closed without having acknowledged it.
+	Lost = delivery.Lost
+	// Unknown says that the connection ended on this side first.
+	Unknown = delivery.Unknown
+)
+
+const (
+	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
+	acknowledgedWithin = 500 * time.Millisecond
+	// closedWithin is how long a connection that has had its last answer is watched.
+	closedWithin = 25 * time.Second
+	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
+	resetWithin = 10 * time.Millisecond
+)
+
+// A watch lasts from a watched answer until its fate is reported.
+type watch struct {
+	asked bool // the client has been asked to close. Only whoever serves the connection uses this
+
+	mu      sync.Mutex
+	on      bool
+	written time.Time
+	timer   *time.Timer
+}
+
+// Watch is called when an answer has been written whole. Owner.Learn is then told its fate, exactly once.
+// The answers of a pipeline share one fate.
+//
+// keep is called at once, to store whatever Learn will need. The two never run at the same time.
+func (c *Conn) Watch(keep func()) {
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	keep()
+	w.on, w.written = true, time.Now()
+	if w.timer == nil {
+		w.timer = time.AfterFunc(acknowledgedWithin, c.checkAcknowledged)
+	} else {
+		w.timer.Reset(acknowledgedWithin)
+	}
+	if w.asked { // its client's close will tell, however late
+		w.timer.Stop()
+	}
+}
+
+func (w *watch) isOn() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.on
+}
+
+// report ends the watch, if there is one.
+func (c *Conn) report(fate Fate) {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	c.reportLocked(fate)
+}
+
+func (c *Conn) reportLocked(fate Fate) {
+	if w := &c.watch; w.on {
+		w.on = false
+		w.timer.Stop()
+		c.owner.Learn(fate, w.written)
+	}
+}
+
+func (c *Conn) checkAcknowledged() {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	if c.watch.on && socket.BackingOff(c.socket) {
+		c.reportLocked(Lost)
+	}
+}
+
+// endAfterWatch ends a connection on which reading the next request has failed with an error, or with none if it is being closed.
+func (c *Conn) endAfterWatch(err error) {
+	if err == nil || !c.watch.isOn() {
+		c.end()
+		return
+	}
+	c.ended = errors.Is(err, io.EOF)
+	switch unacknowledged, reset := socket.Ending(c.socket); {
+	case c.ended && unacknowledged: // the end of a stream acknowledges all that has come
+		c.report(Lost)
+	case reset || errors.Is(err, syscall.ECONNRESET):
+		c.report(Reset)
+	case c.ended:
+		c.setReadDeadline(time.Now().Add(resetWithin))
+		c.awaitEnd()
+		return
+	}
+	c.end()
+}
+
+// endAfterAnswer ends a connection that has had its last answer. To watch it, the node ends only TCP's stream:
+// clients leave TLS's farewell unread, and so would all reset the connection. But some take the lack of a
+// farewell for an error. So under TLS it is watched only if its client was asked to close.
+func (c *Conn) endAfterAnswer() {
+	usual := c.paced != nil && c.records == nil && !c.surplus && !c.server.draining.Load()
+	half, ok := c.socket.(interface{ CloseWrite() error })
+	if !ok || !usual && !c.watch.asked || !c.watch.isOn() || !c.rest() {
+		c.end()
+		return
+	}
+	_ = half.CloseWrite() // it fails if the connection is over
+	c.ended = false       // what counts is an end that follows the answer
+	c.setReadDeadline(time.Now().Add(closedWithin))
+	c.awaitEnd()
+}
+
+// awaitEnd leaves a connection to wait for a reset, which the poller then reports ahead
+// of any request that the client sends afterwards. It is called again after each event.
+func (c *Conn) awaitEnd() {
+	c.ending = true
+	if c.paced == nil {
+		go func() {
+			_, err := io.Copy(io.Discard, c.socket)
+			c.judgeEnd(err, 0)
+		}()
+		return
+	}
+	switch err := c.paced.ParkUntilOver(c.owner); {
+	case err == nil:
+	case errors.Is(err, syscall.ENOTCONN), c.ended && errors.Is(err, os.ErrDeadlineExceeded):
+		c.judgeEnd(nil, 0)
+	default:
+		c.judgeEnd(err, 0)
+	}
+}
+
+// judgeEnd reports the fate that the end of a connection shows. err is nil if the client has ended it.
+func (c *Conn) judgeEnd(err error, waited time.Duration) {
+	switch unacknowledged, reset := socket.Ending(c.socket); {
+	case reset || errors.Is(err, syscall.ECONNRESET):
+		c.report(Reset)
+	case err != nil || c.state.Load() == closed: // a closed socket shows nothing
+	case !unacknowledged:
+		c.report(Taken)
+	case waited < acknowledgedWithin && c.watch.isOn():
+		// The client's end has crossed the answer, which it will reset, or only this side's end, which it will acknowledge.
+		time.AfterFunc(resetWithin, func() { c.judgeEnd(nil, waited+resetWithin) })
+		return
+	}
+	c.end()
+}

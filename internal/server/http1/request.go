@@ -1,0 +1,132 @@
+package http1
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/valyala/fasthttp"
+)
+
+// MaxHeadBytes bounds a request's line and headers together.
+const MaxHeadBytes = 16 << 10
+
+// ErrHeadTooLarge is the error of a head that is over MaxHeadBytes.
+var ErrHeadTooLarge = errors.New("the request's head is too large")
+
+// A Header is a request's line and headers.
+type Header = fasthttp.RequestHeader
+
+// A Parser has the buffers with which a request's head is read. Many connections can use one in turn.
+type Parser struct {
+	in     *bufio.Reader
+	header Header
+}
+
+// NewParser returns a parser.
+func NewParser() *Parser { return &Parser{in: bufio.NewReaderSize(nil, MaxHeadBytes)} }
+
+// A Request is a connection's present request, and the reader of its body.
+type Request struct {
+	Header           *Header // nil after ReleaseParser
+	Length           int     // of the body; Chunked, or another negative number if none is stated
+	IsHead, IsHTTP11 bool
+
+	conn   *Conn
+	parser *Parser
+	last   bool // the connection ends with its answer
+	framing
+}
+
+// ReadHead parses the request that Conn.Receive has begun. It may wait for the rest of the head.
+// A request whose head is unreadable must still be answered. Never show the error: it may quote the request.
+func (r *Request) ReadHead(c *Conn, p *Parser) error {
+	h := &p.header
+	*r = Request{Header: h, conn: c, parser: p}
+	err := h.Read(p.in)
+	r.IsHead, r.IsHTTP11 = h.IsHead(), h.IsHTTP11()
+	if err != nil {
+		r.unread, r.last = true, true
+		if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+			return ErrHeadTooLarge
+		}
+		return err
+	}
+	r.Length = h.ContentLength()
+	r.leftBytes, r.unread = r.Length, r.Length > 0 || r.Length == Chunked
+	r.last = h.ConnectionClose() || c.surplus
+	r.awaitsContinue = r.unread && r.IsHTTP11 && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue"))
+	return nil
+}
+
+// Last reports whether the connection is to end with this request's answer.
+func (r *Request) Last() bool { return r.last }
+
+// MakeLast ends the connection with this request's answer.
+func (r *Request) MakeLast() { r.last = true }
+
+// OpenTunnel lets requests follow a CONNECT, whose "Connection: close" is about the tunnel's end.
+func (r *Request) OpenTunnel() { r.last = r.conn.surplus }
+
+// ReleaseParser leaves the parser to another connection's request.
+func (r *Request) ReleaseParser() {
+	r.returnInput()
+	r.parser, r.Header = nil, nil
+}
+
+// buffered returns what the parser has taken from the connection and not used.
+func (r *Request) buffered() []byte {
+	if r.parser == nil {
+		return nil
+	}
+	buffered, _ := r.parser.in.Peek(r.parser.in.Buffered())
+	return buffered
+}
+
+// returnInput gives that back to the connection.
+func (r *Request) returnInput() {
+	if buffered := r.buffered(); len(buffered) > 0 {
+		r.conn.pending = slices.Concat(buffered, r.conn.pending)
+		r.parser.in.Reset((*input)(r.conn))
+	}
+}
+
+// Buffered returns how many bytes have been taken from the socket, and not yet used.
+func (r *Request) Buffered() int { return len(r.buffered()) + len(r.conn.pending) }
+
+// LookBehind notes whether another request has begun to arrive behind this one. Call it just before the
+// answer's last write. If the body is still to be skipped it does nothing, and Answer.Finish looks instead.
+func (r *Request) LookBehind() {
+	if r.last || r.unread {
+		return
+	}
+	r.returnInput()
+	r.conn.lookForRequest()
+}
+
+// Followers yields the heads that are pipelined behind this request, each with what has come of its body. It sees only
+// the input that has been taken from the socket, and yields nothing if none has come since it last looked. It uses up no input, and does not wait.
+func (r *Request) Followers(yield func(*Header, []byte) bool) {
+	c, ownBytes := r.conn, 0
+	if r.unread {
+		ownBytes = r.leftBytes
+	}
+	if c.searched || ownBytes < 0 || r.Buffered() <= ownBytes {
+		return
+	}
+	c.searched = true
+	behind := slices.Concat(r.buffered(), c.pending)[ownBytes:]
+	if len(bytes.TrimLeft(behind, "\r\n")) == 0 {
+		return
+	}
+	in, h := bufio.NewReaderSize(bytes.NewReader(behind), len(behind)), new(Header)
+	for h.Read(in) == nil {
+		length := h.ContentLength()
+		body, _ := in.Peek(min(max(length, 0), in.Buffered()))
+		if !yield(h, body) || length == Chunked {
+			return
+		}
+		_, _ = in.Discard(len(body))
+	}
+}

@@ -1,0 +1,192 @@
+// Package http1 speaks HTTP/1.1 to clients: it has the connections, TLS, the parsing of a
+// request's head, and the framing of bodies. It knows nothing of what a request means.
+//
+// Its user needs facts that other servers do not give, so it reports them:
+//
+//   - when a request's first byte may have come, at the earliest ([Conn.Arrived]);
+//   - whether the next request was pipelined behind it ([Conn.Followed]);
+//   - whether the answer's last byte was written ([Answer.Broken]);
+//   - whether the client has hung up ([Conn.HasLeft]);
+//   - what became of an answer after it was written ([Fate]).
+//
+// A connection has no goroutine between requests. When one has input, its [Owner] is handed to
+// Config.Pacing.Ready. The user then takes it through these steps, on any goroutines, one at a time:
+//
+//	Conn.Receive, Request.ReadHead, Request.Read, Request.ReleaseParser,
+//	Answer.Start, Answer.EndHead, Answer.Send, Conn.Watch, Answer.Finish, Conn.Next
+//
+// Each step is plain blocking code, and calls Owner.GoAlone before it blocks. So one
+// goroutine can serve many connections in turn, with one [Parser].
+//
+// fasthttp parses the headers, but the loop around it is ours. Its server
+// neither tells a handler how the write went nor asks before it buffers a body.
+package http1
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/net/socket"
+)
+
+// maxSurplusConnections bounds those that are kept past the limit, just long enough to be told so.
+const maxSurplusConnections = 1000
+
+// Config is what a Server is made from.
+type Config struct {
+	// Own returns the owner of a new connection.
+	Own func(*Conn) Owner
+	// Pacing's Ready is given the owners of the connections that have input.
+	Pacing socket.Pacing
+	// Listening, if set, is called when Serve has taken over a listener.
+	Listening func(onLoopback bool)
+
+	TLS *tls.Config // nil for plain HTTP
+	// NotTLS is the whole answer to a client that sends plain HTTP where TLS is expected.
+	NotTLS []byte
+
+	MaxConnections int
+	// Drain is how long Shutdown leaves idle connections open.
+	Drain  time.Duration
+	Logger *slog.Logger
+}
+
+// A Server accepts connections, and ends them when it is shut down.
+type Server struct {
+	cfg Config
+
+	draining atomic.Bool    // each answer ends its connection
+	closing  atomic.Bool    // idle connections end too
+	serving  sync.WaitGroup // counts listeners, connections and calls of Go
+	running  context.Context
+	stop     context.CancelFunc
+
+	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
+	listeners []net.Listener
+	conns     map[*Conn]struct{}
+}
+
+// New returns a server that is ready for Serve.
+func New(cfg Config) *Server {
+	if cfg.TLS != nil {
+		cfg.TLS = cfg.TLS.Clone()
+		cfg.TLS.NextProtos = []string{"http/1.1"}
+		cfg.TLS.DynamicRecordSizingDisabled = true // a client has no use for part of an answer
+	}
+	s := &Server{cfg: cfg, conns: make(map[*Conn]struct{})}
+	s.running, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(ln net.Listener) error {
+	s.mu.Lock()
+	if s.draining.Load() {
+		s.mu.Unlock()
+		return ln.Close() // before it is paced, or its connections would be kept for an Accept
+	}
+	ln, err := socket.Paced(ln, s.cfg.Pacing)
+	if err != nil {
+		s.mu.Unlock()
+		return err
+	}
+	s.listeners = append(s.listeners, ln)
+	s.serving.Add(1)
+	defer s.serving.Done()
+	s.mu.Unlock()
+	socket.Reserve(s.cfg.MaxConnections)
+	if room := socket.Plentiful(); room < s.cfg.MaxConnections {
+		s.cfg.Logger.Warn("the limit on open files allows fewer connections than --max-connections; raise ulimit -n", "connections_and_files", room)
+	}
+	addr, ok := ln.Addr().(*net.TCPAddr)
+	loopback := ok && addr.IP.IsLoopback()
+	if s.cfg.Listening != nil {
+		s.cfg.Listening(loopback)
+	}
+	for {
+		accepted, err := ln.Accept()
+		switch {
+		case err == nil:
+			if c := newConn(s, accepted, loopback); s.admit(c) {
+				c.start()
+			}
+		case s.draining.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors, most likely, and that passes
+			s.cfg.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) admit(c *Conn) bool {
+	scarcity := socket.ScarcityAt(c.socket)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections || scarcity >= socket.OnlyForPeers {
+		_ = c.socket.Close()
+		return false
+	}
+	c.surplus = len(s.conns) >= s.cfg.MaxConnections || scarcity == socket.Scarce
+	s.conns[c] = struct{}{}
+	s.serving.Add(1)
+	return true
+}
+
+func (s *Server) forget(c *Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c)
+	s.serving.Done()
+}
+
+// Running returns a context that ends when Shutdown begins.
+func (s *Server) Running() context.Context { return s.running }
+
+// Go runs f on a new goroutine, for which Shutdown waits. Call it while a listener or a request is being served.
+func (s *Server) Go(f func()) { s.serving.Go(f) }
+
+// Shutdown stops accepting, ends each connection with its next answer, and closes
+// those that stay idle. If ctx ends first, it cuts the requests in flight.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.draining.Store(true)
+	s.stop()
+	for _, ln := range s.listeners {
+		_ = ln.Close()
+	}
+	s.listeners = nil
+	s.mu.Unlock()
+
+	grace := time.AfterFunc(s.cfg.Drain, s.closeIdle)
+	defer grace.Stop()
+	stop := context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for c := range s.conns {
+			_ = c.socket.Close()
+		}
+	})
+	s.serving.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (s *Server) closeIdle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closing.Store(true)
+	for c := range s.conns {
+		c.closeIfIdle()
+	}
+}

@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"readgate/internal/base/assert"
+	"readgate/internal/server/api"
+)
+
+// A handler answers its request, or returns the problem that does, or sets the request's next step.
+type handler func(*exchange) *api.Problem
+
+// A step is the rest of a handler that has stopped, so that its goroutine can serve other requests.
+type step struct {
+	resume   handler // follows the batch's round, or a lobby
+	admitted handler // follows the admission of work that has this cost
+	cost     int
+}
+
+// then has a handler called when a batch next takes the request up.
+func (s *step) then(rest handler) {
+	assert.That(s.resume == nil, "a request has one next step")
+	s.resume = rest
+}
+
+func (s *step) takeResume() (rest handler) {
+	assert.That(s.resume != nil, "a request that is taken up has a next step")
+	rest, s.resume = s.resume, nil
+	return rest
+}
+
+// whenAdmitted has a handler called once the node has room for its work.
+func (s *step) whenAdmitted(cost int, rest handler) {
+	assert.That(s.admitted == nil && s.resume == nil, "a request queues for work before it joins a round")
+	s.admitted, s.cost = rest, cost
+}
+
+func (s *step) takeAdmitted() (rest handler) {
+	assert.That(s.admitted != nil, "a request leaves the queue for work once")
+	rest, s.admitted = s.admitted, nil
+	return rest
+}

@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"bytes"
+	"slices"
+
+	"readgate/internal/gateway/admission"
+	"readgate/internal/storage/delta"
+)
+
+// unsent is what deliver has to write of an answer that shows reads.
+type unsent struct {
+	head  []byte
+	body  delta.Body
+	begun bool // the rest has been written, and head has only the answer's last byte
+}
+
+// complete writes the end of the answer. If that shows a read, it leaves that to the
+// batch, which then announces it.
+func (x *exchange) complete(head []byte, body delta.Body) {
+	if !x.caller.Unsettled() {
+		x.req.LookBehind()
+		x.transmit(head, body)
+		return
+	}
+	if !x.req.IsHead && body.Len() > 0 && x.answer.MayStall(body.Len()) {
+		x.unsent = unsent{head: x.transmitAllButLastByte(head, body), begun: true}
+	} else {
+		x.unsent = unsent{head: head, body: body}
+	}
+}
+
+// transmit writes part of the answer, and notes if the client cannot have it.
+func (x *exchange) transmit(head []byte, body delta.Body) {
+	x.sendParts(x.partsOf(head, body), body.Len())
+}
+
+// maxTrailingSpace bounds what is held back with the last byte.
+const maxTrailingSpace = 4 << 10
+
+// trailingSpace counts the white space at the end of parts. A decoder of JSON is done without it.
+func trailingSpace(parts [][]byte) (n int) {
+	for _, part := range slices.Backward(parts) {
+		kept := len(bytes.TrimRight(part, " \t\r\n"))
+		if n += len(part) - kept; kept > 0 {
+			break
+		}
+	}
+	return min(n, maxTrailingSpace)
+}
+
+// transmitAllButLastByte holds back the last byte that is no white space, and what follows it.
+func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
+	parts := x.partsOf(head, body)
+	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
+	last = slices.Concat(rest...)
+	x.budget.exclude(func() { x.sendParts(first, body.Len()) })
+	return last
+}
+
+func (x *exchange) partsOf(head []byte, body delta.Body) [][]byte {
+	b := x.batch
+	clear(b.parts)
+	b.parts = append(b.parts[:0], head)
+	if !x.req.IsHead {
+		b.parts = body.AppendPieces(b.parts)
+		x.event.SentBytes += body.Len()
+	}
+	return b.parts
+}
+
+// sendParts writes parts, of which bodyBytes are the body, and notes if the client cannot have
+// them. The node's work on the request is done, and what is left depends on the client.
+func (x *exchange) sendParts(parts [][]byte, bodyBytes int) {
+	x.pass.Rest()
+	if bodyBytes <= admission.SmallBytes {
+		x.answer.Send(parts)
+		return
+	}
+	x.GoAlone()
+	x.pass.Holding(max(bodyBytes, x.pass.Held()))
+	transfer := x.conn.watchTransfer()
+	defer transfer.End()
+	for rest := parts; len(rest) > 0 && !x.answer.Broken(); transfer.Step() {
+		var step [][]byte
+		step, rest = cutParts(rest, admission.StepBytes)
+		x.answer.Send(step)
+	}
+}
+
+// cutParts returns the first n bytes of parts, and the rest.
+func cutParts(parts [][]byte, n int) (first, rest [][]byte) {
+	for len(parts) > 0 && len(parts[0]) <= n {
+		n -= len(parts[0])
+		first, parts = append(first, parts[0]), parts[1:]
+	}
+	if len(parts) > 0 {
+		first, parts[0] = append(first, parts[0][:n]), parts[0][n:]
+	}
+	return first, parts
+}
