@@ -18,7 +18,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink, inspect and set a cluster that spans hosts"}
-	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterRemoveCommand(), clusterVouchCommand(), clusterStatusCommand(), clusterSetCommand())
+	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterFoundCommand(), clusterRemoveCommand(), clusterVouchCommand(), clusterStatusCommand(), clusterSetCommand())
 	return cmd
 }
 
@@ -26,6 +26,7 @@ func clusterCommand() *cobra.Command {
 // that go into its config file.
 type enrolment struct {
 	place
+	tuning    *tuning
 	home      pathValue
 	nodeFlags *pflag.FlagSet
 }
@@ -34,7 +35,8 @@ func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
 	e.nodeFlags = pflag.NewFlagSet("node", pflag.ContinueOnError)
 	e.nodeFlags.SortFlags = false
 	e.addFlags(e.nodeFlags)
-	e.nodeFlags.AddFlagSet(newTuning().flags)
+	e.tuning = newTuning()
+	e.nodeFlags.AddFlagSet(e.tuning.flags)
 	cmd.Args, cmd.Flags().SortFlags = cobra.NoArgs, false
 	e.home = "/var/lib/readgate"
 	cmd.Flags().Var(&e.home, "home", "`directory` for the node's config, credentials and data")
@@ -74,8 +76,13 @@ func clusterInitCommand() *cobra.Command {
 		Short: "Found a cluster, with this host as node 0",
 		Long: `Found a cluster, with this host as node 0.
 
-It makes the cluster's secret and this node's credentials, config and data. The
-cluster serves agents once it has as many nodes as replicas.`,
+It makes the cluster's secret and this node's credentials, config and data, and
+refuses a home that holds a secret already. The cluster serves agents once it has
+as many nodes as replicas.
+
+The command to found it waits for node 0 in this host's memory, so that no copy of
+a disk can found it again. If the host reboots before all those nodes are up, or
+the node runs in another container, give the command with readgate cluster found.`,
 		Example: "  readgate cluster init --address 10.0.0.1 --zone a",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			home, err := e.newHome()
@@ -88,7 +95,7 @@ cluster serves agents once it has as many nodes as replicas.`,
 				return err
 			}
 			first := cluster.Node{Address: e.address, URL: e.url, Zone: e.zone}
-			if err := home.BeginFounding(); err != nil {
+			if err := home.BeginFounding(secret); err != nil {
 				return err
 			}
 			if err := founding.found(clusterID, replicas, []cluster.Node{first}, []string{home.Data}); err != nil {
@@ -101,10 +108,13 @@ cluster serves agents once it has as many nodes as replicas.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), initAdvice, clusterID, home.Config, home.Secret, replicas, home.AdminToken)
+			if err := e.tuning.leaveInitCommand(clusterID); err != nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "\nNode 0 cannot be told from here (%v), so you will need readgate cluster found.\n", err)
+			}
 			return nil
 		},
 	}
-	cmd.Flags().IntVar(&replicas, "replicas", local.DefaultReplicas, "`copies` of everything: 3 survive the loss of one node, and 5 of two")
+	cmd.Flags().IntVar(&replicas, "replicas", local.DefaultReplicas, replicasUsage)
 	founding.addFlags(cmd.Flags())
 	return e.command(cmd)
 }
@@ -117,7 +127,8 @@ Take %s to each other host, and give each a number of its own:
 
   readgate cluster join --secret cluster.secret --id 1 --address HOST
 
-Agents are served once %d nodes are up. The admin token is in %s.
+Agents are served once %d nodes are up. If this host reboots before then, or the node
+runs in another container, also run readgate cluster found. The admin token is in %s.
 Keep the secret safe: it admits nodes and holds that token. No running node needs it.
 `
 

@@ -1,21 +1,29 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
+	"net/http"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"readgate/internal/base/wait"
 	"readgate/internal/cli/transfer"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
+	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
 )
+
+const replicasUsage = "`copies` of everything: 3 survive the loss of one node, and 5 of two"
 
 // founding holds what a new cluster is founded with.
 type founding struct {
@@ -32,26 +40,29 @@ func (f *founding) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&f.backup, "for-restore", "found the cluster for this backup `file`; it refuses agents until readgate restore has loaded it")
 }
 
-// settings returns a new cluster's. A flag beats the backup, which beats the default.
-func (f *founding) settings(replicas int) (cluster.Settings, error) {
-	settings, choices := cluster.Settings{Replicas: replicas}, cluster.Defaults()
-	if replicas < 1 {
-		return settings, fmt.Errorf("--replicas %d: it must be 1 at least", replicas)
+// chosen returns what the flags say.
+func (f *founding) chosen(replicas int) (chosen operator.Founding, err error) {
+	if chosen.Replicas = replicas; replicas < 1 {
+		return chosen, fmt.Errorf("--replicas %d: it must be 1 at least", replicas)
 	}
 	if f.backup != "" {
 		header, err := f.header()
 		if err != nil {
-			return settings, err
+			return chosen, err
 		}
-		operator.Await(&settings, header)
-		maps.Copy(choices, header.Settings)
+		chosen.Backup = &header
 	}
-	given, err := f.rules.choices()
+	chosen.Choices, err = f.rules.choices()
+	return chosen, err
+}
+
+// settings returns a new cluster's.
+func (f *founding) settings(replicas int) (cluster.Settings, error) {
+	chosen, err := f.chosen(replicas)
 	if err != nil {
-		return settings, err
+		return cluster.Settings{}, err
 	}
-	maps.Copy(choices, given)
-	return settings.With(choices)
+	return chosen.Settings()
 }
 
 // found writes a new cluster's first map into each of its nodes' directories.
@@ -70,4 +81,60 @@ func (f *founding) found(clusterID string, replicas int, nodes []cluster.Node, d
 		}
 	}
 	return nil
+}
+
+func clusterFoundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "found",
+		Short: "Found a new cluster on nodes that are running",
+		Long: `Found a new cluster on nodes that are running.
+
+You need this if every node was prepared by readgate cluster join, or if node 0
+first ran in another boot or container than readgate cluster init. In the second
+case init has chosen the settings, so give none.
+
+It waits until node 0 hears from as many nodes as there are replicas, and from each
+of its seeds. If any of them knows of the cluster, it changes nothing and succeeds.
+Never run it for a cluster that has served and whose nodes are out of reach.`,
+		Example: "  readgate cluster found --url http://10.0.0.1:7400 --read-scope commit",
+		Args:    cobra.NoArgs,
+	}
+	var founding founding
+	connect := clientFlags(cmd)
+	replicas := cmd.Flags().Int("replicas", operator.DefaultReplicas, replicasUsage)
+	patience := cmd.Flags().Duration("wait", 5*time.Minute, "how long to wait for the nodes")
+	founding.addFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		chosen, err := founding.chosen(*replicas)
+		if err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("replicas") {
+			chosen.Replicas = 0 // init may have chosen another number
+		}
+		client, err := connect()
+		if err != nil {
+			return err
+		}
+		waiting, cancel := context.WithTimeout(cmd.Context(), *patience)
+		defer cancel()
+		for said := ""; ; {
+			var founded operator.Founded
+			err := client.Call(cmd.Context(), http.MethodPost, operator.FoundPath, chosen, &founded)
+			switch problem, refused := errors.AsType[*api.Problem](err); {
+			case err == nil && founded.Now:
+				fmt.Fprintln(cmd.OutOrStdout(), "Founded the cluster. It serves as soon as its nodes are ready.")
+				return nil
+			case err == nil:
+				fmt.Fprintln(cmd.OutOrStdout(), "The cluster has been founded already, so nothing was changed.")
+				return nil
+			case refused && problem.Status != http.StatusServiceUnavailable, !wait.For(waiting, foundingInterval):
+				return err
+			case err.Error() != said:
+				said = err.Error()
+				fmt.Fprintln(cmd.ErrOrStderr(), "Waiting:", said)
+			}
+		}
+	}
+	return cmd
 }

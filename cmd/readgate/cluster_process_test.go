@@ -191,7 +191,7 @@ func TestAClusterIsFoundedJoinedAndLeft(t *testing.T) {
 	stopSecond := join(1)
 	eventually(t, "two have joined", func() bool {
 		out, _ := program(t, "cluster", "status").Output()
-		return strings.Contains(string(out), "Not serving yet: 2 of 3")
+		return strings.Contains(string(out), "Not serving. The cluster is about to be founded: 2 of 3 nodes are up.")
 	})
 	join(2)
 	awaitReady(t, port, port+1, port+2)

@@ -77,7 +77,7 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	case s.Waiting != nil:
 		fmt.Fprintf(out, "Not serving. %s\n\n", s.Waiting.Reason)
 	case len(s.Nodes) == 0:
-		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach.\n", s.Node)
+		_, err := fmt.Fprintf(out, "Node %d has not found its cluster. Its log says which nodes it cannot reach. If the cluster is new, run: readgate cluster found\n", s.Node)
 		return err
 	case !s.Formed:
 		fmt.Fprintf(out, "Not serving yet: %d of %d nodes have joined.\n\n", len(s.Nodes), s.Replicas)

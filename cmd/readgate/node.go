@@ -65,8 +65,8 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one node of a cluster",
 		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
 
-It never founds a cluster; readgate up and readgate cluster init do. If its
-directory is empty or out of date, it catches up from the other nodes.
+It founds a cluster only on the command of readgate cluster init or cluster found.
+If its directory is empty or out of date, it catches up from the other nodes.
 
 The settings that decide verdicts, such as --read-scope, are the cluster's. A node
 needs none of them, and exits if it is given one that the cluster does not have.
@@ -198,6 +198,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
 		go enroll.KeepBars(ctx, enroll.BarsFile(string(o.seedsFile)), o.clusterID, n.KnownBars, logger)
 	}
+	go o.obeyInit(ctx, n, logger)
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
 	config.Naming = n.Naming
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}

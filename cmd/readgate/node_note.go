@@ -74,9 +74,9 @@ func bringOutNote(path string, owner []byte) error {
 	return renameio.WriteFile(path, own, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
-func (o *nodeOptions) noteDirectory() string {
-	if o.noteDir != "" {
-		return string(o.noteDir)
+func (t *tuning) noteDirectory() string {
+	if t.noteDir != "" {
+		return string(t.noteDir)
 	}
 	return defaultNoteDir
 }

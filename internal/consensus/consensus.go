@@ -57,6 +57,8 @@ type Config struct {
 	Fatal     func(error)
 	// Holdings fills in what a report says about partitions.
 	Holdings func(*cluster.Report)
+	// FoundPartitions durably gives the node the empty partitions of a new cluster.
+	FoundPartitions func(genesis *cluster.Map) error
 	// Stalled returns how long the node's disk has not answered, or 0 if that is not long.
 	Stalled func() time.Duration
 
@@ -97,6 +99,7 @@ type Peer struct {
 	offer     cluster.MemberID
 	rejoin    *rejoin.State
 	search    search
+	founder   founderState
 	member    *member // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
 	gaveWay   handover
@@ -169,6 +172,9 @@ func NewPeer(cfg Config) *Peer {
 	onChange(p, rpc.Rules, (*leaderState).onRuleChange)
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
+	})
+	rpc.OnCallAsync(p.RPC, rpc.Found, func(f *Founding, answer func(wire.Message, error)) {
+		p.post(func() { answer(&rpc.None{}, p.onFound(f)) })
 	})
 	p.feeds = feed.NewSource(feed.Config{
 		Self: p.Self, Log: p.Log, RPC: p.RPC, Directory: p.Directory, Committed: &p.committed, Voting: p.Voting, Silent: p.Silent,

@@ -126,10 +126,6 @@ func (o *leaderState) tick() {
 	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
-	//sim:plant second-founding false
-	if !o.current.Formed && o.roster.Load().Formed {
-		return // it leads on a founder's first disk; see founder.go
-	}
 	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
 	if !o.reconfigure() {

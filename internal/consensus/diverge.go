@@ -30,7 +30,8 @@ func (p *Peer) landmark() raftlog.Landmark {
 // serving reports whether the node's side of the cluster is taking commits.
 func (p *Peer) serving() bool {
 	_, alive := p.Directory.Leader()
-	return alive && p.Directory.Map() != nil && !p.forming()
+	known := p.Directory.Map()
+	return alive && known != nil && known.Formed
 }
 
 // diverged takes in that a peer has another history, and whether that one is being served.

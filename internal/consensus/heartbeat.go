@@ -67,7 +67,6 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		p.RPC.Notify(from.Address, rpc.HeartbeatReply, &heartbeatReply{Reply: rejoin.Reply{From: p.Self.ID}, asker: from.Incarnation, differs: true, serving: p.serving()})
 		return
 	}
-	p.checkSoleVoter(max(m.committed.Index, m.report.Durable), m.report.Formed)
 	if m.report.Stalled > 0 && p.Stalled() == 0 { // if all stall, each would give another's place away
 		p.stalls[from.ID] = sighting{address: from.Address, at: time.Now()}
 	}
@@ -76,7 +75,6 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
-	p.search.uncalled = p.search.uncalled && from.ID == p.Self.ID
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}
@@ -104,7 +102,6 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	if known != nil && known.Epoch > epoch {
 		e.cluster = known
 	}
-	e.forming = p.forming()
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
@@ -135,7 +132,6 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		p.diverged(e.From, e.serving)
 		return
 	}
-	p.checkSoleVoter(e.committed.Index, e.roster.Formed)
 	if !p.admit(speaker{e.From, e.host, from, e.tenure, e.member, e.member != 0}) {
 		if e.tenure < p.latestTenure(e.From) { // a member sends no heartbeats to other nodes, and would never learn of it
 			p.refuse(&cluster.Node{ID: e.From, Host: e.host, Address: from, Incarnation: e.Incarnation})
@@ -143,9 +139,6 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		return
 	}
 	p.extendRoster(e.roster)
-	if e.forming && p.roster.Load().Formed {
-		e.cluster, e.leads, e.stamp = nil, 0, cluster.Stamp{} // they may be from a founder's first disk
-	}
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
 		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})

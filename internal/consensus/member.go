@@ -245,7 +245,6 @@ func (m *member) apply(msg *pb.Message) error {
 		}
 	}
 	m.Directory.Learn(m.applied.stamp, m.applied.cluster)
-	m.feeds.SetApplied(m.applied.cluster)
 	m.committed.Raise(m.applied.index)
 	if m.leaderState != nil {
 		m.leaderState.release()

@@ -81,7 +81,6 @@ type heartbeatReply struct {
 	committed raftlog.Landmark
 	differs   bool // its log contradicts the asker's
 	serving   bool // it has a leader, and the cluster has formed
-	forming   bool // its map is of a cluster that has not
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -106,7 +105,6 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
-	c.Bool(&e.forming)
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -40,8 +40,6 @@ type search struct {
 	stamp      cluster.Stamp               // the latest that is known to have committed
 	moved      time.Time                   // when that last changed
 	waited     int                         // heartbeats for which the reason for waiting has stayed the same
-	founding   bool                        // it started as the only voter of a cluster that had not formed; see founder.go
-	uncalled   bool                        // and no other node has called yet
 	rival      sighting                    // of another host with its number, by a peer's last refusal
 }
 
@@ -60,6 +58,7 @@ func (p *Peer) beginSearch() {
 	if successors := p.Log.Successors(); successors.At.Index > voters.At.Index {
 		disk.Voters = successors
 	}
+	disk = p.discountFirstDisk(disk)
 	note := p.Log.KeepNote(p.Note)
 	if note != nil && disk.Lacks(note.Written) {
 		p.Logger.Warn("this disk is older than the node's last process left it")
@@ -75,9 +74,6 @@ func (p *Peer) beginSearch() {
 	p.Log.Claim(p.rejoin.Claim())
 	p.enforceBars()
 	p.extendRoster(cluster.Roster{Grants: noted.Grants})
-	if err := p.awaitCallers(); err != nil {
-		p.Fatal(err)
-	}
 }
 
 // hear takes in a peer's answer to this incarnation of the node.
@@ -163,7 +159,7 @@ func (p *Peer) needed(voter cluster.MemberID) bool {
 	}
 	majority, waited := len(voters)/2+1, time.Since(p.search.leaderless)
 	switch {
-	case present < majority, p.search.uncalled:
+	case present < majority:
 		return false
 	case running >= majority, p.rejoin.Forgetful():
 		return waited > timing.ElectionWait

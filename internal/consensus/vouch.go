@@ -54,6 +54,9 @@ func (p *Peer) reviewWait() {
 			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
 		}
 	}
+	if founding := p.awaitsFounding(); founding != nil && time.Since(p.started) > timing.StragglerWait {
+		waiting = founding
+	}
 	before := p.waiting.Swap(waiting)
 	if waiting == nil || before == nil || before.Reason != waiting.Reason {
 		p.search.waited = 0
@@ -139,16 +142,16 @@ func (w *word) Fields(c *wire.Codec) {
 // Vouch gives an operator's word for a node's disk. The word holds for the node's present
 // incarnation only, and only if that has no leader that commits.
 func (p *Peer) Vouch(ctx context.Context, id cluster.NodeID) error {
-	return p.giveWord(ctx, &word{nodeRequest{id}, false})
+	return p.callNode(ctx, id, rpc.Vouch, &word{nodeRequest{id}, false}, &rpc.None{})
 }
 
 // GiveUpLongerLog is Vouch, and also ends the node's wait for a log that is longer than its own.
 func (p *Peer) GiveUpLongerLog(ctx context.Context, id cluster.NodeID) error {
-	return p.giveWord(ctx, &word{nodeRequest{id}, true})
+	return p.callNode(ctx, id, rpc.Vouch, &word{nodeRequest{id}, true}, &rpc.None{})
 }
 
-func (p *Peer) giveWord(ctx context.Context, w *word) error {
-	id := w.node
+// callNode passes an operator's command to a node that this one hears from. It needs no leader and no map.
+func (p *Peer) callNode(ctx context.Context, id cluster.NodeID, kind rpc.Kind, request, answer wire.Message) error {
 	found := make(chan string, 1)
 	p.post(func() {
 		if id == p.Self.ID {
@@ -162,7 +165,7 @@ func (p *Peer) giveWord(ctx context.Context, w *word) error {
 		if address == "" {
 			return ErrNotHeard
 		}
-		return p.RPC.Call(ctx, time.Second, address, rpc.Vouch, w, &rpc.None{})
+		return p.RPC.Call(ctx, time.Second, address, kind, request, answer)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,11 +10,10 @@ import (
 
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
-// The first disk and a new node elect a leader, and then learn the real map from a node that is no member.
-func TestALeaderOnTheFoundersFirstDiskStopsNoSoundNode(t *testing.T) {
+// The first disk and a new node are alone at first, and then learn the real map from a node that is no member.
+func TestTheFoundersFirstDiskBesideANewNodeStopsNoNode(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
 		const founder, spare, newcomer = 0, 3, 4
 		if slices.ContainsFunc(s.Nodes[0].Status().Nodes, func(m node.Member) bool { return m.Sequencer == (m.ID == spare) }) {
@@ -37,15 +37,15 @@ func TestALeaderOnTheFoundersFirstDiskStopsNoSoundNode(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		s.Net.Heal()
 		time.Sleep(10 * time.Second)
-		for _, i := range []int{1, 2, spare} {
+		for _, i := range []int{founder, 1, 2, spare, newcomer} {
 			select {
 			case err := <-s.Nodes[i].Failed():
 				s.t.Errorf("node %d stopped: %v", i, err)
 			default:
 			}
 		}
-		s.stopsAsDiverged(founder)
-		s.stopsAsDiverged(newcomer)
+		s.awaitReady(founder, newcomer)
+		s.on(founder, "auditor get plan => v2 2")
 		s.on(1, "auditor get plan => v2 2")
 		s.on(spare, "auditor get plan => v2 2")
 	})
@@ -60,27 +60,19 @@ func TestNoSoundNodeFollowsTheLogOfTheFoundersFirstDisk(t *testing.T) {
 		s.Disks[0] = s.foundersFirstDisk()
 		s.Restart(0)
 		newcomer := s.addHost(4, vfs.NewMem())
-		time.Sleep(30 * time.Second) // in which the false log outgrows the real one
+		time.Sleep(30 * time.Second) // in which a false log would outgrow the real one
 		for _, i := range []int{3, 1, 2} {
 			s.Restart(i)
 			time.Sleep(3 * time.Second)
 		}
 		time.Sleep(10 * time.Second)
-		for _, i := range []int{0, newcomer} { // they may have stopped, or wait
-			select {
-			case err := <-s.Nodes[i].Failed():
-				s.t.Logf("node %d stopped: %v", i, err)
-			default:
-			}
-			s.Stop(i)
-		}
 		s.on(1, "auditor get plan => v1 1", "auditor put plan 2 => accepted v2")
-		s.awaitReady(1, 2, 3)
+		s.awaitReady(0, 1, 2, 3, newcomer)
 	})
 }
 
-// With no new node, the first disk says that it is old, and the other two need no vouch.
-func TestAllMembersServeAfterAPowerCutThoughAFirstDiskHasLed(t *testing.T) {
+// The first disk answers as an empty one does, so the other two need no vouch.
+func TestAllMembersServeAfterAPowerCutThoughAFirstDiskCameBackFirst(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.Crash(s.all()...)
@@ -91,13 +83,26 @@ func TestAllMembersServeAfterAPowerCutThoughAFirstDiskHasLed(t *testing.T) {
 		s.Restart(1)
 		s.Restart(2)
 		time.Sleep(20 * time.Second)
-		got := s.Do("auditor get plan node=1")
-		knownbug.Open(s.t, "first-disk-blocks-reboot", got != "unavailable", "with every member up, a read got: %s", got)
-
-		s.Stop(0)
-		s.Stop(newcomer)
-		s.Disks[0] = vfs.NewCrashableMem()
-		s.restart(0)
+		s.on(1, "auditor get plan => v1 1")
+		s.awaitReady(0, newcomer)
 		s.on(0, "auditor get plan => v1 1")
+	})
+}
+
+func TestTheFoundersFirstDiskAmongOnlyNewNodesLeavesOneCluster(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Run("owner put plan 1 => accepted v1")
+		s.Crash(0)
+		s.split(1, 2)
+		s.startHost(0, 0, s.foundersFirstDisk())
+		a, b := s.addHost(3, vfs.NewMem()), s.addHost(4, vfs.NewMem())
+		s.on(1, "sleep 20s", "ann get plan => v1 1", "ann put plan 2 => accepted v2")
+		s.refuse(0, a, b)
+		if w := s.Nodes[0].Status().Waiting; w == nil || w.Command != "readgate cluster found" || !strings.Contains(w.Reason, "If the cluster has ever served") {
+			s.t.Errorf("it says %+v", w)
+		}
+		s.Net.Heal()
+		s.awaitReady(0, a, b)
+		s.on(0, "auditor get plan => v2 2")
 	})
 }

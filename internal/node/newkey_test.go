@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
@@ -148,6 +149,9 @@ func (s *stage) formingPair() {
 	s.must(node.Format(disk, "/data", "test", 0, placement.Genesis(founder, 16, cluster.Settings{Replicas: 3, MaxReads: 10})))
 	s.startHost(0, 0, disk, withKey(100))
 	s.startHost(1, 1, vfs.NewMem(), withKey(102))
+	s.startHost(2, 2, vfs.NewMem(), withKey(104))
+	s.eventually("the founding", func() bool { return s.Nodes[0].Found(s.t.Context(), consensus.Founding{ByInit: true}) == nil })
+	s.Crash(2)
 	time.Sleep(10 * time.Second)
 }
 

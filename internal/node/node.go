@@ -132,6 +132,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.peer = consensus.NewPeer(consensus.Config{
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Stalled: n.stalledFor,
+		FoundPartitions: func(genesis *cluster.Map) error { return n.store.Found(genesis) },
 		Holdings: func(r *cluster.Report) {
 			n.store.Holdings(r)
 			r.Stalled = n.stalledFor()

@@ -109,15 +109,3 @@ func TestATrustedCloneAtItsOriginalsAddressLosesNoCommit(t *testing.T) {
 		knownbug.Open(s.t, "vouch-or-founder-beside-another-host", got == "unavailable", "the clone's side answered %s", got)
 	})
 }
-
-func TestTheFoundersFirstDiskAmongOnlyNewNodesLeavesOneCluster(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
-		s.Run("owner put plan 1 => accepted v1")
-		s.Crash(0)
-		s.split(1, 2)
-		s.startHost(0, 0, s.foundersFirstDisk())
-		s.addHost(3, vfs.NewMem())
-		s.addHost(4, vfs.NewMem())
-		s.staysOneCluster(1, 0)
-	})
-}

@@ -38,7 +38,6 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
-	"readgate/internal/net/wire"
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
 	"readgate/internal/replica/staging"
@@ -148,21 +147,6 @@ func endOfSpan(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		end, _ = bounds(next)
 	}
 	return pebble.SpanPolicy{}, end, nil
-}
-
-// Found writes the empty replicas that a new cluster's map gives a node.
-func Found(env pebbledb.Env, self cluster.NodeID, genesis *cluster.Map) error {
-	db, err := openDatabase(env, 4<<20)
-	if err != nil {
-		return err
-	}
-	for number := range genesis.Partitions {
-		if r := (replica{number: number}); genesis.Partitions[number].Holds(self) {
-			err = errors.Join(err, db.Set(r.key(checkpoints), wire.Marshal(&checkpoint{index: consensus.GenesisIndex}), pebble.NoSync))
-			err = errors.Join(err, db.Set(r.key(allKeysListed), nil, pebble.NoSync))
-		}
-	}
-	return errors.Join(err, new(pebbledb.Flusher).Flush(env.In(DatabaseDir), db), db.Close())
 }
 
 // Open loads the replicas on disk and registers the store's handlers. Call Start

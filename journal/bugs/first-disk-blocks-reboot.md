@@ -1,6 +1,6 @@
 # first-disk-blocks-reboot
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent test on real processes, by a model.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** After a power cut a member waits for the word of all the others. Node 0 and the new node have elected a leader and committed entries, so their log differs from the real one, and nothing is taken from their messages. Node 0 would stop if the other side served, which it cannot.
 
-**Not attempted.** A member whose own log has not formed, and who hears that the cluster has, could give up its seat and its log, as a sole voter does. That drops committed entries on a peer's word, and must never hit a sound member that is only behind.
+**Fix.** A first disk counts as an empty one, and runs Raft only on an operator's command; see [founding](../founding.md). So it elects no leader and has no log of its own.
 
-**Way out.** Stop the new node, and start node 0 on an empty directory. The test does that.
+**An option that lost.** A member whose own log has not formed, and who hears that the cluster has, could give up its seat and its log. That drops committed entries on a peer's word, and must never hit a sound member that is only behind.
 
-**Test.** `TestAllMembersServeAfterAPowerCutThoughAFirstDiskHasLed` in `internal/node`, which is expected to fail.
+**Test.** `TestAllMembersServeAfterAPowerCutThoughAFirstDiskCameBackFirst` in `internal/node`, which failed before.

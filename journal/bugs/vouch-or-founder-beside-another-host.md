@@ -15,6 +15,8 @@ Status: narrowed, still open.
 **What is fixed.** `--trust-disks` now holds only on the host where the disk has its [seat](../hosts.md#seats). A copy at another address, or with another key, must prove its disk.
 So after a reboot in which a member's address changes while another is away, that member needs a vouch. A new host that asks for a vouch while a voter is away now says that the old one must be off, which helps and is no fix.
 
+The founder's case is closed: [only a command founds a cluster](../founding.md), and `TestTheFoundersFirstDiskAmongOnlyNewNodesLeavesOneCluster` passes.
+
 **What remains.** In each row the serving side has the same disks and hears the same messages in both histories.
 
 | case | the history that must be served | the one that looks the same |
@@ -22,12 +24,9 @@ So after a reboot in which a member's address changes while another is away, tha
 | vouch | The hosts of B and C are destroyed. A new host joins as B, and the operator vouches, so that it and A go on with what A has. | B and C are only cut off from A, and commit with each other. |
 | `--trust-disks` | B reboots while A is down, and serves with C. That is all that the flag is for. | A clone of B's machine boots under B's name on C's side of a cut, and B commits with A on the other. |
 | empty clones | One of two nodes loses its data directory, and is started again. | Each side of a cut starts an empty host with the other node's name and key, or with its name in a cluster that has no keys. |
-| founder | `init` has made node 0, and two newly joined nodes call it. | The cluster was formed with two other nodes, which are out of reach, and node 0 runs on its image from before that. |
 
 **Attempts that lost.** These were weighed, and not built.
 - Refusing the vouch whenever the old host and the absent voters could be a majority would close the first case. It would also leave only a backup after the loss of two hosts, and so lose every commit since, where the vouch loses almost none.
 - Tenures cannot help there: B and C never hear from anyone who has granted one.
-- A mark outside node 0's directory that it has founded the cluster is put back with a machine's image. Its note does that job for one boot already.
-- Letting node 0 found a cluster only soon after `init`, or in the same boot, rests on a clock, or refuses an image that was built for later. The operator would then give a word that is as easily wrong.
 
 **Tests.** In `words_test.go` and `newkey_test.go` of `internal/node`. `TestATrustedCopyOnAnotherHostMustProveItsDisk` failed before the fix, and one test for each row is marked as expected to fail.

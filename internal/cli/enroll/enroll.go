@@ -6,7 +6,9 @@
 package enroll
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,7 +86,10 @@ func NewHome(dir string) (*Home, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range append(left, h.Secret, h.draft()) {
+	if h.holdsDraftSecret() {
+		left = append(left, h.Secret)
+	}
+	for _, path := range append(left, h.draft()) {
 		if err := errors.Join(os.RemoveAll(path), pebbledb.SyncDir(files, filepath.Dir(path))); err != nil {
 			return nil, err
 		}
@@ -92,8 +97,8 @@ func NewHome(dir string) (*Home, error) {
 	return h, nil
 }
 
-// BeginFounding comes before a new cluster's data is made, which is kept only if SaveConfig follows.
-func (h *Home) BeginFounding() error {
+// BeginFounding comes before the data of a new cluster with a secret is made, which is kept only if SaveConfig follows.
+func (h *Home) BeginFounding(s *Secret) error {
 	held, err := h.dataFiles()
 	if err != nil {
 		return err
@@ -101,7 +106,24 @@ func (h *Home) BeginFounding() error {
 	if len(held) > 0 {
 		return fmt.Errorf("%s is not empty, and may hold a node's data: move that away, or choose another --home", h.Data)
 	}
-	return writePrivate(h.draft(), nil)
+	if _, err := os.Lstat(h.Secret); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s exists, and may be the only copy of a cluster's secret: to join that cluster run readgate cluster join, "+
+			"and to found another move the file away, or choose another --home", h.Secret)
+	}
+	return writePrivate(h.draft(), s.mark())
+}
+
+// mark returns the line of the draft that tells the attempt's own secret from any other.
+func (s *Secret) mark() []byte {
+	return fmt.Appendf(nil, "# The SHA-256 of the cluster's authority is %x.\n", sha256.Sum256([]byte(s.Authority)))
+}
+
+// holdsDraftSecret reports whether the home's secret is that of the founding which was cut short. It may have been put there since.
+func (h *Home) holdsDraftSecret() bool {
+	draft, _ := os.ReadFile(h.draft()) // a file that cannot be read matches nothing
+	text, _ := os.ReadFile(h.Secret)
+	s, err := ParseSecret(text)
+	return err == nil && bytes.Contains(draft, s.mark())
 }
 
 func (h *Home) isFounding() bool {
@@ -155,7 +177,11 @@ func (h *Home) SaveConfig(settings map[string]any) error {
 	if !h.isFounding() {
 		return writePrivate(h.Config, text)
 	}
-	if err := writePrivate(h.draft(), text); err != nil {
+	mark, err := os.ReadFile(h.draft())
+	if err != nil {
+		return err
+	}
+	if err := writePrivate(h.draft(), append(text, mark...)); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(h.draft(), h.Config), pebbledb.SyncDir(files, h.Dir))

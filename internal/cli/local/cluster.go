@@ -24,13 +24,14 @@ import (
 	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/server/operator"
 	"readgate/internal/storage/pebbledb"
 )
 
 // The defaults for a Shape, and its limit.
 const (
 	DefaultNodes    = 3
-	DefaultReplicas = 3
+	DefaultReplicas = operator.DefaultReplicas
 	DefaultPort     = 7400
 	// MaxNodes is the number of ports below the first peer port.
 	MaxNodes = peerPortOffset

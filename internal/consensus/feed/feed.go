@@ -8,7 +8,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -71,9 +70,8 @@ type Config struct {
 // A Source is a node's access to the committed log. It opens the node's own feeds, and serves those of others.
 type Source struct {
 	Config
-	pushes  chan *push // for the node's pushed feed
-	sorted  sortedCache
-	applied atomic.Pointer[cluster.Map]
+	pushes chan *push // for the node's pushed feed
+	sorted sortedCache
 }
 
 // NewSource registers the source's handlers.
@@ -81,23 +79,8 @@ func NewSource(cfg Config) *Source {
 	p := &Source{Config: cfg, pushes: make(chan *push, maxPushesWaiting)}
 	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
 	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
-	p.RPC.Restrict(rpc.Feed, p.checkCaller)
-	p.RPC.Restrict(rpc.Subscribe, p.checkCaller)
 	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
 	return p
-}
-
-// SetApplied takes the latest map in the node's own log.
-func (p *Source) SetApplied(m *cluster.Map) { p.applied.Store(m) }
-
-// checkCaller keeps the log of a cluster that has not formed to the nodes that have joined it.
-// It may be a false one, from a founder's first disk, which the real cluster's nodes take for a member.
-func (p *Source) checkCaller(from string) error {
-	m := p.applied.Load()
-	if m == nil || m.Formed || slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Address == from }) {
-		return nil
-	}
-	return errNothingNew
 }
 
 // Feed returns a new feed, for use by one goroutine.

@@ -62,7 +62,7 @@ type Roster struct {
 func (m *Map) Roster(votes func(NodeID) bool) Roster {
 	r := Roster{Replaced: m.Replaced, Removed: m.Removed, Formed: m.Formed}
 	if !m.Formed {
-		return r // it may be from a founder's first disk
+		return r // its first map has no key for the founder
 	}
 	r.Epoch = m.Epoch
 	for _, n := range m.Nodes {

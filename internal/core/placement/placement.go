@@ -178,7 +178,7 @@ func Obstacle(m *cluster.Map, health map[cluster.NodeID]cluster.Health, r *clust
 	case slices.ContainsFunc(m.Nodes, answersThere):
 		return "a live node has its address"
 	case !m.Formed && (r.Formed || r.Stored != cluster.PartitionSet{}):
-		return "it has been in this cluster, which has not formed, so the leader's disk must be an old copy"
+		return "it has been in this cluster, so this is a second founding of it"
 	}
 	return ""
 }

@@ -21,6 +21,7 @@ const (
 	Push           // some of those
 	Remove         // an operator's request to take a node out
 	Vouch          // an operator's word for a node's disk
+	Found          // an operator's command to found the cluster
 
 	View      // a session's reads and a key's outcome
 	Heads     // current versions

@@ -30,6 +30,7 @@ var kindNames = map[Kind]string{
 	Push:           "push",
 	Remove:         "remove",
 	Vouch:          "vouch",
+	Found:          "found",
 	View:           "view",
 	Heads:          "heads",
 	Revisions:      "revisions",

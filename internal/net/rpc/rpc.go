@@ -256,18 +256,6 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 	})
 }
 
-// Restrict has a call whose handler is registered fail, unless its caller's address passes a check, which must not block.
-func (e *Endpoint) Restrict(kind Kind, check func(from string) error) {
-	handle := e.handlers[kind]
-	e.handlers[kind] = func(from string, id uint64, payload []byte) {
-		if err := check(from); err != nil {
-			e.send(transport.Gathered, from, kind.lane(), header{failure, id}, text(err.Error()))
-			return
-		}
-		handle(from, id, payload)
-	}
-}
-
 // OnLost registers a function to call when a connection to a peer breaks. It
 // must not block.
 func (e *Endpoint) OnLost(f func(peer string)) { e.onLost = append(e.onLost, f) }

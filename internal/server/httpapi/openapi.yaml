@@ -399,6 +399,25 @@ paths:
       responses:
         "200": {description: The counts., content: {application/json: {schema: {type: object}}}}
         default: *refusal
+  /v1/admin/found:
+    post:
+      operationId: foundCluster
+      tags: *operators
+      summary: Found a new cluster on the nodes that are running. It answers 503 while some are missing.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                replicas: {type: integer, minimum: 1}
+                settings: {type: object, additionalProperties: {type: string}}
+                backup: {type: object, description: "The header of a backup, as readgate cluster found --for-restore sends it."}
+      responses:
+        "200":
+          description: The cluster exists. `now` is false if it did before, and nothing was changed.
+          content: {application/json: {schema: {type: object, properties: {now: {type: boolean}}}}}
+        default: *refusal
   /v1/admin/vouch:
     post:
       operationId: vouchForDisk

@@ -53,6 +53,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	server.ShareTokens(n)
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return nil, vouch(n, r) })
+	server.MountJSON("POST "+FoundPath, o.found)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
 		"GET " + NamesPath:         o.names,

@@ -53,7 +53,7 @@ var plants = map[string]int{
 	"vote-below-the-bound": 2, // a node votes for a log that lacks what its disk may have lost
 	"unfenced-twin":        3, // a process is heard though another has been granted a later tenure
 	"swap-beside-a-twin":   4, // and a member ID is swapped in one entry, though it may be running on another host
-	"second-founding":      4, // the founder's first disk forms another cluster
+	"second-founding":      2, // the founder's first disk forms another cluster
 	"trusted-old-disk":     2, // a node votes with a disk that has forgotten something
 
 	// Storage.

@@ -44,7 +44,7 @@ var probes = []string{
 	"disk vouched for",
 	"tenure superseded",
 	"barred host dismissed",
-	"founder's first disk noticed",
+	"founded on an empty disk",
 	"absent voter excused",
 	"logs found to differ",
 	"damaged files set aside",

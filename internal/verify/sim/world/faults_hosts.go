@@ -1,6 +1,7 @@
 package world
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -91,20 +92,30 @@ func (w *world) lingerHost() {
 	}()
 }
 
+// commandFounding gives the operator's command through any node, and reports whether the cluster has been founded.
+func (w *world) commandFounding() (founded bool) {
+	pick(w.hosts...).call(2*time.Second, func(ctx context.Context, n *node.Node) {
+		err := n.Found(ctx, consensus.Founding{Settings: w.settings, Chosen: true, Partitions: w.partitions})
+		founded = err == nil || errors.Is(err, consensus.ErrFounded)
+	})
+	return founded
+}
+
 // rewindFounder puts back the disk with which node 0 founded the cluster alone.
 func (w *world) rewindFounder() {
 	i := slices.IndexFunc(w.hosts, func(h *host) bool { return h.id == 0 })
-	// A host that has never joined would help it to found another, as it did the first time.
-	unjoined := slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.joined })
-	if w.firstDisk == nil || i < 0 || unjoined || w.twinned || !w.mayLose(w.hosts[i]) {
+	if w.firstDisk == nil || i < 0 || w.twinned || !w.mayLose(w.hosts[i]) {
 		return
 	}
 	founder := w.hosts[i]
 	w.reach("founder's first disk put back")
-	if chance(0.5) { // it meets only nodes that have no log
+	if chance(0.5) { // it meets only nodes that have no log, and some that are new
 		nodes, near, far := founder.status().Nodes, []*host{founder}, []*host(nil)
+		for range pick(0, w.settings.Replicas-1) {
+			w.join()
+		}
 		for _, h := range w.hosts {
-			if slices.ContainsFunc(nodes, func(m node.Member) bool { return m.ID == h.id && !m.Sequencer }) {
+			if !h.joined || slices.ContainsFunc(nodes, func(m node.Member) bool { return m.ID == h.id && !m.Sequencer }) {
 				near = append(near, h)
 			} else if h != founder {
 				far = append(far, h)

@@ -120,9 +120,15 @@ func (w *world) found() {
 	}
 	if !genesis.Formed {
 		w.firstDisk = w.hosts[0].disk.image()
+		if chance(0.5) { // every host was prepared by cluster join
+			w.hosts[0].disk.files = vfs.NewCrashableMem()
+		}
 	}
 	for _, h := range w.hosts {
 		h.start()
+	}
+	if !genesis.Formed {
+		w.await("the cluster to be founded", w.commandFounding)
 	}
 	w.heal()
 	go func() {

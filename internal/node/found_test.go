@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
+)
+
+// empty cuts the power of some nodes, and gives them empty disks.
+func (s *stage) empty(nodes ...int) {
+	s.Crash(nodes...)
+	for _, i := range nodes {
+		s.Disks[i] = vfs.NewCrashableMem()
+	}
+}
+
+// found gives the nodes a second to hear each other, and then sends one of them the command for some replicas.
+func (s *stage) found(via, replicas int) error {
+	settings, err := cluster.Settings{Replicas: replicas}.With(cluster.Defaults())
+	s.must(err)
+	time.Sleep(time.Second)
+	return s.Nodes[via].Found(s.t.Context(), consensus.Founding{Settings: settings, Chosen: true, Partitions: 16})
+}
+
+func (s *stage) fails(err error, want string) {
+	s.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		s.t.Fatalf("got the error %v, want %q", err, want)
+	}
+}
+
+func TestEmptyNodesAreFoundedOnceAndOnlyOnCommand(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 4}, func(s *stage) {
+		s.empty(s.all()...)
+		s.Restart(1)
+		s.fails(s.found(1, 3), consensus.ErrNotHeard.Error())
+		s.Restart(0)
+		s.fails(s.found(1, 3), "2 of 3 nodes are up")
+		s.Restart(2)
+		s.fails(s.found(1, 3), "no node with the address n3 answers")
+		s.Restart(3)
+		s.refuse(s.all()...) // a command that was refused is not kept
+		s.must(s.found(1, 3))
+		s.AwaitReady()
+		s.Run("owner put plan 1 => accepted v1")
+
+		s.empty(0)
+		s.Crash(1, 2)
+		s.Restart(0)
+		s.fails(s.found(0, 1), consensus.ErrFounded.Error()) // node 3, which is no member, knows
+		s.restart(1, 2)
+		for i := range s.Nodes {
+			s.fails(s.found(i, 3), consensus.ErrFounded.Error())
+			s.on(i, "auditor get plan => v1 1")
+		}
+	})
+}
+
+func TestACommandCannotChangeTheSettingsOfAFirstDisk(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.empty(s.all()...)
+		s.Disks[0] = s.foundersFirstDisk()
+		for i := range s.Nodes {
+			s.Restart(i)
+		}
+		s.fails(s.found(2, 2), consensus.ErrOtherSettings.Error())
+		s.must(s.found(2, 3))
+		s.AwaitReady()
+	})
+}
+
+// The founder may or may not have stored its first map, have led, or have added a learner.
+func TestAFoundingThatLosesPowerIsFinishedByTheSameCommand(t *testing.T) {
+	for after := time.Duration(0); after < 1500*time.Millisecond; after += 75 * time.Millisecond {
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+				s.empty(s.all()...)
+				for i := range s.Nodes {
+					s.Restart(i)
+				}
+				s.must(s.found(0, 3))
+				time.Sleep(after)
+				s.Crash(0)
+				s.Restart(0)
+				if err := s.found(1, 3); !errors.Is(err, consensus.ErrFounded) {
+					s.must(err)
+				}
+				s.AwaitReady()
+				s.Run("owner put plan 1 => accepted v1")
+			})
+		})
+	}
+}
