@@ -21,6 +21,10 @@ type Write struct {
 	Edits       []Replacement // of an Edit, applied in order
 	// Text marks a Put whose content is UTF-8 whatever its type says, as an Append's and an Edit's always is.
 	Text bool
+	// Literal is set if the write's author has said that Content is meant exactly as it is.
+	Literal bool
+	// MayBeBase64 marks Content that a model may have meant as base64, if that is how it was shown the shard.
+	MayBeBase64 bool
 	// Condition, if set, must hold for the shard as it stands.
 	Condition *Condition
 	// RestsOn, if set, is the version that the write's author says it has read, or 0 if it found none.

@@ -25,6 +25,9 @@ var errOvertaken = errors.New("the version to write over has been replaced")
 // changesBase reports whether the write is made from its base's content.
 func (t *target) changesBase() bool { return t.Kind == readgate.Append || t.Kind == readgate.Edit }
 
+// needsBase reports whether the write cannot be judged without its base's content.
+func (t *target) needsBase() bool { return t.changesBase() || t.MayBeBase64 }
+
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
@@ -59,7 +62,7 @@ func (c *commit) describeBases(ctx context.Context) error {
 // unchargedBytes returns the most content that the first step may bring for a write.
 func (c *commit) unchargedBytes(t *target) int {
 	switch {
-	case t.changesBase():
+	case t.needsBase():
 		return min(admission.SmallBytes, maxUnchargedBytes/len(c.targets))
 	case t.Kind == readgate.Put && len(t.Content) > maxInlineBytes:
 		return maxDiffedBytes(len(t.Content))
@@ -72,13 +75,16 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 	var withheld []*target
 	loaded, kept, searched := 0, 0, 0
 	for _, t := range c.targets {
-		if !t.changesBase() {
+		if !t.needsBase() {
 			continue
 		}
 		if t.base.Withheld() {
 			withheld = append(withheld, t)
 		}
 		size := t.base.Size()
+		if t.Kind == readgate.Put {
+			size = 0 // none of it is kept
+		}
 		inEdits, _ := edit.SearchedBytes(size, t.Edits)
 		for _, e := range t.Edits {
 			size -= len(e.Old)

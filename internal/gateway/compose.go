@@ -45,6 +45,9 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	c.composeSlowest(ctx)
 	total := 0
 	for _, t := range c.targets {
+		if refusal := t.doubtfulEncoding(); refusal != nil {
+			return refusal, nil
+		}
 		t.compose(ctx)
 		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
 			return refusal, nil

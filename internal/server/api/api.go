@@ -70,10 +70,13 @@ type Caller struct {
 	Quiet gateway.Connection
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
+	// AskForVersions is as in a gateway.CommitRequest.
+	AskForVersions bool
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
 	Outcome readgate.Outcome
 
+	writes   []readgate.Write  // of the last commit
 	receipts []gateway.Receipt // of the reads that are not yet settled
 }
 

@@ -15,9 +15,11 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	if p := c.checkCommit(key, writes); p != nil {
 		return gateway.Committing{}, p
 	}
+	c.writes = writes
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
+		AskForVersions: c.AskForVersions,
 	}), nil
 }
 

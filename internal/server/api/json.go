@@ -9,6 +9,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"readgate"
 )
 
 // WithoutBOM returns a body as UTF-8 with no byte-order mark.
@@ -69,6 +71,30 @@ func (f *Flag) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	value, err := strconv.ParseBool(word)
 	*f = Flag(value)
 	return err
+}
+
+// A Version is a position, which a model may also send as a string or with a fraction of zero.
+type Version struct {
+	Position readgate.Position
+	Given    bool // it is false for null and "" too
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (v *Version) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
+	token, err := dec.ReadToken()
+	if err != nil {
+		return err
+	}
+	digits := token.String()
+	if digits == "null" || digits == "" {
+		return nil
+	}
+	n, err := strconv.ParseFloat(digits, 64) // positions are below 2^53, so this is exact
+	if err != nil || n < 0 || n >= 1<<53 || n != float64(uint64(n)) {
+		return Problemf(BadRequest, "The value at %.200q must be a version that you have read, such as 17: fix it or leave it out.", dec.StackPointer())
+	}
+	*v = Version{readgate.Position(n), true}
+	return nil
 }
 
 // A text is a JSON string decoded straight to bytes, which saves a copy.

@@ -56,7 +56,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case UnsupportedEncoding:
 		return http.StatusUnsupportedMediaType
-	case readgate.KeyReused, readgate.EditMismatch:
+	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.EncodingNeeded:
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests

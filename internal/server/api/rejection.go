@@ -54,9 +54,12 @@ func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
 		stale = append(stale, s)
 	}
 	var p *Problem
-	if len(stale) < len(reads) {
+	switch {
+	case len(stale) < len(reads):
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
-	} else {
+	case len(reads) == 1 && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
+		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
+	default:
 		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard (or its "diff") and every listing (to its last page, and not shallow) under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	}
 	p.Stale, p.Hidden = stale, len(reads)-len(stale)

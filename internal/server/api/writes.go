@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"encoding/base64"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -102,35 +104,90 @@ func (a *array[T]) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 // clients generated from a schema send every member.
 type JSONWrite struct {
 	Shard       string    `json:"shard"`
+	Version     Version   `json:"version"`
 	ContentType string    `json:"content_type"`
+	Encoding    string    `json:"encoding"`
 	Content     *text     `json:"content"`
 	Append      *text     `json:"append"`
 	Edits       *editList `json:"edits"`
 	Delete      Flag      `json:"delete"`
 }
 
+// Kind returns the write's kind, and reports whether it has exactly one.
+func (j JSONWrite) Kind() (kind readgate.WriteKind, ok bool) {
+	kinds := 0
+	for k, given := range [...]bool{
+		readgate.Put: j.Content != nil, readgate.Append: j.Append != nil, readgate.Edit: j.Edits != nil, readgate.Delete: bool(j.Delete),
+	} {
+		if given {
+			kind = readgate.WriteKind(k)
+			kinds++
+		}
+	}
+	return kind, kinds == 1
+}
+
+// WithoutPlaceholders leaves out the "", [] and 0 that a model gives for members which it does
+// not use. It does so only if exactly one kind is left, so a placeholder never empties a shard.
+func (j JSONWrite) WithoutPlaceholders() JSONWrite {
+	bare := j
+	if j.Content != nil && len(*j.Content) == 0 {
+		bare.Content = nil
+	}
+	if j.Append != nil && len(*j.Append) == 0 {
+		bare.Append = nil
+	}
+	if j.Edits != nil && len(*j.Edits) == 0 {
+		bare.Edits = nil
+	}
+	kind, ok := bare.Kind()
+	if !ok {
+		return j
+	}
+	if (kind == readgate.Append || kind == readgate.Edit) && j.Version.Position == 0 {
+		bare.Version = Version{}
+	}
+	return bare
+}
+
 // Write returns the write that the members describe.
 func (j JSONWrite) Write() (readgate.Write, *Problem) {
-	w := readgate.Write{Shard: j.Shard, ContentType: j.ContentType}
-	kinds := 0
-	if j.Content != nil {
-		w.Kind, w.Content, w.Text = readgate.Put, *j.Content, true
-		kinds++
-	}
-	if j.Append != nil {
-		w.Kind, w.Content = readgate.Append, *j.Append
-		kinds++
-	}
-	if j.Edits != nil {
-		w.Kind, w.Edits = readgate.Edit, *j.Edits
-		kinds++
-	}
-	if j.Delete {
-		w.Kind = readgate.Delete
-		kinds++
-	}
-	if kinds != 1 {
+	kind, ok := j.Kind()
+	w := readgate.Write{Shard: j.Shard, Kind: kind, ContentType: j.ContentType}
+	switch {
+	case !ok:
 		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits" and "delete": true.`, j.Shard)
+	case kind == readgate.Put:
+		w.Content, w.Text = *j.Content, true
+	case kind == readgate.Append:
+		w.Content = *j.Append
+	case kind == readgate.Edit:
+		w.Edits = *j.Edits
 	}
-	return w, nil
+	if j.Version.Given {
+		w.RestsOn = new(j.Version.Position)
+	}
+	p := decodeContent(&w, j.Encoding)
+	return w, p
+}
+
+// decodeContent applies a write's "encoding".
+func decodeContent(w *readgate.Write, encoding string) *Problem {
+	switch strings.ToLower(encoding) {
+	case "", "utf-8", "utf8", "text":
+	case "literal":
+		w.Literal = true
+	case "base64":
+		if w.Kind == readgate.Append || w.Kind == readgate.Edit {
+			return Problemf(BadRequest, `Nothing was written, because only "content" can be in base64: write the whole of %.80q.`, w.Shard)
+		}
+		decoded, err := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(bytes.TrimSpace(w.Content), "="))
+		if err != nil {
+			return Problemf(BadRequest, `Nothing was written, because the content of %.80q is not base64 (%v): fix it, or leave out "encoding" if it is text.`, w.Shard, err)
+		}
+		w.Content, w.Text, w.Literal = decoded, false, true
+	default:
+		return Problemf(BadRequest, `Nothing was written, because %.40q is no "encoding" here: leave it out for text, or give "base64".`, encoding)
+	}
+	return nil
 }

@@ -14,7 +14,11 @@ It remembers all that you read, and rejects your write if any of it has changed 
 After a rejection, read again every shard that it names, reconsider, and only then write.`
 
 // versions are those of the protocol, newest first. The first has server/discover in place of initialize.
-var versions = []string{"2026-07-28", "2025-11-25", "2025-06-18", "2025-03-26", "2024-11-05"}
+var versions = []string{"2026-07-28", "2025-11-25", "2025-06-18", "2025-03-26"}
+
+// sseVersion is not offered, since its transport is not served. Some clients ask for it
+// over the newer transport, and give up if they are answered with another.
+const sseVersion = "2024-11-05"
 
 type object = map[string]any
 
@@ -38,7 +42,7 @@ func (x *exchange) describe(m *message) *failure {
 	switch m.Method {
 	case "initialize":
 		version := m.Params.Version
-		if !slices.Contains(versions[1:], version) {
+		if !slices.Contains(versions[1:], version) && version != sseVersion {
 			version = versions[1]
 		}
 		x.answer.Client = rand.Text()

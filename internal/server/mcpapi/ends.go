@@ -46,6 +46,6 @@ func (e *Ends) Post() []byte {
 		return nil
 	}
 	// The tool and the protocol's version may be in the middle. Only a commit is long, and a result of the latest version suits all.
-	m.Params.Name, m.Params.Arguments, m.Params.Meta.Version = "commit", nil, "unknown"
+	m.Params.Name, m.Params.Arguments, m.Params.Meta.Version = "commit", nil, versions[0]
 	return marshal(&m)
 }

@@ -3,7 +3,9 @@ package mcpapi
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,19 +16,30 @@ import (
 	"readgate/internal/server/api"
 )
 
-// The error codes of JSON-RPC.
+// The error codes of JSON-RPC, and then those that MCP adds.
 const (
 	parseError     = -32700
 	invalidRequest = -32600
 	methodNotFound = -32601
 	invalidParams  = -32602
 	internalError  = -32603
+
+	headerMismatch     = -32020
+	unsupportedVersion = -32022
 )
 
 // A failure is a JSON-RPC error.
 type failure struct {
 	code    int
 	problem *api.Problem
+}
+
+// status returns the HTTP status of the failure of a request that came alone.
+func (f *failure) status(m *message) int {
+	if f.code == headerMismatch || f.code == unsupportedVersion || f.code == methodNotFound && m.isModern() {
+		return f.problem.Status
+	}
+	return http.StatusOK // an older client takes a 404 for the end of its session
 }
 
 // A message is a request or a notification, with the parameters of every method that has any.
@@ -47,6 +60,9 @@ type message struct {
 
 func (m *message) isRequest() bool { return len(m.ID) > 0 && m.ID.Kind() != 'n' }
 
+// isModern reports whether the request is of the protocol's newest version.
+func (m *message) isModern() bool { return m.Params.Meta.Version == versions[0] }
+
 // arguments returns a call's arguments, which a client may leave out or send as the string that encodes them.
 func (m *message) arguments() []byte {
 	switch arguments := m.Params.Arguments; {
@@ -66,13 +82,10 @@ var envelope = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowD
 // parse returns the messages of a post: at least one, or a failure.
 func parse(body []byte) (messages batch, isBatch bool, _ *failure) {
 	body = api.WithoutBOM(body)
-	var err error
 	isBatch = jsontext.Value(body).Kind() == '['
-	if isBatch {
-		err = json.Unmarshal(body, &messages, envelope)
-	} else {
-		messages = make(batch, 1)
-		err = json.Unmarshal(body, &messages[0], envelope)
+	messages, err := decodePost(body, isBatch, jsontext.AllowInvalidUTF8(true))
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) && strings.Contains(string(e.JSONPointer), "/params/arguments/") {
+		messages, err = decodePost(body, isBatch, envelope)
 	}
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return nil, false, &failure{invalidRequest, p}
@@ -81,14 +94,25 @@ func parse(body []byte) (messages batch, isBatch bool, _ *failure) {
 		return nil, false, &failure{parseError, api.Problemf(api.BadRequest, "The body is not JSON-RPC (%s): send one MCP message as UTF-8 JSON.", api.Cause(err))}
 	}
 	if len(messages) == 0 || slices.ContainsFunc(messages, malformed) {
-		return nil, false, &failure{invalidRequest, api.Problemf(api.BadRequest, `Give each message a "method", and each request an "id" that is a number or a string of at most %d bytes.`, readgate.MaxNameBytes)}
+		return nil, false, &failure{invalidRequest, api.Problemf(api.BadRequest, `Nothing was done: give each message a "method", and each request an "id" that is a number or a string of at most %d bytes.`, readgate.MaxNameBytes)}
 	}
 	return messages, isBatch, nil
 }
 
+func decodePost(body []byte, isBatch bool, options json.Options) (messages batch, err error) {
+	if isBatch {
+		err = json.Unmarshal(body, &messages, options)
+		return messages, err
+	}
+	messages = make(batch, 1)
+	return messages, json.Unmarshal(body, &messages[0], options)
+}
+
+// malformed is also true of a call that has no ID. Taken for a notification, it would get 202 and not be made.
 func malformed(m message) bool {
 	usableID := (m.ID.Kind() == '0' || m.ID.Kind() == '"') && len(m.ID) <= readgate.MaxNameBytes && m.ID.IsValid()
-	return m.Method == "" || m.isRequest() && !usableID
+	needsID := m.isRequest() || m.Method == "tools/call" || len(m.ID) > 0 && !strings.HasPrefix(m.Method, "notifications/")
+	return m.Method == "" || needsID && !usableID
 }
 
 // A batch is decoded one message at a time, so that it can stop at the limit.
@@ -124,7 +148,7 @@ func marshal(value any) []byte {
 	if listing, ok := value.(api.Listing); ok {
 		return listing.AppendJSON(nil)
 	}
-	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 	return text
 }
 
@@ -135,20 +159,28 @@ func appendHead(out []byte, id jsontext.Value) []byte {
 	return append(append(out, `{"jsonrpc":"2.0","id":`...), id...)
 }
 
-func appendError(out []byte, id jsontext.Value, f *failure) []byte {
+func appendError(out []byte, m *message, f *failure) []byte {
+	type data struct {
+		*api.Problem
+		Supported []string `json:"supported,omitzero"`
+		Requested string   `json:"requested,omitzero"`
+	}
 	body := struct {
-		Code    int          `json:"code"`
-		Message string       `json:"message"`
-		Data    *api.Problem `json:"data"`
-	}{f.code, f.problem.Detail, f.problem}
-	out = append(appendHead(out, id), `,"error":`...)
+		Code    int    `json:"code"`
+		Message string `json:"message"`
+		Data    data   `json:"data"`
+	}{f.code, f.problem.Detail, data{Problem: f.problem}}
+	if f.code == unsupportedVersion {
+		body.Data.Supported, body.Data.Requested = versions, m.Params.Meta.Version
+	}
+	out = append(appendHead(out, m.ID), `,"error":`...)
 	return append(append(out, marshal(body)...), '}')
 }
 
 // beginResult starts a response, up to where its result's members go.
 func beginResult(out []byte, m *message) []byte {
 	out = append(appendHead(out, m.ID), `,"result":{`...)
-	if m.Params.Meta.Version != "" {
+	if m.isModern() {
 		out = append(out, `"resultType":"complete",`...)
 	}
 	return out

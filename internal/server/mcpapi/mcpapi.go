@@ -7,6 +7,7 @@
 package mcpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -32,13 +33,14 @@ const (
 
 // A Post is one HTTP request to the endpoint.
 type Post struct {
-	Caller *api.Caller
-	Body   []byte
+	Caller  *api.Caller
+	Body    []byte
+	Headers Headers
 	// Key is the Idempotency-Key, if any. It is that of a commit which has none among its arguments.
 	Key string
 	// Client is the Mcp-Session-Id, if any. It only tells one client's request IDs from another's.
 	Client []byte
-	// Arrive sets the Caller's Arrival. It is called if a commit may have to wait behind other messages.
+	// Arrive sets the Caller's Arrival. It is called if a commit may have to wait, as behind other messages.
 	Arrive func()
 	// Round is where a post of one read or one commit puts its operation, to share a round with other
 	// requests. Reading or Committing then follows that operation, and the Answer is Pending.
@@ -121,20 +123,21 @@ func Serve(ctx context.Context, post Post) *Answer {
 	messages, isBatch, failed := parse(post.Body)
 	if failed != nil {
 		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
-		a.Body = appendError(a.Body, nil, failed)
+		a.Body = appendError(a.Body, new(message), failed)
 		return a
 	}
 	if isBatch {
 		x.serveBatch(messages)
+		a.Status = 0 // one request's failure is not the batch's
 	} else {
 		x.serve(&messages[0])
 	}
 	switch i := slices.IndexFunc(a.Calls, func(c Call) bool { return c.Problem != nil }); {
 	case len(a.Body) > 0, a.Pending():
-		a.Status = http.StatusOK
+		a.Status = cmp.Or(a.Status, http.StatusOK)
 	case i >= 0: // a notification has failed, and only HTTP can say so
 		a.Status = a.Calls[i].Problem.Status
-		a.Body = appendError(a.Body, nil, &failure{invalidRequest, a.Calls[i].Problem})
+		a.Body = appendError(a.Body, new(message), &failure{invalidRequest, a.Calls[i].Problem})
 	default:
 		a.Status = http.StatusAccepted
 	}
@@ -195,14 +198,23 @@ func (x *exchange) serve(m *message) {
 		wait.Before(x.ctx)
 		call.Problem = x.cancel(m)
 	case !m.isRequest(): // no other notification matters to a server without state
-	case m.Method == "tools/call":
-		failed = x.callTool(m, call)
 	default:
-		failed = x.describe(m)
+		failed = x.serveRequest(m, call)
 	}
 	if failed != nil {
-		x.answer.Body, call.Problem = appendError(x.answer.Body, m.ID, failed), failed.problem
+		x.answer.Body, call.Problem = appendError(x.answer.Body, m, failed), failed.problem
+		x.answer.Status = failed.status(m)
 	}
+}
+
+func (x *exchange) serveRequest(m *message, call *Call) *failure {
+	if failed := checkHeaders(x.Headers, m); failed != nil {
+		return failed
+	}
+	if m.Method == "tools/call" {
+		return x.callTool(m, call)
+	}
+	return x.describe(m)
 }
 
 func (m *message) cancels() bool { return m.Method == "notifications/cancelled" && !m.isRequest() }

@@ -23,7 +23,7 @@ func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
 	for _, m := range messages {
 		switch {
 		case m.Method != "tools/call":
-			responses = append(responses, appendError(nil, m.ID, &failure{internalError, p}))
+			responses = append(responses, appendError(nil, &m, &failure{internalError, p}))
 		case m.commits() && proxyMayRepeat:
 			responses = append(responses, appendOutput(nil, &m, output{about: forRepeat(p)}, true))
 		default:

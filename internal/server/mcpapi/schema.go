@@ -1,11 +1,11 @@
 package mcpapi
 
 import (
-	"strconv"
+	"cmp"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"readgate"
 	"readgate/internal/server/api"
 )
 
@@ -19,20 +19,43 @@ type schema struct {
 	Items       *schema    `json:"items,omitzero"`
 }
 
-type properties map[string]schema
+type property struct {
+	name string
+	schema
+}
+
+// properties keep their order. A model writes its arguments in that order, and a prompt cache needs the same from every node.
+type properties []property
+
+func (ps properties) MarshalJSONTo(enc *jsontext.Encoder) error {
+	err := enc.WriteToken(jsontext.BeginObject)
+	for _, p := range ps {
+		err = cmp.Or(err, enc.WriteToken(jsontext.String(p.name)), json.MarshalEncode(enc, p.schema))
+	}
+	return cmp.Or(err, enc.WriteToken(jsontext.EndObject))
+}
 
 func objectOf(p properties, required ...string) *schema {
 	return &schema{Type: "object", Properties: p, Required: required}
 }
 
-func text(description string) schema { return schema{Type: "string", Description: description} }
+func text(name, description string) property {
+	return property{name, schema{Type: "string", Description: description}}
+}
 
-func flag(description string) schema { return schema{Type: "boolean", Description: description} }
+func flag(name, description string) property {
+	return property{name, schema{Type: "boolean", Description: description}}
+}
 
-// The arguments below are decoded more freely than their schemas say, because models and
-// clients send an unset option as null, a number as a string, and a string as a number.
+func integer(name, description string) property {
+	return property{name, schema{Type: "integer", Description: description}}
+}
 
-// A word is a string that may come as a number.
+func array(name, description string, items *schema) property {
+	return property{name, schema{Type: "array", Description: description, Items: items}}
+}
+
+// A word is a string that may come as a number, or as null if it is not set.
 type word string
 
 func (w *word) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
@@ -45,24 +68,4 @@ func (w *word) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 		return nil
 	}
 	return api.Problemf(api.BadRequest, "The value at %.200q must be a string.", dec.StackPointer())
-}
-
-// A version is a position that may come as a string, or with a fraction of zero.
-type version readgate.Position
-
-func (v *version) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	token, err := dec.ReadToken()
-	if err != nil {
-		return err
-	}
-	digits := token.String()
-	if digits == "null" || digits == "" {
-		return nil
-	}
-	n, err := strconv.ParseFloat(digits, 64) // positions are below 2^53, so this is exact
-	if err != nil || n < 0 || n >= 1<<53 || n != float64(uint64(n)) {
-		return api.Problemf(api.BadRequest, "The value at %.200q must be a version that you have read, such as 17: fix it or leave it out.", dec.StackPointer())
-	}
-	*v = version(n)
-	return nil
 }

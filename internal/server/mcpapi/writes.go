@@ -1,0 +1,144 @@
+package mcpapi
+
+// A model often writes back what it was shown. But the result of read is not the document: it has a
+// heading, and shows bytes that are not text in base64. Neither may be stored as if it were the content.
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"regexp"
+
+	"github.com/go-json-experiment/json"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/server/api"
+)
+
+// A write is one of /v1/commits, as a model sends it.
+type write struct {
+	api.JSONWrite
+	Shard word `json:"shard"`
+}
+
+func (w write) Write() (readgate.Write, *api.Problem) {
+	w.JSONWrite.Shard = string(w.Shard)
+	decoded, p := w.WithoutPlaceholders().Write()
+	decoded.MayBeBase64 = !decoded.Literal && base64Text.Match(decoded.Content[:min(len(decoded.Content), base64Bytes)])
+	return decoded, p
+}
+
+// base64Text matches text that starts with 12 characters of base64, or is a shorter one and nothing else.
+// It is given the first base64Bytes.
+var base64Text = regexp.MustCompile(`^\s*(?:[A-Za-z0-9+/]{12}|(?:[A-Za-z0-9+/]{4}){0,2}[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2}\s*$)`)
+
+const base64Bytes = 32
+
+// writeOne returns a tool whose arguments are one write of /v1/commits, of one kind. needs names the argument that it takes.
+func writeOne(kind readgate.WriteKind, needs string) func(*invocation) (output, *api.Problem) {
+	return func(in *invocation) (output, *api.Problem) {
+		var args struct {
+			write
+			Key word `json:"idempotency_key"`
+		}
+		args.Delete = kind == readgate.Delete
+		if p := in.decode(&args); p != nil {
+			return output{}, p
+		}
+		if given, ok := args.WithoutPlaceholders().Kind(); !ok || given != kind {
+			return output{}, api.Problemf(api.BadRequest, `Nothing was written: this tool takes %s besides "shard", "version" and "idempotency_key", so call it again that way.`, needs)
+		}
+		w, p := args.Write()
+		if p != nil {
+			return output{}, p
+		}
+		return in.commit(args.Key, []readgate.Write{w})
+	}
+}
+
+func writeMany(in *invocation) (output, *api.Problem) {
+	var args struct {
+		Writes api.WriteList[write] `json:"writes"`
+		Key    word                 `json:"idempotency_key"`
+	}
+	if p := in.decode(&args); p != nil {
+		return output{}, p
+	}
+	return in.commit(args.Key, args.Writes)
+}
+
+func (in *invocation) commit(key word, writes []readgate.Write) (_ output, p *api.Problem) {
+	if len(writes) > 0 {
+		in.call.Shard = writes[0].Shard
+	}
+	if key == "" && in.Key != "" && in.severalCommits {
+		return output{}, api.Problemf(api.BadRequest, `Nothing was written, because one Idempotency-Key header cannot name several commits: give each call its own "idempotency_key".`)
+	}
+	for i := range writes {
+		if p := in.refuseHeading(&writes[i]); p != nil {
+			return output{}, p
+		}
+	}
+	in.Caller.AskForVersions = true
+	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, cmp.Or(string(key), in.Key), writes); p == nil {
+		in.rest = (*invocation).finishCommit
+	}
+	return output{}, p
+}
+
+func (in *invocation) finishCommit() (output, *api.Problem) {
+	_, p := in.Caller.FinishCommit(in.ctx, *in.Committing)
+	if p != nil && in.Caller.ProxyKey != "" {
+		p = forRepeat(p)
+	}
+	if p != nil {
+		// A model with only these tools cannot follow a link, and must not be
+		// shown the token in it.
+		for i, stale := range p.Stale {
+			if stale.Diff != "" {
+				p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
+			}
+		}
+		return output{}, p
+	}
+	return output{about: in.Caller.Accepted()}, nil
+}
+
+// refuseHeading refuses text that starts with the heading of its own shard, or with that of a read which the
+// session has made of another. Any other line of that shape is the user's own JSON.
+func (in *invocation) refuseHeading(w *readgate.Write) *api.Problem {
+	h, ok := headingOf(w.Content)
+	if !ok || w.Literal {
+		return nil
+	}
+	if h.Shard != w.Shard {
+		if !in.Caller.Grant.MayRead(h.Shard) {
+			return nil
+		}
+		wait.Before(in.ctx)
+		in.Arrive()
+		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version)
+		if err != nil {
+			return api.ProblemOf(err)
+		} else if !held {
+			return nil
+		}
+	}
+	return api.Problemf(api.BadRequest, `Nothing was written, because the text for %q starts with the line that read puts before a shard's content: `+
+		`leave that line out, or give "encoding": "literal" if it belongs to the document.`, w.Shard)
+}
+
+// maxHeadingBytes has room for a name and a type whose every byte is escaped.
+const maxHeadingBytes = 8 * (readgate.MaxNameBytes + readgate.MaxContentTypeBytes)
+
+// headingOf returns the heading on the first line of a text, if it has one.
+func headingOf(text []byte) (heading, bool) {
+	line, _, _ := bytes.Cut(bytes.TrimLeft(text[:min(len(text), maxHeadingBytes)], "\ufeff \t\r\n"), []byte("\n"))
+	if !bytes.HasPrefix(line, []byte("{")) {
+		return heading{}, false
+	}
+	var h heading
+	err := json.Unmarshal(line, &h, json.RejectUnknownMembers(true))
+	return h, err == nil && readgate.ValidShard(h.Shard) && h.Version != 0
+}
