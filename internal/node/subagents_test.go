@@ -16,9 +16,12 @@ func TestARefetchedShardStaysSoThroughCheckpointsAndRestarts(t *testing.T) {
 			short get other                               => v1 0
 			short put other 1 version=v1 scope=commit     => accepted v3
 			once get left                                 => v2 600
-			sleep 5m`)
+			sleep 1m`)
 		for node := range 3 {
-			s.restart(node)
+			s.Stop(node)
+			s.Run("long put left 600 mcp=yes => version_needed")
+			s.Restart(node)
+			s.AwaitReady()
 		}
 		s.Run(`long put left 600 mcp=yes              => version_needed
 			short get other                        => v3 1

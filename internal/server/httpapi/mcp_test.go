@@ -331,7 +331,7 @@ func TestMCPArgumentsAsClientsSendThem(t *testing.T) {
 		{"edit", `{"shard": 2024, "edits": "[{\"old\": \"a\", \"new\": \"b\"}]", "idempotency_key": null}`, "", "position"},
 		{"read", `{"shard": "2024", "since": "` + first + `"}`, "", "}\nb\n"},
 		{"read", `{"shard": "2024", "since": ` + first + `.0}`, "", "}\nb\n"},
-		{"commit", `{"writes": "[{\"shard\": \"x\", \"content\": \"\", \"edits\": null}, {\"shard\": \"2024\", \"delete\": \"true\"}]", "idempotency_key": 7}`, "", "position"},
+		{"commit", `{"writes": "[{\"shard\": \"x\", \"content\": \"\", \"edits\": null}, {\"shard\": \"2024\", \"delete\": \"true\", \"version\": LATEST}]", "idempotency_key": 7}`, "", "position"},
 		{"commit", `{"writes": [{"shard": "y", "content": ""}, {"shard": "x", "edits": [{"old": "?", "new": ""}]}]}`, readgate.EditMismatch, ""},
 		{"list", `{"shallow": "true"}`, "", `["x"]`},
 		{"read", `{"shard": "x"}`, "", "}\n"},
@@ -342,7 +342,8 @@ func TestMCPArgumentsAsClientsSendThem(t *testing.T) {
 		{"write", `{"shard": "x", "content": {"a": 1}}`, api.BadRequest, "encode it"},
 		{"delete", `{"shard": "x", "idempotency_key": ""}`, "", "position"},
 	} {
-		text := s.call(1, c.tool, c.arguments, c.code)
+		latest := s.do("HEAD", annsShards+"2024", "").version()
+		text := s.call(1, c.tool, strings.Replace(c.arguments, "LATEST", latest, 1), c.code)
 		equal(t, text+" has "+c.want, strings.Contains(text, c.want), true)
 	}
 }

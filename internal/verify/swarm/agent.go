@@ -118,7 +118,7 @@ func (a *agent) dropRefetches() {
 		if plainShard.MatchString(stale.Shard) {
 			r := getRequest(a.session, stale.Shard)
 			r.drop = true
-			a.fetch(r)
+			a.fetch(&r)
 		}
 	}
 }
@@ -162,11 +162,11 @@ func (a *agent) chooseTask() {
 
 // readAll fetches the task's shards, and drafts a change to each that it will write.
 func (a *agent) readAll() bool {
-	if a.listed != "" && !a.fetch(listRequest(a.session, a.listed)) {
+	if a.listed != "" && !a.fetch(new(listRequest(a.session, a.listed))) {
 		return false
 	}
 	for _, name := range a.named {
-		if !a.read(name, nil) {
+		if _, ok := a.read(name, nil); !ok {
 			return false
 		}
 	}
@@ -176,8 +176,12 @@ func (a *agent) readAll() bool {
 			a.drafts[i].existed = false
 			onContent = func(base []byte) { a.revise(&a.drafts[i], a.shards[i], base) }
 		}
-		if !a.read(name, onContent) {
+		version, ok := a.read(name, onContent)
+		if !ok {
 			return false
+		}
+		if i < len(a.drafts) {
+			a.drafts[i].version = version
 		}
 		if i < len(a.drafts) && !a.drafts[i].existed {
 			a.drafts[i].rewrite(a.corpus, a.rng, a.shards[i].bytes())
@@ -186,7 +190,7 @@ func (a *agent) readAll() bool {
 	return true
 }
 
-func (a *agent) read(name string, onContent func([]byte)) bool {
+func (a *agent) read(name string, onContent func([]byte)) (_ readgate.Position, ok bool) {
 	r := getRequest(a.session, name)
 	switch i := slices.IndexFunc(a.stale, func(s history.Stale) bool { return s.Shard == name }); {
 	case a.habits.MCP:
@@ -195,17 +199,18 @@ func (a *agent) read(name string, onContent func([]byte)) bool {
 		r = diffRequest(a.session, a.stale[i])
 	}
 	r.onContent = onContent
-	return a.fetch(r)
+	ok = a.fetch(&r)
+	return r.op.Version, ok
 }
 
 // fetch sends a request that is a read, and counts its answer.
-func (a *agent) fetch(r request) bool {
+func (a *agent) fetch(r *request) bool {
 	if a.over() {
 		return false
 	}
 	r.hangUp = a.chance(a.habits.HangUps)
 	due := a.elapsed() - a.pace.late
-	a.send(&r)
+	a.send(r)
 	now := a.elapsed()
 	a.ledger.note(now, func(t *Tally) { t.read(&r.op, now-due) })
 	return answered(&r.op)
@@ -373,6 +378,9 @@ func (a *agent) jsonWrites(from, to int) []object {
 			w["append"] = string(d.text[d.from:d.to])
 		default:
 			w["edits"] = []object{{"old": string(d.old), "new": string(d.text[d.from:d.to])}}
+		}
+		if a.habits.MCP && !a.writes[i].Partial {
+			w["version"] = d.version
 		}
 		writes = append(writes, w)
 	}

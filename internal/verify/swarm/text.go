@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+
+	"readgate"
 )
 
 // A corpus is invented Markdown prose. Documents are passages copied from it,
@@ -84,6 +86,7 @@ type draft struct {
 	old      []byte
 	whole    bool // the draft keeps nothing, and the three fields above are unset
 	existed  bool
+	version  readgate.Position // that was read
 }
 
 func (d *draft) rewrite(c corpus, rng *rand.Rand, sizeBytes int) {
