@@ -78,7 +78,9 @@ Once every earlier agent has been stopped, run:
 
   readgate lift-quarantine --earlier-agents-stopped
 
-Tokens are as they were at the backup: revoke again any that were revoked since.
+The backup's tokens are suspended. Revoke again any that were revoked since, then run:
+
+  readgate token resume --all
 `
 
 func liftQuarantineCommand() *cobra.Command {

@@ -1,20 +1,15 @@
 package main
 
 import (
-	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"readgate/internal/base/logqueue"
-	"readgate/internal/base/textfile"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
 )
@@ -101,13 +96,9 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 		MaxConnections: o.maxConnections,
 	}
 	if o.adminTokenFile != "" {
-		token, err := textfile.Read(string(o.adminTokenFile))
-		if err != nil {
+		var err error
+		if c.AdminToken, err = readAdminToken(string(o.adminTokenFile)); err != nil {
 			return c, err
-		}
-		c.AdminToken = strings.TrimSpace(string(token))
-		if c.AdminToken == "" || !utf8.ValidString(c.AdminToken) || strings.ContainsFunc(c.AdminToken, unicode.IsControl) {
-			return c, fmt.Errorf("%s must hold one line of text: the admin token", o.adminTokenFile)
 		}
 	}
 	return c, o.configureFixedURLs(&c)

@@ -10,9 +10,12 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/base/textfile"
 	"readgate/internal/cli/admin"
 	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
@@ -23,7 +26,7 @@ const tokensPath = "/v1/admin/tokens"
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
 	connect := clientFlags(cmd)
-	cmd.AddCommand(tokenIssueCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect))
+	cmd.AddCommand(tokenIssueCommand(connect), tokenListCommand(connect), tokenRevokeCommand(connect), tokenResumeCommand(connect), tokenRetireCommand(connect))
 	return cmd
 }
 
@@ -67,7 +70,7 @@ func tokenIssueCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath, grant, &issued); err != nil {
 				return err
 			}
-			cmd.PrintErrf("Issued token %s to %s: %s.\n", issued.ID, issued.Holder, rights(&issued.Grant))
+			cmd.PrintErrf("Issued token %s to %s: %s.\n", issued.ID, issued.Holder, rights(&issued.Token))
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), issued.Secret)
 			return err
 		},
@@ -108,7 +111,7 @@ func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List the tokens in force, and those that have lately expired",
+		Short: "List the tokens that are in force, suspended or lately expired",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, err := connect()
@@ -125,7 +128,7 @@ func tokenListCommand(connect func() (*admin.Client, error)) *cobra.Command {
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "ID\tHOLDER\tISSUED\tRIGHTS")
 			for _, t := range list.Tokens {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.ID, t.Holder, t.Issued.Format(time.RFC3339), rights(&t.Grant))
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", t.ID, t.Holder, t.Issued.Format(time.RFC3339), rights(&t))
 			}
 			return table.Flush()
 		},
@@ -153,8 +156,73 @@ func tokenRevokeCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	}
 }
 
-// rights sums up a grant in a line.
-func rights(g *access.Grant) string {
+func tokenResumeCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var asked httpapi.Resumption
+	cmd := &cobra.Command{
+		Use:   "resume (ID... | --all)",
+		Short: "Put tokens that a restore has suspended in force again",
+		Long: "Put tokens that a restore has suspended in force again.\n\n" +
+			"A backup cannot say which of its tokens were revoked later. Revoke those again before you use --all.",
+		RunE: func(cmd *cobra.Command, ids []string) error {
+			if asked.IDs = ids; asked.All == (len(ids) > 0) {
+				return errors.New("give either IDs from readgate token list, or --all")
+			}
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/resume", asked, nil); err != nil {
+				return err
+			}
+			cmd.PrintErrln("Resumed.")
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&asked.All, "all", false, "resume every suspended token")
+	return cmd
+}
+
+func tokenRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   "retire FILE",
+		Short: "Withdraw the first admin token that is in a file, for good",
+		Long: "Withdraw the first admin token that is in a file, for good.\n\n" +
+			"Give the nodes a new --admin-token-file first, and run this with the new token.\n" +
+			"A host that later joins from an old cluster.secret then refuses the old token too.",
+		Example: "  readgate token retire admin.token.old",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret, err := readAdminToken(args[0])
+			if err != nil {
+				return err
+			}
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			if err := client.Call(cmd.Context(), http.MethodPost, tokensPath+"/retire", httpapi.Retirement{Secret: secret}, nil); err != nil {
+				return err
+			}
+			cmd.PrintErrln("Retired. It can read and change nothing, on any node.")
+			return nil
+		},
+	}
+}
+
+func readAdminToken(file string) (string, error) {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return "", err
+	}
+	secret := strings.TrimSpace(string(text))
+	if secret == "" || !utf8.ValidString(secret) || strings.ContainsFunc(secret, unicode.IsControl) {
+		return "", fmt.Errorf("%s must hold one line of text: the admin token", file)
+	}
+	return secret, nil
+}
+
+// rights sums up what a token allows in a line.
+func rights(g *access.Token) string {
 	var parts []string
 	add := func(has bool, format string, args ...any) {
 		if has {
@@ -175,5 +243,6 @@ func rights(g *access.Grant) string {
 	add(g.Scope != "", "scope %s", g.Scope)
 	add(!g.Expires.IsZero(), "until %s", g.Expires.Format(time.RFC3339))
 	add(g.Expired(time.Now()), "expired")
+	add(g.Suspended, "suspended")
 	return strings.Join(parts, ", ")
 }

@@ -65,7 +65,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	rpc.OnCall(n.endpoint, rpc.Tokens, n.tokens.answer)
+	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Observed, n.answerObserved)
 	if cfg.Note != nil {

@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
 )
 
 // Each node's server goes by a copy of the table of tokens. After a revocation all are asked to fetch it again.
@@ -16,18 +19,37 @@ const (
 	refreshTimeout = time.Second
 
 	errNoServer rpc.Error = "the node has no server yet"
+	errNewerMap rpc.Error = "the node has a newer map, which may list nodes that were not asked"
 )
 
 type tokenCopies struct {
 	refresh atomic.Pointer[func(context.Context) error]
 }
 
-func (t *tokenCopies) answer(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
-	refresh := t.refresh.Load()
+// A refreshCall has the epoch of the map whose nodes are being asked.
+type refreshCall struct{ epoch uint64 }
+
+func (r *refreshCall) Fields(c *wire.Codec) { wire.Int(c, &r.epoch) }
+
+// answerRefresh fetches the table. The leader is among those asked, and so tells a caller whose map is out of date.
+func (n *Node) answerRefresh(ctx context.Context, call *refreshCall) (*rpc.None, error) {
+	refresh := n.tokens.refresh.Load()
 	if refresh == nil {
 		return nil, errNoServer
 	}
-	return &rpc.None{}, (*refresh)(ctx)
+	m := n.directory.Map()
+	err := (*refresh)(ctx)
+	if err == nil && m != nil && m.Epoch > call.epoch {
+		err = errNewerMap
+	}
+	return &rpc.None{}, err
+}
+
+// InMap reports whether the node's map lists it, at its present address.
+func (n *Node) InMap() bool { return listsAddress(n.directory.Map(), n.cfg.Address) }
+
+func listsAddress(m *cluster.Map, address string) bool {
+	return slices.ContainsFunc(m.AllNodes(), func(n cluster.Node) bool { return n.Address == address })
 }
 
 // OnRefreshTokens sets the function that fetches this node's copy of the table.
@@ -35,10 +57,14 @@ func (n *Node) OnRefreshTokens(refresh func(context.Context) error) { n.tokens.r
 
 // RefreshTokens has every node fetch the table. It fails unless all have.
 func (n *Node) RefreshTokens(ctx context.Context) error {
+	m := n.directory.Map()
+	if leader, _ := n.directory.Leader(); !listsAddress(m, leader.Address) {
+		return errNewerMap
+	}
 	var calls errgroup.Group
-	for _, peer := range n.directory.Map().AllNodes() {
+	for _, peer := range m.Nodes {
 		calls.Go(func() error {
-			return n.endpoint.Call(ctx, refreshTimeout, peer.Address, rpc.Tokens, &rpc.None{}, &rpc.None{})
+			return n.endpoint.Call(ctx, refreshTimeout, peer.Address, rpc.Tokens, &refreshCall{m.Epoch}, &rpc.None{})
 		})
 	}
 	return calls.Wait()

@@ -1,6 +1,6 @@
 # KB27
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** reading the caveats in the docs, by a model. It has three parts.
 
@@ -15,20 +15,23 @@ That was 5 s at first, which was [too long](revocation-takes-five-seconds.md). C
 
 **Test.** `TestARevocationReturnsOnlyWhenNoNodeHonoursTheToken` in `internal/server/httpapi`.
 
-## A rejection's `diff` link repeats a token that was in the URL: open
+## A rejection's `diff` link repeated a token that was in the URL: fixed
 
-The API says that the link may be added to the host, and an agent whose token is only in its base URL then has no other way to send it. Without the token that documented use would get 401.
-An agent that sends its token in a header is never shown it. MCP's rejections have no link.
+**Cause.** The link may be added to the host, so it had to carry a token that the agent has only in its base URL. A model could then see that token.
 
-**Tried, and taken out.** With the token left out of the link, the agent in the test below got 401 when it followed the link as the API says.
-The token goes back only to the client that has just sent it, so no right is gained, but a model may then see it.
-A link with a signed capability of its own would mend that. It is a new kind of credential, with keys that all nodes must share, so no fix is left to try short of a new feature.
+**Fix.** Such a rejection has no link. The agent fetches the shard, as the detail says. MCP's rejections still say how to ask for a diff.
 
-**Test.** `TestARejectionDoesNotShowTheToken` in `internal/server/httpapi`, which is expected to fail.
+**What lost.** With only the token left out of the link, an agent that followed it got 401. A link with a signed capability would need keys that all nodes share.
 
-## A restore brings back tokens that were revoked after the backup: open
+**Test.** `TestARejectionDoesNotShowTheToken` in `internal/server/httpapi`.
 
-No fix is possible from the backup alone. "The token was revoked after the backup" and "it was not" give the same file, and in the second case the token must work, since a backup promises to keep the tokens.
-The revocation is lost like any other commit after the backup's position. `restore` says to revoke such tokens again.
+## A restore brought back tokens that were revoked after the backup: fixed
 
-**Test.** `TestATokenThatWasRevokedAfterABackupStaysRevoked` in `internal/cli/transfer`, which is expected to fail.
+**Cause.** "The token was revoked after the backup" and "it was not" give the same file.
+
+**Fix.** A restore loads every token as suspended, and `readgate token resume` puts them in force. We had thought that no fix was possible, because we assumed that a restored token must work at once.
+But a restore already needs an operator, and already keeps agents from committing until that operator acts.
+
+**Cost.** One more command after a restore.
+
+**Test.** `TestATokenThatWasRevokedAfterABackupStaysRevoked` in `internal/cli/transfer`.

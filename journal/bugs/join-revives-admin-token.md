@@ -1,6 +1,6 @@
 # join-revives-admin-token
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the independent test of the operator's tools, by a model.
 
@@ -8,14 +8,14 @@ Status: narrowed, still open.
 
 **Cause.** The page left out a place. `cluster.secret` holds that token too, and `cluster join` copies it from there.
 
-**Fix.** The page was what was wrong, and now gives all the steps. No code changed, so the tester's script, which follows the old page, still shows the old token.
+**Fix.** `readgate token retire FILE` stores the old token's hash in the table of tokens. A first fix only gave the missing step on the page, and nothing enforced that.
 
-**Not built.** `join` runs with no cluster to ask. A node cannot take a token that differs from its peers' for a retired one either: each node may be given its own, and they differ during every replacement.
+A node must admit its file's token with no table, or nobody could vouch for a cluster that has no quorum. So the token is admitted unless the last copy lists it as retired,
+and is then checked like an issued one: against a fresh table before anything is shown, and by the leader before any change. That needs no list of the routes that work without a quorum.
+
+**What lost.** A node cannot take a token that differs from its peers' for a retired one: each node may be given its own, and they differ during every replacement.
 A token of its own for each new host would break every script that uses the first token at any node.
 
-**What is left.** Nothing enforces the steps. A `join` from a copy of the secret that was not edited still gives its node the old token, with no warning, also on a host that had the new one.
-To refuse it, the cluster would have to store the hashes of retired first tokens, which takes a command to retire one and a new kind of record.
+**Cost.** A host that has never reached a quorum takes its file's token for a vouch and for its status. Whoever has an old `cluster.secret` can add nodes anyway.
 
-**Cost.** None.
-
-**Tests.** `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate` is expected to fail. `TestAHostJoinsWithTheAdminTokenThatWasWrittenIntoTheSecret` in `internal/cli/enroll` follows the new step. It passes without any change to the code.
+**Tests.** `TestAJoinFromAnOldSecretDoesNotReviveTheFirstAdminToken` in `cmd/readgate`, and `TestARetiredTokenDoesNothingOnANodeThatHasNoTable` in `internal/server/access`.

@@ -1,6 +1,6 @@
 # new-node-misses-revocation
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent check of a record against every promise, written by a model, in its run on `4a6d553`.
 
@@ -10,8 +10,9 @@ The run had two such reports in 50,846 checks. The one that we traced was the ne
 **Cause.** A node can fetch the table of tokens before the map has it. A revocation asks only the nodes in its own node's map to fetch the table again, and does not wait if they all have.
 So the new node goes by its copy for 2.5 s at most. It can show data to the token, but change nothing, since the leader checks the token behind every change.
 
-**What is left to try.** Neither was built: it was found after the last change of behaviour.
-- Trust no copy from before the map had this node, and take the map for a revocation as of that revocation's position.
-- Always wait the 2.5 s. That is simple, and slows every revocation.
+**Fix.** A node trusts no copy that it began to fetch before its map listed it: until then each request fetches the table.
+A revocation sends the epoch of its map, and a node with a newer map says so. The leader is always among those asked, so a revoking node that has not heard of the newcomer waits out the 2.5 s.
 
-**Test.** `TestARevocationReachesANodeThatHasJustStarted` in `internal/server/access`, which is expected to fail. It showed the bug in 200 runs of 200.
+**What lost.** To wait 2.5 s always is simpler, and showed the bug in 0 of 20 runs. But it slows every revocation.
+
+**Test.** `TestARevocationReachesANodeThatHasJustStarted` in `internal/server/access`. Before the fix it showed the bug in 200 runs of 200.

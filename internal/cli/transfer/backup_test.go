@@ -70,6 +70,7 @@ func TestARestoreKeepsThePromisesOfTheClusterBefore(t *testing.T) {
 	s.Restart(2)
 	s.AwaitReady()
 
+	s.want("", "-", "POST", "/v1/admin/tokens/resume", `{"all": true}`)
 	budget := s.want("", "bob", "GET", "budget", "", reader)
 	equal(t, "budget", budget.body+" "+budget.contentType, "50 text/csv")
 	equal(t, "a version goes forward", budget.version > last, true)

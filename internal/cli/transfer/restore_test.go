@@ -25,7 +25,6 @@ import (
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
-	"readgate/internal/verify/knownbug"
 )
 
 // writeBackup makes a file that is whole, whatever it holds.
@@ -202,13 +201,26 @@ func TestTokensCannotChangeUntilARestoreIsOver(t *testing.T) {
 func TestATokenThatWasRevokedAfterABackupStaysRevoked(t *testing.T) {
 	old := newSite(t, nodetest.Options{})
 	bearer := old.issue(access.Grant{Holder: "leaked", Read: []string{""}})
+	kept, other := old.issue(access.Grant{Holder: "kept", Read: []string{""}}), old.issue(access.Grant{Holder: "other", Read: []string{""}})
 	file, _ := old.backup()
 	tokens := decode[httpapi.TokenList](t, old.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens
 	old.want("", "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")
 	s := foundFor(t, file, nodetest.Options{})
 	must(t, s.restore(file))
-	got := s.do("a", "GET", "/v1/shards", "", bearer)
-	knownbug.Open(t, "KB27", got.code == api.Unauthorized, "the revoked token got %s", got.body)
+	const resume = "/v1/admin/tokens/resume"
+	s.want(api.NotFound, "-", "POST", resume, `{"ids": ["`+tokens[0].ID+`", "mistyped"]}`)
+	s.want(api.BadRequest, "-", "POST", resume, `{"ids": []}`)
+	s.want("", "-", "POST", resume, `{"ids": ["`+tokens[1].ID+`"]}`)
+	s.want(api.Unauthorized, "a", "GET", "/v1/shards", "", bearer)
+	s.want("", "a", "GET", "/v1/shards", "", kept)
+	for _, token := range decode[httpapi.TokenList](t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
+		equal(t, token.Holder+" is suspended", token.Suspended, token.Holder != "kept")
+	}
+	s.want("", "-", "DELETE", "/v1/admin/tokens/"+tokens[0].ID, "")
+	s.want(api.Unauthorized, "a", "GET", "/v1/shards", "", other)
+	s.want("", "-", "POST", resume, `{"all": true}`)
+	s.want("", "a", "GET", "/v1/shards", "", other)
+	s.want(api.Unauthorized, "a", "GET", "/v1/shards", "", bearer)
 }
 
 func TestTheQuarantineHoldsInObserveMode(t *testing.T) {
@@ -217,6 +229,7 @@ func TestTheQuarantineHoldsInObserveMode(t *testing.T) {
 	file, _ := old.backup()
 	s := foundFor(t, file, nodetest.Options{})
 	must(t, s.restore(file))
+	s.want("", "-", "POST", "/v1/admin/tokens/resume", `{"all": true}`)
 	s.want(readgate.SessionPruned, "ann", "PUT", "plan", "", observed)
 	s.want("", "-", "PATCH", operator.SettingsPath, `{"observe": "true"}`)
 	s.want(readgate.SessionPruned, "bob", "PUT", "plan", "")

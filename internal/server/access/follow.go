@@ -45,8 +45,8 @@ func (s *Store) lastCopy() *snapshot {
 func (s *Store) Follow(ctx context.Context, file string) {
 	// A file that is missing or damaged is as good as none: it will be written again.
 	if content, err := os.ReadFile(file); err == nil {
-		grants, _ := grantsIn(readgate.Document{Exists: true, Content: content})
-		s.saved.Store(&snapshot{grants: grants})
+		index, _ := indexOf(readgate.Document{Exists: true, Content: content})
+		s.saved.Store(&snapshot{index: index})
 	}
 	var written readgate.Position
 	for {

@@ -3,8 +3,8 @@
 //
 // It promises that no secret is stored, that the sessions of different holders
 // never share a name, and that no node honours a token once
-// its revocation has been acknowledged. The one exception is
-// Store.LastKnown, which lets operators watch a cluster that has no quorum.
+// its revocation has been acknowledged. The exceptions are for a cluster that has no quorum:
+// Store.LastKnown lets operators watch it, and a node's first admin token lets them mend it.
 package access
 
 import (

@@ -8,7 +8,6 @@ import (
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
-	"readgate/internal/verify/knownbug"
 )
 
 // A node can fetch the table before the map has it, and a revocation asks only the nodes in the map.
@@ -31,9 +30,6 @@ func TestARevocationReachesANodeThatHasJustStarted(t *testing.T) {
 		if err := revoker.Revoke(t.Context(), token.ID); err != nil {
 			t.Fatal(err)
 		}
-		_, err := newcomer.Authenticate(t.Context(), secret, time.Now())
-		knownbug.ByChance(t, "new-node-misses-revocation", err != nil, "the new node honours the revoked token")
-		time.Sleep(access.MaxTableAge)
 		authenticate(t, newcomer, secret, access.ErrUnknownToken)
 	})
 }

@@ -32,8 +32,7 @@ func (g *Grant) Holds() bool {
 		return true
 	}
 	now, cached := time.Now(), g.source.store.cache.Load()
-	_, err := cached.lookUp(g.source.sum, now)
-	return err == nil && now.Sub(cached.asOf) < MaxTableAge
+	return g.endedIn(cached, now) == nil && cached.age(now) < MaxTableAge
 }
 
 // Check returns a *readgate.Refusal unless the grant's token is in force now. It waits for a new copy of the table if it must.
@@ -48,7 +47,7 @@ func (g *Grant) Check(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(context.Background(), lastChance)
 		defer cancel()
 	}
-	if now := time.Now(); now.Sub(s.cache.Load().asOf) >= MaxTableAge && s.refresh(ctx, now) != nil {
+	if now := time.Now(); s.cache.Load().age(now) >= MaxTableAge && s.refresh(ctx, now) != nil {
 		return errUnchecked
 	}
 	_, err := g.Claim()
@@ -61,17 +60,26 @@ func (g *Grant) Claim() (claim sequencer.Right, _ error) {
 		return claim, nil
 	}
 	cached := g.source.store.cache.Load()
-	switch _, err := cached.lookUp(g.source.sum, time.Now()); {
-	case errors.Is(err, ErrExpiredToken):
-		return claim, errExpiredMeanwhile
-	case err != nil:
-		return claim, errRevokedMeanwhile
+	if err := g.refusalBy(cached); err != nil {
+		return claim, err
 	}
-	claim.Subject, claim.AsOf = readgate.ID(tokenOf(g.source.sum)), cached.upTo
+	// The first admin token may come before any fetch, and an AsOf of 0 would claim nothing.
+	claim.Subject, claim.AsOf = readgate.ID(tokenOf(g.source.sum)), max(cached.upTo, 1)
 	if !g.Expires.IsZero() {
 		claim.ExpiresMillis = g.Expires.UnixMilli()
 	}
 	return claim, nil
+}
+
+// refusalBy returns the refusal for a request whose token has ended, going by a copy of the table, or else nil.
+func (g *Grant) refusalBy(table *snapshot) error {
+	switch err := g.endedIn(table, time.Now()); {
+	case errors.Is(err, ErrExpiredToken):
+		return errExpiredMeanwhile
+	case err != nil:
+		return errRevokedMeanwhile
+	}
+	return nil
 }
 
 // Recheck implements submit.Right.

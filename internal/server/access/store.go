@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,9 @@ var ErrUnknownToken = errors.New("no such token")
 // ErrExpiredToken reports a secret whose time has run out.
 var ErrExpiredToken = errors.New("the token has expired")
 
+// ErrSuspendedToken reports a secret that a restore brought back, and that no operator has resumed since.
+var ErrSuspendedToken = errors.New("the token is suspended")
+
 // Shards is the part of the gateway that keeps the table.
 type Shards interface {
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
@@ -44,8 +48,7 @@ type Shards interface {
 // by the requests that use it, or by Follow, so a tokenless node pays nothing.
 type Store struct {
 	shards Shards
-	shard  string
-	root   map[digest]*Grant // the bootstrap token, which needs no quorum
+	first  *Grant // of the node's first admin token, if it has one; see first.go
 
 	cache    atomic.Pointer[snapshot]
 	saved    atomic.Pointer[snapshot] // from before the node started; see Follow
@@ -60,18 +63,23 @@ type Store struct {
 
 // A snapshot has every change to the table that was acknowledged before asOf, and every one up to a position.
 type snapshot struct {
-	asOf    time.Time
-	upTo    readgate.Position
-	version readgate.Position
-	content []byte
-	grants  map[digest]*Grant
+	asOf time.Time
+	// listedAsOf is asOf for those fetches only that began while the map had this node; see spread.go.
+	listedAsOf time.Time
+	upTo       readgate.Position
+	version    readgate.Position
+	content    []byte
+	index
 }
+
+// age returns for how long a revocation may have been missing from the copy.
+func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsOf) }
 
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
-	s := &Store{shards: shards, shard: readgate.SystemShard("tokens"), fetching: make(chan struct{}, 1)}
+	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
 	if adminSecret != "" {
-		s.root = map[digest]*Grant{digestOf(adminSecret): {Holder: "admin", Admin: true}}
+		s.first = &Grant{Holder: "admin", Admin: true, source: source{s, digestOf(adminSecret)}}
 	}
 	s.cache.Store(&snapshot{})
 	return s
@@ -80,22 +88,14 @@ func NewStore(shards Shards, adminSecret string) *Store {
 // Known returns what a secret allows, or nil unless that can be told at once.
 func (s *Store) Known(secret string, now time.Time) *Grant {
 	sum, cached := digestOf(secret), s.cache.Load()
-	if grant := s.root[sum]; grant != nil || now.Sub(cached.asOf) >= refreshAge {
-		return grant
+	if s.isFirst(sum) && !s.lastCopy().retired[sum] {
+		return s.first
+	}
+	if cached.age(now) >= refreshAge {
+		return nil
 	}
 	grant, _ := cached.lookUp(sum, now)
 	return grant
-}
-
-func (s *snapshot) lookUp(sum digest, now time.Time) (*Grant, error) {
-	grant := s.grants[sum]
-	switch {
-	case grant == nil:
-		return nil, ErrUnknownToken
-	case grant.Expired(now):
-		return nil, ErrExpiredToken
-	}
-	return grant, nil
 }
 
 func digestOf(secret string) digest {
@@ -110,11 +110,11 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 		return grant, nil
 	}
 	sum := digestOf(secret)
-	if age := now.Sub(s.cache.Load().asOf); age >= refreshAge && age < MaxTableAge && s.cache.Load().grants[sum] != nil {
+	if age := s.cache.Load().age(now); age >= refreshAge && age < MaxTableAge && s.cache.Load().grants[sum] != nil {
 		s.tryRefresh(ctx)
 	}
 	cached := s.cache.Load()
-	if cached.grants[sum] != nil && now.Sub(cached.asOf) < MaxTableAge {
+	if cached.grants[sum] != nil && cached.age(now) < MaxTableAge {
 		return cached.lookUp(sum, now)
 	}
 	if err := s.refreshAtOnce(ctx, now); err != nil {
@@ -125,7 +125,7 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 
 // Resembles reports whether a secret is meant for us, be it in force or not.
 func (s *Store) Resembles(secret string) bool {
-	return strings.HasPrefix(secret, SecretPrefix) || s.root[digestOf(secret)] != nil
+	return strings.HasPrefix(secret, SecretPrefix) || s.isFirst(digestOf(secret))
 }
 
 // tryRefresh makes one request fetch the table while the others carry on.
@@ -178,39 +178,43 @@ func (s *Store) fetch(ctx context.Context) error {
 }
 
 func (s *Store) fetchFrom(ctx context.Context, began time.Time) error {
-	doc, at, err := s.shards.Latest(ctx, s.shard)
+	listed := s.isListed()
+	doc, at, err := s.shards.Latest(ctx, tableShard)
 	if err != nil {
 		return err
 	}
-	return s.adopt(doc, at, began)
+	return s.adopt(doc, at, began, listed)
 }
 
 // adopt takes a version of the table that was current at a position, and at asOf or later. The copy
 // never goes back, since a slow fetch may end after a revocation that began later.
-func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Time) error {
+func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Time, listed bool) error {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
 	next := *s.cache.Load()
 	if next.upTo = max(next.upTo, at); asOf.After(next.asOf) {
 		next.asOf = asOf
 	}
+	if listed && asOf.After(next.listedAsOf) {
+		next.listedAsOf = asOf
+	}
 	if doc.Version > next.version {
-		grants, err := grantsIn(doc)
+		index, err := indexOf(doc)
 		if err != nil {
 			return err
 		}
-		for sum, grant := range grants {
+		for sum, grant := range index.grants {
 			grant.source = source{s, sum}
 		}
-		next.version, next.content, next.grants = doc.Version, doc.Content, grants
+		next.version, next.content, next.index = doc.Version, doc.Content, index
 	}
 	s.cache.Store(&next)
 	return nil
 }
 
-// List returns the tokens in force and those that have lately expired, oldest first.
+// List returns the tokens that are in force, suspended or lately expired, oldest first.
 func (s *Store) List(ctx context.Context) ([]Token, error) {
-	doc, _, err := s.shards.Latest(ctx, s.shard)
+	doc, _, err := s.shards.Latest(ctx, tableShard)
 	if err != nil {
 		return nil, err
 	}
@@ -222,5 +226,6 @@ func (s *Store) List(ctx context.Context) ([]Token, error) {
 	for i, e := range t.Entries {
 		tokens[i] = e.Token
 	}
+	slices.SortStableFunc(tokens, func(a, b Token) int { return a.Issued.Compare(b.Issued) })
 	return tokens, nil
 }

@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +21,8 @@ const SecretPrefix = "rg_"
 type Token struct {
 	ID     string    `json:"id"`
 	Issued time.Time `json:"issued"`
+	// Suspended is set from a restore until an operator resumes the token, since it may have been revoked after the backup.
+	Suspended bool `json:"suspended,omitempty"`
 	Grant
 }
 
@@ -40,40 +44,115 @@ func newEntry(grant Grant) (e entry, secret string) {
 
 const tableFormat = 1
 
+var tableShard = readgate.SystemShard("tokens")
+
 // A table is the content of the tokens' system shard.
 type table struct {
 	Format  int     `json:"format"`
-	Entries []entry `json:"tokens"`
+	Entries []entry `json:"tokens,omitempty"`
+	// Retired has the hashes of first admin tokens that no node may honour again.
+	Retired [][]byte `json:"retired,omitempty"`
+}
+
+// A storedTable keeps the suspended tokens in a list of their own. Its key is
+// as long as the other's, so a table that is full still fits once it is suspended.
+type storedTable struct {
+	table
+	Suspended []entry `json:"paused,omitempty"`
+}
+
+func (t *table) encode() ([]byte, error) {
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired}}
+	for _, e := range t.Entries {
+		list := &stored.Entries
+		if e.Suspended {
+			list, e.Suspended = &stored.Suspended, false
+		}
+		*list = append(*list, e)
+	}
+	return json.Marshal(stored)
 }
 
 func decodeTable(doc readgate.Document) (*table, error) {
-	t := &table{Format: tableFormat}
+	stored := storedTable{table: table{Format: tableFormat}}
+	t := &stored.table
 	if !doc.Exists {
 		return t, nil
 	}
-	if err := json.Unmarshal(doc.Content, t); err != nil {
+	if err := json.Unmarshal(doc.Content, &stored); err != nil {
 		return nil, fmt.Errorf("decoding the token table: %w", err)
 	}
 	if t.Format != tableFormat {
 		return nil, fmt.Errorf("the token table has format %d, and this build reads format %d", t.Format, tableFormat)
+	}
+	for _, e := range stored.Suspended {
+		e.Suspended = true
+		t.Entries = append(t.Entries, e)
 	}
 	for _, e := range t.Entries {
 		if len(e.SHA256) != sha256.Size {
 			return nil, fmt.Errorf("token %q has a malformed hash", e.ID)
 		}
 	}
+	if slices.ContainsFunc(t.Retired, func(sum []byte) bool { return len(sum) != sha256.Size }) {
+		return nil, errors.New("a retired token has a malformed hash")
+	}
 	return t, nil
 }
 
-// grantsIn returns what each token in a version of the table allows.
-func grantsIn(doc readgate.Document) (map[digest]*Grant, error) {
+// An index says what a version of the table makes of each secret.
+type index struct {
+	grants             map[digest]*Grant // of the tokens that are not suspended
+	suspended, retired map[digest]bool
+}
+
+func indexOf(doc readgate.Document) (index, error) {
 	t, err := decodeTable(doc)
 	if err != nil {
-		return nil, err
+		return index{}, err
 	}
-	grants := make(map[digest]*Grant, len(t.Entries))
+	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}}
 	for _, e := range t.Entries {
-		grants[digest(e.SHA256)] = &e.Grant
+		if e.Suspended {
+			x.suspended[digest(e.SHA256)] = true
+		} else {
+			x.grants[digest(e.SHA256)] = &e.Grant
+		}
 	}
-	return grants, nil
+	for _, sum := range t.Retired {
+		x.retired[digest(sum)] = true
+	}
+	return x, nil
+}
+
+// lookUp returns what an issued token allows.
+func (x *index) lookUp(sum digest, now time.Time) (*Grant, error) {
+	grant := x.grants[sum]
+	switch {
+	case grant == nil && x.suspended[sum]:
+		return nil, ErrSuspendedToken
+	case grant == nil:
+		return nil, ErrUnknownToken
+	case grant.Expired(now):
+		return nil, ErrExpiredToken
+	}
+	return grant, nil
+}
+
+// SuspendTokens suspends every token in the table, if that is among the writes of a restore.
+// A backup cannot say which of its tokens were revoked after it was made.
+func SuspendTokens(writes []readgate.Write) error {
+	i := slices.IndexFunc(writes, func(w readgate.Write) bool { return w.Shard == tableShard })
+	if i < 0 {
+		return nil
+	}
+	t, err := decodeTable(readgate.Document{Exists: true, Content: writes[i].Content})
+	if err != nil {
+		return err
+	}
+	for i := range t.Entries {
+		t.Entries[i].Suspended = true
+	}
+	writes[i].Content, err = t.encode()
+	return err
 }

@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -24,7 +23,7 @@ import (
 // Issue makes a token for a valid grant. The secret cannot be had again.
 func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
 	e, secret := newEntry(grant)
-	if err := s.update(&change{ctx: ctx, issued: &e}); err != nil {
+	if err := s.update(ctx, func(d *draft) error { return d.issue(e) }); err != nil {
 		return Token{}, "", err
 	}
 	return e.Token, secret, nil
@@ -32,23 +31,29 @@ func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret str
 
 // Revoke withdraws a token, and returns once no node honours it. That takes MaxTableAge if one is silent.
 func (s *Store) Revoke(ctx context.Context, id string) error {
-	err := s.update(&change{ctx: ctx, revoked: id})
+	err := s.update(ctx, func(d *draft) error { return d.revoke(id) })
 	if err != nil && !errors.Is(err, ErrUnknownToken) { // which the repeat of a revocation gets
 		return err
 	}
 	return cmp.Or(s.spread(ctx), err)
 }
 
-// A change is a request's wish to issue a token or, if issued is nil, to revoke one.
-type change struct {
-	ctx     context.Context
-	issued  *entry
-	revoked string
-	lost    bool // its last write ended in errOutdated
-	done    chan error
+// Resume puts suspended tokens in force again. If one of the IDs is unknown, it changes nothing.
+func (s *Store) Resume(ctx context.Context, ids []string) error {
+	return s.update(ctx, func(d *draft) error { return d.resume(ids) })
 }
 
-func (c *change) revokes() bool   { return c.issued == nil }
+// ResumeAll puts every suspended token in force again.
+func (s *Store) ResumeAll(ctx context.Context) error { return s.update(ctx, (*draft).resumeAll) }
+
+// A change is what one request wants done to the table.
+type change struct {
+	ctx   context.Context
+	apply func(*draft) error
+	lost  bool // its last write ended in errOutdated
+	done  chan error
+}
+
 func (c *change) abandoned() bool { return c.ctx.Err() != nil }
 func (c *change) hasLost() bool   { return c.lost }
 
@@ -87,8 +92,8 @@ func (q *changes) take(left []*change) []*change {
 	return all
 }
 
-func (s *Store) update(c *change) error {
-	c.done = make(chan error, 1)
+func (s *Store) update(ctx context.Context, apply func(*draft) error) error {
+	c := &change{ctx: ctx, apply: apply, done: make(chan error, 1)}
 	if s.changes.add(c) {
 		go s.writeChanges()
 	}
@@ -132,13 +137,9 @@ func (s *Store) writeChanges() {
 // The node adopts what it writes. To fetch the table afterwards would not do: a node
 // that is cut off just then would go on with the old one.
 func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals map[*change]error, err error) {
-	began := time.Now()
+	began, listed := time.Now(), s.isListed()
 	if fetch {
-		doc, at, err := s.shards.Latest(ctx, s.shard)
-		if err == nil {
-			err = s.adopt(doc, at, began)
-		}
-		if err != nil {
+		if err := s.fetchFrom(ctx, began); err != nil {
 			return nil, err
 		}
 	}
@@ -156,7 +157,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
 		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true, Revokes: revoked, Right: by,
 		Writes: []readgate.Write{{
-			Shard: s.shard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
+			Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
 		}},
 	})
 	if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && refusal.Code == readgate.PreconditionFailed {
@@ -172,7 +173,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	} else if err != nil {
 		return nil, err
 	}
-	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began)
+	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
 }
 
 // firstToExpire returns the right for a write of the changes that are not refused. While it lasts they all do,
@@ -187,62 +188,26 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 	return first
 }
 
-var errTableFull = &readgate.Refusal{
-	Code:   readgate.TooLarge,
-	Detail: "The table of tokens is full, so none was issued: revoke some, or let one token serve many sessions.",
-}
-
-// with returns the table's content after some changes, the tokens that they revoke, and why it left out any of them.
-func (s *snapshot) with(all []*change) (content []byte, revoked []sequencer.Token, refusals map[*change]error, err error) {
-	t, err := decodeTable(readgate.Document{Exists: s.content != nil, Content: s.content})
+// with returns the table's content after some changes, the tokens that they end, and why it left out any of them.
+func (s *snapshot) with(all []*change) (content []byte, ended []sequencer.Token, refusals map[*change]error, err error) {
+	d, err := newDraft(s.content)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	refusals = map[*change]error{}
 	for _, c := range all {
+		var refusal error
 		// The write lands only on this very table, so no token changes it after its own revocation.
 		if by := GrantOf(c.ctx); by != nil && by.source.store != nil {
-			if _, err := s.lookUp(by.source.sum, time.Now()); errors.Is(err, ErrExpiredToken) {
-				refusals[c] = errExpiredMeanwhile
-			} else if err != nil {
-				refusals[c] = errRevokedMeanwhile
-			}
+			refusal = by.refusalBy(s)
 		}
-		if c.revokes() && refusals[c] == nil {
-			if sum, found := t.remove(c.revoked); found {
-				revoked = append(revoked, tokenOf(sum))
-			} else {
-				refusals[c] = ErrUnknownToken
-			}
+		if refusal == nil {
+			refusal = c.apply(d)
+		}
+		if refusal != nil {
+			refusals[c] = refusal
 		}
 	}
-	longAgo := time.Now().Add(-expiredRetention)
-	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
-	content, err = json.Marshal(t)
-	room := readgate.MaxShardBytes - len(content)
-	for _, c := range all {
-		if c.revokes() || refusals[c] != nil {
-			continue
-		}
-		encoded, _ := json.Marshal(c.issued) // the whole table is encoded below
-		if len(encoded) >= room {
-			refusals[c] = errTableFull
-			continue
-		}
-		t.Entries, room = append(t.Entries, *c.issued), room-len(encoded)-len(",")
-	}
-	if err == nil {
-		content, err = json.Marshal(t)
-	}
-	return content, revoked, refusals, err
-}
-
-func (t *table) remove(id string) (sum digest, found bool) {
-	i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.ID == id })
-	if i < 0 {
-		return sum, false
-	}
-	sum = digest(t.Entries[i].SHA256)
-	t.Entries = slices.Delete(t.Entries, i, i+1)
-	return sum, true
+	content, err = d.encode()
+	return content, d.ended, refusals, err
 }

@@ -48,7 +48,9 @@ func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
 		if r.Listing {
 			names = append(names, r.Name+"*")
 		} else {
-			s.Diff = c.diffLink(r.Name, r.Version)
+			if !c.hasTokenInURL() {
+				s.Diff = c.diffLink(r.Name, r.Version)
+			}
 			names = append(names, r.Name)
 		}
 		stale = append(stale, s)
@@ -60,11 +62,18 @@ func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
 	case len(reads) == 1 && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
 	default:
-		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard (or its "diff") and every listing (to its last page, and not shallow) under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
+		orDiff := ` (or its "diff")`
+		if c.hasTokenInURL() {
+			orDiff = ""
+		}
+		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: fetch again every shard%s and every listing (to its last page, and not shallow) under "stale", revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names), orDiff)
 	}
 	p.Stale, p.Hidden = stale, len(reads)-len(stale)
 	return p
 }
+
+// hasTokenInURL reports whether a link would have to repeat the token, which a model must not be shown.
+func (c *Caller) hasTokenInURL() bool { return strings.Contains(c.LinkPrefix, "/t/") }
 
 func (c *Caller) diffLink(shard string, from readgate.Position) string {
 	path := (&url.URL{Path: shard}).EscapedPath()

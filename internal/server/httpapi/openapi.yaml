@@ -257,6 +257,28 @@ paths:
                   - $ref: "#/components/schemas/Token"
                   - {type: object, required: [secret], properties: {secret: {type: string}}}
         default: *refusal
+  /v1/admin/tokens/resume:
+    post:
+      operationId: resumeTokens
+      tags: *operators
+      summary: Put tokens that a restore has suspended in force again. Give one of the two properties.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, properties: {ids: {type: array, items: {type: string}}, all: {type: boolean}}}
+      responses: *done
+  /v1/admin/tokens/retire:
+    post:
+      operationId: retireToken
+      tags: *operators
+      summary: Withdraw a first admin token, also from nodes that are given it later.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [secret], properties: {secret: {type: string}}}
+      responses: *done
   /v1/admin/tokens/{id}:
     delete:
       operationId: revokeToken
@@ -633,3 +655,4 @@ components:
           properties:
             id: {type: string}
             issued: {type: string, format: date-time}
+            suspended: {type: boolean}

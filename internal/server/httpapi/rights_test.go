@@ -18,7 +18,6 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
-	"readgate/internal/verify/knownbug"
 )
 
 // A pipedNode is a real node that requires tokens, and serves on the fake clock.
@@ -236,8 +235,11 @@ func TestARejectionDoesNotShowTheToken(t *testing.T) {
 	s.do("GET", base+"/v1/shards/a", "").want(404, api.NotFound)
 	s.do("PUT", "/s/b/v1/shards/a", "", asAdmin).ok()
 	rejection := s.do("PUT", base+"/v1/shards/b", "").want(409, api.StaleRead)
-	s.do("GET", rejection.problem.Stale[0].Diff, "").ok() // added to the host, as the API allows
-	knownbug.Open(t, "KB27", !strings.Contains(rejection.body, access.SecretPrefix), "the rejection was %s", rejection.body)
+	if strings.Contains(rejection.body, access.SecretPrefix) || strings.Contains(rejection.body, "diff") {
+		t.Errorf("the rejection was %s", rejection.body)
+	}
+	s.do("GET", base+"/v1/shards/a", "").ok() // as its detail says
+	s.do("PUT", base+"/v1/shards/b", "").ok()
 }
 
 func TestARevokedAdminTokenIssuesNoOther(t *testing.T) {

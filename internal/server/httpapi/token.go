@@ -28,10 +28,12 @@ func (x *exchange) lookUpToken() (*access.Grant, *api.Problem) {
 	grant, err := authenticate(x.ctx, x.token.value, now)
 	x.budget.charge(asked)
 	switch {
-	case errors.Is(err, access.ErrUnknownToken) && restoring != nil && !beneathAny(x.target.path, commandsPaths) && !beneathAny(x.target.path, operatorsPaths):
+	case (errors.Is(err, access.ErrUnknownToken) || errors.Is(err, access.ErrSuspendedToken)) && restoring != nil && !beneathAny(x.target.path, commandsPaths) && !beneathAny(x.target.path, operatorsPaths):
 		return nil, api.ProblemOf(restoring) // the restore may bring the token
 	case errors.Is(err, access.ErrUnknownToken):
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", x.token.source)
+	case errors.Is(err, access.ErrSuspendedToken):
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is suspended since the cluster was restored: stop and ask your operator to resume it.", x.token.source)
 	case errors.Is(err, access.ErrExpiredToken):
 		return nil, api.Problemf(api.Unauthorized, "The token in %s has expired: stop and ask your operator for a new one.", x.token.source)
 	case err != nil:

@@ -96,7 +96,7 @@ func (in *invocation) finishCommit() (output, *api.Problem) {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.
 		for i, stale := range p.Stale {
-			if stale.Diff != "" {
+			if stale.Shard != "" {
 				p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
 			}
 		}

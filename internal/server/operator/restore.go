@@ -11,6 +11,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
@@ -68,6 +69,9 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	b, err := o.awaitedBatch(r)
 	if err != nil {
 		return nil, err
+	}
+	if err := access.SuspendTokens(b.writes); err != nil {
+		return nil, api.Problemf(api.BadRequest, "The backup cannot be restored: %v.", err)
 	}
 	var spending errgroup.Group // so that they share rounds
 	for _, k := range b.keys {

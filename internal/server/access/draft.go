@@ -1,0 +1,107 @@
+package access
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/sequencer"
+)
+
+// A draft is the next version of the table. A method that returns an error has changed nothing.
+type draft struct {
+	*table
+	roomBytes int
+	ended     []sequencer.Token // the tokens that this version revokes or retires
+}
+
+// newDraft starts from a version's content, less the tokens that expired long ago.
+func newDraft(content []byte) (*draft, error) {
+	t, err := decodeTable(readgate.Document{Exists: content != nil, Content: content})
+	if err != nil {
+		return nil, err
+	}
+	longAgo := time.Now().Add(-expiredRetention)
+	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
+	content, err = t.encode()
+	const keysBytes = 64 // for the lists that are empty so far
+	return &draft{table: t, roomBytes: readgate.MaxShardBytes - len(content) - keysBytes}, err
+}
+
+// sizeInList returns how many bytes an item takes in one of the table's lists.
+func sizeInList(item any) int {
+	encoded, _ := json.Marshal(item) // an error shows when the whole table is encoded
+	return len(encoded) + len(",")
+}
+
+var errTableFull = &readgate.Refusal{
+	Code:   readgate.TooLarge,
+	Detail: "The table of tokens is full, so nothing was changed: revoke some, or let one token serve many sessions.",
+}
+
+func (d *draft) makeRoomFor(item any) error {
+	size := sizeInList(item)
+	if size > d.roomBytes {
+		return errTableFull
+	}
+	d.roomBytes -= size
+	return nil
+}
+
+func (d *draft) find(id string) int {
+	return slices.IndexFunc(d.Entries, func(e entry) bool { return e.ID == id })
+}
+
+func (d *draft) issue(e entry) error {
+	err := d.makeRoomFor(e)
+	if err == nil {
+		d.Entries = append(d.Entries, e)
+	}
+	return err
+}
+
+func (d *draft) revoke(id string) error {
+	i := d.find(id)
+	if i < 0 {
+		return ErrUnknownToken
+	}
+	d.ended = append(d.ended, tokenOf(digest(d.Entries[i].SHA256)))
+	d.Entries[i].Suspended = false // as it is stored
+	d.roomBytes += sizeInList(d.Entries[i])
+	d.Entries = slices.Delete(d.Entries, i, i+1)
+	return nil
+}
+
+func (d *draft) resume(ids []string) error {
+	if slices.ContainsFunc(ids, func(id string) bool { return d.find(id) < 0 }) {
+		return ErrUnknownToken
+	}
+	for _, id := range ids {
+		d.Entries[d.find(id)].Suspended = false
+	}
+	return nil
+}
+
+func (d *draft) resumeAll() error {
+	for i := range d.Entries {
+		d.Entries[i].Suspended = false
+	}
+	return nil
+}
+
+func (d *draft) retire(sum digest) error {
+	isIt := func(other []byte) bool { return bytes.Equal(other, sum[:]) }
+	switch {
+	case slices.ContainsFunc(d.Retired, isIt):
+		return nil
+	case slices.ContainsFunc(d.Entries, func(e entry) bool { return isIt(e.SHA256) }):
+		return errRetiresIssued
+	}
+	err := d.makeRoomFor(sum[:])
+	if err == nil {
+		d.Retired, d.ended = append(d.Retired, sum[:]), append(d.ended, tokenOf(sum))
+	}
+	return err
+}

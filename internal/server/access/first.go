@@ -1,0 +1,51 @@
+package access
+
+import (
+	"context"
+	"time"
+
+	"readgate"
+)
+
+// A node reads its first admin token from a file, so that an operator can found, watch and vouch for a
+// cluster that has no quorum. The node therefore admits that token without fetching the table.
+//
+// The table lists the first tokens that have been retired. A node may not know of that yet, for example one that has just
+// joined from an old cluster.secret. So the grant is checked like any other before a shard is shown or a change is ordered.
+
+func (s *Store) isFirst(sum digest) bool { return s.first != nil && s.first.source.sum == sum }
+
+// IsFirst reports whether the grant is that of the node's first admin token.
+func (g *Grant) IsFirst() bool { return g.source.store != nil && g == g.source.store.first }
+
+// endedIn returns why a copy of the table does not honour the grant's token, or nil if it does.
+func (g *Grant) endedIn(table *snapshot, now time.Time) error {
+	if g.IsFirst() && !table.retired[g.source.sum] {
+		return nil
+	}
+	_, err := table.lookUp(g.source.sum, now)
+	return err
+}
+
+var (
+	errRetiresItself = &readgate.Refusal{
+		Code:   readgate.PreconditionFailed,
+		Detail: "A token cannot retire itself, or no admin might be left: give the nodes a new admin token, and send this request with that.",
+	}
+	errRetiresIssued = &readgate.Refusal{
+		Code:   readgate.PreconditionFailed,
+		Detail: "That token was issued, and so was not retired: revoke it by its ID.",
+	}
+)
+
+// Retire withdraws a first admin token for good, also from the nodes that are given it later.
+func (s *Store) Retire(ctx context.Context, secret string) error {
+	sum := digestOf(secret)
+	if by := GrantOf(ctx); by != nil && by.source.sum == sum {
+		return errRetiresItself
+	}
+	if err := s.update(ctx, func(d *draft) error { return d.retire(sum) }); err != nil {
+		return err
+	}
+	return s.spread(ctx)
+}
