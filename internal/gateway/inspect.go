@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"readgate"
-	"readgate/internal/core/sequencer"
-	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
@@ -50,38 +47,6 @@ func (g *Gateway) latestView(ctx context.Context, session readgate.ID) (*replica
 		admission.From(ctx).NoteReads(max(0, len(view.Reads)-admission.FreeReads))
 	}
 	return view, err
-}
-
-// Holds reports whether a session is known to have been sent a version of a shard,
-// by a read that still counts. Like a commit, it waits a little for word of a recent fetch.
-func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
-	for p := g.newTimeout(); ; {
-		held, doubtful, err := g.holds(ctx, readgate.SessionID(name), shard, version)
-		if err != nil || !doubtful || !g.lasts(p) {
-			return held, refusal(err)
-		}
-		if err := pause(ctx); err != nil {
-			return false, refusal(err)
-		}
-	}
-}
-
-// holds asks once. The answer is doubtful if there is a fetch that the sequencer cannot confirm yet.
-func (g *Gateway) holds(ctx context.Context, id readgate.ID, shard string, version readgate.Position) (held, doubtful bool, err error) {
-	view, err := g.latestView(ctx, id)
-	if err != nil {
-		return false, false, err
-	}
-	other := func(r session.Counted) bool {
-		return r.Subject != readgate.Subject{Name: shard} || r.Version != version
-	}
-	settled, requestIDs := fetchesAmong(slices.DeleteFunc(view.Reads, other), nil)
-	if settled || requestIDs == nil {
-		return settled, false, nil
-	}
-	answer, err := g.announced(ctx, id, view, []sequencer.Fetch{{RequestIDs: requestIDs}})
-	held = err == nil && answer.Status == sequencer.Placed
-	return held, !held, err
 }
 
 var errVersionGone = &readgate.Refusal{

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"readgate"
@@ -19,6 +20,10 @@ import (
 // A Reading is one read on its way to an answer.
 type Reading struct {
 	Receipt
+	// Held is set by FinishRead if the read is conditional, and the session had been sent its version before.
+	Held bool
+	held readgate.Position // the newest version that it had been sent
+
 	g     *Gateway
 	shard readgate.ID
 	doc   *content.Document // some version of the shard, or nil
@@ -71,6 +76,9 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
 	}
+	if request.Conditional { // before this read is recorded, or it would count itself
+		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
+	}
 	g.awaitTurnToRead(ctx, request)
 	if err := charge(ctx, admission.ReadWork); err != nil {
 		return refusal(err)
@@ -97,6 +105,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document
 		return readgate.Document{}, delta.Body{}, refusal(err)
 	}
 	r.describe(r.result.Version)
+	r.Held = r.held != 0 && r.held == r.result.Version
 	shown := r.doc.Document
 	shown.Version = g.shown(shown.Version)
 	return shown, content, nil

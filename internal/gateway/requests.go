@@ -19,6 +19,8 @@ type ReadRequest struct {
 	// Head marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
 	Head bool
+	// Conditional is set if the content may be left out of the answer. It asks for Reading.Held.
+	Conditional bool
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 	// Encoded is set if the content will be encoded or compared. Large content is then charged for that, and comes in one piece.

@@ -170,11 +170,12 @@ func TestConnectionThatHasPipelinedIsUsableAfterwards(t *testing.T) {
 
 func TestNotModifiedForAnyVersionShowsNothing(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
-	s.leaveBobStale("300")
+	s.do("GET", bobsBudget, "").want(http.StatusNotFound, api.NotFound)
+	s.do("PUT", "/s/ann/v1/shards/budget", "300").ok()
+	s.do("GET", bobsBudget, "").ok() // so both reads count
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
 	version := s.do("GET", bobsBudget, "", "If-None-Match: *").want(http.StatusNotModified, "").version()
 	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
-	s.do("GET", "/s/eve/v1/shards/budget", "", "If-None-Match: *").want(http.StatusNotModified, "")
-	s.do("PUT", "/s/eve/v1/shards/budget", "unseen").want(http.StatusConflict, api.UnreadTarget)
 
 	s.do("GET", bobsBudget, "", `If-None-Match: "`+version+`"`).want(http.StatusNotModified, "")
 	s.do("PUT", bobsPlan, "take the train").ok()

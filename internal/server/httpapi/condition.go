@@ -2,12 +2,24 @@ package httpapi
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"readgate"
+	"readgate/internal/server/http1"
 )
+
+var fromFirstByte = regexp.MustCompile(`^(?i:bytes)[ \t]*=[ \t,]*0+-|^$`)
+
+// isGlance reports whether a read counts like a HEAD: it replaces no other read, and permits no write.
+//
+// The whole shard is sent whatever Range says. But a client that resumes a download, as wget -c does,
+// skips as many bytes as it has already, and those may be of an older version.
+func isGlance(h *http1.Header) bool {
+	return h.IsHead() || slices.ContainsFunc(h.PeekAll("Range"), func(value []byte) bool { return !fromFirstByte.Match(value) })
+}
 
 // condition returns the request's If-Match and If-None-Match, or nil.
 func (x *exchange) condition() *readgate.Condition {

@@ -25,6 +25,9 @@ func (x *exchange) list() *api.Problem {
 		x.caller.Settle(false) // the agent has seen no names
 		return p
 	}
+	if isGlance(x.req.Header) {
+		x.caller.Settle(false)
+	}
 	x.begin(http.StatusOK)
 	x.send(jsonType, x.answer.listing(listing))
 	return nil

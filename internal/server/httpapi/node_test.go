@@ -125,6 +125,7 @@ func TestConditionalWrites(t *testing.T) {
 
 	tag = s.do("HEAD", "/s/b/v1/shards/a", "").ok().header.Get("ETag")
 	s.do("DELETE", "/s/b/v1/shards/a", "").want(409, api.UnreadTarget)
+	s.do("GET", "/s/b/v1/shards/a", "", "If-None-Match: "+tag).ok()
 	s.do("GET", "/s/b/v1/shards/a", "", "If-None-Match: "+tag).want(304, "")
 	s.do("DELETE", "/s/b/v1/shards/a", "").ok()
 }

@@ -21,8 +21,25 @@ const (
 
 // A fetch is a read of one shard, from its round until its answer.
 type fetch struct {
-	wanted  *readgate.Condition
+	wanted  readgate.Condition
+	glance  bool // see isGlance
 	reading gateway.Reading
+}
+
+func (f *fetch) request(shard string) gateway.ReadRequest {
+	return gateway.ReadRequest{Shard: shard, Head: f.glance, Conditional: f.wanted.NoneMatch != nil}
+}
+
+// status returns that of the answer for a shard that exists. helps is false if
+// the answer neither shows the content nor confirms a copy that the client has named.
+func (f *fetch) status(version readgate.Position) (status int, helps bool) {
+	switch match, noneMatch := f.wanted.Match, f.wanted.NoneMatch; {
+	case match != nil && !matches(match, version):
+		return http.StatusPreconditionFailed, false
+	case noneMatch != nil && matches(noneMatch, version) && f.reading.Held:
+		return http.StatusNotModified, slices.Contains(noneMatch.List, version)
+	}
+	return http.StatusOK, true
 }
 
 // shardAfter returns the name that follows a route in the path.
@@ -36,12 +53,15 @@ func (x *exchange) read() *api.Problem {
 	if _, p := x.shardAfter(shardsPath); p != nil {
 		return p
 	}
-	x.fetch.wanted = x.condition()
+	if wanted := x.condition(); wanted != nil {
+		x.fetch.wanted = *wanted
+	}
+	x.fetch.glance = isGlance(x.req.Header)
 	return x.inTurn(admission.ReadWork, (*exchange).beginRead)
 }
 
 func (x *exchange) beginRead() *api.Problem {
-	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.fetch.reading, gateway.ReadRequest{Shard: x.event.Shard, Head: x.req.IsHead})
+	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.fetch.reading, x.fetch.request(x.event.Shard))
 	if p == nil {
 		x.next.then((*exchange).answerRead)
 	}
@@ -49,23 +69,23 @@ func (x *exchange) beginRead() *api.Problem {
 }
 
 func (x *exchange) answerRead() *api.Problem {
-	shard, condition := x.event.Shard, x.fetch.wanted
 	doc, content, p := x.caller.FinishRead(x.ctx, &x.fetch.reading)
-	switch {
-	case p != nil:
+	if p != nil {
 		return p
-	case doc.Exists && condition != nil && condition.Match != nil && !matches(condition.Match, doc.Version):
-		x.caller.Settle(false) // it counts, but the agent has not seen the content
-		return api.Problemf(readgate.PreconditionFailed, "%q is not at a version named in If-Match: fetch it without that header.", shard)
-	case doc.Exists && condition != nil && condition.NoneMatch != nil && matches(condition.NoneMatch, doc.Version):
-		if !slices.Contains(condition.NoneMatch.List, doc.Version) {
-			x.caller.Settle(false) // "*" proves no content held, and none is shown
-		}
-		x.beginShard(http.StatusNotModified, doc.Version)
-		x.send("", nil)
-	default:
-		x.sendShard(shard, doc, content)
 	}
+	status, helps := x.fetch.status(doc.Version)
+	if !doc.Exists || status == http.StatusOK {
+		x.sendShard(x.event.Shard, doc, content)
+		return nil
+	}
+	if !helps {
+		x.caller.Settle(false) // it counts all the same
+	}
+	if status == http.StatusPreconditionFailed {
+		return api.Problemf(readgate.PreconditionFailed, "%q is not at a version named in If-Match: fetch it without that header.", x.event.Shard)
+	}
+	x.beginShard(status, doc.Version)
+	x.send("", nil)
 	return nil
 }
 
@@ -99,6 +119,9 @@ func (x *exchange) diff() *api.Problem {
 		return api.Problemf(api.BadRequest, "The diff needs a version to start from: add ?from= and the version that you read.")
 	}
 	doc, diff, p := x.caller.Diff(x.ctx, shard, readgate.Position(from))
+	if isGlance(x.req.Header) {
+		x.caller.Settle(false)
+	}
 	switch {
 	case p != nil:
 		return p

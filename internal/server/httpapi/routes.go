@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/node"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 )
 
 // route takes a request through the steps that all share, and to its handler.
@@ -50,10 +51,10 @@ func (x *exchange) handler() (Kind, handler) {
 	fetch := h.IsGet() || h.IsHead()
 	switch {
 	case path == "/v1/shards", path == "/v1/shards/" && fetch:
-		if h.IsGet() {
+		if fetch {
 			return KindList, (*exchange).list
 		}
-		return KindOther, allow("GET")
+		return KindOther, allow("GET, HEAD")
 	case strings.HasPrefix(path, shardsPath):
 		switch {
 		case fetch:
@@ -68,10 +69,10 @@ func (x *exchange) handler() (Kind, handler) {
 		}
 		return KindOther, allow("POST")
 	case strings.HasPrefix(path, diffsPath):
-		if h.IsGet() {
+		if fetch {
 			return KindDiff, (*exchange).diff
 		}
-		return KindOther, allow("GET")
+		return KindOther, allow("GET, HEAD")
 	case path == "/v1/session":
 		switch {
 		case fetch:
@@ -79,21 +80,30 @@ func (x *exchange) handler() (Kind, handler) {
 		case h.IsDelete():
 			return KindReset, (*exchange).reset
 		}
-		return KindOther, allow("GET") // no error may suggest a reset
+		return KindOther, allow("GET, HEAD") // no error may suggest a reset
 	case path == "/mcp":
 		return KindMCP, (*exchange).serveMCP
 	case path == "/v1/openapi.json":
-		return KindPublic, (*exchange).openAPI
+		return KindPublic, unlessWrite(h, (*exchange).openAPI)
 	case path == "/healthz":
-		return KindPublic, (*exchange).alive
+		return KindPublic, unlessWrite(h, (*exchange).alive)
 	case path == "/readyz":
-		return KindPublic, (*exchange).ready
+		return KindPublic, unlessWrite(h, (*exchange).ready)
 	case path == "/routez":
-		return KindPublic, (*exchange).routable
+		return KindPublic, unlessWrite(h, (*exchange).routable)
 	case h.IsConnect():
 		return KindOther, (*exchange).openTunnel
 	}
 	return KindAdmin, (*exchange).serveAdmin
+}
+
+// unlessWrite refuses a request whose client would take a 200 to mean that something was stored.
+// OPTIONS is served, since HAProxy checks health with it by default.
+func unlessWrite(h *http1.Header, handle handler) handler {
+	if h.IsGet() || h.IsHead() || h.IsOptions() {
+		return handle
+	}
+	return allow("GET, HEAD, OPTIONS")
 }
 
 func allow(methods string) handler {

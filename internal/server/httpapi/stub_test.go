@@ -59,7 +59,8 @@ func (s *stub) Read(ctx context.Context, r gateway.ReadRequest) (readgate.Docume
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
 
-func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, _ *gateway.Reading, r gateway.ReadRequest) error {
+func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, reading *gateway.Reading, r gateway.ReadRequest) error {
+	reading.Held = r.Conditional
 	s.reads <- r
 	return nil
 }

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+)
+
+// A 304 or a diff counts as a fetch, though it has none or little of the content. So it may go only to a
+// session that holds the rest. A client's word is not enough: curl keeps the tag of a download that broke.
+
+// Holds reports whether a session is known to have been sent a version of a shard, by a read that still counts.
+func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
+	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, version)
+	return held != 0 && held == version, refusal(err)
+}
+
+// newestHeld returns the newest version of a shard, up to a limit, that a session has fetched or written.
+// It returns 0 unless that version is known to have been sent. Like a commit, it waits a little for word of a recent fetch.
+func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, atMost readgate.Position) (readgate.Position, error) {
+	for p := g.newTimeout(); ; {
+		view, err := g.latestView(ctx, id)
+		if err != nil {
+			return 0, err
+		}
+		version, fetches := newestFetches(view.Reads, shard, atMost)
+		settled, requestIDs := fetchesAmong(fetches, nil)
+		if settled || requestIDs == nil {
+			return version, nil
+		}
+		answer, err := g.announced(ctx, id, view, []sequencer.Fetch{{RequestIDs: requestIDs}})
+		if err == nil && answer.Status == sequencer.Placed {
+			return version, nil
+		}
+		if err != nil || !g.lasts(p) {
+			return 0, err
+		}
+		if err := pause(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// newestFetches returns the newest version of a shard, up to a limit, that any of some reads has fetched, and those reads.
+func newestFetches(reads []session.Counted, shard string, atMost readgate.Position) (version readgate.Position, fetches []session.Counted) {
+	for _, r := range reads {
+		switch {
+		case !r.Fetched || r.Subject != readgate.Subject{Name: shard} || r.Version > atMost:
+		case r.Version > version:
+			version, fetches = r.Version, append(fetches[:0], r)
+		case r.Version == version:
+			fetches = append(fetches, r)
+		}
+	}
+	return version, fetches
+}
