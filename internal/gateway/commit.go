@@ -60,20 +60,6 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	return outcome, err
 }
 
-// Reset ends a session's memory. It is ordered, keyed and retried like a commit.
-func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	c := g.newCommit(CommitRequest{
-		Session: request.Session, Named: request.Named, Key: request.Key, ProxyKey: request.ProxyKey,
-		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
-	}, true)
-	if c.retractable() {
-		c.beforeWaiting() // for the barrier; see retract.go
-	}
-	c.err = c.begin(ctx)
-	outcome, err := c.run(ctx)
-	return outcome.Replayed, refusal(err)
-}
-
 // An attempt is a judgement on its way through the sequencer.
 type attempt struct {
 	*judgement

@@ -101,7 +101,7 @@ var errPruned = &readgate.Refusal{
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.reset:
-		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
+		return c.judgeReset(), nil
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
 		return nil, errUnavailable
 	case c.cancelled():

@@ -73,8 +73,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
 	switch {
 	case c.reset:
-		decision.Effect, decision.Dated = event.Reset, true
-		decision.View = min(decision.View, c.span.From()) // the same reads end, but a commit in flight may have come since
+		decision.Effect, decision.Dated, decision.View = event.Reset, true, c.resetsThrough()
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:

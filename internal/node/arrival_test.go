@@ -238,7 +238,8 @@ func TestResetDoesNotExcuseReadsThatWereDroppedAfterItArrived(t *testing.T) {
 			agent send late
 			sleep 500ms
 			agent get c           => v0 absent
-			agent reset sent=late => done
+			agent get d           => v0 absent
+			agent reset sent=late => session_pruned
 			agent put out x       => session_pruned
 			agent reset           => done
 			agent put out x       => accepted v1`)

@@ -149,7 +149,7 @@ func forgetHints(got, want *session.View, cutoff readgate.Position) {
 		}
 	}
 	for _, p := range [][2]*readgate.Position{
-		{&got.Progress, &want.Progress}, {&got.Changed, &want.Changed}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited},
+		{&got.Progress, &want.Progress}, {&got.Changed, &want.Changed}, {&got.Reset, &want.Reset}, {&got.Inherited, &want.Inherited}, {&got.Lost, &want.Lost},
 	} {
 		if *p[0] == 0 && *p[1] <= cutoff {
 			*p[1] = 0

@@ -60,6 +60,10 @@ func (r *replica) findSession(id readgate.ID, restored bool, blank *cachedSessio
 		s.forget()
 		found = false
 	}
+	if found && s.Pruned() && s.Forgettable(r.cutoff) { // another replica may have only its tombstone, and must judge a reset alike
+		s.forget()
+		s.LoseEarlier()
+	}
 	if !found && restored {
 		s.State = session.Lost()
 	}
@@ -153,7 +157,7 @@ func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
 func (r *replica) unmark(id readgate.ID, s *cachedSession) {
 	if r.marked(id, s) {
 		//sim:probe fingerprint reset
-		s.Lose()
+		s.LoseEarlier()
 		s.unmarked = true
 		key := r.key(prunedNames, id[:]...)
 		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.

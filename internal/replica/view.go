@@ -126,7 +126,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		}
 		//sim:plant ignored-fingerprint false
 		if r.marked(q.Session, s) {
-			v.Pruned, v.Changed, kept = true, s.Changed(), true
+			v.Pruned, v.Lost, v.Changed, kept = true, s.NewestLost(), s.Changed(), true
 		} else {
 			v.View, kept = state.Between(q.Arrival(v.At), v.At)
 		}

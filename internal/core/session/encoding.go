@@ -22,6 +22,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.suspicionFields(c)
 	s.resetFromField(c)
 	s.refetchedFields(c)
+	s.pruningFields(c)
 	if c.Reading() {
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}

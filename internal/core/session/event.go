@@ -56,5 +56,4 @@ func (s *State) Apply(h *event.Header, e *Event) {
 		s.Settle(h, e.at, e.kind, &e.read.Receipt)
 	}
 	assert.That(s.subjects >= 0, "a session counts each subject once")
-	assert.That(!s.pruned || s.subjects == 0, "a pruned session has no reads")
 }

@@ -22,14 +22,12 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	isIt := func(r record) bool { return r.requestID == receipt.RequestID }
 	again := receipt.Again
 	//sim:plant late-answer-stays-ended false 1
-	if again != nil && again.First > s.resetFrom && !s.pruned && !slices.ContainsFunc(s.pages.of(receipt.Subject), isIt) {
+	if again != nil && again.First > s.resetFrom && !slices.ContainsFunc(s.pages.of(receipt.Subject), isIt) {
 		s.insert(s.cancellable(record{
 			Subject: receipt.Subject, version: again.Version, first: again.First, last: at, late: at,
 			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID, reach: shallowOnly(receipt.Reach),
 		}, again.Call))
-		if s.subjects > h.MaxReads {
-			s.prune()
-		}
+		s.enforceLimit(h.MaxReads)
 	}
 	p := s.pages.at(s.pages.find(receipt.Subject))
 	if i := slices.IndexFunc(p.records, isIt); i >= 0 {

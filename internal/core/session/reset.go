@@ -19,9 +19,7 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	if d.Dated {
 		arrived = d.View
 	}
-	if s.pruned && s.changed <= arrived { // or it has lost a read that must still count
-		s.pruned, s.floor = false, at
-	}
+	s.mend(at, arrived)
 	s.reset, s.resetFrom, s.changed = at, max(s.resetFrom, arrived), at
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived })
@@ -52,7 +50,7 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 		s.disown(d.Doubted)
 		s.retireEnded(at)
 	}
-	if d.Straddles && !s.pruned { // its writes may be the next agent's, who would then rely on them
+	if d.Straddles { // its writes may be the next agent's, who would then rely on them
 		for _, shard := range d.Written {
 			s.insert(record{Subject: readgate.Subject{Name: shard}, version: at, first: at, last: at, decided: at})
 		}

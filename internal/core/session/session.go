@@ -83,7 +83,7 @@ func (r *record) shortens(old *ended) bool {
 type State struct {
 	pages    pages
 	subjects int // distinct among the records
-	pruned   bool
+	pruning
 	active   cluster.Stamp     // of the last event
 	reset    readgate.Position // of the last reset
 	accepted readgate.Position // of the last accepted commit
@@ -108,7 +108,7 @@ type State struct {
 }
 
 // Lost returns the state of a session whose reads are unknown.
-func Lost() State { return State{pruned: true} }
+func Lost() State { return State{pruning: pruning{pruned: true}} }
 
 // Summary returns a state that has nothing but the point of its last event.
 func Summary(active cluster.Stamp) State { return State{active: active, changed: active.Position} }
@@ -135,9 +135,7 @@ func (s *State) Changed() readgate.Position { return s.changed }
 func (s *State) Read(h *event.Header, at, version readgate.Position, read *event.Read) {
 	//sim:plant skipped-read-record insert if at%16 == 0 { return }
 	s.advance(h, at)
-	if s.changed = at; s.pruned {
-		return
-	}
+	s.changed = at
 	r := record{
 		Subject: read.Subject, version: version, first: at, last: at,
 		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
@@ -146,9 +144,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		r.suspicion = s.suspicionOf(r.Subject)
 	}
 	s.insert(s.cancellable(r, read.Call))
-	if s.subjects > h.MaxReads {
-		s.prune()
-	}
+	s.enforceLimit(h.MaxReads)
 }
 
 // Settle records how the answer to a read ended.
@@ -232,7 +228,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		for p := range s.pages.all() {
 			p.decide(at, validated)
 		}
-		if d.Effect == event.Accepted && !s.pruned {
+		if d.Effect == event.Accepted {
 			s.accepted, s.habit = at, max(s.habit, 1)-1
 			s.wrote(at, d, validated)
 		}
@@ -240,9 +236,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	if d.Effect == event.Accepted || d.Effect == event.AcceptedOnly {
 		s.changed = at
 	}
-	if s.subjects > h.MaxReads {
-		s.prune()
-	}
+	s.enforceLimit(h.MaxReads)
 }
 
 // decide gives the validated records their first decision, unless they have had it.
@@ -284,7 +278,7 @@ func (s *State) Room(maxReads int) int {
 	if len(s.notices) > 0 { // a read may meet one
 		return 0
 	}
-	return maxReads - s.subjects
+	return s.limit(maxReads) - s.subjects
 }
 
 // Skip stands in for all the events before a decision that retires every read. The state is
@@ -309,28 +303,10 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 	}
 }
 
-// Prune drops the session's reads if it has had no event after a position.
-// An empty session has nothing to lose, and stays usable.
-func (s *State) Prune(idle readgate.Position) {
-	if s.active.Position <= idle && s.subjects > 0 {
-		s.prune()
-	}
-}
-
 // Forgettable reports whether all that matters of the session, after a cutoff, is whether it is pruned.
 // It was idle, and by the cutoff's time no request from before its last reset could still arrive; or it has had no event.
 func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > timing.CommitLifetime
-}
-
-// Lose makes the session a pruned one, whatever reads it has.
-func (s *State) Lose() { s.prune() }
-
-func (s *State) prune() {
-	//sim:probe session pruned
-	s.pages, s.subjects, s.ended, s.habit = pages{}, 0, nil, 0
-	//sim:plant silent-prune false
-	s.pruned = true
 }
 
 func (s *State) advance(h *event.Header, at readgate.Position) {

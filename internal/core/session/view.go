@@ -11,7 +11,12 @@ import (
 
 // A View is what counted for a session at one position.
 type View struct {
+	// Pruned is set if the session's reads are not known in full. The view then has none.
 	Pruned bool
+	// Lost is the position of a pruned session's newest read that is not known. Only a reset that arrived
+	// there or later makes the session usable. Unmended is set if the latest reset did not.
+	Lost     readgate.Position
+	Unmended bool
 	// Unsettled is set if a fetch would replace a read of another version, and
 	// its gateway has yet to say whether it was delivered. Both count meanwhile.
 	Unsettled bool
@@ -78,6 +83,10 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	v := View{
 		Pruned: s.pruned, Notices: slices.Clone(s.notices), Refetched: s.refetched,
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
+	}
+	if s.pruned {
+		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
+		return v, true
 	}
 	var since []Counted // those that have ended since
 	for i := range s.ended {
@@ -148,6 +157,8 @@ func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
 // Fields implements wire.Message.
 func (v *View) Fields(c *wire.Codec) {
 	c.Bool(&v.Pruned)
+	wire.Int(c, &v.Lost)
+	c.Bool(&v.Unmended)
 	c.Bool(&v.Unsettled)
 	wire.Slice(c, &v.Notices)
 	wire.Int(c, &v.Progress)
