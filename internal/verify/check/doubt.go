@@ -66,12 +66,27 @@ func (m *memory) mayBeDisowned(r *read, cm *commit) bool {
 // straddlesReset reports whether a commit may have been taken for that of an earlier memory (rule 7).
 func (m *memory) straddlesReset(cm *commit) bool { return m.resets.has(cm.doubt(), anything) }
 
-// mayBeUnproved reports whether a verdict can be that of a server which no longer knew the reads at the
-// commit's arrival. It then names every target as unread. Reads that have not changed since are always known.
+// mayBeUnproved reports whether a verdict can be that of a server which no longer knew all the reads
+// at the commit's arrival, and knew of no stale one. It then names every target as unread.
 func (m *memory) mayBeUnproved(cm *commit) bool {
-	if cm.verdict != unreadTarget || len(cm.shards) != len(cm.writes) {
+	return cm.verdict == unreadTarget && len(cm.shards) == len(cm.writes) && m.mayBePartial(cm)
+}
+
+// mayBeForgotten reports whether a rejection need not name a read of a subject, because
+// that may have ended while the commit was in flight, and then been forgotten.
+func (m *memory) mayBeForgotten(sub *subject, cm *commit) bool {
+	if cm.verdict != staleRead && !m.mayBeUnproved(cm) {
 		return false
 	}
+	inFlight := span{cm.start, cm.end}
+	ended := m.retiring.has(inFlight, func(d *commit) bool { return d != cm }) || m.resets.has(inFlight, anything) ||
+		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, func(g *read) bool { return g.whole })
+	return ended && m.mayBePartial(cm)
+}
+
+// mayBePartial reports whether the server may no longer have known all the reads
+// at the commit's arrival. Reads that have not changed since are always known.
+func (m *memory) mayBePartial(cm *commit) bool {
 	doubt, took := cm.doubt(), time.Duration(cm.end-cm.start)
 	switch {
 	case !cm.bounded && m.Doubt > 0 && took > shortestOutage: // nodes that have all restarted may know nothing of its arrival

@@ -45,7 +45,7 @@ func (m *memory) checkStaleRead(sub *subject, r *read, moves []version) {
 		switch {
 		case cm.start <= r.end, cm.verdict == accepted && cm.position <= at, cm.verdict != accepted && cm.start <= stale.nanos:
 			// The read may have come too late for this commit, or been current.
-		case m.mayBeUnproved(cm):
+		case m.mayBeForgotten(sub, cm):
 		case !m.mustCount(sub, r, stale, cm):
 			goneBy = min(goneBy, cm.start)
 		case cm.verdict == accepted:
