@@ -1,10 +1,8 @@
 package http1
 
 import (
-	"bytes"
 	"errors"
 	"io"
-	"net/http/httputil"
 )
 
 const (
@@ -21,11 +19,11 @@ var ErrNoLength = errors.New("the request does not say how long its body is")
 
 // framing says how far a request's body has been read.
 type framing struct {
-	leftBytes      int       // of a body whose length is stated
-	chunks         io.Reader // of a chunked body that has been begun
-	unread         bool      // the client has more of the request to send
-	awaitsContinue bool      // and will not until it is told to
-	begun          bool      // Read has been called
+	leftBytes      int         // of a body whose length is stated
+	chunks         chunkReader // of a chunked one
+	unread         bool        // the client has more of the request to send
+	awaitsContinue bool        // and will not until it is told to
+	begun          bool        // Read has been called
 }
 
 // Unread reports whether some of the request is yet to be read.
@@ -53,13 +51,18 @@ func (r *Request) Read(p []byte) (n int, err error) {
 	if !r.unread {
 		return 0, io.EOF
 	}
+	if !r.begun && r.Length == Chunked {
+		r.conn.owner.GoAlone() // it may have millions of chunks
+	}
 	r.begun = true
 	if r.awaitsContinue {
 		r.awaitsContinue = false
 		_ = r.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
 	if r.Length == Chunked {
-		n, err = r.readChunks(p)
+		var ended bool
+		n, ended, err = r.chunks.read(r.parser.in, p)
+		r.unread = !ended
 	} else {
 		n, err = r.readInput(p[:min(len(p), max(r.leftBytes, 0))])
 		r.took(n)
@@ -87,28 +90,6 @@ func (r *Request) readInput(p []byte) (int, error) {
 		return r.parser.in.Read(p)
 	}
 	return (*input)(r.conn).Read(p)
-}
-
-func (r *Request) readChunks(p []byte) (int, error) {
-	if r.chunks == nil {
-		r.conn.owner.GoAlone() // the framing may be any length
-		r.chunks = httputil.NewChunkedReader(r.parser.in)
-	}
-	n, err := r.chunks.Read(p)
-	if errors.Is(err, io.EOF) {
-		err = r.skipTrailers()
-		r.unread = err != nil
-	}
-	return n, err
-}
-
-func (r *Request) skipTrailers() error {
-	for {
-		line, err := r.parser.in.ReadSlice('\n')
-		if err != nil || len(bytes.TrimRight(line, "\r\n")) == 0 {
-			return err
-		}
-	}
 }
 
 // Peek returns the body without reading it, if it is sure to come and fits the parser's buffer.
