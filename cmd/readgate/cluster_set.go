@@ -35,7 +35,8 @@ func newRuleFlags() ruleFlags {
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
-	f.Var(new(choiceOf(cluster.SourceNames...)), cluster.SessionFrom, "what names the session of a request that names none, on every node: nothing, the client's IPv4 address, its certificate, its IPv6 address, or either address if no agent has both")
+	f.String(cluster.SessionFrom, "request", "the `source` of the session's name where a request gives none, on every node: request (none), address or certificate")
+	f.String(cluster.SessionNetworks, "", "for --session-from address: the `networks`, between commas, in which each agent has exactly one address, of its own")
 	return ruleFlags{f}
 }
 
@@ -95,6 +96,9 @@ func printChange(out io.Writer, choices cluster.Choices, c operator.Changed) {
 	}
 	if c.After[cluster.Observe] == "true" {
 		fmt.Fprintln(out, observeWarning)
+	}
+	if after, _ := (cluster.Settings{}).With(c.After); after.Rules.Naming.From.IsAddress() && after.Rules.Naming.Networks == "" {
+		fmt.Fprintln(out, "No address names a session until --session-networks lists the networks in which each agent has one address, of its own.")
 	}
 	if c.Before[cluster.ReadScope] != "commit" && c.After[cluster.ReadScope] == "commit" {
 		fmt.Fprintln(out, "What a session has read so far still counts, until its next accepted commit or a reset.")

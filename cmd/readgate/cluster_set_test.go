@@ -35,7 +35,7 @@ func TestNodesThatJoinHaveTheScopeThatTheClusterWasFoundedWith(t *testing.T) {
 		return runProgram(t, append(args, "--home", filepath.Dir(config(i)), "--memory", "256MiB", "--tokens", "auto",
 			"--address", fmt.Sprint("127.0.0.1:", port+100+i), "--listen", fmt.Sprint("127.0.0.1:", port+i))...)
 	}
-	enrol(0, "cluster", "init", "--replicas", "2", "--read-scope", "commit", "--session-from", "address", "--session-query", "task")
+	enrol(0, "cluster", "init", "--replicas", "2", "--read-scope", "commit", "--session-from", "address", "--session-networks", "127.0.0.0/8", "--session-query", "task")
 	secret := filepath.Join(dir, "0", "cluster.secret")
 	enrol(1, "cluster", "join", "--secret", secret, "--id", "1")
 	startProgram(t, "node", "--config", config(0))

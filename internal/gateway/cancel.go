@@ -48,22 +48,12 @@ var errCancelled = &readgate.Refusal{
 // ahead, as it does after a hang-up, since its client can still learn the outcome.
 // The sequencer sends back a commit whose view misses a notice.
 //
-// The commit spends the notice, so that a client which uses the ID again gets through. A proxy's
-// repeat would pass for that new call, so the commit first leaves a notice that only its own copies meet.
+// The commit spends the notice, so that a client which uses the ID again gets through.
 func (c *commit) cancelled() bool {
 	if c.Key != "" {
 		return false
 	}
 	cancelled, spend := c.view.Cancelled(c.asCall)
-	if c.ProxyKey != "" {
-		copies := event.Call{ID: event.CallID(c.requestID)}
-		if refused, _ := c.view.Cancelled(copies); refused {
-			return true
-		}
-		if cancelled {
-			c.Sequencer.Post(noticeOp(c.session, &event.Notice{Call: copies.ID}))
-		}
-	}
 	if spend != nil {
 		c.Sequencer.Post(noticeOp(c.session, spend))
 	}

@@ -126,9 +126,9 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 	if request.Arrival != nil {
 		c.barrier, c.span = request.Arrival, arrival.Since(request.Arrival.span.FirstByte())
 	}
-	if request.ProxyKey != "" {
-		// The copies are one request, so the client, who sent it once, is told of no replay.
-		id := readgate.KeyID(c.session, request.ProxyKey)
+	if request.CommandKey != "" {
+		// The copies are one request, so the operator, who ran the command once, is told of no replay.
+		id := readgate.KeyID(c.session, request.CommandKey)
 		c.requestID = event.RequestID(binary.LittleEndian.Uint64(id[:]) | 1)
 	}
 	if c.givenKey() == "" {
@@ -141,7 +141,7 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 }
 
 // givenKey returns the key by which a repeat of the request is known, if it came with one.
-func (c *commit) givenKey() string { return cmp.Or(c.Key, c.ProxyKey) }
+func (c *commit) givenKey() string { return cmp.Or(c.Key, c.CommandKey) }
 
 // run judges the commit on what is known, and has the sequencer check that
 // knowledge and order the judgement in one step. Mostly that takes one round.

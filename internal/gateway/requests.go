@@ -58,9 +58,9 @@ type CommitRequest struct {
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
-	// ProxyKey stands in for a Key that is empty. The client does not know it, and so
-	// cannot ask for the outcome: it can still call the commit off, as one without a key.
-	ProxyKey string
+	// CommandKey stands in for a Key that is empty. An operator's command makes it up for its own repeats. The
+	// operator cannot ask for its outcome, and so can still call the commit off by hanging up, as one without a key.
+	CommandKey string
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
 	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
@@ -94,15 +94,14 @@ type Connection interface {
 
 // A ResetRequest declares that a session's memory is gone. Its fields are as in a CommitRequest.
 type ResetRequest struct {
-	Session  string
-	Named    Named
-	Key      string
-	ProxyKey string
-	Arrived  time.Time
-	Arrival  *Arrival
-	HungUp   func() bool
-	Quiet    Connection
-	Right    submit.Right
+	Session string
+	Named   Named
+	Key     string
+	Arrived time.Time
+	Arrival *Arrival
+	HungUp  func() bool
+	Quiet   Connection
+	Right   submit.Right
 }
 
 // A SessionState is what counts for a session now.

@@ -17,7 +17,7 @@ var errNotMended = &readgate.Refusal{
 // It succeeds only if it leaves the session usable.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
 	c := g.newCommit(CommitRequest{
-		Session: request.Session, Named: request.Named, Key: request.Key, ProxyKey: request.ProxyKey,
+		Session: request.Session, Named: request.Named, Key: request.Key,
 		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
 	}, true)
 	if c.retractable() {

@@ -35,7 +35,7 @@ func TestAnOperatorsWriteThatIsRepeatedIsAppliedOnce(t *testing.T) {
 			s.do("bob", "GET", "budget", "")
 			s.want("", "bob", "PUT", "budget", text)
 		}
-		for _, header := range []string{"Proxy-Idempotency-Key: 1", "Idempotency-Key: 2"} {
+		for _, header := range []string{"Command-Idempotency-Key: 1", "Idempotency-Key: 2"} {
 			for _, method := range []string{"PUT", "DELETE"} {
 				first := s.want("", "-", method, operator.ShardPath+"?name=budget", "", header).body
 				equal(t, "the repeat of a "+method, s.want("", "-", method, operator.ShardPath+"?name=budget", "", header).body, first)
@@ -66,12 +66,10 @@ func TestAnImportThatAProxyRepeatsUndoesNoLaterCommit(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		r.Header.Set("Proxy-Idempotency-Key", "1")
 		forward.ServeHTTP(httptest.NewRecorder(), r)
 		s.do("bob", "GET", "budget", "")
 		s.do("bob", "PUT", "budget", "bob's")
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		r.Header.Set("Proxy-Idempotency-Key", "2") // as if it were the import that tried again
 		forward.ServeHTTP(w, r)
 	}))
 	defer proxy.Close()
@@ -112,7 +110,7 @@ func TestAnOperatorsChangeIsNotMadeOnceItsCommandHasHungUp(t *testing.T) {
 		c, err := net.Dial("tcp", strings.TrimPrefix(s.url, "http://"))
 		must(t, err)
 		defer c.Close()
-		fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nProxy-Idempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s", line, adminToken, len(body), body)
+		fmt.Fprintf(c, "%s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nCommand-Idempotency-Key: k\r\nContent-Length: %d\r\n\r\n%s", line, adminToken, len(body), body)
 		must(t, c.(*net.TCPConn).CloseWrite()) // which is hanging up, and yet shows when the node is done
 		answers = append(answers, bufio.NewReader(c))
 	}

@@ -248,6 +248,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(5, m.Settings.Rules.BehindHTTPProxy) {
 		c.Bool(&m.Settings.Rules.BehindHTTPProxy)
 	}
+	if c.Added(6, m.Settings.Rules.Naming.Networks != "") {
+		c.String((*string)(&m.Settings.Rules.Naming.Networks))
+	}
 }
 
 // Fields implements wire.Message.

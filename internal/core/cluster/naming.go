@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"readgate/internal/base/networks"
 	"readgate/internal/net/wire"
 )
 
@@ -15,7 +16,10 @@ type Naming struct {
 	// A session can also be named by this header, cookie or query parameter.
 	Header, Cookie, Query string
 	From                  SessionSource
-	// Changes counts the changes of those four. A name that rests on them is good only under the same count.
+	// Networks are those in which the operator says that each agent has one address, of its own.
+	// Fields leaves them out, since format 6 had none; the map codes them apart.
+	Networks networks.List
+	// Changes counts the changes of those five. A name that rests on them is good only under the same count.
 	Changes uint64
 	Origin  NamingOrigin
 }
@@ -25,15 +29,16 @@ type SessionSource uint8
 
 // The sources of a session's name.
 const (
-	FromRequest       SessionSource = iota // nothing does
-	FromAddress                            // the client's IPv4 address
-	FromCertificate                        // the client's certificate, if the node has verified one
-	FromIPv6Address                        // the client's IPv6 address
-	FromEitherAddress                      // whichever of the two it comes from, on the operator's word that no agent has both
+	FromRequest     SessionSource = iota // nothing does
+	FromAddress                          // the client's address, if it lies in the naming's Networks
+	FromCertificate                      // the client's certificate, if the node has verified one
 )
 
-// SourceNames is in the order of the sources.
+// SourceNames is in the order of the sources. The last two mean "address": the logs and backups of format 6 have them.
 var SourceNames = []string{"request", "address", "certificate", "ipv6-address", "either-address"}
+
+// IsAddress reports whether the source is the client's address.
+func (s SessionSource) IsAddress() bool { return s != FromRequest && s != FromCertificate }
 
 // A NamingOrigin says where a cluster has its naming from.
 //
@@ -50,10 +55,11 @@ const (
 
 // The names of the rules that make up Naming. They have no entry in Defaults.
 const (
-	SessionHeader = "session-header"
-	SessionCookie = "session-cookie"
-	SessionQuery  = "session-query"
-	SessionFrom   = "session-from"
+	SessionHeader   = "session-header"
+	SessionCookie   = "session-cookie"
+	SessionQuery    = "session-query"
+	SessionFrom     = "session-from"
+	SessionNetworks = "session-networks"
 )
 
 // Fields implements wire.Message.
@@ -86,14 +92,18 @@ var (
 	sessionFromRule   = rule{SessionFrom, func(s *Settings) string { return SourceNames[s.Rules.Naming.From] }, func(s *Settings, text string) error {
 		i := slices.Index(SourceNames, text)
 		if i < 0 {
-			return errors.New("choose one of " + strings.Join(SourceNames, ", "))
+			return errors.New("choose request, address or certificate")
 		}
 		s.Rules.Naming.From = SessionSource(i)
 		return nil
 	}}
+	sessionNetworksRule = rule{SessionNetworks, func(s *Settings) string { return string(s.Rules.Naming.Networks) }, func(s *Settings, text string) error {
+		s.Rules.Naming.Networks = networks.List(text)
+		return s.Rules.Naming.Networks.Validate()
+	}}
 )
 
-var namingRules = []rule{sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule}
+var namingRules = []rule{sessionHeaderRule, sessionCookieRule, sessionQueryRule, sessionFromRule, sessionNetworksRule}
 
 // SplitNaming returns the choices that are of the naming, and the rest.
 func (ch Choices) SplitNaming() (naming, rest Choices) {

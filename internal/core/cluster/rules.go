@@ -140,6 +140,7 @@ var choosable = []rule{
 		s.Rules.BehindHTTPProxy, err = parseSwitch(text)
 		return err
 	}},
+	sessionNetworksRule,
 }
 
 func parseSwitch(text string) (bool, error) {

@@ -34,6 +34,7 @@ type Gateway interface {
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
 	Restoring() error
+	BehindHTTPProxy() bool
 	Arrive(began time.Time) *gateway.Arrival
 	Refused(session, key string, arrived time.Time)
 	Withdrawn(session, key string, arrived time.Time)
@@ -60,8 +61,6 @@ type Caller struct {
 	// and session, so that a link in the answer is followed as the same caller.
 	LinkPrefix, LinkQuery string
 	HungUp                func() bool
-	// ProxyKey, if set, is the same in every copy of the request that a proxy sends.
-	ProxyKey string
 	// Arrived is the earliest time at which the request's first byte may have come.
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.

@@ -17,7 +17,7 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	}
 	c.writes = writes
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
-		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key, ProxyKey: c.nextProxyKey(),
+		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 		AskForVersions: c.AskForVersions,
 	}), nil
@@ -34,14 +34,6 @@ func (c *Caller) FinishCommit(ctx context.Context, committing gateway.Committing
 		return 0, c.rejection(outcome)
 	}
 	return outcome.Position, nil
-}
-
-// nextProxyKey returns a different key for each commit, as one MCP request can hold several.
-func (c *Caller) nextProxyKey() string {
-	if c.ProxyKey != "" {
-		c.ProxyKey += "+"
-	}
-	return c.ProxyKey
 }
 
 // unanswered explains the error of a commit or a reset. A client that has closed

@@ -22,6 +22,7 @@ const (
 	AmbiguousSession    readgate.Code = "ambiguous_session"
 	BadName             readgate.Code = "bad_name"
 	BadRequest          readgate.Code = "bad_request"
+	HTTPProxy           readgate.Code = "http_proxy"
 	Unauthorized                      = access.Unauthorized
 	Forbidden           readgate.Code = "forbidden"
 	NotFound            readgate.Code = "not_found"
@@ -34,7 +35,7 @@ const (
 
 func statusOf(code readgate.Code) int {
 	switch code {
-	case NoSession, AmbiguousSession, BadName, BadRequest, readgate.Cancelled:
+	case NoSession, AmbiguousSession, BadName, BadRequest, HTTPProxy, readgate.Cancelled:
 		return http.StatusBadRequest
 	case Unauthorized:
 		return http.StatusUnauthorized

@@ -80,7 +80,7 @@ func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Probl
 		return false, p
 	}
 	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{
-		Session: c.Session, Named: c.Named, Key: key, ProxyKey: c.nextProxyKey(),
+		Session: c.Session, Named: c.Named, Key: key,
 		Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
 	})
 	if err != nil {

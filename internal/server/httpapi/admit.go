@@ -15,9 +15,6 @@ func (x *exchange) admit() *api.Problem {
 	if x.conn.Surplus() && !x.mayBeNotice() {
 		return overloaded
 	}
-	if p := x.checkOrigin(); p != nil {
-		return p
-	}
 	if p := x.identify(); p != nil {
 		if retryable(p.Status) {
 			x.readUnidentified()

@@ -3,27 +3,60 @@ package httpapi_test
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
-func TestProxysKeyYieldsToTheAgents(t *testing.T) {
+// behindProxy is a gateway whose cluster has --behind-http-proxy.
+type behindProxy struct{ *stub }
+
+func (behindProxy) BehindHTTPProxy() bool { return true }
+
+func TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
-	put := func(headers ...string) string { return s.do("PUT", "/s/a/v1/shards/a", "x", headers...).ok().version() }
-	equal(t, "a repeat", put("Proxy-Idempotency-Key: 1"), put("Proxy-Idempotency-Key: 1"))
-	equal(t, "another request is new", put("Proxy-Idempotency-Key: 1") != put("Proxy-Idempotency-Key: 2"), true)
-	equal(t, "the agent's retry", put("Proxy-Idempotency-Key: 3", "Idempotency-Key: k"), put("Proxy-Idempotency-Key: 4", "Idempotency-Key: k"))
-
-	s.do("DELETE", "/s/a/v1/session", "", "Proxy-Idempotency-Key: 5").want(204, "")
-	s.do("GET", "/s/a/v1/shards/a", "").ok()
-	s.do("DELETE", "/s/a/v1/session", "", "Proxy-Idempotency-Key: 5").want(204, "")
-	put() // the reset's repeat has left the read alone
-
-	replayed := func(proxyKey string) string {
-		return s.do("PUT", "/s/a/v1/shards/b", "", "Idempotency-Key: b", "Proxy-Idempotency-Key: "+proxyKey).ok().header.Get("Idempotent-Replayed")
+	signs := []string{
+		"Via: 1.1 gate", "forwarded: proto=http", "X-Forwarded-For: 127.0.0.1", "X-Real-IP: ::1", "CDN-Loop: gate",
+		"x-forwarded-proto: http", "X-Forwarded-Client-Cert: URI=spiffe://mesh/ann", "x-envoy-attempt-count: 1", "l5d-client-id: ann",
 	}
-	equal(t, "only the agent's own retry is called a replay", replayed("6")+","+replayed("6")+","+replayed("7"), ",,true")
+	for _, sign := range append(signs, "X-Forwarded-For: 10.0.0.7") {
+		for _, r := range [][2]string{{"GET", "/v1/shards/a"}, {"PUT", "/v1/shards/a"}, {"GET", "/v1/shards"}, {"POST", "/mcp"}, {"DELETE", "/v1/session"}} {
+			s.do(r[0], "/s/ann"+r[1], "", sign).want(400, api.HTTPProxy)
+		}
+		s.do("GET", "/healthz", "", sign).ok()
+	}
+	equal(t, "something was read", strings.Contains(s.do("GET", "/s/ann/v1/session", "").ok().body, `"shard"`), false)
+	s.do("GET", "/v1/admin/tokens", "", signs...).ok()
+	s.do("GET", "/s/ann/v1/shards/a", "", "Proxy-Connection: keep-alive", "X-Request-Id: 1", "Traceparent: 0", "X-Amzn-Trace-Id: 1").want(404, api.NotFound) // clients send these
+
+	s.choose(cluster.BehindHTTPProxy, "true")
+	s.do("PUT", "/s/ann/v1/shards/a", "", signs...).ok()
+	for _, repeats := range []string{"Proxy-Held: 0ms", "proxy-idempotency-key: 1"} {
+		s.do("GET", "/s/ann/v1/shards/a", "", repeats).want(400, api.HTTPProxy)
+		s.do("PUT", "/s/ann/v1/shards/a", "", repeats).want(400, api.HTTPProxy)
+		s.do("PUT", "/v1/admin/shard?name=b", "", repeats).want(400, api.HTTPProxy)
+	}
+}
+
+func TestEveryNodeTakesAProxyOnceTheClusterHasDeclaredOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+		leader := c.Leader()
+		far := (leader + 1) % 3
+		there := pipeNode(t, c.Nodes[far], time.Minute)
+		c.Net.Pause(nodetest.Address(far))
+		if _, err := c.Nodes[leader].Choose(t.Context(), cluster.Choices{cluster.BehindHTTPProxy: "true"}); err != nil {
+			t.Fatal(err)
+		}
+		waiting := there.send("PUT /s/ann/v1/shards/a", "", asAdmin, "Via: 1.1 gate")
+		synctest.Wait()
+		c.Net.Resume(nodetest.Address(far))
+		answerOn(t, waiting).ok()
+	})
 }
 
 func TestRejectionSaysWhenAProxyMayHaveRepeatedTheCommit(t *testing.T) {
@@ -34,7 +67,8 @@ func TestRejectionSaysWhenAProxyMayHaveRepeatedTheCommit(t *testing.T) {
 	}
 	const forwarded = "X-Forwarded-For: 127.0.0.7"
 	equal(t, "direct", warns(), false)
+	s.choose(cluster.BehindHTTPProxy, "true")
 	equal(t, "through a proxy", warns(forwarded), true)
+	equal(t, "through one that adds no header", warns(), true)
 	equal(t, "with the agent's key", warns(forwarded, "Idempotency-Key: k"), false)
-	equal(t, "with the proxy's key", warns(forwarded, "Proxy-Idempotency-Key: k"), false)
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
 	"readgate/internal/server/schedule"
 )
 
@@ -20,12 +21,11 @@ type conn struct {
 	proxied bool    // its latest request came through a proxy
 	watched watchedReads
 
-	checkedHost string  // the last to pass checkHost
-	tunnel      *tunnel // if the client has sent a CONNECT
+	peer identity.Peer
 }
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {
-	return &conn{Conn: accepted, server: s, left: accepted.HasLeft}
+	return &conn{Conn: accepted, server: s, left: accepted.HasLeft, peer: identity.Peer{Conn: accepted}}
 }
 
 // GoAlone implements http1.Owner.

@@ -63,35 +63,6 @@ func TestKeyedCommitWhoseClientHasClosedItsSideIsNotBegun(t *testing.T) {
 	s.do("GET", bobsPlan, "").want(http.StatusNotFound, api.NotFound)
 }
 
-func TestCommitThatAProxyHasHeldGainsNothingFromAFetchMeanwhile(t *testing.T) {
-	s := serveNode(t, httpapi.Config{})
-	s.leaveBobStale("300")
-	taken := time.Now()
-	s.do("GET", bobsBudget, "").ok()
-	w := s.dial("")
-	s.do("GET", "/healthz", "").ok()
-	// However long the request then takes to be read, it is dated before the fetch.
-	w.say(head("PUT "+bobsPlan, fmt.Sprint("Proxy-Held: ", time.Since(taken)+10*time.Second), "Content-Length: 0"))
-	if a := w.answer(); a.status != http.StatusConflict {
-		t.Errorf("got %d %s", a.status, a.body)
-	}
-	s.do("PUT", bobsPlan, "take the train", "Proxy-Held: 0.000s").ok()
-	for _, malformed := range []string{"1", "-", "-1s", "100000h"} {
-		s.do("GET", bobsPlan, "", "Proxy-Held: "+malformed).want(http.StatusBadRequest, api.BadRequest)
-	}
-}
-
-func TestProxysTimeIsTakenOffTheArrival(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newStub()
-		dial := servePipes(t, httpapi.Config{Gateway: g})
-		for held, want := range map[string]time.Duration{"3ms": 0, "2.500s": 2500*time.Millisecond - timing.MaxDatingError} {
-			answerOn(t, dial(head("DELETE "+bobsPlan, "Proxy-Held: "+held))).ok()
-			equal(t, "the age after "+held, time.Since((<-g.commits).Arrived), want)
-		}
-	})
-}
-
 // outage is a gateway that loses its majority between a read's record and its answer.
 type outage struct{ *stub }
 

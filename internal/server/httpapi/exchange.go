@@ -10,6 +10,7 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
 )
 
 // MaxHeaderBytes bounds a request's line and headers together.
@@ -25,8 +26,8 @@ type exchange struct {
 	// What was asked, and by whom.
 	req    http1.Request
 	target target
-	body   buffer // see readBody
-	token  claim  // kept so that it can be checked again
+	body   buffer         // see readBody
+	token  identity.Token // kept so that it can be checked again
 	caller api.Caller
 	filing filing
 
@@ -66,9 +67,9 @@ func (x *exchange) readHead(parser *http1.Parser) *api.Problem {
 	if err != nil {
 		return unreadable(err)
 	}
-	x.conn.proxied = x.cameThroughProxy()
+	x.conn.proxied = x.server.cfg.Gateway.BehindHTTPProxy() && new(x.head()).ShowsProxy()
 	x.fileFollowersEarly()
-	return x.allowForProxy()
+	return nil
 }
 
 // unreadable explains a request that did not arrive whole. It does not quote

@@ -238,12 +238,7 @@ func (x *exchange) namingSoFar() cluster.Naming {
 
 // sender is a hash of the request's token, and the session that it names.
 func (x *exchange) sender(naming cluster.Naming) uint64 {
-	var secret, session claim
-	_ = x.readClaims(&secret, &session, &naming, x.server.cfg.Tokens.requiresToken(x.fromLoopback())) // each copy fails alike
-	if session.value == "" && naming.From != cluster.FromRequest {
-		session.value = x.connectionsSession(naming.From)
-	}
-	return xxh3.HashStringSeed(session.value, xxh3.HashString(secret.value))
+	return x.server.identity.Sender(new(x.head()), naming)
 }
 
 func (x *exchange) atPath(sender uint64) uint64 { return xxh3.HashStringSeed(x.target.path, sender) }

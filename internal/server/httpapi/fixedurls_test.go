@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
@@ -185,12 +184,13 @@ func TestTunnelKeepsItsCredentialsAndHost(t *testing.T) {
 
 func TestSessionFromAddress(t *testing.T) {
 	g := newStub()
-	s := serve(t, httpapi.Config{Gateway: g, Naming: named(cluster.Naming{From: cluster.FromAddress})})
+	s := serve(t, httpapi.Config{Gateway: behindProxy{g}, Naming: named(byAddress)})
 	s.do("GET", "/v1/shards/a", "", basic("fleet", "old")).ok()
 	equal(t, "session", (<-g.reads).Session, "127.0.0.1")
 	s.do("GET", "/s/10.0.0.7/v1/shards/a", "").ok()
 	equal(t, "session that a launcher names", (<-g.reads).Session, "10.0.0.7")
 	s.do("GET", "/v1/shards/a", "", "X-Forwarded-For: 127.0.0.7").want(400, api.NoSession)
+	s.do("GET", "/v1/shards/a", "", "X-Envoy-Attempt-Count: 1").want(400, api.NoSession)
 
 	other, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", s.addr)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/urltext"
 )
 
 func (x *exchange) list() *api.Problem {
@@ -16,7 +17,7 @@ func (x *exchange) list() *api.Problem {
 		}
 		limit = min(n, api.MaxPageNames)
 	}
-	prefixes, p := meaningsOf(x.target.query, "prefix")
+	prefixes, p := urltext.MeaningsOf(x.target.query, "prefix")
 	if p != nil {
 		return p
 	}
@@ -49,7 +50,7 @@ func (x *exchange) listWhicheverExists(prefixes []string, cursor string, limit i
 		case len(found.Shards) == 0:
 			found = listing
 		case len(listing.Shards) > 0:
-			return found, ambiguous("prefix", prefixes)
+			return found, urltext.Ambiguous("prefix", prefixes)
 		}
 	}
 	if len(refusals) == len(prefixes) {

@@ -16,7 +16,6 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
-	"readgate/internal/gateway/admission"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -421,15 +420,6 @@ func TestMCPCommitTakesANumberForAShard(t *testing.T) {
 	equal(t, "content", s.do("GET", annsShards+"2027", "").body, "x")
 }
 
-// A proxy cannot see a refusal inside a 200, and a node cannot see that a request is a repeat.
-func TestAnMCPCommitThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone(t *testing.T) {
-	g := newStub()
-	g.err = admission.ErrOverloaded
-	s := serve(t, httpapi.Config{Gateway: g})
-	s.call(1, "write", writePlan, readgate.Overloaded)
-	s.call(2, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 1")
-}
-
 // An overdue holds each commit until its time has run out.
 type overdue struct{ *stub }
 
@@ -439,14 +429,12 @@ func (overdue) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate
 	return readgate.Outcome{}, ctx.Err()
 }
 
-func TestABatchThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone(t *testing.T) {
+func TestACallThatItsBatchLeftNoTimeForIsToldSo(t *testing.T) {
 	s := serve(t, httpapi.Config{Gateway: overdue{newStub()}, Timeout: 100 * time.Millisecond})
 	batch := "[" + toolCall(1, "write", writePlan) + "," + toolCall(2, "write", writeBudget) + "]"
-	for header, repeat := range map[string]bool{"Proxy-Idempotency-Key: 1": true, "X-Request-Id: 1": false} {
-		last := decode[[]toolResponse](s.postMCP(batch, header).ok())[1]
-		equal(t, "code", last.code(), readgate.Unavailable)
-		equal(t, header+" is told that the call was not made", strings.Contains(last.text(), "was not made"), !repeat)
-	}
+	last := decode[[]toolResponse](s.postMCP(batch).ok())[1]
+	equal(t, "code", last.code(), readgate.Unavailable)
+	equal(t, "it is told that the call was not made", strings.Contains(last.text(), "was not made"), true)
 }
 
 func TestAnEmptyKeyIsLeftOut(t *testing.T) {

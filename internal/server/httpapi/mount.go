@@ -8,11 +8,13 @@ import (
 	"net/url"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"readgate"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/urltext"
 	"readgate/internal/storage/delta"
 )
 
@@ -52,11 +54,11 @@ func (x *exchange) serveAdmin() *api.Problem {
 
 // standardRequest returns the request as net/http has it, less its credentials and body.
 func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Problem) {
-	path, p := unescape(x.target.path)
+	path, p := urltext.Unescape(x.target.path)
 	if p != nil {
 		return nil, p
 	}
-	query, p := standardQuery(x.target.query)
+	query, p := urltext.StandardQuery(x.target.query)
 	if p != nil {
 		return nil, p
 	}
@@ -156,7 +158,8 @@ func (w *responseWriter) begin() (contentType string) {
 // checkToken refuses to show anything more once the request's token has ended. The
 // answer to a change is given all the same, since the change has been made.
 func (w *responseWriter) checkToken() error {
-	if !w.x.req.Header.IsGet() && !w.x.req.IsHead || showsHealth(w.x.target.path) {
+	isProfile := strings.HasPrefix(w.x.target.path, "/debug/pprof/") // wanted most of a node that has no quorum
+	if !w.x.req.Header.IsGet() && !w.x.req.IsHead || showsHealth(w.x.target.path) || isProfile && w.x.caller.Grant.IsFirst() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(w.request.Context(), http1.SendTimeout)

@@ -22,7 +22,7 @@ func TestNoSessionIsNamedBeforeTheClustersWayIsKnown(t *testing.T) {
 		if looks.Add(1) < 3 {
 			return cluster.Naming{}, false
 		}
-		return cluster.Naming{From: cluster.FromAddress}, true
+		return byAddress, true
 	}})
 	s.do("GET", "/v1/shards/a", "", basic("fleet", "old")).ok()
 	equal(t, "session", (<-g.reads).Session, "127.0.0.1")

@@ -58,17 +58,6 @@ func TestANoticeRefusesOneWriteOnly(t *testing.T) {
 	s.call(1, "write", writePlan, "")
 }
 
-func TestANoticeRefusesOneWriteOnlyBehindAProxy(t *testing.T) {
-	s := serveNode(t, httpapi.Config{})
-	s.cancel(1)
-	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
-	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1")
-	s.call(1, "write", writePlan, "", "Proxy-Idempotency-Key: 2")
-	s.call(1, "read", `{"shard": "absent"}`, api.NotFound)
-	s.call(1, "write", writePlan, readgate.Cancelled, "Proxy-Idempotency-Key: 1") // however late the repeat comes
-	s.call(1, "write", writePlan, "", "Proxy-Idempotency-Key: 3")
-}
-
 func TestANoticeUndoesOneEarlierReadOnly(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	s.do("PUT", annsShards+"budget", "900").ok()

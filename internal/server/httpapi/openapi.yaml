@@ -45,7 +45,7 @@ paths:
     put:
       operationId: writeShard
       summary: Commit a shard's whole content. A body that is not chunked needs a Content-Length, even of 0.
-      parameters: &keyed [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/proxyKey"}]
+      parameters: &keyed [{$ref: "#/components/parameters/key"}]
       requestBody: {content: *bytes}
       responses: &committed
         "200": {$ref: "#/components/responses/Accepted"}
@@ -71,7 +71,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/session"
         - $ref: "#/components/parameters/key"
-        - $ref: "#/components/parameters/proxyKey"
       requestBody:
         required: true
         content:
@@ -509,13 +508,6 @@ components:
       in: header
       description: The same key with the same request gets the first outcome again. A revised commit needs a new key.
       schema: {type: string, minLength: 1}
-    proxyKey:
-      name: Proxy-Idempotency-Key
-      in: header
-      description: >-
-        For proxies, not agents. A new value for each request that the proxy receives, and the same one in each repeat of it.
-        All copies are then one commit, and none is marked as a replay. An Idempotency-Key comes first.
-      schema: {type: string}
   headers:
     Shard-Version:
       required: true
@@ -625,7 +617,7 @@ components:
         code:
           type: string
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
-            edit_mismatch, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, bad_name,
+            edit_mismatch, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
             unsupported_encoding, headers_too_large]
         detail: {type: string, description: What to do next.}

@@ -35,7 +35,7 @@ func (x *exchange) leavesFirstCopies() bool {
 func (x *exchange) fileFollower(body []byte) {
 	x.caller.Arrived = x.conn.Arrived()
 	x.event.Kind = KindAdmin // for which match does not wait
-	if _, p := x.match(); p != nil || !x.mayCommit() || x.allowForProxy() != nil {
+	if _, p := x.match(); p != nil || !x.mayCommit() {
 		return
 	}
 	if x.event.Kind != KindMCP {

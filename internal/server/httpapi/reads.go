@@ -11,6 +11,7 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/urltext"
 	"readgate/internal/storage/delta"
 )
 
@@ -44,7 +45,7 @@ func (f *fetch) status(version readgate.Position) (status int, helps bool) {
 
 // shardAfter returns the name that follows a route in the path.
 func (x *exchange) shardAfter(route string) (name string, p *api.Problem) {
-	x.event.Shard, p = unescape(strings.TrimPrefix(x.target.path, route))
+	x.event.Shard, p = urltext.Unescape(strings.TrimPrefix(x.target.path, route))
 	return x.event.Shard, p
 }
 

@@ -9,7 +9,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/server/api"
-	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
 	"readgate/internal/server/mcpapi"
 )
 
@@ -35,7 +35,7 @@ func (x *exchange) readUnidentified() {
 
 // refusePost takes the 429 or 503 of a post that has come whole.
 func (x *exchange) refusePost(post []byte, p *api.Problem) {
-	x.post.toolErrors = mcpapi.Refuse(post, p, x.proxyKey() != "")
+	x.post.toolErrors = mcpapi.Refuse(post, p)
 	if p.Status != http.StatusServiceUnavailable {
 		return
 	}
@@ -53,9 +53,9 @@ func (x *exchange) sendToolErrors(p *api.Problem) {
 
 // keepNotice serves a post once its sender can be told, unless the server stops first.
 func (x *exchange) keepNotice(post []byte) {
-	s, c := x.server, x.conn
+	s := x.server
 	count := &s.keptOther
-	if s.tokens.WasIssued(x.token.value) {
+	if s.tokens.WasIssued(x.token.Secret) {
 		count = &s.keptIssued
 	}
 	if count.Add(1) > maxKeptNotices {
@@ -64,16 +64,10 @@ func (x *exchange) keepNotice(post []byte) {
 	}
 	filed := &unseen{sender: x.sender(x.namingSoFar()), shown: make(chan struct{})}
 	s.keptNotices.replace(nil, filed)
-	// It is identified as a GET of its session would be, which has no arrival to fix, and uses no more of its connection than this.
-	kept := &exchange{
-		server: s, conn: &conn{Conn: c.Conn, tunnel: c.tunnel},
-		batch: new(batch), req: http1.Request{Header: new(http1.Header)}, target: x.target, event: Event{Kind: KindSession}, filing: filing{handled: true},
-	}
-	x.req.Header.CopyTo(kept.req.Header)
-	kept.req.Header.SetMethod(http.MethodGet)
+	head := new(x.head()).Clone()
 	s.http1.Go(func() {
 		defer count.Add(-1)
-		for !kept.tryNotice(post) {
+		for !s.tryNotice(head, post) {
 			if !wait.For(s.streams, keptNoticePause) {
 				return // it stays filed, so its sender's commits are refused
 			}
@@ -115,16 +109,16 @@ func (x *exchange) awaitNotices(notices []*unseen, post []byte) *api.Problem {
 }
 
 // tryNotice reports whether a kept post is done with.
-func (x *exchange) tryNotice(post []byte) bool {
-	ctx, cancel := context.WithTimeout(x.server.streams, x.server.clock.Timeout)
+func (s *Server) tryNotice(head *identity.Head, post []byte) bool {
+	ctx, cancel := context.WithTimeout(s.streams, s.clock.Timeout)
 	defer cancel()
-	x.ctx, x.caller = ctx, api.Caller{}
-	p := x.identify()
+	caller := &api.Caller{Gateway: s.cfg.Gateway}
+	_, p := s.identity.Identify(ctx, head, caller, identity.Unhurried{})
 	if p == nil {
-		_, p = x.rename()
+		_, p = s.identity.Rename(ctx, head, caller, identity.Unhurried{})
 	}
-	if p == nil && x.caller.Grant.HasSessions() { // from here the gateway keeps trying
-		mcpapi.Serve(ctx, mcpapi.Post{Caller: &x.caller, Body: post, Client: x.req.Header.Peek(mcpClientHeader)}).Release()
+	if p == nil && caller.Grant.HasSessions() { // from here the gateway keeps trying
+		mcpapi.Serve(ctx, mcpapi.Post{Caller: caller, Body: post, Client: head.Header.Peek(mcpClientHeader)}).Release()
 	}
 	return p == nil || !retryable(p.Status)
 }

@@ -105,8 +105,7 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 	busy := serve(t, httpapi.Config{Gateway: newStub(), Timeout: time.Minute, MaxConnections: 1})
 	busy.dial(head("GET /healthz")).answer().ok()
 	busy.call(1, "write", writePlan, readgate.Overloaded)
-	busy.call(2, "read", readBudget, readgate.Overloaded, "Proxy-Idempotency-Key: 1")
-	busy.call(3, "write", writePlan, readgate.Unavailable, "Proxy-Idempotency-Key: 2") // a first copy may have been applied
+	busy.call(2, "read", readBudget, readgate.Overloaded)
 
 	pings := "[" + strings.Repeat(`{"id": 1, "method": "ping"},`, 255) + `{"id": 1, "method": "ping"}]`
 	if size := len(busy.postMCP(pings).body); size > len(pings) { // nothing is charged for it
@@ -115,7 +114,6 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 
 	large := fmt.Sprintf(`{"shard": "a", "content": %q}`, strings.Repeat("x", 50<<10))
 	busy.call(4, "write", large, readgate.Overloaded)
-	busy.call(5, "write", large, readgate.Unavailable, "Proxy-Idempotency-Key: 3")
 	asTheSDKsDo := `{"method":"tools/call","params":{"name":"write","arguments":` + large + `},"jsonrpc":"2.0","id":6}`
 	got := decode[toolResponse](busy.postMCP(asTheSDKsDo).ok())
 	equal(t, "ID", got.ID, 6)

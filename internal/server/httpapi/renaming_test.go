@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -98,40 +96,4 @@ func TestANodeThatMissedAChangeOfTheNamingLosesNoCancellation(t *testing.T) {
 		r.across("POST /mcp", `{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}`).want(202, "")
 		r.do("PUT /v1/shards/a", "", asFleet).want(409, api.UnreadTarget)
 	})
-}
-
-func TestAProxysRepeatIsNotNamedAnewAfterAChangeOfTheNaming(t *testing.T) {
-	for name, change := range map[string]cluster.Choices{
-		"to another session": {cluster.SessionFrom: "certificate", cluster.SessionHeader: "X-Task"},
-		"to none":            {cluster.SessionFrom: "certificate"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				node := nodetest.Start(t, nodetest.Options{}).Nodes[0]
-				server := httpapi.New(httpapi.Config{Gateway: node.Gateway(), Naming: node.Naming, Tokens: httpapi.TokensOptional})
-				n := &pipedNode{server, t, listenOnPipes(t, server)}
-				put := func(path, key, held string) answer {
-					who := asFleet
-					if strings.HasPrefix(path, "/s/") {
-						who = "Accept: */*"
-					}
-					return answerOn(t, n.send("PUT "+path, "", who, "Proxy-Idempotency-Key: "+key, "Proxy-Held: "+held))
-				}
-				put("/v1/shards/a", "1", "1s").ok()
-				put("/s/named/v1/shards/b", "2", "0s").ok()
-				time.Sleep(time.Second)
-				if _, err := node.Choose(t.Context(), change); err != nil {
-					t.Fatal(err)
-				}
-				time.Sleep(time.Second)
-				put("/v1/shards/a", "1", "3s").want(503, readgate.Unavailable)
-				put("/s/named/v1/shards/b", "2", "2s").ok()
-				if change[cluster.SessionHeader] != "" { // which now contradicts the URL
-					answerOn(t, n.send("PUT /s/named/v1/shards/b", "", "X-Task: task", "Proxy-Idempotency-Key: 2", "Proxy-Held: 2s")).want(503, readgate.Unavailable)
-				}
-				time.Sleep(2 * time.Second)
-				equal(t, "a later request got 503", put("/v1/shards/c", "3", "1s").status == 503, false)
-			})
-		})
-	}
 }

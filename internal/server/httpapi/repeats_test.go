@@ -16,16 +16,15 @@ func (s *site) choose(name, value string) {
 	s.do("PATCH", operator.SettingsPath, fmt.Sprintf("{%q: %q}", name, value)).ok()
 }
 
-func TestProxysRepeatOfAnObservedCommitIsAnsweredAndCountedOnce(t *testing.T) {
+func TestARepeatOfAnObservedCommitIsAnsweredAndCountedOnce(t *testing.T) {
 	s := serveUnchecked(t, httpapi.Config{})
 	s.choose(cluster.Observe, "true")
 	put := func(headers ...string) string { return s.do("PUT", "/s/a/v1/shards/a", "x", headers...).ok().body }
-	first := put("Proxy-Idempotency-Key: 1")
-	equal(t, "a repeat", put("Proxy-Idempotency-Key: 1"), first)
-	equal(t, "with the agent's key too", put("Proxy-Idempotency-Key: 2", "Idempotency-Key: k"), put("Proxy-Idempotency-Key: 2", "Idempotency-Key: k"))
-	equal(t, "commits counted", decode[observe.Report](s.do("GET", operator.ObservedPath, "").ok()).ScopeSession.Commits, 2)
+	first := put("Idempotency-Key: 1")
+	equal(t, "a repeat", put("Idempotency-Key: 1"), first)
+	equal(t, "commits counted", decode[observe.Report](s.do("GET", operator.ObservedPath, "").ok()).ScopeSession.Commits, 1)
 	s.choose(cluster.Observe, "false")
-	equal(t, "a repeat once the cluster enforces", put("Proxy-Idempotency-Key: 1"), first)
+	equal(t, "a repeat once the cluster enforces", put("Idempotency-Key: 1"), first)
 }
 
 // A repeat finds its outcome before it is judged, and so skips steps that later ones may count on.
@@ -48,8 +47,8 @@ func TestEveryKindOfCommitCanBeRepeatedUnderEveryRule(t *testing.T) {
 		for _, r := range requests {
 			for _, session := range []string{"/s/ann", "/s/bob"} { // so that some are rejected
 				sent++
-				headers := []string{fmt.Sprint("Proxy-Idempotency-Key: ", sent), fmt.Sprint("Idempotency-Key: ", sent)}[:1+sent/2%2]
-				first, again := s.do(r[0], session+r[1], r[2], headers...), s.do(r[0], session+r[1], r[2], headers...)
+				key := fmt.Sprint("Idempotency-Key: ", sent)
+				first, again := s.do(r[0], session+r[1], r[2], key), s.do(r[0], session+r[1], r[2], key)
 				if first.status >= http.StatusInternalServerError || again.status != first.status || again.body != first.body {
 					t.Errorf("after %v, %v got %d %s and then %d %s", rule, r, first.status, first.body, again.status, again.body)
 				}

@@ -211,7 +211,7 @@ func TestAMetricsTokenHasNoSessions(t *testing.T) {
 }
 
 func TestAProxyDoesNotBringTheNetworkToLoopback(t *testing.T) {
-	s := serve(t, httpapi.Config{Gateway: newStub(), AdminToken: "root"})
+	s := serve(t, httpapi.Config{Gateway: behindProxy{newStub()}, AdminToken: "root"})
 	for header, local := range map[string]bool{
 		"X-Forwarded-For: 127.0.0.1, ::1":                  true,
 		"X-Forwarded-For: ::ffff:127.0.0.1":                true,
@@ -226,7 +226,7 @@ func TestAProxyDoesNotBringTheNetworkToLoopback(t *testing.T) {
 		equal(t, header+" needs no token", s.do("GET", "/s/a/v1/shards/a", "", header).status == http.StatusOK, local)
 		s.do("GET", "/s/a/v1/shards/a", "", header, asAdmin).ok()
 	}
-	serve(t, httpapi.Config{Gateway: newStub(), Tokens: httpapi.TokensOptional}).do("GET", "/s/a/v1/shards/a", "", "X-Forwarded-For: 10.0.0.7").ok()
+	serve(t, httpapi.Config{Gateway: behindProxy{newStub()}, Tokens: httpapi.TokensOptional}).do("GET", "/s/a/v1/shards/a", "", "X-Forwarded-For: 10.0.0.7").ok()
 }
 
 func TestARejectionDoesNotShowTheToken(t *testing.T) {

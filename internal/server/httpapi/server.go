@@ -27,6 +27,7 @@ import (
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/identity"
 	"readgate/internal/server/schedule"
 )
 
@@ -91,7 +92,7 @@ type Server struct {
 	http1     *http1.Server
 	streams   context.Context // ends at Shutdown, for streams, which never finish by themselves
 	tokens    *access.Store
-	anyone    *access.Grant // of a request that needs no token
+	identity  *identity.Resolver
 	admin     *http.ServeMux
 	openAPI   func() []byte
 	observers []func(*Event)
@@ -107,7 +108,6 @@ type Server struct {
 	ticker    schedule.Ticker
 	backlog   backlog
 	unseen    unseenKeys
-	renamings renamings
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
@@ -121,7 +121,6 @@ func New(cfg Config) *Server {
 	s := &Server{
 		cfg:       cfg,
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
-		anyone:    &access.Grant{Admin: true},
 		admin:     http.NewServeMux(),
 		openAPI:   sync.OnceValue(openAPIJSON),
 		clock:     schedule.Clock{Timeout: cmp.Or(cfg.Timeout, DefaultTimeout)},
@@ -142,6 +141,7 @@ func New(cfg Config) *Server {
 		Logger:         cfg.Logger,
 	})
 	s.streams = s.http1.Running()
+	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
 	s.mountAdmin()
 	return s
 }

@@ -8,6 +8,8 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/identity"
+	"readgate/internal/server/urltext"
 )
 
 // A ShardMount serves a folder's shards under a path of the operator's choosing, for
@@ -44,7 +46,7 @@ func ParseShardMount(text string) (ShardMount, error) {
 	if err != nil || u.Host == "" && u.Path == "" || u.RawQuery != "" || u.User != nil {
 		return ShardMount{}, fmt.Errorf("%q is not a mount: write a path and a folder, such as /docs=plans/ or wiki.internal/pages=wiki/", text)
 	}
-	m := ShardMount{Host: hostOf(u.Host), Path: strings.TrimRight(u.Path, "/") + "/", Folder: strings.Trim(folder, "/")}
+	m := ShardMount{Host: identity.HostOf(u.Host), Path: strings.TrimRight(u.Path, "/") + "/", Folder: strings.Trim(folder, "/")}
 	if m.Folder != "" {
 		m.Folder += "/"
 	}
@@ -64,7 +66,7 @@ func (x *exchange) followMount() *api.Problem {
 	if len(mounts) == 0 || beneathAny(t.path, agentsPaths) {
 		return nil
 	}
-	path, p := unescape(t.path)
+	path, p := urltext.Unescape(t.path)
 	if p != nil || beneathAny(path, commandsPaths) {
 		return p
 	}
@@ -98,7 +100,7 @@ func (x *exchange) followMount() *api.Problem {
 // refuseOwnQuery refuses a write whose query holds anything but the session's name.
 // The service that was here may have told /item?id=1 from /item?id=2.
 func (x *exchange) refuseOwnQuery(shard string) *api.Problem {
-	naming, p := x.naming()
+	naming, p := x.server.identity.AwaitNaming(x.ctx, x.head().Route, identifying{x})
 	values, err := url.ParseQuery(x.target.query)
 	if values.Del(naming.Query); p == nil && (err != nil || len(values) > 0) {
 		return api.Problemf(api.BadRequest, "The path alone names the shard %.80q, and nothing was written: leave out the query.", shard)

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net/url"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -67,12 +66,4 @@ func (t *target) args() *fasthttp.Args {
 	args := new(fasthttp.Args)
 	args.Parse(t.query)
 	return args
-}
-
-func unescape(s string) (string, *api.Problem) {
-	plain, err := url.PathUnescape(s)
-	if err != nil {
-		return "", api.Problemf(api.BadName, "The URL has a %% that is not followed by two hex digits: write a percent sign as %%25.")
-	}
-	return plain, nil
 }

@@ -4,14 +4,13 @@ import (
 	"net/http"
 	"testing"
 
-	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 )
 
 // A proxy adds its headers to a CONNECT, and only relays the bytes that follow.
 func TestATunnelRemembersTheProxyThatItCameThrough(t *testing.T) {
-	s := serve(t, httpapi.Config{Gateway: newStub(), AdminToken: "root", Naming: named(cluster.Naming{From: cluster.FromAddress})})
+	s := serve(t, httpapi.Config{Gateway: behindProxy{newStub()}, AdminToken: "root", Naming: named(byAddress)})
 	inTunnel := func(request string, connects ...string) answer {
 		w := s.dial("")
 		for _, connect := range connects {
@@ -32,4 +31,6 @@ func TestATunnelRemembersTheProxyThatItCameThrough(t *testing.T) {
 		equal(t, name+": a request without a token", inTunnel(head("GET /s/a/v1/shards/a"), connects...).problem.Code, api.Unauthorized)
 		equal(t, name+": a request without a name", inTunnel(head("GET /v1/shards/a", asAdmin), connects...).problem.Code, api.NoSession)
 	}
+	s = serveNode(t, httpapi.Config{AdminToken: "root"})
+	equal(t, "where no proxy is declared", inTunnel(head("GET /s/a/v1/shards/a", asAdmin), proxied).problem.Code, api.HTTPProxy)
 }

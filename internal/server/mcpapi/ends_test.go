@@ -20,7 +20,7 @@ func refusedID(t *testing.T, post string, step int) string {
 		t.Errorf("it keeps %d bytes", kept)
 	}
 	var answer message
-	if text := Refuse(ends.Post(), api.Problemf(readgate.Overloaded, "Wait."), false); text != nil {
+	if text := Refuse(ends.Post(), api.Problemf(readgate.Overloaded, "Wait.")); text != nil {
 		if err := json.Unmarshal(text, &answer, envelope); err != nil {
 			t.Errorf("%v in %s", err, text)
 		}

@@ -27,8 +27,6 @@ const (
 	fullAnswerBytes = readgate.MaxShardBytes
 	// maxKeptBytes is the largest buffer that is used again.
 	maxKeptBytes = 256 << 10
-	// earlierCopy ends the refusal of a commit that may be a proxy's repeat.
-	earlierCopy = `an earlier copy of the call may or may not have been applied: wait a second, then make the same call again, with the same "idempotency_key" if it had one.`
 )
 
 // A Post is one HTTP request to the endpoint.
@@ -250,8 +248,6 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 	switch {
 	case len(x.answer.Body) >= fullAnswerBytes:
 		in.conclude(output{}, api.Problemf(readgate.TooLarge, "The answer to this batch had reached %d bytes, so this call was not made: send it again by itself.", fullAnswerBytes))
-	case x.ctx.Err() != nil && m.commits() && x.Caller.ProxyKey != "":
-		in.conclude(output{}, api.Problemf(readgate.Unavailable, "The time for this batch had run out, and %s", earlierCopy))
 	case x.ctx.Err() != nil:
 		in.conclude(output{}, api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again."))
 	default:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"readgate"
 	"readgate/internal/server/api"
 )
 
@@ -14,7 +13,7 @@ const maxRefusedMessages = 8
 
 // Refuse returns the answer that gives p to each request of a post which is not to be served.
 // It returns nil if only HTTP can say so: the post is malformed, has a notification, or is a long batch.
-func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
+func Refuse(body []byte, p *api.Problem) []byte {
 	messages, isBatch, failed := parse(body)
 	if failed != nil || len(messages) > maxRefusedMessages || slices.ContainsFunc(messages, func(m message) bool { return !m.isRequest() }) {
 		return nil
@@ -24,8 +23,6 @@ func Refuse(body []byte, p *api.Problem, proxyMayRepeat bool) []byte {
 		switch {
 		case m.Method != "tools/call":
 			responses = append(responses, appendError(nil, &m, &failure{internalError, p}))
-		case m.commits() && proxyMayRepeat:
-			responses = append(responses, appendOutput(nil, &m, output{about: forRepeat(p)}, true))
 		default:
 			responses = append(responses, appendOutput(nil, &m, output{about: p}, true))
 		}
@@ -50,12 +47,4 @@ func Notices(body []byte, maxBytes int) (post []byte) {
 		return nil
 	}
 	return append(post, ']')
-}
-
-// forRepeat returns the problem of a commit that may be a proxy's repeat. The proxy cannot correct a refusal that is inside a 200.
-func forRepeat(p *api.Problem) *api.Problem {
-	if p.Code != readgate.Overloaded {
-		return p
-	}
-	return api.Problemf(readgate.Unavailable, "This node is too busy, and %s", earlierCopy)
 }

@@ -89,9 +89,6 @@ func (in *invocation) commit(key word, writes []readgate.Write) (_ output, p *ap
 
 func (in *invocation) finishCommit() (output, *api.Problem) {
 	_, p := in.Caller.FinishCommit(in.ctx, *in.Committing)
-	if p != nil && in.Caller.ProxyKey != "" {
-		p = forRepeat(p)
-	}
 	if p != nil {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.

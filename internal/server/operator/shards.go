@@ -79,20 +79,20 @@ func conditionOf(r *http.Request) (*readgate.Condition, error) {
 	return &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{version}, Absent: true}}, err
 }
 
-// CommandKeyHeader has the key that a command gives a write and its own repeats of it. Like a proxy's
-// key it leaves the write to be called off by hanging up, but no proxy puts another in its place.
+// CommandKeyHeader has the key that a command gives a write and its own repeats of it. Unlike
+// an Idempotency-Key, it leaves the write to be called off by hanging up.
 const CommandKeyHeader = "Command-Idempotency-Key"
 
 // An author is who an operator's write is from.
 type author struct {
 	session string // which history shows
 	// A repeat of the request is known by these, unless they are empty; see gateway.CommitRequest.
-	key, proxyKey string
+	key, commandKey string
 }
 
 // authorOf returns the author of what a request writes for a command.
 func authorOf(r *http.Request, command string) author {
-	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), cmp.Or(r.Header.Get(CommandKeyHeader), r.Header.Get("Proxy-Idempotency-Key"))}
+	return author{readgate.SystemSession(command), r.Header.Get("Idempotency-Key"), r.Header.Get(CommandKeyHeader)}
 }
 
 // codeOf returns the code of the gateway's refusal, or nothing.
@@ -106,7 +106,7 @@ func codeOf(err error) readgate.Code {
 // overwrite commits writes whatever their shards hold.
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
-		Session: by.session, Key: by.key, ProxyKey: by.proxyKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
+		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
 		Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {

@@ -1,4 +1,5 @@
-package httpapi
+// Package urltext decodes the parts of a URL. It refuses text that could stand for two different names.
+package urltext
 
 import (
 	"net/url"
@@ -8,6 +9,15 @@ import (
 	"readgate/internal/server/api"
 )
 
+// Unescape decodes a path, or a part of one.
+func Unescape(s string) (string, *api.Problem) {
+	plain, err := url.PathUnescape(s)
+	if err != nil {
+		return "", api.Problemf(api.BadName, "The URL has a %% that is not followed by two hex digits: write a percent sign as %%25.")
+	}
+	return plain, nil
+}
+
 // A plus sign in a query has two meanings. A form encoder writes it for a space, and
 // a program that pastes a name into a URL means a plus. To guess wrongly is to read,
 // and record, another name than the one meant. So the value is searched for signs of
@@ -15,11 +25,11 @@ import (
 
 // meanings returns what a percent-encoded value may stand for: one text, or two.
 func meanings(value string) ([]string, *api.Problem) {
-	literal, p := unescape(value)
+	literal, p := Unescape(value)
 	if p != nil || !strings.Contains(value, "+") {
 		return []string{literal}, p
 	}
-	spaced, _ := url.QueryUnescape(value) // it fails only where unescape does
+	spaced, _ := url.QueryUnescape(value) // it fails only where Unescape does
 	upper := strings.ToUpper(value)
 	switch {
 	case strings.Contains(value, "%20"): // that is how its writer spells a space
@@ -32,8 +42,8 @@ func meanings(value string) ([]string, *api.Problem) {
 	return []string{literal, spaced}, nil
 }
 
-// meaningsOf returns what the named parameter may stand for. One that is absent is empty.
-func meaningsOf(query, name string) ([]string, *api.Problem) {
+// MeaningsOf returns what the named parameter may stand for. One that is absent is empty.
+func MeaningsOf(query, name string) ([]string, *api.Problem) {
 	found := []string{""}
 	for pair := range strings.SplitSeq(query, "&") {
 		key, value, _ := strings.Cut(pair, "=")
@@ -53,28 +63,29 @@ func meaningsOf(query, name string) ([]string, *api.Problem) {
 	return found, nil
 }
 
-// parameter returns the value of the named parameter, if it can have only one meaning.
-func parameter(query, name string) (string, *api.Problem) {
-	values, p := meaningsOf(query, name)
+// Parameter returns the value of the named parameter, if it can have only one meaning.
+func Parameter(query, name string) (string, *api.Problem) {
+	values, p := MeaningsOf(query, name)
 	switch {
 	case p != nil:
 		return "", p
 	case len(values) > 1:
-		return "", ambiguous(name, values)
+		return "", Ambiguous(name, values)
 	}
 	return values[0], nil
 }
 
-func ambiguous(name string, values []string) *api.Problem {
+// Ambiguous refuses a parameter that has two meanings.
+func Ambiguous(name string, values []string) *api.Problem {
 	return api.Problemf(api.BadRequest, "The query's %.40s could be %.80q or %.80q: write a plus sign as %%2B, and a space as %%20.", name, values[0], values[1])
 }
 
-// maxParameters bounds the work of standardQuery, which is quadratic.
+// maxParameters bounds the work of StandardQuery, which is quadratic.
 const maxParameters = 32
 
-// standardQuery spells a query so that net/url reads it as it is read here. Left to
+// StandardQuery spells a query so that net/url reads it as it is read here. Left to
 // itself, net/url drops a parameter that has a semicolon or a stray percent sign.
-func standardQuery(query string) (string, *api.Problem) {
+func StandardQuery(query string) (string, *api.Problem) {
 	if strings.Count(query, "&") >= maxParameters {
 		return "", api.Problemf(api.BadRequest, "The query has over %d parameters: send fewer.", maxParameters)
 	}
@@ -85,7 +96,7 @@ func standardQuery(query string) (string, *api.Problem) {
 		if err != nil || name == "" {
 			continue // no handler asks for it
 		}
-		value, p := parameter(query, name)
+		value, p := Parameter(query, name)
 		if p != nil {
 			return "", p
 		}

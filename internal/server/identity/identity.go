@@ -1,0 +1,163 @@
+// Package identity finds out who sent a request: it is a function from the request's head to its token and session.
+//
+// It promises that a request is never given a session that other agents may share unawares,
+// and that an agent's request which shows an HTTP proxy is refused unless the cluster has declared one.
+package identity
+
+import (
+	"context"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// A Cluster is the part of the gateway that knows the cluster's settings.
+type Cluster interface {
+	Restoring() error
+	BehindHTTPProxy() bool
+	Settings(context.Context) (cluster.Settings, error)
+}
+
+// A Resolver identifies the requests of one node.
+type Resolver struct {
+	Cluster Cluster
+	Tokens  *access.Store
+	// RequiresToken says whether a request needs a token. Without one it has every right.
+	RequiresToken func(fromLoopback bool) bool
+	// Naming, if set, returns the cluster's further ways to name a session, and whether those are known yet.
+	Naming func() (cluster.Naming, bool)
+	// AnswersTo reports whether the operator has given the node a host's name.
+	AnswersTo func(host string) bool
+
+	settings singleflight.Group
+}
+
+// A Waiter is told when identifying its request takes time.
+type Waiter interface {
+	// BeforeWait comes before a wait for the cluster.
+	BeforeWait()
+	// Waited follows that wait.
+	Waited(since time.Time)
+}
+
+// Unhurried is the Waiter of a head whose request has been answered.
+type Unhurried struct{}
+
+// BeforeWait implements Waiter.
+func (Unhurried) BeforeWait() {}
+
+// Waited implements Waiter.
+func (Unhurried) Waited(time.Time) {}
+
+// Identify fills in a caller's grant, session, scope and links. It returns the head's token, also beside a problem with that token.
+func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w Waiter) (Token, *api.Problem) {
+	if p := h.checkOrigin(); p != nil {
+		return Token{}, p
+	}
+	naming, p := r.AwaitNaming(ctx, h.Route, w)
+	if p != nil {
+		return Token{}, p
+	}
+	signs := h.signs()
+	if p := r.checkProxy(ctx, signs, h.Route, w); p != nil {
+		return Token{}, p
+	}
+	var c claims
+	required := r.requiresToken(h, signs)
+	if p := r.readClaims(h, &c, &naming, required); p != nil {
+		return Token{}, p
+	}
+	token, p := r.tokenOf(h, &c.secret, required)
+	if p != nil {
+		return token, p
+	}
+	grant, p := r.LookUp(ctx, token, h.Route, w)
+	if p != nil {
+		return token, p
+	}
+	if p := h.nameSession(caller, &c.session, grant, &naming, signs); p != nil {
+		return token, p
+	}
+	caller.Grant, caller.Scope = grant, grant.ScopeOr(readgate.ScopeOfCluster)
+	caller.LinkPrefix, caller.LinkQuery = h.URL.Base, c.linkQuery
+	return token, nil
+}
+
+// nameSession gives a caller the one session that its request, its token and its connection agree on, or none.
+func (h *Head) nameSession(caller *api.Caller, session *claim, grant *access.Grant, naming *cluster.Naming, s signs) *api.Problem {
+	caller.Session, caller.Named = "", gateway.NamedBy(naming)
+	if session.add("the token", grant.Session); session.value == "" {
+		session.source = "the connection"
+		session.value, caller.Unnamed = h.connectionsSession(naming, s)
+	}
+	if session.source == inURL || session.source == sessionHeader || grant.Session != "" {
+		caller.Named = 0 // these name the session under any naming
+	}
+	switch {
+	case session.contradicts != "":
+		return api.Problemf(api.AmbiguousSession, "The request names different sessions in %s and in %s: name only one.", session.source, session.contradicts)
+	case session.value == "":
+	case !access.ValidSession(session.value):
+		return api.Problemf(api.BadName, "The session's name in %s must be at most %d bytes of UTF-8 without control characters: use an ASCII name, or percent-encode it in /s/{session}.",
+			session.source, readgate.MaxNameBytes)
+	default:
+		caller.Session = grant.Qualify(session.value)
+	}
+	return nil
+}
+
+// Rename identifies a caller again if the cluster's naming has changed, and reports whether it has.
+// It is for requests that are neither reads nor commits: the gateway checks those at their place in the order.
+func (r *Resolver) Rename(ctx context.Context, h *Head, caller *api.Caller, w Waiter) (bool, *api.Problem) {
+	if caller.Named == 0 {
+		return false, nil
+	}
+	settings, err := r.Cluster.Settings(ctx)
+	if err != nil {
+		return false, api.ProblemOf(err)
+	}
+	if caller.Named.Outlasts(settings.Rules.Naming.Changes) {
+		return false, nil
+	}
+	_, p := r.Identify(ctx, h, caller, w)
+	return true, p
+}
+
+// Sender returns a hash of the token and the session that a head claims. It checks
+// neither, and does not wait. Every copy of a request has the same under one naming.
+func (r *Resolver) Sender(h *Head, naming cluster.Naming) uint64 {
+	var c claims
+	signs := h.signs()
+	_ = r.readClaims(h, &c, &naming, r.requiresToken(h, signs)) // each copy fails alike
+	if c.session.value == "" {
+		c.session.value, _ = h.connectionsSession(&naming, signs)
+	}
+	return xxh3.HashStringSeed(c.session.value, xxh3.HashString(c.secret.value))
+}
+
+// namingInterval is how often a request looks whether its node has heard how sessions are named.
+const namingInterval = 5 * time.Millisecond
+
+// AwaitNaming returns how the cluster names sessions. Just after the node's start it waits
+// for that, except on the operators' routes, which must work without a majority.
+func (r *Resolver) AwaitNaming(ctx context.Context, route Route, w Waiter) (cluster.Naming, *api.Problem) {
+	for r.Naming != nil {
+		if naming, known := r.Naming(); known || route.isOperators() {
+			return naming, nil
+		}
+		began := time.Now()
+		if w.BeforeWait(); !wait.For(ctx, namingInterval) {
+			return cluster.Naming{}, api.Problemf(readgate.Unavailable, "This node has not reached its cluster yet: send the same request again, to any node, with the same Idempotency-Key if it had one.")
+		}
+		w.Waited(began)
+	}
+	return cluster.Naming{}, nil
+}

@@ -1,0 +1,56 @@
+package identity
+
+import (
+	"bytes"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"readgate/internal/server/api"
+)
+
+// HostOf returns the name in host[:port], as it is compared.
+func HostOf(authority string) string {
+	return strings.TrimSuffix(strings.ToLower((&url.URL{Host: authority}).Hostname()), ".")
+}
+
+// IsLocalhost reports whether a name from HostOf always stands for loopback.
+func IsLocalhost(host string) bool {
+	return host == "localhost" || strings.HasSuffix(host, ".localhost")
+}
+
+// checkHost stops a web page that has pointed its own name at loopback, and so
+// passes for the same origin. Such a page has no token.
+func (r *Resolver) checkHost(h *Head) *api.Problem {
+	c := h.Peer
+	if !c.OnLoopback() || string(h.Header.Host()) == c.checkedHost {
+		return nil
+	}
+	host := HostOf(string(h.Header.Host()))
+	_, notIP := netip.ParseAddr(host)
+	if notIP != nil && !IsLocalhost(host) && !r.AnswersTo(host) {
+		return api.Problemf(api.Forbidden, "This cluster has no tokens and does not answer to the host %.80q: use 127.0.0.1 or localhost, or have the operator allow that name.", host)
+	}
+	c.checkedHost = string(h.Header.Host())
+	return nil
+}
+
+// checkOrigin stops a web page from another origin. It covers every method,
+// because a GET changes what a session has read, and requests with a token
+// too, because a browser adds the Basic password by itself.
+func (h *Head) checkOrigin() *api.Problem {
+	switch string(h.Header.Peek("Sec-Fetch-Site")) {
+	case "same-origin", "none":
+		return nil
+	case "":
+		origin := h.Header.Peek("Origin")
+		if _, host, _ := bytes.Cut(origin, []byte("://")); len(origin) == 0 || len(host) > 0 && bytes.EqualFold(host, h.Header.Host()) {
+			return nil
+		}
+	default:
+		if h.Route.isOperators() && h.Header.IsGet() && string(h.Header.Peek("Sec-Fetch-Dest")) == "document" {
+			return nil // someone followed a link to the dashboard
+		}
+	}
+	return api.Problemf(api.Forbidden, "Requests from other sites' web pages are refused: send this one from a program, without an Origin header.")
+}

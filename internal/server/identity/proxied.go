@@ -1,0 +1,112 @@
+package identity
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"strings"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/server/api"
+)
+
+// A node learns from an agent's own connection when a commit was sent, and whether an answer was taken.
+// An HTTP proxy ends that connection, so agents may come through one only if the operator accepts the loss.
+
+// signs are what a request's headers show of HTTP proxies. A client can forge them only to its own cost.
+type signs struct {
+	proxied   bool
+	elsewhere bool // a proxy names a client off loopback
+	repeats   bool // the proxy is set up to send a write a second time
+}
+
+// proxyPrefixes begin the headers of ingresses and of the sidecars of Envoy and Linkerd, which may name no client.
+var proxyPrefixes = [...][]byte{[]byte("X-Forwarded-"), []byte("X-Envoy-"), []byte("L5d-")}
+
+func (h *Head) signs() (s signs) {
+	if h.Peer.Tunnel != nil {
+		s = h.Peer.Tunnel.signs
+	}
+	for name, value := range h.Header.All() {
+		switch string(name) {
+		case "Forwarded", "X-Forwarded-For", "X-Real-Ip":
+			s.proxied = true
+			s.elsewhere = s.elsewhere || namesRemoteClient(string(value), string(name) == "Forwarded")
+		case "Via", "Cdn-Loop":
+			s.proxied = true
+		case "Proxy-Held", "Proxy-Idempotency-Key":
+			s.proxied, s.repeats = true, true
+		default:
+			for _, prefix := range &proxyPrefixes {
+				s.proxied = s.proxied || bytes.HasPrefix(name, prefix)
+			}
+		}
+	}
+	return s
+}
+
+// ShowsProxy reports whether the request, or the tunnel that it is in, has a header that HTTP proxies add.
+func (h *Head) ShowsProxy() bool { return h.signs().proxied }
+
+// namesRemoteClient takes a list of addresses or, with tagged, the pairs of a Forwarded header.
+func namesRemoteClient(list string, tagged bool) bool {
+	for client := range strings.FieldsFuncSeq(strings.ToLower(list), func(r rune) bool { return strings.ContainsRune(",; \t", r) }) {
+		client, isClient := strings.CutPrefix(client, "for=")
+		if (isClient || !tagged) && !isLoopback(strings.Trim(client, `"`)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isLoopback takes an address with or without brackets and a port.
+func isLoopback(client string) bool {
+	if host, _, err := net.SplitHostPort(client); err == nil {
+		client = host
+	}
+	address, err := netip.ParseAddr(strings.Trim(client, "[]"))
+	return err == nil && address.Unmap().IsLoopback()
+}
+
+// checkProxy refuses a request that came through an HTTP proxy, unless the cluster takes such requests.
+func (r *Resolver) checkProxy(ctx context.Context, s signs, route Route, w Waiter) *api.Problem {
+	if s.repeats {
+		return api.Problemf(api.HTTPProxy, "A proxy that adds Proxy-Held or Proxy-Idempotency-Key may send a write twice, so nothing was done: stop, and ask your operator to replace it with a TCP balancer.")
+	}
+	if !s.proxied || route != ForAgents || r.Cluster.BehindHTTPProxy() {
+		return nil
+	}
+	// No agent repeats a request after a 400, so the node first makes sure that the setting has not just been changed.
+	w.BeforeWait()
+	defer w.Waited(time.Now())
+	if err := r.refreshSettings(ctx); err != nil {
+		return api.ProblemOf(err)
+	}
+	if r.Cluster.BehindHTTPProxy() {
+		return nil
+	}
+	return api.Problemf(api.HTTPProxy, "This request came through an HTTP proxy or sidecar, which hides what you have read, so nothing was done: connect directly, or ask your operator for a TCP balancer or for --behind-http-proxy.")
+}
+
+// refreshSettings returns once the node has every change of the settings that was complete before the call.
+// Its callers need no token, so all of them share one question to the leader at a time.
+func (r *Resolver) refreshSettings(ctx context.Context) error {
+	for range 2 { // the first may have been asked before the call
+		answered := r.settings.DoChan("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), timing.RequestTimeout)
+			defer cancel()
+			return r.Cluster.Settings(ctx)
+		})
+		select {
+		case answer := <-answered:
+			if answer.Err != nil {
+				return answer.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package identity
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+)
+
+// A Token is a request's secret, which is empty if it has none and needs none.
+type Token struct {
+	Secret string
+	source string
+}
+
+// anyone is the grant of a request that needs no token.
+var anyone = &access.Grant{Admin: true}
+
+func (r *Resolver) requiresToken(h *Head, s signs) bool {
+	return r.RequiresToken(h.Peer.OnLoopback() && !s.elsewhere)
+}
+
+func (r *Resolver) tokenOf(h *Head, secret *claim, required bool) (Token, *api.Problem) {
+	switch {
+	case secret.contradicts != "":
+		return Token{}, api.Problemf(api.BadRequest, "The request has different tokens in %s and in %s: send only one.", secret.source, secret.contradicts)
+	case secret.value == "" && required:
+		return Token{}, api.Problemf(api.Unauthorized, "This cluster needs a token: send it as a Bearer token, as the Basic password, or as /t/{token} before the path.")
+	case secret.value == "":
+		return Token{}, r.checkHost(h)
+	}
+	return Token{secret.value, secret.source}, nil
+}
+
+// LookUp returns what a token that Identify has accepted allows now, which may be long after its request's first byte.
+func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (*access.Grant, *api.Problem) {
+	if t.Secret == "" {
+		return anyone, nil
+	}
+	now := time.Now()
+	if grant := r.Tokens.Known(t.Secret, now); grant != nil {
+		return grant, nil
+	}
+	w.BeforeWait()
+	authenticate := r.Tokens.Authenticate
+	if route == ForWatchers {
+		authenticate = r.Tokens.LastKnown
+	}
+	asked, restoring := time.Now(), r.Cluster.Restoring()
+	grant, err := authenticate(ctx, t.Secret, now)
+	w.Waited(asked)
+	switch unknown, suspended := errors.Is(err, access.ErrUnknownToken), errors.Is(err, access.ErrSuspendedToken); {
+	case (unknown || suspended) && restoring != nil && !route.isOperators():
+		return nil, api.ProblemOf(restoring) // the restore may bring the token
+	case unknown:
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", t.source)
+	case suspended:
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is suspended since the cluster was restored: stop and ask your operator to resume it.", t.source)
+	case errors.Is(err, access.ErrExpiredToken):
+		return nil, api.Problemf(api.Unauthorized, "The token in %s has expired: stop and ask your operator for a new one.", t.source)
+	case err != nil:
+		return nil, api.ProblemOf(err)
+	}
+	return grant, nil
+}
