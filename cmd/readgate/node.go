@@ -317,7 +317,7 @@ func (o *nodeOptions) nodeConfig(network transport.Network, logger *slog.Logger)
 		MemoryBytes:  memory.Usable(int64(o.memoryBytes)),
 		SessionBytes: int64(o.sessionBytes),
 		HistoryBytes: int64(o.historyBytes),
-		TrustDisk:    o.trustDisks,
+		OneHost:      o.identityFile == "" && !o.insecurePeers, // its peers can then reach it only on loopback
 		LogBytes:     int64(o.logBytes),
 		Rules:        o.rules,
 		ReplaceRules: o.replaceRules,

@@ -28,8 +28,7 @@ type tuning struct {
 	memoryBytes, sessionBytes, historyBytes, logBytes sizeValue
 	procs                                             int
 
-	noteDir    pathValue
-	trustDisks bool
+	noteDir pathValue
 
 	logLevel, logFormat choiceValue
 
@@ -65,9 +64,6 @@ func newTuning() *tuning {
 	f.Var(&t.logBytes, "log-budget", "disk for the log that is kept for absent nodes")
 	f.IntVar(&t.procs, "procs", 0, "a fixed number of cores for a node to use (default: as many as its load needs)")
 	f.Var(&t.noteDir, "note-dir", "`directory`, outside the data and never put back with it, where a node's process leaves proof of its disk for the next (default "+defaultNoteDir+")")
-	// With this a majority is enough after a loss of power. It is off because one directory that is put
-	// back from a copy can then lose acknowledged commits; see journal/old-disks.md.
-	f.BoolVar(&t.trustDisks, "trust-disks", false, "vote after a reboot without word from every member; safe only if no data directory is ever replaced by an older copy")
 	f.Var(&t.logLevel, "log-level", "the least that is logged")
 	f.Var(&t.logFormat, "log-format", "the form of log lines")
 	return t

@@ -64,8 +64,8 @@ type Config struct {
 
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note []byte
-	// TrustDisk is the operator's word that the node's disk is never replaced by an older copy.
-	TrustDisk bool
+	// OneHost is set if all the cluster's nodes run on this host, so that none can have been replaced by another host.
+	OneHost bool
 	// KeptBars is what KnownBars returned to an earlier process, which may have had another disk.
 	KeptBars cluster.Roster
 

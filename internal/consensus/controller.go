@@ -231,7 +231,7 @@ func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.Conf
 //
 // Only an odd number of voters shrinks, so a commit is on as many disks as before: two of three
 // become two of two. The price is that the absent node, once back, cannot stand in for one of
-// the rest until they have made it a voter again. Trusted disks need no proof, and so do not pay it.
+// the rest until they have made it a voter again.
 func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
 	silent := o.healthOf(voter.Node()).Silent >= cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter)
 	return silent && o.mayExcuse() && o.majorityRunsWithout(voter)
@@ -239,7 +239,7 @@ func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
 
 func (o *leaderState) mayExcuse() bool {
 	voters := len(o.applied.voters())
-	return !o.TrustDisk && voters == o.current.Settings.Replicas && voters%2 == 1
+	return voters == o.current.Settings.Replicas && voters%2 == 1
 }
 
 // canSpare reports whether a voter's node is to have no member ID, and the others would

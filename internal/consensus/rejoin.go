@@ -63,8 +63,8 @@ func (p *Peer) beginSearch() {
 	if note != nil && disk.Lacks(note.Written) {
 		p.Logger.Warn("this disk is older than the node's last process left it")
 	}
-	// On another host the disk may be a copy, whose original runs on and makes later promises.
-	p.rejoin = rejoin.Start(p.Self.ID, disk, note, p.TrustDisk && !p.stranger())
+	p.rejoin = rejoin.Start(p.Self.ID, disk, note)
+	p.rejoin.SetOneHost(p.OneHost)
 	p.search = search{replies: map[cluster.NodeID]heard{}, uncounted: map[cluster.NodeID]sighting{}, leaderless: time.Now(), led: time.Now()}
 	noted := cmp.Or(note, new(rejoin.Note))
 	p.beginTenure(len(noted.Covered) > 0)

@@ -94,6 +94,9 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cl
 	if stranger && wait.Unproven && (len(wait.For) > 0 || wait.Forgetful) {
 		sentences = append(sentences, fmt.Sprintf("Node %d was last on another host. Before you vouch for it, make sure that no other host has its number, or there may be two clusters.", self))
 	}
+	if wait.InPair && wait.Unproven && wait.Forgetful && len(wait.For) == 0 {
+		sentences = append(sentences, fmt.Sprintf("Node %d is one of a pair, and cannot tell whether the other is a host that was replaced. Make sure that it is not.", self))
+	}
 	if wait.Longer {
 		w.GiveUp = fmt.Sprint("readgate cluster vouch ", self, " --give-up-longer-log")
 		if len(wait.Holders) > 0 {

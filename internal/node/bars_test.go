@@ -10,7 +10,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // replaceOneOfTwo has a new host take node 1's place and commit v2. All are then off. It returns that host's disk, and node 0's bars.
@@ -41,6 +40,7 @@ func TestAnEmptiedNodeOfTwoRefusesTheHostThatWasReplaced(t *testing.T) {
 		}
 		s.startHost(2, 1, disk, withKey(7))
 		s.stopsWith(1, consensus.ErrReplaced)
+		s.vouchForOneOfAPair(0)
 		s.awaitReady(0, 2)
 		s.on(0, "auditor get plan => v2 2")
 	})
@@ -51,9 +51,7 @@ func TestAnEmptiedNodeOfTwoThatHasLostItsBarsServesNoOldData(t *testing.T) {
 		s.replaceOneOfTwo()
 		s.startHost(0, 0, vfs.NewMem(), keyed)
 		s.Restart(1)
-		time.Sleep(20 * time.Second)
-		got := s.Do("bob get plan node=0")
-		knownbug.Open(s.t, "replaced-host-leads-emptied-peer", got == "unavailable", "it answered %s", got)
+		s.refuse(0, 1)
 	})
 }
 
@@ -89,13 +87,12 @@ func TestBarsKeptFromAnotherHistoryShutNobodyOut(t *testing.T) {
 	}
 }
 
-func TestATrustedOldDiskFollowsNoHostThatWasReplaced(t *testing.T) {
-	trusting := func(cfg *node.Config) { keyed(cfg); cfg.TrustDisk = true }
-	play(t, nodetest.Options{Nodes: 2, Configure: trusting}, func(s *stage) {
+func TestAnOldDiskFollowsNoHostThatWasReplaced(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Configure: keyed}, func(s *stage) {
 		s.Run("owner put other 1 => accepted v1 \n sleep 1s")
 		s.Crash(0, 1)
 		old := s.copyOfDisk(0)
-		s.startHost(0, 0, old, trusting, func(cfg *node.Config) { cfg.KeptBars.Replaced = []cluster.HostID{103} })
+		s.startHost(0, 0, old, keyed, func(cfg *node.Config) { cfg.KeptBars.Replaced = []cluster.HostID{103} })
 		s.Restart(1)
 		s.on(1, "sleep 20s", "bob get other => unavailable")
 	})

@@ -53,8 +53,8 @@ type Config struct {
 	// those for which it has no value yet, and all of them if ReplaceRules is set.
 	Rules        cluster.Choices
 	ReplaceRules bool
-	// TrustDisk is the operator's word that the disk is never replaced by an older copy.
-	TrustDisk bool
+	// OneHost is set if all the cluster's nodes run on this host.
+	OneHost bool
 	// ExitsOnFailure is the caller's word that it ends the process after Failed. Whatever
 	// met the failure then stays blocked, and so cannot touch the files again, even in Close.
 	ExitsOnFailure bool

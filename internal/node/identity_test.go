@@ -86,8 +86,8 @@ func TestALateReportDoesNotBringAnEarlierIncarnationBack(t *testing.T) {
 	})
 }
 
-func TestEitherOfTwoNodesMayLoseItsDisk(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
+func TestEitherOfTwoNodesOnOneHostMayLoseItsDisk(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 2, Configure: func(cfg *node.Config) { cfg.OneHost = true }}, func(s *stage) {
 		s.Run("reader get plan => v0 absent \n owner put plan LONG => accepted v1")
 		s.replaceEveryDisk()
 		s.Run("auditor get plan => v1 LONG \n reader put notes text => stale_read plan:v0>v1")

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // These show what a host with a new key needs before it takes a voter's place.
@@ -47,11 +46,12 @@ func TestANewHostUnderTheNameOfOneOfTwoWaitsForAVouch(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoThatKeepsItsKeyAndNameLosesItsDiskUnaided(t *testing.T) {
+func TestOneOfTwoThatKeepsItsKeyAndNameButLosesItsDiskWaitsForAVouch(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2, Configure: keyed}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.Crash(1)
 		s.startHost(1, 1, vfs.NewMem(), keyed)
+		s.vouchForOneOfAPair(1)
 		s.awaitReady(0, 1)
 		s.on(1, "auditor get plan => v1 1")
 	})
@@ -63,14 +63,14 @@ func TestEmptyClonesOnBothSidesOfAPairLoseNoCommit(t *testing.T) {
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.Crash(1)
 		s.startHost(1, 1, vfs.NewMem(), keyed)
+		s.vouchForOneOfAPair(1)
 		s.awaitReady(0, 1)
 		s.on(0, "owner put plan 2 => accepted v2")
 		s.Stop(1)
 		s.Crash(0)
 		s.Restart(1)
 		s.startHost(0, 0, vfs.NewMem(), keyed)
-		got := s.Do("bob get plan within=20s node=1")
-		knownbug.Open(s.t, "vouch-or-founder-beside-another-host", got == "unavailable", "the other side answered %s", got)
+		s.refuse(0, 1)
 	})
 }
 
@@ -174,7 +174,7 @@ func TestEveryNodeOfAFormingClusterNamesTheHostThatNeedsAVouch(t *testing.T) {
 }
 
 // The first map has no key for node 0.
-func TestAHostOfAFormingClusterThatKeepsItsKeyLosesItsDiskUnaided(t *testing.T) {
+func TestAHostOfAFormingClusterThatKeepsItsKeyButLosesItsDiskWaitsForAVouch(t *testing.T) {
 	for emptied := range 2 {
 		t.Run(fmt.Sprint("node ", emptied), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
@@ -182,7 +182,7 @@ func TestAHostOfAFormingClusterThatKeepsItsKeyLosesItsDiskUnaided(t *testing.T) 
 				s.Crash(emptied)
 				s.startHost(emptied, emptied, vfs.NewMem(), withKey(100+2*cluster.HostID(emptied)))
 				s.startHost(2, 2, vfs.NewMem(), withKey(104))
-				time.Sleep(20 * time.Second)
+				s.vouchForOneOfAPair(emptied)
 				s.awaitReady(0, 1, 2)
 			})
 		})
@@ -202,6 +202,11 @@ func TestAPairWithNoRecordedKeysTellsANewKeyFromAnOldOne(t *testing.T) {
 					s.on(0, "ann get plan => unavailable")
 					s.pointsToNewHost(0, 1)
 					s.must(s.vouch(0, 1))
+				} else {
+					if w := s.Nodes[1].Status().Waiting; w != nil && strings.Contains(w.Reason, "was last on another host") {
+						s.t.Errorf("the old host says %+v", w)
+					}
+					s.vouchForOneOfAPair(1)
 				}
 				s.awaitReady(0, 1)
 				s.on(1, "auditor get plan => v1 1")

@@ -137,7 +137,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 			n.store.Holdings(r)
 			r.Stalled = n.stalledFor()
 		},
-		TrustDisk: cfg.TrustDisk, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+		OneHost: cfg.OneHost, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
 	n.store, err = replica.Open(replica.Config{

@@ -56,6 +56,16 @@ func (s *stage) vouch(via, node int) error {
 	return s.Nodes[via].Vouch(context.Background(), cluster.NodeID(node))
 }
 
+// vouchForOneOfAPair shows that a node which has forgotten serves nothing beside its only peer, and asks for a vouch. It then gives that.
+func (s *stage) vouchForOneOfAPair(node int) {
+	s.t.Helper()
+	s.refuse(node)
+	if w := s.Nodes[node].Status().Waiting; w == nil || len(w.For) > 0 || w.Command != fmt.Sprint("readgate cluster vouch ", node) {
+		s.t.Fatalf("node %d should ask for a vouch, and says %+v", node, w)
+	}
+	s.must(s.vouch(node, node))
+}
+
 // rewindUnseen has two nodes commit v2 while the third is cut off. It then stops one of the
 // two, puts back its disk from before that commit, and cuts off the other in place of the third.
 func (s *stage) rewindUnseen(stop func(*nodetest.Cluster, ...int)) (forgets, knows, misses int) {
@@ -155,19 +165,14 @@ func TestAfterAPowerCutAMajorityWaitsForTheLastNodeOrAnOperator(t *testing.T) {
 	}
 }
 
-func TestAMajorityIsEnoughAfterAKillOrWithTrustedDisks(t *testing.T) {
-	for name, stop := range stops {
-		t.Run(name, func(t *testing.T) {
-			trust := func(cfg *node.Config) { cfg.TrustDisk = name == "power cut" }
-			play(t, nodetest.Options{Nodes: 3, Configure: trust}, func(s *stage) {
-				_, a, b := s.roles()
-				s.Run("owner put plan 1 => accepted v1")
-				stop(s.Cluster, s.all()...)
-				s.restart(a, b)
-				s.Run("auditor get plan => v1 1")
-			})
-		})
-	}
+func TestAMajorityIsEnoughAfterAKill(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		_, a, b := s.roles()
+		s.Run("owner put plan 1 => accepted v1")
+		s.Kill(s.all()...)
+		s.restart(a, b)
+		s.Run("auditor get plan => v1 1")
+	})
 }
 
 // The note says how far the lost disk had come, and the one peer that is up has all of that.
@@ -225,10 +230,15 @@ func TestSurvivorsOfALongAbsenceProveEachOther(t *testing.T) {
 		s.restart(a, b)
 		s.Crash(a, b)
 		s.Disks[a] = old
-		s.restart(a, b)
+		s.Restart(a)
+		s.Restart(b)
+		s.vouchForOneOfAPair(a)
+		s.AwaitReady()
 		s.Crash(b)
 		s.Disks[b] = vfs.NewCrashableMem()
-		s.restart(b)
+		s.Restart(b)
+		s.vouchForOneOfAPair(b)
+		s.AwaitReady()
 		s.on(b, "auditor get plan => v2 LONG")
 
 		// Every commit now needs them both, so the third cannot stand in for either.

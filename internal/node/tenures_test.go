@@ -148,7 +148,8 @@ func TestAHostWhoseDiskAnswersAgainKeepsItsPlaceBesideOneThatWaits(t *testing.T)
 }
 
 // The empty host has the tenure, but has not caught up, so its replies give the other node no proof.
-func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalOut(t *testing.T) {
+// The original's do. That is now the older disk of a pair, and leaves its place to the host that was vouched for.
+func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalUnheard(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2}, func(s *stage) {
 		const reboots, original = 0, 1
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
@@ -163,7 +164,8 @@ func TestASecondHostThatCountsForNothingDoesNotKeepTheOriginalOut(t *testing.T) 
 		s.Restart(reboots)
 		time.Sleep(time.Second)
 		s.Net.Heal()
-		s.awaitReady(reboots, original)
+		s.awaitReady(reboots, twin)
+		s.refuse(original)
 		s.on(reboots, "auditor get plan => v1 1")
 	})
 }

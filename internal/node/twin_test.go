@@ -119,7 +119,7 @@ func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
 		}
 		time.Sleep(3 * time.Second) // the term that knew the twin ends
 		s.Net.Heal()
-		time.Sleep(10 * time.Second)
+		s.vouchForOneOfAPair(1)
 		s.AwaitReady()
 
 		old := s.Disks[0].CrashClone(vfs.CrashCloneCfg{})
@@ -128,6 +128,7 @@ func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
 		s.Disks[0] = old
 		s.Restart(0)
 		s.Restart(1)
+		s.vouchForOneOfAPair(0)
 		s.AwaitReady()
 		s.on(0, "auditor get plan => v2 two")
 	})

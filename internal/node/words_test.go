@@ -15,8 +15,6 @@ import (
 
 // In these a host runs Raft on an operator's word, with no proof that shuts another host out.
 
-func trusted(cfg *node.Config) { cfg.TrustDisk = true }
-
 // staysOneCluster commits through a node, and then reads through one that is cut off from it.
 func (s *stage) staysOneCluster(commits, reads int) {
 	s.t.Helper()
@@ -26,7 +24,7 @@ func (s *stage) staysOneCluster(commits, reads int) {
 	knownbug.Open(s.t, "vouch-or-founder-beside-another-host", got == "unavailable", "the other side answered %s", got)
 }
 
-func TestATrustedCopyOnAnotherHostMustProveItsDisk(t *testing.T) {
+func TestACopyOnAnotherHostMustProveItsDisk(t *testing.T) {
 	for name, c := range map[string]struct {
 		key   func(*node.Config)
 		moved bool
@@ -35,7 +33,7 @@ func TestATrustedCopyOnAnotherHostMustProveItsDisk(t *testing.T) {
 		"with another key":   {withKey(7), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { keyed(cfg); trusted(cfg) }}, func(s *stage) {
+			play(t, nodetest.Options{Nodes: 3, Configure: keyed}, func(s *stage) {
 				knows, original, misses := s.roles()
 				s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 				s.split(knows, original)
@@ -43,11 +41,11 @@ func TestATrustedCopyOnAnotherHostMustProveItsDisk(t *testing.T) {
 				s.on(knows, "owner put plan 2 => accepted v2")
 				twin := original
 				if c.moved {
-					twin = s.addHost(original, copied, c.key, trusted)
+					twin = s.addHost(original, copied, c.key)
 				} else { // the original's name now leads to the copy
 					s.Crash(original)
 					s.split(knows)
-					s.startHost(original, original, copied, c.key, trusted)
+					s.startHost(original, original, copied, c.key)
 				}
 				s.refuse(twin, misses)
 				if w := s.Nodes[twin].Status().Waiting; w == nil || !strings.Contains(w.Reason, "make sure that no other host") {
@@ -61,15 +59,15 @@ func TestATrustedCopyOnAnotherHostMustProveItsDisk(t *testing.T) {
 	}
 }
 
-func TestTrustedDisksServeOnceAllHaveNewAddresses(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: trusted}, func(s *stage) {
+func TestSoundDisksServeOnceAllHaveNewAddresses(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.Crash(s.all()...)
 		seeds := func(cfg *node.Config) {
 			cfg.Seeds = []string{nodetest.Address(3), nodetest.Address(4), nodetest.Address(5)}
 		}
 		for id, disk := range s.Disks {
-			s.addHost(id, disk, trusted, seeds)
+			s.addHost(id, disk, seeds)
 		}
 		s.AwaitReady()
 		s.on(3, "auditor get plan => v1 1")
@@ -95,8 +93,8 @@ func TestAVouchForANewHostBesideTheOldOneLeavesOneCluster(t *testing.T) {
 }
 
 // The clone has the original's key, and its side of the network reaches it by the original's name.
-func TestATrustedCloneAtItsOriginalsAddressLosesNoCommit(t *testing.T) {
-	play(t, nodetest.Options{Nodes: 3, Configure: trusted}, func(s *stage) {
+func TestACloneAtItsOriginalsAddressLosesNoCommit(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		knows, original, misses := s.roles()
 		s.Run("owner put plan 1 => accepted v1 \n sleep 1s")
 		s.split(knows, original)
@@ -104,8 +102,7 @@ func TestATrustedCloneAtItsOriginalsAddressLosesNoCommit(t *testing.T) {
 		s.on(knows, "owner put plan 2 => accepted v2")
 		s.Crash(original)
 		s.split(knows)
-		s.startHost(original, original, copied, trusted)
-		got := s.Do(fmt.Sprint("bob get plan within=20s node=", misses))
-		knownbug.Open(s.t, "vouch-or-founder-beside-another-host", got == "unavailable", "the clone's side answered %s", got)
+		s.startHost(original, original, copied)
+		s.on(misses, "bob get plan within=20s => unavailable")
 	})
 }

@@ -12,21 +12,19 @@ Status: narrowed, still open.
 
 **Cause.** In the first two an operator's word takes the place of the proof that fences off the other process. In the third, each side sees a member whose disk was emptied. In the last, the nodes see exactly what they see when a cluster is founded.
 
-**What is fixed.** `--trust-disks` now holds only on the host where the disk has its [seat](../hosts.md#seats). A copy at another address, or with another key, must prove its disk.
-So after a reboot in which a member's address changes while another is away, that member needs a vouch. A new host that asks for a vouch while a voter is away now says that the old one must be off, which helps and is no fix.
+**What is fixed.** `--trust-disks` is gone: it first held only at the disk's own address and key, and still lost a commit to a volume's snapshot. An emptied node of a pair [waits for a vouch](replaced-host-leads-emptied-peer.md), so empty clones serve nothing.
+A new host that asks for a vouch while a voter is away now says that the old one must be off, which helps and is no fix.
 
 The founder's case is closed: [only a command founds a cluster](../founding.md), and `TestTheFoundersFirstDiskAmongOnlyNewNodesLeavesOneCluster` passes.
 
-**What remains.** In each row the serving side has the same disks and hears the same messages in both histories.
+**What remains.** The serving side has the same disks and hears the same messages in both histories.
 
 | case | the history that must be served | the one that looks the same |
 |---|---|---|
 | vouch | The hosts of B and C are destroyed. A new host joins as B, and the operator vouches, so that it and A go on with what A has. | B and C are only cut off from A, and commit with each other. |
-| `--trust-disks` | B reboots while A is down, and serves with C. That is all that the flag is for. | A clone of B's machine boots under B's name on C's side of a cut, and B commits with A on the other. |
-| empty clones | One of two nodes loses its data directory, and is started again. | Each side of a cut starts an empty host with the other node's name and key, or with its name in a cluster that has no keys. |
 
 **Attempts that lost.** These were weighed, and not built.
 - Refusing the vouch whenever the old host and the absent voters could be a majority would close the first case. It would also leave only a backup after the loss of two hosts, and so lose every commit since, where the vouch loses almost none.
 - Tenures cannot help there: B and C never hear from anyone who has granted one.
 
-**Tests.** In `words_test.go` and `newkey_test.go` of `internal/node`. `TestATrustedCopyOnAnotherHostMustProveItsDisk` failed before the fix, and one test for each row is marked as expected to fail.
+**Tests.** In `words_test.go` and `newkey_test.go` of `internal/node`. The tests of the clones showed the bug before their fixes, and that of the vouch is marked as expected to fail.

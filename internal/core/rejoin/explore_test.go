@@ -113,19 +113,21 @@ func explore(s scope) (worlds int, failure string) {
 	return len(seen), ""
 }
 
+// On one host a node may do all that it may elsewhere, so those scopes cover both.
 var (
 	threeNodes = scope{nodes: 3, elections: 1, restarts: 2, appended: 1}
-	shrinks    = scope{nodes: 3, elections: 1, restarts: 1, appended: 1, changes: 1}
-	grows      = scope{nodes: 3, pair: true, elections: 1, restarts: 1, appended: 1, changes: 1}
+	shrinks    = scope{nodes: 3, elections: 1, restarts: 1, appended: 1, changes: 1, oneHost: true}
+	grows      = scope{nodes: 3, pair: true, elections: 1, restarts: 1, appended: 1, changes: 1, oneHost: true}
 )
 
 func TestEverySmallHistoryIsSafeAndHeals(t *testing.T) {
 	for name, s := range map[string]scope{
-		"two nodes":           {nodes: 2, elections: 2, restarts: 2, appended: 1},
-		"three nodes":         threeNodes,
-		"two elections":       {nodes: 3, elections: 2, restarts: 1},
-		"three become a pair": shrinks,
-		"a pair become three": grows,
+		"two nodes":             {nodes: 2, elections: 2, restarts: 2, appended: 1},
+		"two nodes on one host": {nodes: 2, elections: 2, restarts: 2, appended: 1, oneHost: true},
+		"three nodes":           threeNodes,
+		"two elections":         {nodes: 3, elections: 2, restarts: 1},
+		"three become a pair":   shrinks,
+		"a pair become three":   grows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && s.nodes == 3 && s.appended > 0 {

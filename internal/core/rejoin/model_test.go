@@ -39,6 +39,7 @@ type scope struct {
 	twins                         bool // node 0 may get a twin
 	comebacks                     int8 // of a process whose tenure is refused
 	oldPeer                       bool // beside the twin, node 1's disk may be put back
+	oneHost                       bool // one of a pair that has forgotten needs no operator
 	rule
 }
 
@@ -126,8 +127,9 @@ func newWorld(s scope, leader int) world {
 	for i := range s.nodes {
 		n := &w.node[i]
 		n.modelDisk, n.synced = modelDisk{log: w.committed, term: 1, commit: 1, voted: true}, 1
-		n.state, n.running, n.leads = Start(cluster.NodeID(i), w.diskOf(i), nil, true), true, i == leader
-		n.state.trusted = false // it has run Raft
+		n.state, n.running, n.leads = Start(cluster.NodeID(i), w.diskOf(i), nil), true, i == leader
+		n.state.cover(n.state.onDisk) // it has run Raft
+		n.state.SetOneHost(s.oneHost)
 	}
 	return w
 }
@@ -426,7 +428,10 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 		w.copied, w.hasCopy = modelDisk{}, false // it can no longer be used
 	}
 	*n = modelNode{modelDisk: found, synced: found.log.length, incarnation: n.incarnation + 1, remembersTheOld: n.remembersTheOld && keepsNote}
-	n.state = Start(cluster.NodeID(numberOf(i)), w.diskOf(i), note, w.trustDisks)
+	n.state = Start(cluster.NodeID(numberOf(i)), w.diskOf(i), note)
+	if n.state.SetOneHost(w.oneHost); w.trustDisks {
+		n.state.cover(n.state.onDisk)
+	}
 	if w.twins && numberOf(i) == 0 && note == nil {
 		n.state.Hold(w.newTenure())
 	}
@@ -484,7 +489,8 @@ func stepsOf(s scope) (steps []step) {
 	return steps
 }
 
-// heals reports whether a leader is elected, with no operator, once all nodes hear each other.
+// heals reports whether a leader is elected, once all nodes hear each other. The only help is
+// an operator who vouches for one of a pair that has forgotten, when nothing else has worked.
 // Of node 0 and its twin, either may be the one that is turned off.
 func (w world) heals() bool {
 	if w.oldPeer && w.node[twin].state != nil { // the one that has the seat stays
@@ -511,7 +517,12 @@ func (w world) healsWithout(off int) bool {
 		w.node[i].leads = false
 	}
 	w.elections = 1
-	for range 6 {
+	for round := range 8 {
+		for _, i := range left {
+			if s := w.node[i].state; round == 6 && !w.oneHost && s.Forgetful() && s.voters.hasPair() {
+				w.edit(i).Vouch()
+			}
+		}
 		pairs(func(i, j int) bool { w.supersede(i, j); w.ask(i, j); w.resume(i); return false })
 		if pairs(w.elect) {
 			return w.violation == ""

@@ -77,7 +77,12 @@ func (s *State) prove() {
 }
 
 // standsAside reports whether the node waits for a new ID or an operator, whatever bound the replies give.
-func (s *State) standsAside() bool { return s.Forgetful() && (s.moved || !s.indispensable()) }
+//
+// One of a pair that has forgotten has only the other's word for who the voters are. The other may
+// be a host that was replaced long ago, which only the lost disk knew. So that takes an operator.
+func (s *State) standsAside() bool {
+	return s.Forgetful() && (s.moved || !s.indispensable() || s.voters.hasPair() && !s.oneHost)
+}
 
 // WantsTenure reports whether the node has a use for its tenure before it runs Raft: it has a bound,
 // or lacks only the voters' grants for one. A grant ends the proof of any other process with the
@@ -202,6 +207,8 @@ type Wait struct {
 	Unproven bool
 	// Forgetful is set if its disk is known to be old or empty.
 	Forgetful bool
+	// InPair is set if it is one of two voters.
+	InPair bool
 	// Longer is set if it waits for a log that is longer than its own, which no further Vouch changes.
 	// Holders lists the voters that it hears from and that have one.
 	Longer  bool
@@ -210,7 +217,7 @@ type Wait struct {
 
 // Wait returns what the node is waiting for, should the sequencer have no leader.
 func (s *State) Wait() Wait {
-	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), Longer: s.awaitsLongerLog()}
+	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), InPair: s.voters.hasPair(), Longer: s.awaitsLongerLog()}
 	for _, r := range s.replies {
 		if w.Longer && s.voters.Of(r.From) != 0 && !r.Last.Before(s.bound.Last) {
 			w.Holders = append(w.Holders, r.From)

@@ -77,8 +77,8 @@ type State struct {
 	moved bool
 	// vouched is set once an operator has given a word for this incarnation.
 	vouched bool
-	// trusted is set while an operator's word for the disk holds, which is until the node runs Raft.
-	trusted bool
+	// oneHost is set if all nodes run on one host, so that none can have been replaced by another.
+	oneHost bool
 
 	tenure cluster.Tenure
 	// covered lists the IDs that the node may run under. All that they promised is
@@ -90,9 +90,8 @@ type State struct {
 	replies []Reply // the latest of each peer that is not silent, by node
 }
 
-// Start returns the state of a node that has just started. The note is nil if its last
-// process left none. An operator who never puts a disk back sets trustDisk.
-func Start(self cluster.NodeID, disk Disk, note *Note, trustDisk bool) *State {
+// Start returns the state of a node that has just started. The note is nil if its last process left none.
+func Start(self cluster.NodeID, disk Disk, note *Note) *State {
 	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1}
 	if note != nil {
 		s.covered, s.bound, s.forgot = note.Covered, note.Bound, note.Forgot
@@ -103,11 +102,7 @@ func Start(self cluster.NodeID, disk Disk, note *Note, trustDisk bool) *State {
 			s.bound = s.bound.raisedTo(boundAfter(note.Written))
 		}
 	}
-	//sim:plant trusted-old-disk true
-	if trustDisk && !s.forgot {
-		s.trusted = true
-		s.cover(disk.Members)
-	}
+	//sim:plant trusted-old-disk insert s.cover(disk.Members)
 	s.prove()
 	return s
 }
@@ -122,11 +117,8 @@ func (s *State) Hold(tenure cluster.Tenure) { s.tenure = tenure }
 // tenure beyond that. The other may have made promises under any of the node's member IDs, so no
 // proof holds any more. The node must not be running Raft.
 func (s *State) Supersede(tenure cluster.Tenure) {
-	s.tenure, s.resumed, s.replies = tenure, false, nil
+	s.tenure, s.resumed, s.replies, s.covered = tenure, false, nil, nil
 	s.round++
-	if !s.trusted {
-		s.covered = nil
-	}
 	s.prove()
 }
 
@@ -173,6 +165,9 @@ func (s *State) Outdate() bool {
 // SetMoved says whether another host may still be running with this node's number.
 func (s *State) SetMoved(moved bool) { s.moved = moved }
 
+// SetOneHost says whether all the cluster's nodes run on this node's host.
+func (s *State) SetOneHost(oneHost bool) { s.oneHost = oneHost }
+
 // Admit starts the node under a new member ID, which has promised nothing. It returns the
 // earlier IDs that the disk should go on listing, in case the node has to go back to one.
 func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
@@ -189,7 +184,6 @@ func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
 		return !slices.Contains(former, id) && !s.voters.has(id)
 	})
 	s.onDisk, s.forgot, s.outdated, s.resumed = append(slices.Clone(former), member), false, false, false
-	s.trusted = false
 	s.cover(s.onDisk[len(former):])
 	return former
 }
@@ -206,7 +200,7 @@ func (s *State) Resumable() cluster.MemberID {
 // which the node must not vote.
 func (s *State) Resume() (term uint64) {
 	assert.That(s.Resumable() != 0, "a node resumes only a member ID for which it has a bound")
-	s.forgot, s.trusted = s.Forgetful(), false
+	s.forgot = s.Forgetful()
 	s.onDisk, s.outdated, s.resumed = union(s.onDisk, s.Resumable()), false, true
 	return s.bound.Term
 }

@@ -15,8 +15,9 @@ func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(Note), new(VoterSet)) }
 // follow it. Progress is written as the term and the last entry: "t3 2.9" is term 3, and a
 // log that ends at index 9 with an entry of term 2.
 //
-//	start VOTERS PROGRESS [note] [trust]   "empty" in place of PROGRESS is an empty disk, and
+//	start VOTERS PROGRESS [note] [proven]  "empty" in place of PROGRESS is an empty disk, and
 //	                                       "note" passes on what the last process left
+//	                     [local]           all nodes are on one host
 //	hear NODE PROGRESS [forgetful] [restarted] [late] [voters=N]
 //	miss NODE, outdate, moved, vouch, giveup, resume, admit, store PROGRESS
 func play(t *testing.T, script string) {
@@ -51,7 +52,10 @@ func play(t *testing.T, script string) {
 			if has("empty") {
 				disk = Disk{}
 			}
-			s, written = Start(0, disk, note, has("trust")), p
+			s, written = Start(0, disk, note), p
+			if s.SetOneHost(has("local")); has("proven") {
+				s.cover(disk.Members)
+			}
 			s.Learn(votersOf(number, 1))
 		case "hear":
 			if has("restarted") {
@@ -138,7 +142,7 @@ func TestScripts(t *testing.T) {
 			hear 2 t2 2.9 voters=4  => waits for [3]
 			miss 1                  => waits for [1 3]`,
 		"a note proves a disk that matches it": `
-			start 3 t2 2.5 trust
+			start 3 t2 2.5 proven
 			store 0 t2 2.9
 			start 3 t2 2.9 note     => may resume
 			outdate                 => waits for [1 2], forgetful`,
@@ -146,7 +150,7 @@ func TestScripts(t *testing.T) {
 			start 3 t2 2.5
 			start 3 t2 2.5 note     => waits for [1 2]`,
 		"a note bounds an old disk, through any number of restarts": `
-			start 3 t2 2.9 trust
+			start 3 t2 2.9 proven
 			start 3 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
 			start 3 t2 2.5 note     => may resume after t3, votes from 2.9, forgetful
 			start 3 empty note      => may resume after t3, votes from 2.9, forgetful
@@ -154,12 +158,8 @@ func TestScripts(t *testing.T) {
 			store 0 t4 4.10         => may resume after t3
 			start 3 t4 4.10 note    => may resume after t3`,
 		"a note shows a lost vote": `
-			start 3 t3 2.9 trust
+			start 3 t3 2.9 proven
 			start 3 t2 2.9 note     => may resume after t4, votes from 2.9, forgetful`,
-		"a trusted disk counts at once, until it is known to be old": `
-			start 3 t2 2.5 trust    => may resume
-			outdate                 => waits for [1 2], forgetful
-			start 3 t2 2.5 note trust => waits for [1 2], forgetful`,
 		"an empty disk waits for a new ID if the others are a majority": `
 			start 3 empty
 			hear 1 t2 2.9
@@ -167,12 +167,17 @@ func TestScripts(t *testing.T) {
 			hear 1 t2 2.9
 			hear 2 t2 2.9           => waits for [], forgetful
 			admit                   => waits for [], forgetful`,
-		"one of two may be empty": `
+		"one of two that is empty waits for an operator": `
 			start 2 empty
 			hear 1 t2 2.9
+			hear 1 t2 2.9           => waits for [], forgetful
+			vouch                   => may resume after t3, votes from 2.9, forgetful`,
+		"unless both are on one host": `
+			start 2 empty local
+			hear 1 t2 2.9
 			hear 1 t2 2.9           => may resume after t3, votes from 2.9, forgetful`,
-		"but not on another host, without an operator": `
-			start 2 empty
+		"and it has kept its address": `
+			start 2 empty local
 			moved
 			hear 1 t2 2.9
 			hear 1 t2 2.9           => waits for [], forgetful
@@ -244,7 +249,7 @@ func TestASecondLossDuringASwap(t *testing.T) {
 		}
 		set.At, set.Members[1] = Entry{2, 9}, cluster.NewMemberID(1, 1<<20)
 
-		s := Start(0, Disk{}, nil, false)
+		s := Start(0, Disk{}, nil)
 		s.Learn(set)
 		for range 2 {
 			for _, peer := range set.Members[1:] {
@@ -270,7 +275,7 @@ func TestALossDuringTheSwapOfADiskThatKeepsBothIDs(t *testing.T) {
 		}
 		set.At, set.Members[1] = Entry{2, 9}, cluster.NewMemberID(1, 1<<20)
 
-		s := Start(0, Disk{}, nil, false)
+		s := Start(0, Disk{}, nil)
 		s.Learn(set)
 		for range 2 {
 			for i := 1; i < voters; i++ {

@@ -52,7 +52,7 @@ func (w *world) startTwin(copied bool) bool {
 		found = w.durable(0)
 	}
 	w.node[twin] = modelNode{modelDisk: found, synced: found.log.length, incarnation: 100}
-	w.node[twin].state = Start(0, w.diskOf(twin), nil, false)
+	w.node[twin].state = Start(0, w.diskOf(twin), nil)
 	w.node[twin].state.Hold(w.newTenure())
 	w.node[twin].state.SetMoved(w.oldPeer)
 	return true

@@ -114,6 +114,9 @@ func (v VoterSet) has(member cluster.MemberID) bool {
 	return slices.Contains(v.Members, member) || slices.Contains(v.Outgoing, member)
 }
 
+// hasPair reports whether two voters must both agree to every commit.
+func (v VoterSet) hasPair() bool { return len(v.Members) == 2 || len(v.Outgoing) == 2 }
+
 func (v VoterSet) nodes() (nodes []cluster.NodeID) {
 	for _, member := range slices.Concat(v.Members, v.Outgoing) {
 		nodes = append(nodes, member.Node())

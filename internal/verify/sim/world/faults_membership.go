@@ -58,12 +58,14 @@ func (w *world) vouchInPlaceOf(gone *host) {
 	}
 }
 
-// vouchForNewHost is the operator of two nodes, who has turned the old host off. It vouches
-// only for a host that asks since it is new, and that hears a peer whose disk really is sound.
-func (w *world) vouchForNewHost(h *host) {
+// vouchForOneOfAPair is the operator of two voters, one of which has lost its data or is a new host. It vouches
+// only for a node that asks for that reason, while no number has two hosts and every other disk really is sound.
+func (w *world) vouchForOneOfAPair(h *host) {
 	h.call(time.Second, func(ctx context.Context, n *node.Node) {
+		waiting := n.Status().Waiting
 		unsound := slices.ContainsFunc(w.hosts, func(other *host) bool { return other != h && (other.lost || other.tainted) })
-		if waiting := n.Status().Waiting; !unsound && waiting != nil && len(waiting.For) == 0 && strings.Contains(waiting.Reason, "was last on another host") {
+		if !unsound && !w.twinned && waiting != nil && strings.Contains(waiting.Reason, "is one of a pair") {
+			w.reach("one of a pair vouched for")
 			_ = n.Vouch(ctx, h.id) // it is tried again
 		}
 	})
@@ -132,9 +134,6 @@ func (w *world) replaceHost() {
 		time.Sleep(2 * maxStraggle) // until then the other's reports may yet take the number back
 		pair[1].lost, w.twinned = true, false
 		w.missing--
-		for ; w.settings.Replicas == 2 && len(w.hosts) == 2 && !w.stopping && pair[1].lost; time.Sleep(200 * time.Millisecond) {
-			w.vouchForNewHost(pair[1])
-		}
 	}()
 }
 

@@ -137,6 +137,9 @@ func (w *world) found() {
 				if h.lost {
 					h.ready()
 				}
+				if h.lost || h.tainted {
+					w.vouchForOneOfAPair(h)
+				}
 			}
 		}
 	}()
