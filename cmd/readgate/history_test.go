@@ -58,7 +58,7 @@ func TestPutGivesAShardNoCharsetThatItsFileContradicts(t *testing.T) {
 		{"\x89PNG", "image/png", "image/png"},
 		{"\xff\xfe", "", "image/png"},
 	} {
-		args := []string{"put", "menu"}
+		args := []string{"put", "menu", "--force"}
 		if step.given != "" {
 			args = append(args, "--type", step.given)
 		}
@@ -89,7 +89,7 @@ func TestDiffTakesNoEditForACreation(t *testing.T) {
 	serveInMemory(t, func(c *node.Config) { c.HistoryBytes = 1 })
 	typeIn(t, "new\n", `^\d+\n$`, "put", "notes")
 	typeIn(t, "draft\n", `^\d+\n$`, "put", "spec")
-	typeIn(t, "final\n", `^\d+\n$`, "put", "spec")
+	typeIn(t, "final\n", `^\d+\n$`, "put", "spec", "--force")
 	eventually(t, "the first version is trimmed", func() bool {
 		typeIn(t, "", "", "put", "clock") // history ages with the log
 		return strings.Count(typeIn(t, "", "", "history", "spec"), "(put)") == 1

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -18,16 +20,19 @@ func importCommand() *cobra.Command {
 		Long: `Make a shard of each file in a directory, named by its path there.
 
 A shard that is the same is left alone, and none is deleted. One that differs is
-replaced if an import made it so. If anyone else has written or deleted it since,
-it is named and left as it is, unless --overwrite is given. So an import can be
-run again. It takes many commits, and agents see each as it lands.`,
+replaced only if it is still the version that was exported to the directory, or
+last imported from it. The file .readgate-versions there records those. Any
+other shard is named and left as it is, unless --force is given. So an import
+can be run again. It takes many commits, and agents see each as it lands.`,
 		Example: "  readgate import ./docs\n  readgate import ./repo --prefix code/ --exclude .git",
 		Args:    cobra.ExactArgs(1),
 	}
 	prefix := cmd.Flags().String("prefix", "", "the `folder` to put the shards in")
 	exclude := cmd.Flags().StringArray("exclude", nil, "leave out files and directories whose last name matches a `pattern`; repeatable")
 	skip := cmd.Flags().Bool("skip-unfit", false, "go on without links, and files whose size or name is past the limits")
-	overwrite := cmd.Flags().Bool("overwrite", false, "also replace shards that agents or operators have changed")
+	force := cmd.Flags().Bool("force", false, "also replace shards that agents or operators have changed")
+	cmd.Flags().BoolVar(force, "overwrite", false, "the same as --force")
+	versions := cmd.Flags().String("versions", "", "the `file` that records the versions, if it cannot be in DIR")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		progress := newProgress(cmd.ErrOrStderr())
 		tree, err := transfer.Scan(ctx, args[0], folder(*prefix), *exclude)
@@ -37,15 +42,23 @@ run again. It takes many commits, and agents see each as it lands.`,
 		if printSkips(cmd, tree.Skips); len(tree.Skips) > 0 && !*skip {
 			return fmt.Errorf("nothing was imported, since %s cannot be: use --exclude or --skip-unfit", count(len(tree.Skips), "file"))
 		}
-		loaded, err := tree.Import(ctx, client, *overwrite, progress)
+		record := cmp.Or(*versions, filepath.Join(args[0], transfer.BasesFile))
+		bases, err := transfer.ReadBases(record)
+		if err != nil {
+			return err
+		}
+		loaded, err := tree.Import(ctx, client, bases, *force, progress)
 		took := progress.end()
+		if err := bases.Write(record); err != nil {
+			cmd.PrintErrf("The versions were not recorded, so a later import cannot update these shards. Run it again with --versions FILE. (%v)\n", err)
+		}
 		printLeft(cmd, loaded.Left)
 		if err != nil {
 			return fmt.Errorf("the import stopped after writing %s, and can be run again: %w", count(loaded.Written, "shard"), err)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Imported %s (%s) in %v: %s new or changed.\n", count(tree.Shards, "file"), size(tree.Bytes), took, count(loaded.Written, "shard"))
 		if len(loaded.Left) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "Left %s that others have changed. To replace those too, add --overwrite.\n", count(len(loaded.Left), "shard"))
+			fmt.Fprintf(cmd.OutOrStdout(), "Left %s whose current version the files were not made from. To replace those too, add --force.\n", count(len(loaded.Left), "shard"))
 		}
 		return nil
 	})
@@ -68,7 +81,8 @@ func exportCommand() *cobra.Command {
 		Long: `Write each shard as a file in a directory that is new or empty.
 
 The files show one position, however many commits land meanwhile. They have no
-content types or tokens; readgate backup keeps those.`,
+content types or tokens; readgate backup keeps those. The file .readgate-versions
+records their versions, so that readgate import replaces no later one.`,
 		Example: "  readgate export ./copy\n  readgate export ./plans --prefix plans/",
 		Args:    cobra.ExactArgs(1),
 	}

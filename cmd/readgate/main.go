@@ -37,7 +37,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand())
-	root.AddCommand(getCommand(), putCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
+	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
 	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()
 	refuseMisreadings(root)

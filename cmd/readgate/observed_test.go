@@ -11,7 +11,7 @@ import (
 func staleCommit(t *testing.T, base, session string) (int, string) {
 	t.Helper()
 	ask(http.MethodGet, base+"/s/"+session+"/v1/shards/budget", "")
-	typeIn(t, "300", `^\d+\n$`, "put", "budget")
+	typeIn(t, "300", `^\d+\n$`, "put", "budget", "--force")
 	return ask(http.MethodPut, base+"/s/"+session+"/v1/shards/plans/"+session, "spend 900")
 }
 

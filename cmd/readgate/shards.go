@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"text/tabwriter"
@@ -39,14 +38,15 @@ func withClient(cmd *cobra.Command, run func(ctx context.Context, client *admin.
 
 func named(path, name string) string { return path + "?name=" + url.QueryEscape(name) }
 
-// fetch returns a version of a shard, or the current one if version is 0.
-func fetch(ctx context.Context, client *admin.Client, shard string, version readgate.Position) ([]byte, error) {
+// fetch returns a version of a shard, or the current one if version is 0, and says which it is.
+func fetch(ctx context.Context, client *admin.Client, shard string, version readgate.Position) (content []byte, fetched string, err error) {
 	answer, err := client.Open(ctx, http.MethodGet, fmt.Sprint(named(operator.ShardPath, shard), "&version=", version), nil, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer answer.Body.Close()
-	return io.ReadAll(answer.Body)
+	content, err = io.ReadAll(answer.Body)
+	return content, answer.Header.Get("Shard-Version"), err
 }
 
 func getCommand() *cobra.Command {
@@ -58,52 +58,17 @@ func getCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	version := cmd.Flags().Uint64("version", 0, "an earlier `version`, from readgate history")
+	show := cmd.Flags().Bool("show-version", false, "print the version on standard error, for put --if-version")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
 		if *version == 0 && cmd.Flags().Changed("version") {
 			return errors.New("version 0 is the shard before it existed: leave --version out for the current one")
 		}
-		content, err := fetch(ctx, client, args[0], readgate.Position(*version))
+		content, fetched, err := fetch(ctx, client, args[0], readgate.Position(*version))
+		if err == nil && *show {
+			cmd.PrintErrln(fetched)
+		}
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(content)
-		}
-		return err
-	})
-}
-
-func putCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "put SHARD [FILE]",
-		Short: "Write a shard from a file or standard input, and print its version",
-		Long: "Write a shard from a file or standard input, and print its version.\n\n" +
-			"It replaces whatever is there, unless --if-version is given. Agents that have\nread the shard must read it again before they can commit.",
-		Example: "  readgate put plans/q3.md q3.md\n  echo 'total: 100' | readgate put budget --if-version 1041",
-		Args:    cobra.RangeArgs(1, 2),
-	}
-	contentType := cmd.Flags().String("type", "", "the content `type` (default: the shard's own, or plain text for a new one, in a charset that fits the file)")
-	condition := ifVersionFlag(cmd, "write only if the shard is at this `version`; 0 if it must not exist")
-	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
-		in := cmd.InOrStdin()
-		if len(args) == 2 && args[1] != "-" {
-			f, err := os.Open(args[1])
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			in = f
-		}
-		content, err := io.ReadAll(io.LimitReader(in, readgate.MaxShardBytes+1))
-		if err != nil {
-			return err
-		}
-		path := named(operator.ShardPath, args[0]) + condition()
-		answer, err := client.Once().Open(ctx, http.MethodPut, path, http.Header{"Content-Type": {*contentType}}, bytes.NewReader(content))
-		if err != nil {
-			return err
-		}
-		defer answer.Body.Close()
-		var written operator.Written
-		if err = json.NewDecoder(answer.Body).Decode(&written); err == nil {
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), written.Position)
 		}
 		return err
 	})
@@ -197,7 +162,7 @@ func diffCommand() *cobra.Command {
 			at := slices.IndexFunc(kept, func(c operator.Change) bool { return c.Version == version })
 			if at < 0 || !kept[at].Deleted {
 				var err error
-				if contents[i], err = fetch(ctx, client, shard, version); err != nil {
+				if contents[i], _, err = fetch(ctx, client, shard, version); err != nil {
 					return fmt.Errorf("version %d: %w", version, err)
 				}
 			}

@@ -32,3 +32,6 @@ func folder(name string) string {
 	}
 	return name + "/"
 }
+
+// shellQuoted returns a name as one word of a command that the user may copy.
+func shellQuoted(name string) string { return "'" + strings.ReplaceAll(name, "'", `'\''`) + "'" }

@@ -13,7 +13,7 @@ func TestAnOperatorDeletesAndReverts(t *testing.T) {
 	const budget = "q3/c++ budget"
 	first := typeIn(t, "900\n", `^\d+\n$`, "put", budget, "--type", "text/csv")
 	typeIn(t, "", "No earlier version", "revert", budget)
-	second := typeIn(t, "300\n", `^\d+\n$`, "put", budget, "--type", "text/html")
+	second := typeIn(t, "300\n", `^\d+\n$`, "put", budget, "--type", "text/html", "--force")
 	typeIn(t, "", "at version "+second+" already", "revert", budget, second)
 	typeIn(t, "", "version_gone", "revert", budget, "999999")
 	typeIn(t, "", "not a version", "revert", budget, "last")
@@ -50,8 +50,8 @@ func TestImportNamesAndLeavesAnAgentsEdit(t *testing.T) {
 	typeIn(t, "", "1 shard new or changed", "import", dir)
 	ask(http.MethodGet, url+"/s/ann/v1/shards/plan", "")
 	ask(http.MethodPut, url+"/s/ann/v1/shards/plan", "final")
-	typeIn(t, "", `plan: written by ann at version \d+.*0 shards new or changed.*Left 1 shard.*--overwrite`, "import", dir)
+	typeIn(t, "", `plan: written by ann at version \d+.*0 shards new or changed.*Left 1 shard.*--force`, "import", dir)
 	typeIn(t, "", "^final$", "get", "plan")
-	typeIn(t, "", "1 shard new or changed.\n$", "import", dir, "--overwrite")
+	typeIn(t, "", "1 shard new or changed.\n$", "import", dir, "--force")
 	typeIn(t, "", "^draft$", "get", "plan")
 }

@@ -87,7 +87,7 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	}
 	fmt.Fprintf(table, "\n%s has %s, so every commit is rejected until it has fetched again what is stale.\n", name, count(len(stale)+s.HiddenStale, "stale read"))
 	if i := slices.IndexFunc(stale, func(r operator.Read) bool { return !r.Listing && plain(r.Name) == r.Name }); i >= 0 {
-		fmt.Fprintf(table, "To see a change: readgate diff -- '%s' %d\n", strings.ReplaceAll(stale[i].Name, "'", `'\''`), stale[i].Read)
+		fmt.Fprintf(table, "To see a change: readgate diff -- %s %d\n", shellQuoted(stale[i].Name), stale[i].Read)
 	}
 	if slices.ContainsFunc(stale, func(r operator.Read) bool { return r.Carried }) {
 		fmt.Fprintln(table, "A read that is carried over is from before its last accepted commit. If the agent\nforgets between tasks, give each task a session name, or use --read-scope commit.")

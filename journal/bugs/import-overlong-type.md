@@ -1,6 +1,6 @@
 # import-overlong-type
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the independent test of the fix of [put-drops-type-parameters](put-drops-type-parameters.md), by a model. That fix caused it.
 
@@ -10,8 +10,8 @@ Status: narrowed, still open.
 
 **Fix.** Where that would pass the limit, `import` drops the other parameters, as it used to. A refusal, which `put` gives, would stop the whole import for one label.
 
-**What is left.** A later test found that a `text/` media type of over 241 bytes, with no parameter to drop, still grows past the limit. Using it without a charset should do. That was found after the last change of behaviour, and not tried.
+A later test found that a `text/` media type of over 241 bytes, with no parameter to drop, still grew past the limit. It now goes without a charset.
 
 **Cost.** None.
 
-**Tests.** `TestAnImportMakesNoTypeTooLong` in `internal/cli/transfer`, which failed before. `TestAnImportMakesNoBareMediaTypeTooLong` is expected to fail.
+**Tests.** `TestAnImportMakesNoTypeTooLong` in `internal/cli/transfer` and `TestAnImportMakesNoBareMediaTypeTooLong`, which both failed before.

@@ -114,7 +114,7 @@ func Garbles(contentType string, content []byte, added ...[]byte) bool {
 // Guess returns a type that was made from a file's name or first bytes, with the charset that its
 // content has, or with none if that cannot be told.
 func Guess(contentType string, content []byte) string {
-	if of(contentType) != "utf-8" || utf8.Valid(content) {
+	if !isUnlabelledWideText(contentType, content) && (of(contentType) != "utf-8" || utf8.Valid(content)) {
 		return contentType
 	}
 	if marked := Marked(content); marked != "" {
@@ -123,12 +123,23 @@ func Guess(contentType string, content []byte) string {
 	return unlabelled(contentType)
 }
 
+// isUnlabelledWideText reports whether content is text with the mark of UTF-16 or UTF-32, under a type that
+// names no charset, as JSON's and YAML's do not. Binary data may begin with UTF-16's two bytes too.
+func isUnlabelledWideText(contentType string, content []byte) bool {
+	marked := Marked(content)
+	if marked == "" || of(contentType) != "" || !strings.HasPrefix(contentType, "application/") || contentType == "application/octet-stream" {
+		return false
+	}
+	text, ok := decodeFrom(marked, content)
+	return marked == "utf-32" || ok && looksUTF8(text)
+}
+
 // Refit returns a shard's type for new content from a file. Its charset changes only if the content shows another.
 func Refit(contentType string, content []byte) string {
 	var fits bool
 	switch name, marked := of(contentType), Marked(content); {
 	case name == "" && !strings.HasPrefix(contentType, "text/"):
-		fits = true
+		fits = !isUnlabelledWideText(contentType, content)
 	case marked != "", name == "utf-16", name == "utf-32": // these names say that a mark gives the byte order
 		fits = name == marked
 	case !utf8.Valid(content):

@@ -17,6 +17,9 @@ func TestRefitChangesACharsetOnlyWhereTheBytesShowAnother(t *testing.T) {
 		{"text/plain; charset=windows-1252", "caf\xe9", "text/plain; charset=windows-1252"},
 		{"text/plain; charset=windows-1252", "tea", "text/plain; charset=windows-1252"},
 		{"text/plain; charset=windows-1252", "café", "text/plain; charset=utf-8"},
+		{"application/json", "\xff\xfe1\x00", "application/json; charset=utf-16"},
+		{"application/json; charset=utf-16", "1", "application/json; charset=utf-8"},
+		{"application/x-data", "\xff\xfe\x90\x64\x00\x00", "application/x-data"},
 		{"application/octet-stream", "\xff\xfea\x00", "application/octet-stream"},
 	} {
 		if got := charset.Refit(c.kept, []byte(c.content)); got != c.want {

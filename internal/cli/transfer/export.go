@@ -26,10 +26,10 @@ import (
 
 // Export writes the shards under prefix, as they stood at one position, as files
 // in dir, which must be empty or absent. It returns those that cannot be files,
-// once the rest are on disk.
+// once the rest are on disk with their BasesFile.
 func Export(ctx context.Context, client *admin.Client, dir, prefix string, progress Progress) (archive.Header, []Skip, error) {
 	entries, _ := os.ReadDir(dir)
-	for _, e := range entries {
+	for _, e := range slices.Backward(entries) { // hidden files sort first, and the user would not see those
 		if e.Name() != "lost+found" || !e.IsDir() { // a new volume has that
 			return archive.Header{}, nil, fmt.Errorf("%s is not empty, since it has %q: export to a new directory", dir, e.Name())
 		}
@@ -62,6 +62,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 	progress.Begin("Exporting", in.Header.Shards, in.Header.Bytes)
 	var mu sync.Mutex
 	folders := map[string]bool{} // that have new entries
+	bases := Bases{}
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	err = in.Each(func(record archive.Record) error {
@@ -72,6 +73,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 		group.Go(func() error {
 			name := shard.Name[len(prefix):]
 			err := create(root, name, shard.Content)
+			base := baseOf(shard.Content)
 			progress.Add(1, int64(len(shard.Content)))
 			mu.Lock()
 			defer mu.Unlock()
@@ -79,6 +81,7 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 				skips = append(skips, Skip{shard.Name, reason})
 				return nil
 			}
+			bases[shard.Name] = base
 			for folder := path.Dir(name); !folders[folder]; folder = path.Dir(folder) {
 				folders[folder] = true
 			}
@@ -92,12 +95,20 @@ func unpack(ctx context.Context, in *archive.Reader, dir, prefix string, progres
 			err = syncOpened(root.Open(folder))
 		}
 	}
+	if err == nil {
+		err = bases.Write(filepath.Join(dir, BasesFile))
+	}
 	slices.SortFunc(skips, func(a, b Skip) int { return strings.Compare(a.Name, b.Name) })
 	return skips, err
 }
 
+var errReservedName = errors.New("an export keeps its record of versions under that name")
+
 // create never replaces a file: two names may be one to the file system.
 func create(root *os.Root, name string, content []byte) error {
+	if slices.Contains(strings.Split(name, "/"), BasesFile) {
+		return errReservedName
+	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	f, err := root.OpenFile(name, flags, 0o666)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -142,6 +153,8 @@ func makeDir(dir string) error {
 // misfit returns why a name cannot be a file's, or nothing if err is of another kind.
 func misfit(err error) string {
 	switch {
+	case errors.Is(err, errReservedName):
+		return err.Error()
 	case errors.Is(err, fs.ErrExist), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.EISDIR):
 		return "another shard's file or folder is in its place"
 	case errors.Is(err, syscall.ENAMETOOLONG), errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.EILSEQ):

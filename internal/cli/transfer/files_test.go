@@ -21,7 +21,6 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 	"readgate/internal/storage/archive"
-	"readgate/internal/verify/knownbug"
 )
 
 func writeTree(t *testing.T, dir string, files map[string]string) {
@@ -36,7 +35,7 @@ func readTree(t *testing.T, dir string) map[string]string {
 	t.Helper()
 	files := map[string]string{}
 	must(t, fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || name == transfer.BasesFile {
 			return err
 		}
 		content, err := os.ReadFile(filepath.Join(dir, name))
@@ -50,8 +49,12 @@ func (s *site) importAs(dir, prefix string, overwrite bool) operator.Loaded {
 	s.t.Helper()
 	tree, err := transfer.Scan(s.t.Context(), dir, prefix, nil)
 	must(s.t, err)
-	loaded, err := tree.Import(s.t.Context(), s.admin, overwrite, quiet{})
+	record := filepath.Join(dir, transfer.BasesFile)
+	bases, err := transfer.ReadBases(record)
 	must(s.t, err)
+	loaded, err := tree.Import(s.t.Context(), s.admin, bases, overwrite, quiet{})
+	must(s.t, err)
+	must(s.t, bases.Write(record))
 	return loaded
 }
 
@@ -84,6 +87,31 @@ func TestImportRunAgainLeavesWhatAgentsHaveChanged(t *testing.T) {
 	loaded = s.importAs(dir, "", true)
 	equal(t, "written and left, with overwrite", fmt.Sprint(loaded.Written, len(loaded.Left)), "3 0")
 	equal(t, "edited", s.want("", "bob", "GET", "edited", "").body, "1")
+}
+
+// An agent's line gets into the second export. The first lacks it, though an import made the shard's last change.
+func TestImportReplacesOnlyTheVersionThatWasExported(t *testing.T) {
+	s := newSite(t, nodetest.Options{})
+	export := func() string {
+		dir := t.TempDir()
+		_, _, err := transfer.Export(t.Context(), s.admin, dir, "q3/", quiet{})
+		must(t, err)
+		return dir
+	}
+	s.want("", "ann", "PUT", "q3/plan", "one")
+	first := export()
+	s.want("", "ann", "PUT", "q3/plan", "one two")
+	second := export()
+
+	for _, text := range []string{"one two three", "one two three four"} {
+		writeTree(t, second, map[string]string{"plan": text})
+		equal(t, "written from the second", s.importDir(second, "q3/"), 1)
+	}
+	writeTree(t, first, map[string]string{"plan": "one five"})
+	for range 2 {
+		equal(t, "left by the first", len(s.importAs(first, "q3/", false).Left), 1)
+	}
+	equal(t, "plan", s.want("", "bob", "GET", "q3/plan", "").body, "one two three four")
 }
 
 // The edit may come second and be rejected. If it is accepted, it must be what remains.
@@ -164,12 +192,12 @@ func TestScanNamesWhatCannotBeAShard(t *testing.T) {
 
 func TestExportNamesWhatCannotBeAFile(t *testing.T) {
 	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
-	for _, name := range []string{"fine", "a", "a/b", "nul\x00", strings.Repeat("n", 300)} {
+	for _, name := range []string{"fine", "a", "a/b", "nul\x00", strings.Repeat("n", 300), transfer.BasesFile} {
 		s.want("", "a", "PUT", name, "text")
 	}
 	_, skips, err := transfer.Export(t.Context(), s.admin, dir, "", quiet{})
 	must(t, err)
-	equal(t, "files and skips", fmt.Sprint(len(readTree(t, dir)), len(skips)), "2 3")
+	equal(t, "files and skips", fmt.Sprint(len(readTree(t, dir)), len(skips)), "2 4")
 }
 
 func TestNoNameLeadsOutOfAnExport(t *testing.T) {
@@ -192,10 +220,11 @@ func TestNoNameLeadsOutOfAnExport(t *testing.T) {
 
 func TestImportClaimsNoCharsetThatAFileLacks(t *testing.T) {
 	s, dir := newSite(t, nodetest.Options{}), t.TempDir()
-	writeTree(t, dir, map[string]string{"wide.md": "\xff\xfe\xe9\x00", "excel.md": "caf\xe9", "plain.md": "café", "log": "caf\xe9"})
+	writeTree(t, dir, map[string]string{"wide.md": "\xff\xfe\xe9\x00", "excel.md": "caf\xe9", "plain.md": "café", "log": "caf\xe9", "wide.json": "\xff\xfe1\x00"})
 	s.importDir(dir, "")
 	for name, want := range map[string]string{
 		"wide.md": "text/markdown; charset=utf-16", "excel.md": "text/markdown", "plain.md": "text/markdown; charset=utf-8", "log": "text/plain",
+		"wide.json": "application/json; charset=utf-16",
 	} {
 		equal(t, name, s.want("", "a", "GET", name, "").contentType, want)
 	}
@@ -231,6 +260,5 @@ func TestAnImportMakesNoBareMediaTypeTooLong(t *testing.T) {
 	s.want("", "a", "PUT", "menu", "tea", "Content-Type: text/"+strings.Repeat("n", readgate.MaxContentTypeBytes-6))
 	writeTree(t, dir, map[string]string{"menu": "café"})
 	s.importAs(dir, "", true)
-	length := len(s.want("", "b", "GET", "menu", "").contentType)
-	knownbug.Open(t, "import-overlong-type", length <= readgate.MaxContentTypeBytes, "the type has %d bytes", length)
+	equal(t, "the type's length", len(s.want("", "b", "GET", "menu", "").contentType), readgate.MaxContentTypeBytes-1)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"mime"
 	"net/http"
 	"os"
@@ -67,7 +68,7 @@ func (t *Tree) scan(ctx context.Context, folder string, exclude []string) error 
 		switch {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		case excluded:
+		case excluded, entry.Name() == BasesFile:
 		case entry.IsDir():
 			err = t.scan(ctx, folder+entry.Name()+"/", exclude)
 		default:
@@ -95,8 +96,8 @@ func (t *Tree) add(name string, entry fs.DirEntry) error {
 }
 
 // Import makes each file a shard. It returns how many it wrote, and which it left because
-// their last change was not an import's. With overwrite it leaves none.
-func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool, progress Progress) (total operator.Loaded, err error) {
+// they are no longer as in bases. With overwrite it leaves none. It brings bases up to date, also if it fails.
+func (t *Tree) Import(ctx context.Context, client *admin.Client, bases Bases, overwrite bool, progress Progress) (total operator.Loaded, err error) {
 	root, err := os.OpenRoot(t.dir)
 	if err != nil {
 		return total, err
@@ -106,12 +107,12 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool,
 	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	over := &link{client: client}
+	over, imported := &link{client: client}, Bases{}
 	for rest := t.files; len(rest) > 0 && running.Err() == nil; {
 		files := rest[:batchLength(rest)]
 		rest = rest[len(files):]
 		group.Go(func() error {
-			b, err := t.read(root, files)
+			b, sent, err := t.read(root, files, bases)
 			if err != nil {
 				return err
 			}
@@ -120,12 +121,17 @@ func (t *Tree) Import(ctx context.Context, client *admin.Client, overwrite bool,
 				mu.Lock()
 				defer mu.Unlock()
 				total.Written, total.Left = total.Written+loaded.Written, append(total.Left, loaded.Left...)
+				for _, left := range loaded.Left {
+					delete(sent, left.Shard)
+				}
+				maps.Copy(imported, sent)
 				progress.Add(b.shards, b.bytes)
 			}
 			return err
 		})
 	}
 	err = cmp.Or(group.Wait(), ctx.Err())
+	maps.Copy(bases, imported)
 	slices.SortFunc(total.Left, func(a, b operator.Left) int { return strings.Compare(a.Shard, b.Shard) })
 	return total, err
 }
@@ -137,20 +143,24 @@ func batchLength(files []file) (n int) {
 	return n
 }
 
-func (t *Tree) read(root *os.Root, files []file) (*batch, error) {
-	b := &batch{shards: len(files)}
+// read returns a batch of files, and the bases that they have once it is written.
+func (t *Tree) read(root *os.Root, files []file, bases Bases) (*batch, Bases, error) {
+	b, next := &batch{shards: len(files)}, Bases{}
 	for _, f := range files {
 		content, err := root.ReadFile(f.name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(content) > readgate.MaxShardBytes {
-			return nil, fmt.Errorf("%q has grown past the limit for a shard", f.name)
+			return nil, nil, fmt.Errorf("%q has grown past the limit for a shard", f.name)
 		}
-		b.records = append(b.records, &archive.Shard{Name: t.prefix + f.name, ContentType: charset.Guess(ContentType(f.name, content), content), Content: content})
-		b.bytes += int64(len(content))
+		name := t.prefix + f.name
+		b.records = append(b.records, &archive.Shard{
+			Name: name, ContentType: charset.Guess(ContentType(f.name, content), content), Content: content, Base: bases[name],
+		})
+		b.bytes, next[name] = b.bytes+int64(len(content)), baseOf(content)
 	}
-	return b, nil
+	return b, next, nil
 }
 
 // ContentType returns the type of a file, by its extension or else by its content.

@@ -78,7 +78,7 @@ func TestAnImportThatAProxyRepeatsUndoesNoLaterCommit(t *testing.T) {
 	writeTree(t, dir, map[string]string{"budget": "imported", "plan": "imported"})
 	tree, err := transfer.Scan(t.Context(), dir, "", nil)
 	must(t, err)
-	_, err = tree.Import(t.Context(), client, true, quiet{})
+	_, err = tree.Import(t.Context(), client, transfer.Bases{}, true, quiet{})
 	must(t, err)
 	equal(t, "budget", s.want("", "ann", "GET", "budget", "").body, "bob's")
 	equal(t, "plan", s.want("", "ann", "GET", "plan", "").body, "imported")
@@ -161,7 +161,7 @@ func importRefusedOnce(t *testing.T, status int) {
 	writeTree(t, dir, map[string]string{"a": large, "b": large, "c": large})
 	tree, err := transfer.Scan(t.Context(), dir, "", nil)
 	must(t, err)
-	loaded, err := tree.Import(t.Context(), client, false, quiet{})
+	loaded, err := tree.Import(t.Context(), client, transfer.Bases{}, false, quiet{})
 	must(t, err)
 	equal(t, "batches", loaded.Written, 3)
 }

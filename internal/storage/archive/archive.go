@@ -86,6 +86,8 @@ type Shard struct {
 	Content           []byte
 	// Deleted is set if all that is left of it is that it was deleted.
 	Deleted bool
+	// Base, in an import, is the SHA-256 of the content that the file was made from, if there was any.
+	Base []byte
 }
 
 func (*Shard) kind() kind { return kindShard }
@@ -97,6 +99,9 @@ func (s *Shard) Fields(c *wire.Codec) {
 	c.Bytes(&s.Content)
 	if c.Added(1, s.Deleted) {
 		c.Bool(&s.Deleted)
+	}
+	if c.Added(2, len(s.Base) > 0) {
+		c.Bytes(&s.Base)
 	}
 }
 

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+
+	"github.com/spf13/cobra"
+
+	"readgate"
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/api"
+	"readgate/internal/server/operator"
+)
+
+// extension matches the end of a shard's name by which an editor would choose its mode.
+var extension = regexp.MustCompile(`\.\w{1,16}$`)
+
+func editCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "edit SHARD",
+		Short: "Change a shard in your editor, and print its new version",
+		Long: `Change or create a shard in your editor: $VISUAL, $EDITOR or vi.
+
+If anyone writes the shard meanwhile, nothing is saved. Your text is then kept
+in a file, and the message says how to see what has changed.`,
+		Example: "  readgate edit plans/q3.md\n  EDITOR='code --wait' readgate edit budget",
+		Args:    cobra.ExactArgs(1),
+	}
+	return withClient(cmd, func(ctx context.Context, client *admin.Client, args []string) error {
+		shard := args[0]
+		before, version, err := fetch(ctx, client, shard, 0)
+		if hasCode(err, api.NotFound) {
+			version = "0"
+		} else if err != nil {
+			return err
+		}
+		dir, err := os.MkdirTemp("", "readgate-edit-")
+		if err != nil {
+			return err
+		}
+		file := filepath.Join(dir, "shard"+extension.FindString(shard))
+		after, err := runEditor(cmd, file, before)
+		switch {
+		case err != nil:
+		case bytes.Equal(after, before):
+			cmd.PrintErrln("Nothing was changed.")
+		default:
+			err = put(ctx, client, named(operator.ShardPath, shard)+"&if-version="+version, "", after, cmd.OutOrStdout())
+		}
+		if hasCode(err, readgate.PreconditionFailed) {
+			err = fmt.Errorf("%s was changed while you edited it, so nothing was saved. To see the change: readgate diff -- %s %s", plain(shard), shellQuoted(plain(shard)), version)
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nYour text is in %s", err, file)
+		}
+		return os.RemoveAll(dir)
+	})
+}
+
+// runEditor puts content in a file, and returns what the user's editor leaves there.
+func runEditor(cmd *cobra.Command, file string, content []byte) ([]byte, error) {
+	if err := os.WriteFile(file, content, 0o600); err != nil {
+		return nil, err
+	}
+	name := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), "vi") // which may have arguments
+	editor := exec.Command("sh", "-c", name+` "$@"`, name, file)
+	editor.Stdin, editor.Stdout, editor.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+	if err := editor.Run(); err != nil {
+		return nil, fmt.Errorf("nothing was saved, since the editor %q failed: %w", name, err)
+	}
+	return os.ReadFile(file)
+}
