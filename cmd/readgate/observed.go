@@ -14,7 +14,7 @@ import (
 
 	"readgate/internal/cli/admin"
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/observe"
+	"readgate/internal/core/observe"
 	"readgate/internal/node"
 	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
@@ -29,15 +29,14 @@ func observedCommand() *cobra.Command {
 
 It covers the commits that were applied under readgate cluster set --observe, or
 with a token that was issued with --observe. The count starts anew with the first
-such commit after any change of the cluster's settings. Each node saves its part
-once a second, so one that is killed loses the last second's commits.`,
+such commit after any change of the cluster's settings.`,
 		Example: "  readgate cluster set --observe\n  readgate observed    # once the agents have worked for a while",
 		Args:    cobra.NoArgs,
 	}
 	top := cmd.Flags().Uint("top", 20, "the `number` of sessions to list")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every session that is known")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
-		var report node.Observed
+		var report observe.Report
 		if err := client.Call(ctx, http.MethodGet, operator.ObservedPath, nil, &report); err != nil {
 			return err
 		}
@@ -48,11 +47,8 @@ once a second, so one that is killed loses the last second's commits.`,
 	})
 }
 
-func printObserved(out io.Writer, r *node.Observed, top int) error {
+func printObserved(out io.Writer, r *observe.Report, top int) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	if len(r.Missing) > 0 {
-		fmt.Fprintf(table, "Nodes %v did not answer, so the commits that they served are left out.\n", r.Missing)
-	}
 	if r.First.IsZero() {
 		fmt.Fprintln(table, "No commit has been observed. To begin, run readgate cluster set --observe, or issue a token with --observe.")
 		return table.Flush()

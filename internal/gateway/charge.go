@@ -6,7 +6,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 )
@@ -121,9 +120,9 @@ func (b *bill) refusal(err error) error {
 }
 
 // payForLog charges the session for what a placed operation has in the log that its client did not send.
-func (c *commit) payForLog(op *sequencer.Op) {
-	if len(op.Events) > 0 {
+func (c *commit) payForLog(a *attempt) {
+	if op := a.op; len(op.Events) > 0 {
 		decision := op.Events[len(op.Events)-1]
-		c.bill.pass.Logged(len(decision.Body) + c.bill.folders/admission.EventWork*touchBytes)
+		c.bill.pass.Logged(len(decision.Body) + int(a.attached.Bytes) + c.bill.folders/admission.EventWork*touchBytes)
 	}
 }

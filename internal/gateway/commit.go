@@ -15,7 +15,6 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/gateway/observe"
 	"readgate/internal/replica"
 )
 
@@ -52,7 +51,9 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
 	c := begun.commit
 	outcome, err := c.run(ctx)
-	c.endObserved(&outcome)
+	if c.leaveQueue != nil {
+		c.leaveQueue()
+	}
 	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
 	err = refusal(err)
@@ -103,8 +104,6 @@ type commit struct {
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.
 	allowedBy sequencer.Right
-	// findings are those of the last judgement in observe mode.
-	findings *observe.Findings
 	// leaveQueue is set once it has entered one of observedQueues.
 	leaveQueue func()
 
@@ -172,7 +171,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	if c.err != nil {
 		return readgate.Outcome{}, c.err
 	}
-	return c.replay()
+	return c.replay(ctx)
 }
 
 // hasOutcome reports whether the commit's key has been used.
@@ -182,6 +181,9 @@ func (c *commit) hasOutcome() bool { return c.view.Outcome != nil || c.view.Expi
 func (c *commit) prepare(ctx context.Context) error {
 	assert.That(!c.hasOutcome(), "a commit whose key has been used is not judged again")
 	j, err := c.judgeByRules(ctx)
+	if err == nil {
+		err = c.attachIfLong(ctx, j)
+	}
 	if err == nil {
 		c.attempt = &attempt{judgement: j, op: c.op(j)}
 	}
@@ -199,7 +201,7 @@ func (c *commit) take(answer submit.Answer, err error) {
 	c.attempt.submitted, c.attempt.answer, c.err = true, answer, err
 	c.bill.resent = c.bill.resent || answer.Resent
 	if err == nil && answer.Status == sequencer.Placed {
-		c.payForLog(c.attempt.op)
+		c.payForLog(c.attempt)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
-	"readgate/internal/gateway/observe"
+	"readgate/internal/gateway/queues"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/gateway/views"
 	"readgate/internal/replica"
@@ -39,6 +39,8 @@ type Config struct {
 	ViewBytes int64
 	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
 	MaxCheckedReads int
+	// MaxLoggedNameBytes, unless it is 0, lets a test treat a short rejection as a long one.
+	MaxLoggedNameBytes int
 }
 
 // A Gateway is safe for concurrent use. Its methods fail only with a
@@ -52,8 +54,7 @@ type Gateway struct {
 	refused        refusals
 	holding        *holding
 	held           atomic.Bool // see HoldCommits
-	observed       observe.Counter
-	observedQueues observe.Queues
+	observedQueues queues.ByShard
 }
 
 // New returns a gateway. Call it before the node's endpoint starts.

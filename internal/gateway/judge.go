@@ -69,7 +69,8 @@ type judgement struct {
 	deferred bool              // in place of either: fix the fence, and judge again
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
-	unseen   []*target // whose results the session does not know, in observe mode
+	attached event.Attachment // if the lists of the outcome are too long for the log
+	unseen   []*target        // whose results the session does not know, in observe mode
 }
 
 // refresh asks the subjects' replicas for their versions, as of atLeast or later.
@@ -126,11 +127,11 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	return j, err
 }
 
-// maxOutcomeBytes leaves room in a frame for the rest of the operation and of its batch.
+// maxOutcomeBytes leaves room in a frame for the rest of the message that stages an attachment.
 // Only a session with many times the default limit of reads can come to it.
 const maxOutcomeBytes = transport.MaxFrameBytes / 4 * 3
 
-// rejectStale rejects a commit for its stale reads. An entry that fits in no frame would stop the log, so a
+// rejectStale rejects a commit for its stale reads. An attachment that fits in no frame cannot be staged, so a
 // list that is too long gets a refusal. That decides nothing, and no read is replaced, so only a reset helps.
 func rejectStale(stale []readgate.Stale) *judgement {
 	j := &judgement{outcome: event.Outcome{Verdict: readgate.StaleRead, Stale: stale}}

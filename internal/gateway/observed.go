@@ -5,11 +5,15 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/observe"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
-	"readgate/internal/gateway/observe"
 )
 
 // In observe mode a commit is judged as ever, and then applied whatever its reads were.
@@ -25,11 +29,30 @@ import (
 // session that is never rejected has no cause to refresh them, so it may have thousands.
 const maxObservedStale = 20
 
-// Observed returns the count of the commits that this gateway has applied in observe mode.
-func (g *Gateway) Observed() observe.Report { return g.observed.Report() }
-
-// AddObserved adds the count of the node's earlier processes to it.
-func (g *Gateway) AddObserved(earlier *observe.Report) { g.observed.Add(earlier) }
+// Observed returns the count of the commits that the cluster has applied in observe mode.
+func (g *Gateway) Observed(ctx context.Context) (observe.Report, error) {
+	now, err := g.barrier(ctx)
+	if err != nil {
+		return observe.Report{}, refusal(err)
+	}
+	reports := make([]*observe.Report, len(g.Directory.Map().Partitions))
+	var calls errgroup.Group
+	calls.SetLimit(maxParallel)
+	for partition := range reports {
+		calls.Go(func() (err error) {
+			reports[partition], err = g.Partitions.Observed(ctx, partition, now)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return observe.Report{}, refusal(err)
+	}
+	var total observe.Counter
+	for _, report := range reports {
+		total.Add(report, observe.MaxSessionsOfCluster)
+	}
+	return total.Report(), nil
+}
 
 // isObserved reports whether the commit is to be applied whatever its reads were.
 func (c *commit) isObserved() bool {
@@ -78,11 +101,13 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	found := c.finding(stale, unread)
 	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
 
-	c.findings = new(observe.Findings)
-	c.findings[c.scope()] = found
+	var findings observe.Findings
+	findings[c.scope()] = found
 	if c.scope() == readgate.ScopeSession {
-		c.findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
+		findings[readgate.ScopeCommit] = c.finding(c.withoutCarriedReads())
 	}
+	report := observe.ReportOf(c.judgedBy.Version, time.Now(), c.CommitRequest.Session, &findings)
+	j.events = append(j.events, event.New(event.KindObserved, c.session, report))
 	return j, nil
 }
 
@@ -152,16 +177,5 @@ func (c *commit) waiveChecks(evidence *sequencer.Commit) {
 		if !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject == &c.subjects[i] }) {
 			evidence.Checks[i].AsOf = math.MaxInt64
 		}
-	}
-}
-
-// endObserved leaves any queue, and counts the commit if this request had it applied in observe mode.
-// A proxy's repeat is no replay to its client, but it finds the outcome without being judged.
-func (c *commit) endObserved(outcome *readgate.Outcome) {
-	if c.leaveQueue != nil {
-		c.leaveQueue()
-	}
-	if outcome.Observed != 0 && !outcome.Replayed && c.findings != nil {
-		c.observed.Count(c.judgedBy.Version, c.CommitRequest.Session, c.findings)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/net/wire"
 )
 
 // op returns the operation that orders a judgement, if all that it rests on holds.
@@ -27,6 +26,9 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
 	evidence.Divides = c.reset || c.precedesReset()
+	if j.attached.Bytes > 0 {
+		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))
+	}
 	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
 }
 
@@ -70,7 +72,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Strong = true
-	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: wire.Marshal(&j.outcome)}
+	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome()}
 	switch {
 	case c.reset:
 		decision.Effect, decision.Dated, decision.View = event.Reset, true, c.resetsThrough()

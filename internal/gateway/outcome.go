@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
@@ -48,13 +50,16 @@ var (
 
 // replay answers from the key's outcome, which may be this very request's: an
 // earlier round whose result was lost.
-func (c *commit) replay() (readgate.Outcome, error) {
+func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 	switch held := c.view.Outcome; {
 	case held == nil:
 		return readgate.Outcome{}, errKeyExpired
 	case !c.matches(held):
 		return readgate.Outcome{}, errKeyReused
 	default:
+		if err := c.fetchAttached(ctx, held); err != nil {
+			return readgate.Outcome{}, err
+		}
 		return c.outcome(held, c.view.Decided), nil
 	}
 }

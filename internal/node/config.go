@@ -60,10 +60,11 @@ type Config struct {
 	ExitsOnFailure bool
 
 	// Tests shrink these to reach the rare paths.
-	WindowSize      int
-	MaxCheckedReads int
-	CheckpointEvery time.Duration
-	SegmentBytes    int64
+	WindowSize         int
+	MaxCheckedReads    int
+	MaxLoggedNameBytes int
+	CheckpointEvery    time.Duration
+	SegmentBytes       int64
 }
 
 func (c *Config) setDefaults() {

@@ -11,7 +11,6 @@ import (
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
 )
 
 // These show that a cluster which can keep a leader can also elect one.
@@ -96,7 +95,7 @@ func TestARemovedLeaderHandsOverThoughCommitsAreSlow(t *testing.T) {
 	}
 }
 
-// The rejection is one entry of about 300 KB, and the heartbeats wait behind it.
+// The rejection has about 300 KB. In the log, the heartbeats would wait behind it.
 func TestALongRejectionOnSlowLinksDeposesNoLeader(t *testing.T) {
 	links := []*slowLink{newSlowLink(0), newSlowLink(1), newSlowLink(2)}
 	attach := func(cfg *node.Config) {
@@ -124,8 +123,9 @@ func TestALongRejectionOnSlowLinksDeposesNoLeader(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		before := s.Nodes[leader].Status().Term
-		s.Do(fmt.Sprint("wide put plan x key=k node=", leader))
-		after := s.Nodes[leader].Status().Term
-		knownbug.Open(s.t, "long-rejection-deposes-leader", after == before, "term %d was followed by %d", before, after)
+		answer := s.Do(fmt.Sprint("wide put plan x key=k node=", leader))
+		if after := s.Nodes[leader].Status().Term; after != before || strings.Count(answer, ":v0>") != 1000 {
+			s.t.Errorf("term %d was followed by %d, and the answer was %.80s", before, after, answer)
+		}
 	})
 }

@@ -67,7 +67,6 @@ func Start(cfg Config) (*Node, error) {
 	}
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
-	rpc.OnCall(n.endpoint, rpc.Observed, n.answerObserved)
 	if cfg.Note != nil {
 		n.peer.Note = cfg.Note()
 	}
@@ -82,7 +81,7 @@ func Start(cfg Config) (*Node, error) {
 	n.stopWatching = cancel
 	n.watchers.Go(func() { n.markOnceFormed(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
-	n.watchers.Go(func() { n.keepObserved(ctx) })
+	n.watchers.Go(func() { n.migrateObserved(ctx) })
 	return n, nil
 }
 
@@ -155,7 +154,8 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
 		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
-		ViewBytes: cfg.percent(viewPercent), MaxCheckedReads: cfg.MaxCheckedReads, Turns: turns.NewClient(n.endpoint, n.directory),
+		ViewBytes: cfg.percent(viewPercent), MaxCheckedReads: cfg.MaxCheckedReads, MaxLoggedNameBytes: cfg.MaxLoggedNameBytes,
+		Turns: turns.NewClient(n.endpoint, n.directory),
 	})
 	return n, nil
 }

@@ -2,14 +2,17 @@ package node_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/observe"
+	"readgate/internal/core/observe"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node/nodetest"
 )
@@ -54,7 +57,7 @@ func TestTheReportPredictsWhatEachScopeRejects(t *testing.T) {
 				s.t.Fatalf("%s: %s", line, answer)
 			}
 		}
-		r := s.Nodes[3].Observed(s.t.Context())
+		r := s.observed(3)
 		predicted := map[string][]string{}
 		for _, session := range r.Sessions {
 			for scope, rejections := range map[string]observe.Rejections{"session": session.ScopeSession, "commit": session.ScopeCommit} {
@@ -68,12 +71,12 @@ func TestTheReportPredictsWhatEachScopeRejects(t *testing.T) {
 				s.t.Errorf("for scope %s it predicts %s", scope, got)
 			}
 		}
-		if r.ScopeSession != (observe.Counts{Commits: 8, StaleRead: 2}) || r.ScopeCommit != (observe.Counts{Commits: 8, StaleRead: 1, UnreadTarget: 1}) || r.Missing != nil {
+		if r.ScopeSession != (observe.Counts{Commits: 8, StaleRead: 2}) || r.ScopeCommit != (observe.Counts{Commits: 8, StaleRead: 1, UnreadTarget: 1}) {
 			s.t.Errorf("the report is %+v", r)
 		}
 		s.Crash(5)
-		if r := s.Nodes[3].Observed(s.t.Context()); !slices.Equal(r.Missing, []cluster.NodeID{5}) {
-			s.t.Errorf("with node 5 down, the missing nodes are %v", r.Missing)
+		if again := s.observed(3); !reflect.DeepEqual(again, r) {
+			s.t.Errorf("with node 5 down, the report is %+v", again)
 		}
 	})
 }
@@ -159,6 +162,49 @@ func TestObservedWritersOfOneShardDoNotRace(t *testing.T) {
 		// A writer has its first try, and then at most races one from each node. A try is about 400 bytes.
 		if perWriter := sent[rpc.Submission].bytes / writers; perWriter > 400*(1+len(s.Nodes)) {
 			s.t.Errorf("each writer sent the leader %d bytes", perWriter)
+		}
+	})
+}
+
+func (s *stage) observed(via int) observe.Report {
+	s.t.Helper()
+	report, err := s.Nodes[via].Gateway().Observed(s.t.Context())
+	s.must(err)
+	return report
+}
+
+func TestEachObservedCommitIsCountedOnceWhicheverNodesFail(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.choose(0, cluster.Observe, "true")
+		for i, fault := range []func(){
+			func() { s.Stop(1); s.restart(1) },
+			func() { time.Sleep(2 * time.Second); s.Crash(1); s.restart(1) },
+			func() { s.Kill(1); s.restart(1) },
+			func() { time.Sleep(time.Minute); s.Crash(s.all()...); s.restart(s.all()...) },
+			s.replaceEveryDisk,
+		} {
+			s.mustAccept("agent put plan x node=1")
+			if fault(); s.observed(0).ScopeSession.Commits != i+1 {
+				s.t.Fatalf("after fault %d the report is %+v", i, s.observed(0))
+			}
+		}
+	})
+}
+
+func TestANodesOwnCountOfFormat6IsTakenOverOnce(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		s.Stop(1)
+		f, err := s.Disks[1].Create("/data/observed.json", vfs.WriteCategoryUnspecified)
+		s.must(err)
+		_, err = f.Write([]byte(`{"settings_version":1,"first":"2027-01-06T16:06:33Z","last":"2027-01-06T16:06:33Z","scope_session":{"commits":7,"stale_read":3}}`))
+		s.must(err, f.Close())
+		for range 2 {
+			s.restart(1)
+			time.Sleep(time.Second)
+			if got := s.observed(0).ScopeSession; got != (observe.Counts{Commits: 7, StaleRead: 3}) {
+				s.t.Fatalf("the counts are %+v", got)
+			}
+			s.Stop(1)
 		}
 	})
 }

@@ -156,6 +156,10 @@ func (r *replica) apply(h *event.Header, e *event.Event) {
 		r.revise(h, e)
 	case event.KindTouch:
 		r.touch(e)
+	case event.KindAttachment:
+		r.attach(h, e)
+	case event.KindObserved:
+		r.countObserved(e)
 	case event.KindSpent:
 		r.spend(e)
 	case event.KindPrune:

@@ -8,6 +8,8 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/core/observe"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -108,6 +110,8 @@ func ask[A any, PA message[A]](ctx context.Context, s *Store, kind rpc.Kind, q q
 
 func (s *Store) serveQueries() {
 	serve[viewQuery, View](s, rpc.View)
+	serve[attachmentQuery, event.Outcome](s, rpc.Attachment)
+	serve[observedQuery, observe.Report](s, rpc.Observed)
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
 	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)

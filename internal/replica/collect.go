@@ -71,7 +71,7 @@ func (s *Store) collectKeys(r *replica, now time.Duration) error {
 		return nil
 	}
 	r.keySearch = search
-	return s.expireKeys(r, now-retention)
+	return errors.Join(s.expireKeys(r, now-retention), s.expireAttachments(r, now-retention))
 }
 
 // each decodes the records of a range of keys, one after the other into the same

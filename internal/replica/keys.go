@@ -23,12 +23,14 @@ const (
 	prunedNames  table = 'p' // session ID → nothing; before format 4, session.State
 	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
 	outcomes     table = 'o' // key ID → heldOutcome
+	attachments  table = 'a' // blob ID → heldAttachment
 	expiredKeys  table = 'x' // key ID → nothing
 	heads        table = 'h' // shard ID → head
 	revisions    table = 'r' // shard ID, version → Revision
 	superseded   table = 'q' // position, shard ID → oldChain
 	horizon      table = 't' // → trimmed
 	folders      table = 'f' // folder ID → folder
+	observed     table = 'v' // → observe.Report
 	names        table = 'n' // shard name → nothing
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go

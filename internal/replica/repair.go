@@ -26,7 +26,7 @@ const (
 	repairBytes = 1 << 20
 )
 
-// A missingBlob starts a chain that the replica keeps, and is not on this node.
+// A missingBlob starts a chain that the replica keeps, or is an attachment, and is not on this node.
 type missingBlob struct {
 	id      blob.ID
 	version readgate.Position // the one that names it

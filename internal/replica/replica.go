@@ -12,6 +12,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/observe"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
@@ -51,7 +52,8 @@ type replica struct {
 	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
 	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
-	allKeysListed bool // see usedkeys.go
+	allKeysListed   bool             // see usedkeys.go
+	unsavedObserved *observe.Counter // nil unless it has changed since the last checkpoint
 
 	// The mutex does not guard the rest.
 	backlog backlog
@@ -107,6 +109,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		return true
 	})
 	r.needHistory()
+	r.needAttachments()
 	return r, r.err
 }
 
@@ -257,6 +260,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		r.emptyBacklog()
 		r.saveSessions()
 		r.saveHeads()
+		r.saveObserved()
 		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
 		r.set(r.key(checkpoints), r.encode(&r.at))
 		if r.err == nil {

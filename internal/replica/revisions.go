@@ -36,7 +36,7 @@ func (r *replica) walkBack(shard readgate.ID, before readgate.Position, visit fu
 	return err
 }
 
-// naming finds the kept chains that start with any of one shard's blobs. The caller does not hold mu.
+// naming finds the kept chains that start with any of one shard's blobs, or the attachments among one session's. The caller does not hold mu.
 func (r *replica) naming(ids []blob.ID) (named map[blob.ID]missingBlob, err error) {
 	named, sought := map[blob.ID]missingBlob{}, map[blob.ID]bool{}
 	for _, id := range ids {
@@ -47,6 +47,8 @@ func (r *replica) naming(ids []blob.ID) (named map[blob.ID]missingBlob, err erro
 		if h := r.head(shard); h.staged && sought[h.blob] {
 			named[h.blob] = missingBlob{id: h.blob, version: h.links[0].version, bytes: h.bytes}
 			delete(sought, h.blob)
+		} else if h.version == 0 {
+			r.findAttachments(ids, named)
 		}
 	})
 	if err != nil || len(sought) == 0 {

@@ -102,6 +102,10 @@ func (r *replica) missIfKept(b missingBlob) bool {
 	if _, known := r.missing[b.id]; known {
 		return true
 	}
+	if r.get(r.attachmentKey(b.id), new(heldAttachment)) {
+		r.miss(b)
+		return true
+	}
 	h := r.head(b.id.Shard)
 	if b.ended == 0 && (!h.staged || h.blob != b.id) {
 		return false

@@ -1,6 +1,6 @@
 # KB17
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** the authors of observe mode.
 
@@ -9,10 +9,16 @@ Observed writers of one shard get 503 past about 140 commits a second.
 
 **Cause.** Each node counted in memory. Scope `commit` is worked out from the reads since the session's last accept, which overlapping commits blur. Each write of a shard must be made on the one before, and so waits for its round.
 
-**Fix, for the first.** A node saves its count in `observed.json` once a second if it has changed, and when it stops. A start takes it up. That costs a small synced file each second while commits are observed.
+**A first fix** had each node save its count in `observed.json` once a second. A node that was killed still lost its last second, one with a new disk its whole part, and one that was down was left out.
 
-**What is left.** A node that is killed loses its last second, and one with a new disk its whole part. Exact counts could be made from the outcomes that replicas store, which is a new table and a new way to sum it.
-The rate needs several writes of one shard in one round, which changes the leader's check. Saving the count before each answer would cost a sync, and still miss a commit whose node dies between the decision and the count.
-So each of the three needs a new feature, none was tried, and no smaller fix is left to try. No verdict is wrong and no data is lost by any of them.
+**Fix.** An observed commit carries its findings as one more event, and the replicas of its session's partition add them up and store the sum in their checkpoint. The report asks one replica of each partition.
+A node moves an `observed.json` into the log at its first start.
 
-**Test.** `TestTheObservedCountsOutliveARestart` in `internal/node` has a stop and a loss of power, and failed before. Its kill just after a commit is expected to fail.
+| option | why not |
+|---|---|
+| Save the node's count before each answer. | It costs a sync, and still misses a commit whose node dies between the decision and the count. |
+| Count from the stored outcomes. | They go after an hour, and have only the verdict of the scope in force. A replica also decodes a session's events late or never, and this would make it decode all. |
+
+**What is left** is stated in the manual of observe mode, and is no miscount. Scope `commit` is an estimate where a session's commits overlap. One shard takes about 140 observed commits a second, which needs several writes of one shard in a round.
+
+**Test.** `TestEachObservedCommitIsCountedOnceWhicheverNodesFail` in `internal/node`. Its kill just after a commit failed before.

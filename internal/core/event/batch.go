@@ -47,18 +47,20 @@ type Kind uint8
 
 // The kinds of event. Their numbers are part of the disk format.
 const (
-	KindRead      Kind = iota + 1 // a Read, of a session
-	KindDelivered                 // a Receipt, of a session: the answer was written
-	KindBroken                    // a Receipt, of a session: some of the answer may have arrived
-	KindWithdrawn                 // a Receipt, of a session: nothing was revealed
-	KindDecision                  // a Decision, of a session
-	KindPrune                     // a Prune, of a partition
-	KindRevision                  // a Revision, of a shard
-	KindTouch                     // a Touch, of a folder
-	KindSpent                     // a Spent, of a partition
-	KindSentSet                   // a SentSet, of no partition; these come first in a batch
-	KindLate                      // a Receipt, of a session: the answer is completed only after this position
-	KindCancel                    // a Notice, of a session: its client will ignore the answer
+	KindRead       Kind = iota + 1 // a Read, of a session
+	KindDelivered                  // a Receipt, of a session: the answer was written
+	KindBroken                     // a Receipt, of a session: some of the answer may have arrived
+	KindWithdrawn                  // a Receipt, of a session: nothing was revealed
+	KindDecision                   // a Decision, of a session
+	KindPrune                      // a Prune, of a partition
+	KindRevision                   // a Revision, of a shard
+	KindTouch                      // a Touch, of a folder
+	KindSpent                      // a Spent, of a partition
+	KindSentSet                    // a SentSet, of no partition; these come first in a batch
+	KindLate                       // a Receipt, of a session: the answer is completed only after this position
+	KindCancel                     // a Notice, of a session: its client will ignore the answer
+	KindAttachment                 // an Attachment, of the partition of the session whose decision follows
+	KindObserved                   // an observe.Report, of the partition of the session that it counts
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

@@ -180,6 +180,8 @@ type Outcome struct {
 	Strong bool
 	// Observed is as in readgate.Outcome.
 	Observed readgate.Verdict
+	// Attached, if set, has Stale and Shards, which are then empty here. See Attachment.
+	Attached *BlobID
 }
 
 // Fields implements wire.Message.
@@ -209,6 +211,12 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	}
 	if c.Added(3, packed) {
 		(*packedStale)(&o.Stale).Fields(c)
+	}
+	if c.Reading() {
+		o.Attached = nil
+	}
+	if c.Added(4, o.Attached != nil) {
+		wire.Optional(c, &o.Attached)
 	}
 }
 

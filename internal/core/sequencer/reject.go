@@ -39,6 +39,9 @@ func (s *Sequencer) reject(op *Op, moved []int) []byte {
 	if e.Kind != event.KindDecision || wire.Unmarshal(e.Body, &decision) != nil || wire.Unmarshal(decision.Outcome, &outcome) != nil {
 		return nil
 	}
+	if outcome.Attached != nil { // the stale reads that the gateway knew of are not here
+		return nil
+	}
 	for _, i := range moved {
 		stale, ok := s.staleRead(c.Checks[i].Subject, c.Seen[i])
 		if !ok {

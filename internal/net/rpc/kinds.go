@@ -33,6 +33,8 @@ const (
 	Blob      // fetch a blob
 	Copy      // a page of a whole partition
 
+	Attachment // the lists of a long outcome
+
 	Turn      // a session's step on a hot shard, answered when it may go on
 	TurnNews  // a step that does not wait
 	HotShards // the shards whose steps the leader wants to hear of
@@ -51,7 +53,7 @@ const (
 	Contents // what makes up several shards' current versions
 
 	Rules    // a change of the cluster's rules, to the leader
-	Observed // a node's count of commits in observe mode
+	Observed // a partition's count of commits in observe mode
 
 	Pasts     // several sessions' states and keys, for a gateway to keep
 	NodeNames // the part of a listing that is in several of a node's partitions
@@ -80,7 +82,7 @@ func (k Kind) lane() transport.Lane {
 	switch k {
 	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts:
 		return transport.Control
-	case Stage, Staged, Blob, Copy:
+	case Stage, Staged, Blob, Copy, Attachment:
 		return transport.Bulk
 	default:
 		return transport.Query

@@ -45,6 +45,7 @@ var kindNames = map[Kind]string{
 	TurnNews:       "turn_news",
 	HotShards:      "hot_shards",
 	Queues:         "queues",
+	Attachment:     "attachment",
 	Hold:           "hold",
 	Snapshot:       "snapshot",
 	Spent:          "spent",

@@ -48,7 +48,8 @@ func TestObserveModeLosesNoChangeOfTheTokens(t *testing.T) {
 			authenticate(t, stores[0], issued, nil)
 			authenticate(t, stores[0], revoked, access.ErrUnknownToken)
 		}
-		if counted := c.Nodes[0].Observed(t.Context()).ScopeCommit.Commits; counted != 0 {
+		report, err := c.Nodes[0].Gateway().Observed(t.Context())
+		if counted := report.ScopeCommit.Commits; counted != 0 || err != nil {
 			t.Errorf("observe mode has counted %d changes of the tokens", counted)
 		}
 	})

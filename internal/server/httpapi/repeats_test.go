@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"readgate/internal/core/cluster"
-	"readgate/internal/gateway/observe"
+	"readgate/internal/core/observe"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
 )

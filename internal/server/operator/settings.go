@@ -33,4 +33,4 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	return Changed{before.Stored(), after.Stored()}, err
 }
 
-func (o *routes) observed(r *http.Request) (any, error) { return o.node.Observed(r.Context()), nil }
+func (o *routes) observed(r *http.Request) (any, error) { return o.Observed(r.Context()) }

@@ -23,6 +23,8 @@ var probes = []string{
 	"replica behind the cut",
 	"blob repaired",
 	"blob swept",
+	"attachment replayed",
+	"attachment expired",
 	"history trimmed",
 	"fingerprint of a session made",
 	"fingerprint reset",

@@ -1,22 +1,24 @@
 // Package observe counts what the read rules would have done to the commits that were
-// applied in observe mode, and keeps those of one shard from racing.
+// applied in observe mode.
 //
-// Each node counts the commits that it served. The counts are evidence for an
-// operator and decide nothing, so they are not replicated.
+// Each such commit has an event with a Report of one. The replicas of its session's partition add
+// those up, so a commit is counted once whichever nodes fail. The counts are evidence for an operator, and decide nothing.
 package observe
 
 import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"readgate"
 )
 
-// maxSessions bounds the sessions that a node keeps count of by name.
-const maxSessions = 4096
+// The most sessions that are counted by name.
+const (
+	MaxSessionsOfPartition = 64
+	MaxSessionsOfCluster   = 4096
+)
 
 // A Finding is what one scope would have made of a commit.
 type Finding struct {
@@ -113,29 +115,25 @@ type Report struct {
 	Trimmed bool `json:"trimmed,omitzero"`
 }
 
-// A Counter is one node's count. Its zero value is ready, and it is safe for concurrent use.
-type Counter struct {
-	mu       sync.Mutex
-	report   Report // but for its sessions
-	sessions map[string]Session
-}
-
-// Count adds a commit. The first under a later version of the rules starts the count anew.
-func (c *Counter) Count(version uint64, session string, f *Findings) {
-	now := time.Now().UTC()
+// ReportOf returns the report of one commit, which was judged at some time under a version of the rules.
+func ReportOf(version uint64, now time.Time, session string, f *Findings) *Report {
 	one := Report{Version: version, First: now, Last: now}
 	one.ScopeSession.count(f[readgate.ScopeSession].Verdict)
 	one.ScopeCommit.count(f[readgate.ScopeCommit].Verdict)
 	if one.ScopeSession.Rejected()+one.ScopeCommit.Rejected() > 0 {
 		one.Sessions = []Session{{session, rejectionsOf(f[readgate.ScopeSession], now), rejectionsOf(f[readgate.ScopeCommit], now)}}
 	}
-	c.Add(&one)
+	return &one
 }
 
-// Add takes in another count, unless that is empty or of earlier rules.
-func (c *Counter) Add(other *Report) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// A Counter adds up reports. Its zero value is ready.
+type Counter struct {
+	report   Report // but for its sessions
+	sessions map[string]Session
+}
+
+// Add takes in a report, unless that is empty or of earlier rules. The first of later rules starts the count anew.
+func (c *Counter) Add(other *Report, maxSessions int) {
 	r := &c.report
 	switch {
 	case other.First.IsZero() || other.Version < r.Version:
@@ -174,8 +172,6 @@ func (c *Counter) ranked() []Session {
 
 // Report returns the count so far.
 func (c *Counter) Report() Report {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	r := c.report
 	r.Sessions = c.ranked()
 	return r

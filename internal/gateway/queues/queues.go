@@ -1,4 +1,5 @@
-package observe
+// Package queues keeps the commits that observe mode applies to one shard from racing.
+package queues
 
 import (
 	"context"
@@ -7,12 +8,12 @@ import (
 	"readgate"
 )
 
-// Queues lets one gateway's observed commits of a contended shard go one at a time.
+// ByShard lets one gateway's observed commits of a contended shard go one at a time.
 //
 // A write rests on the version that it follows, so of many that race, one is placed and the
 // rest start again. None is ever rejected, so without a queue each round would be work for all
 // of them, and some would lose until their deadline. The zero value is ready.
-type Queues struct {
+type ByShard struct {
 	mu     sync.Mutex
 	shards map[readgate.ID]*queue
 }
@@ -23,7 +24,7 @@ type queue struct {
 }
 
 // Enter waits until the caller is at the front of a shard's queue, or ctx ends. Either way it must call leave.
-func (qs *Queues) Enter(ctx context.Context, shard readgate.ID) (leave func()) {
+func (qs *ByShard) Enter(ctx context.Context, shard readgate.ID) (leave func()) {
 	q := qs.join(shard)
 	select {
 	case q.front <- struct{}{}:
@@ -33,7 +34,7 @@ func (qs *Queues) Enter(ctx context.Context, shard readgate.ID) (leave func()) {
 	}
 }
 
-func (qs *Queues) join(shard readgate.ID) *queue {
+func (qs *ByShard) join(shard readgate.ID) *queue {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	if qs.shards == nil {
@@ -48,7 +49,7 @@ func (qs *Queues) join(shard readgate.ID) *queue {
 	return q
 }
 
-func (qs *Queues) part(shard readgate.ID, q *queue) {
+func (qs *ByShard) part(shard readgate.ID, q *queue) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	q.commits--

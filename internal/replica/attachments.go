@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
+	"readgate/internal/storage/blob"
+)
+
+// A heldAttachment is the record that keeps the blob of an event.Attachment from the sweep, and has it repaired.
+type heldAttachment struct {
+	decided cluster.Stamp
+	event.Attachment
+}
+
+func (h *heldAttachment) Fields(c *wire.Codec) {
+	h.decided.Fields(c)
+	h.Attachment.Fields(c)
+}
+
+// asMissing describes the blob for repair. Each replica expires attachments at its own
+// time, so repair must give up on one that all the others lack, as it does with an old version.
+func (h *heldAttachment) asMissing() missingBlob {
+	return missingBlob{id: h.Blob, version: h.decided.Position, ended: h.decided.Position, bytes: h.Bytes, due: time.Now().Add(repairAfter)}
+}
+
+func (r *replica) attachmentKey(id blob.ID) []byte { return r.key(attachments, wire.Marshal(&id)...) }
+
+func (r *replica) attach(h *event.Header, e *event.Event) {
+	held := heldAttachment{decided: cluster.Stamp{Position: e.Position, Time: h.Time}}
+	if r.decode(e.Body, &held.Attachment) {
+		r.set(r.attachmentKey(held.Blob), wire.Marshal(&held))
+		r.store.stager.Orphans.Clear(held.Blob)
+		r.needAttachment(&held)
+	}
+}
+
+func (r *replica) needAttachment(held *heldAttachment) {
+	if !r.store.blobs.Has(held.Blob) {
+		r.miss(held.asMissing())
+	}
+}
+
+// needAttachments notes the missing blobs of the attachments that the database has.
+func (r *replica) needAttachments() {
+	var held heldAttachment
+	r.scan(r.store.db, r.key(attachments), r.key(attachments+1), func(_, value []byte) bool {
+		if r.decode(value, &held) {
+			r.needAttachment(&held)
+		}
+		return r.err == nil
+	})
+}
+
+// findAttachments adds those of some blobs that are kept as attachments to found.
+func (r *replica) findAttachments(ids []blob.ID, found map[blob.ID]missingBlob) {
+	var held heldAttachment
+	for _, id := range ids {
+		if r.get(r.attachmentKey(id), &held) {
+			found[id] = held.asMissing()
+		}
+	}
+}
+
+// expireAttachments deletes the attachments of the outcomes that were decided before a log time.
+func (s *Store) expireAttachments(r *replica, before time.Duration) error {
+	return each(s, r.key(attachments), r.key(attachments+1), func(key []byte, held *heldAttachment) bool {
+		return held.decided.Time >= before || r.with(func() {
+			//sim:probe attachment expired
+			r.delete(key)
+			delete(r.missing, held.Blob)
+			delete(r.shelved, held.Blob)
+			s.blobs.Delete(held.Blob)
+		}) == nil
+	})
+}
+
+// Attachment returns the lists of an outcome that was decided at a position. It fails with ErrGone once they have expired.
+func (s *Store) Attachment(ctx context.Context, id blob.ID, decided readgate.Position) (*event.Outcome, error) {
+	return ask[event.Outcome](ctx, s, rpc.Attachment, &attachmentQuery{s.target(id.Shard, decided), id})
+}
+
+type attachmentQuery struct {
+	target
+	id blob.ID
+}
+
+func (q *attachmentQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	q.id.Fields(c)
+}
+
+func (q *attachmentQuery) answer(r *replica) (*event.Outcome, error) {
+	data, err := r.store.blobs.Get(q.id)
+	if err == nil {
+		lists := new(event.Outcome)
+		return lists, wire.Unmarshal(data, lists)
+	}
+	if !errors.Is(err, blob.ErrNotFound) {
+		return nil, err
+	}
+	kept := false
+	if err := r.with(func() { kept = r.get(r.attachmentKey(q.id), new(heldAttachment)) }); err != nil {
+		return nil, err
+	}
+	if kept {
+		return nil, route.ErrBehind // it is still to be fetched
+	}
+	return nil, ErrGone
+}
