@@ -23,13 +23,22 @@ type Write struct {
 	Text bool
 	// Literal is set if the write's author has said that Content is meant exactly as it is.
 	Literal bool
-	// MayBeBase64 marks Content that a model may have meant as base64, if that is how it was shown the shard.
-	MayBeBase64 bool
+	Doubts  Doubts
 	// Condition, if set, must hold for the shard as it stands.
 	Condition *Condition
 	// RestsOn, if set, is the version that the write's author says it has read, or 0 if it found none.
 	RestsOn *Position
 }
+
+// Doubts is a set of things that a write may have been meant as. The state of its shard decides whether it is refused.
+type Doubts uint8
+
+// The doubts.
+const (
+	MayBeBase64 Doubts = 1 << iota // a model was shown the shard in base64, and writes it back so
+	MayBeDiff                      // the content is to be applied to the shard, and not to replace it
+	MayAddItem                     // the request adds an item to a collection, as a POST does in many services
+)
 
 // A Replacement swaps Old, which must occur exactly once, for New.
 type Replacement struct{ Old, New string }

@@ -11,7 +11,7 @@ const (
 	PreconditionFailed Code = "precondition_failed"
 	EditMismatch       Code = "edit_mismatch"
 	VersionNeeded      Code = "version_needed"
-	EncodingNeeded     Code = "encoding_needed"
+	AmbiguousWrite     Code = "ambiguous_write"
 	TooLarge           Code = "too_large"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
 	Cancelled          Code = "cancelled"    // by its client, with a notice

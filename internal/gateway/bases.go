@@ -26,7 +26,7 @@ var errOvertaken = errors.New("the version to write over has been replaced")
 func (t *target) changesBase() bool { return t.Kind == readgate.Append || t.Kind == readgate.Edit }
 
 // needsBase reports whether the write cannot be judged without its base's content.
-func (t *target) needsBase() bool { return t.changesBase() || t.MayBeBase64 }
+func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.MayBeBase64 != 0 }
 
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }

@@ -45,7 +45,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	c.composeSlowest(ctx)
 	total := 0
 	for _, t := range c.targets {
-		if refusal := t.doubtfulEncoding(); refusal != nil {
+		if refusal := t.settleDoubts(); refusal != nil {
 			return refusal, nil
 		}
 		t.compose(ctx)

@@ -35,18 +35,6 @@ func (t *target) baseText() ([]byte, *readgate.Refusal) {
 	return text, nil
 }
 
-// doubtfulEncoding refuses text that looks like base64, if its shard is one that a model is shown in base64.
-func (t *target) doubtfulEncoding() *readgate.Refusal {
-	if !t.MayBeBase64 {
-		return nil
-	}
-	if _, isText := charset.Decode(t.base.ContentType, t.base.Body.Joined(new([]byte))); isText {
-		return nil
-	}
-	return &readgate.Refusal{Code: readgate.EncodingNeeded, Detail: fmt.Sprintf(
-		`Nothing was written, because %q is not text and yours looks like base64: write its whole content with "encoding": "base64", or give "encoding": "literal" to store these very letters.`, t.Shard)}
-}
-
 // labelOverflows reports whether the write would lengthen its type to more than a client may send.
 func (c *commit) labelOverflows(t *target) bool {
 	const shortBytes = 32 // no label makes so few too many, and most types are spared a look at the content

@@ -5,6 +5,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -24,6 +25,7 @@ func (c *commit) mismatched() (stale []readgate.Stale) {
 		read := readgate.Read{Subject: t.subject.Subject, Version: named}
 		stale = append(stale, readgate.Stale{Read: read, Current: c.shown(current), By: t.subject.head.By})
 	}
+	slices.SortFunc(stale, func(a, b readgate.Stale) int { return a.Compare(b.Subject) }) // the sequencer may add to them
 	return stale
 }
 

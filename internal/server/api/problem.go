@@ -30,6 +30,7 @@ const (
 	MethodNotAllowed    readgate.Code = "method_not_allowed"
 	TooSlow             readgate.Code = "too_slow"
 	UnsupportedEncoding readgate.Code = "unsupported_encoding"
+	UnsupportedType     readgate.Code = "unsupported_type"
 	HeadersTooLarge     readgate.Code = "headers_too_large"
 )
 
@@ -55,9 +56,9 @@ func statusOf(code readgate.Code) int {
 		return http.StatusPreconditionFailed
 	case readgate.TooLarge:
 		return http.StatusRequestEntityTooLarge
-	case UnsupportedEncoding:
+	case UnsupportedEncoding, UnsupportedType:
 		return http.StatusUnsupportedMediaType
-	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.EncodingNeeded:
+	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite:
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests

@@ -122,6 +122,8 @@ func (x *exchange) beginProblem(p *api.Problem) {
 		x.answer.Set("WWW-Authenticate", `Bearer realm="Readgate"`)
 	case p.Status == http.StatusProxyAuthRequired:
 		x.answer.Set("Proxy-Authenticate", `Basic realm="Readgate", charset="UTF-8"`)
+	case p.Code == api.UnsupportedEncoding:
+		x.answer.Set("Accept-Encoding", "identity")
 	case retryable(p.Status):
 		x.answer.Set("Retry-After", "1")
 	}

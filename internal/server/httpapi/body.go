@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"errors"
 	"io"
 
@@ -9,6 +8,7 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/meaning"
 )
 
 // trustedBodyBytes is the most that is set aside on a Content-Length's word alone. Once a
@@ -16,12 +16,19 @@ import (
 // for a little more could fill the memory with none of them able to finish.
 const trustedBodyBytes = admission.SmallBytes
 
+// readChecked returns the body of a request whose head has been checked, if it has the digests that the head gives.
+func (x *exchange) readChecked(request *meaning.Request, limitBytes int) ([]byte, *api.Problem) {
+	body, p := x.readBody(limitBytes)
+	if p != nil || !request.HasDigests() {
+		return body, p
+	}
+	x.GoAlone()
+	return body, request.CheckDigests(body)
+}
+
 // readBody returns the request's body, which is valid until it is answered. If it fails, x.body has what came.
 func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	length := x.req.Length
-	if encoding := x.req.Header.ContentEncoding(); len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
-		return nil, api.Problemf(api.UnsupportedEncoding, "Content-Encoding %.40q is not supported: send the body uncompressed.", encoding)
-	}
 	if !x.req.Unread() {
 		if err := x.req.CheckLength(); err != nil { // to take it at its word would empty the shard
 			return nil, unreadable(err)

@@ -2,13 +2,13 @@ package httpapi
 
 import (
 	"net/http"
-	"regexp"
-	"strings"
 
 	"readgate"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
+	"readgate/internal/server/meaning"
 )
 
 // A change is a commit, from its request until its outcome.
@@ -30,30 +30,72 @@ func (x *exchange) commitOne() *api.Problem {
 	if w.Shard, p = x.shardAfter(shardsPath); p != nil {
 		return p
 	}
+	request := meaning.Request{Header: x.req.Header, OneShard: true, Mounted: x.target.mounted}
+	if p := x.checkHead(&request); p != nil {
+		return p
+	}
 	w.Condition = x.condition()
 	if x.req.Header.IsDelete() {
-		w.Kind = readgate.Delete
-		return x.commit(x.change.write[:])
+		w.Kind, p = readgate.Delete, x.readDelete(&request)
+	} else {
+		p = x.readContent(&request, w)
 	}
-	if len(x.req.Header.Peek("Content-Range")) > 0 {
-		return api.Problemf(api.BadRequest, "A write replaces the whole shard: leave out Content-Range, or send edits to /v1/commits.")
-	}
-	w.ContentType = string(x.req.Header.ContentType())
-	if w.Content, p = x.readBody(readgate.MaxShardBytes); p != nil {
+	if p != nil {
 		return p
 	}
 	return x.commit(x.change.write[:])
 }
+
+// checkHead refuses a commit whose headers or query ask for something else.
+func (x *exchange) checkHead(request *meaning.Request) *api.Problem {
+	if request.Query = x.target.query; request.Query != "" {
+		request.SessionParameter = x.namingSoFar().Query
+	}
+	return request.CheckHead()
+}
+
+func (x *exchange) readDelete(request *meaning.Request) *api.Problem {
+	if !request.Mounted {
+		return nil
+	}
+	body, p := x.readChecked(request, readgate.MaxShardBytes)
+	if p != nil {
+		return p
+	}
+	return meaning.CheckDelete(body)
+}
+
+// readContent makes the body the content of a write.
+func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *api.Problem) {
+	spent, streamed := &x.server.spent, x.req.Length == http1.Chunked
+	switch {
+	case streamed:
+		spent.add(x.stream())
+	case x.req.Length == 0 && spent.mayHave(x.stream()):
+		return meaning.SpentStream(`POST "content": "" to /v1/commits`)
+	}
+	w.ContentType = string(x.req.Header.ContentType())
+	if w.Content, p = x.readChecked(request, readgate.MaxShardBytes); p != nil {
+		return p
+	}
+	if w.Doubts, p = request.CheckContent(w.Content); p != nil && streamed {
+		spent.remove(x.stream())
+	}
+	return p
+}
+
+func (x *exchange) stream() stream { return stream{x.caller.Session, x.target.path} }
 
 // commitMany serves /v1/commits. The body is JSON whatever its Content-Type says.
 func (x *exchange) commitMany() *api.Problem {
 	if p := x.caller.HasSession(); p != nil {
 		return p
 	}
-	if x.condition() != nil {
-		return api.Problemf(api.BadRequest, "If-Match and If-None-Match name no shard here: leave them out, or PUT the one shard.")
+	request := meaning.Request{Header: x.req.Header}
+	if p := x.checkHead(&request); p != nil {
+		return p
 	}
-	body, p := x.readBody(readgate.MaxCommitBytes)
+	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
 	if p != nil {
 		return p
 	}
@@ -90,6 +132,9 @@ func (x *exchange) beginCommit() (p *api.Problem) {
 
 func (x *exchange) answerCommit() *api.Problem {
 	position, p := x.caller.FinishCommit(x.ctx, x.change.committing)
+	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
+		x.server.spent.remove(x.stream())
+	}
 	if p != nil {
 		return x.warnOfRepeat(p)
 	}
@@ -107,6 +152,9 @@ func (x *exchange) answerCommit() *api.Problem {
 }
 
 func (x *exchange) reset() *api.Problem {
+	if p := x.checkHead(&meaning.Request{Header: x.req.Header}); p != nil {
+		return p
+	}
 	key, p := x.idempotencyKey()
 	if p != nil {
 		return p
@@ -121,29 +169,4 @@ func (x *exchange) reset() *api.Problem {
 	return nil
 }
 
-// idempotencyKey refuses an empty key: its sender believes that a retry is safe.
-func (x *exchange) idempotencyKey() (string, *api.Problem) {
-	var key string
-	for i, value := range x.req.Header.PeekAll("Idempotency-Key") {
-		this := unquote(string(value))
-		if this == "" || i > 0 && this != key {
-			return "", api.Problemf(api.BadRequest, "The Idempotency-Key is empty or given twice: send one key, such as a UUID.")
-		}
-		key = this
-	}
-	return key, nil
-}
-
-var (
-	quotedText = regexp.MustCompile(`^"(?:[^"\\]|\\["\\])*"$`)
-	unescaper  = strings.NewReplacer(`\"`, `"`, `\\`, `\`)
-)
-
-// unquote undoes RFC 8941's quoting and keeps every other byte, also one that is not UTF-8.
-// Text that is not quoted in that way is returned as it is.
-func unquote(text string) string {
-	if !strings.HasPrefix(text, `"`) || !quotedText.MatchString(text) {
-		return text
-	}
-	return unescaper.Replace(text[1 : len(text)-1])
-}
+func (x *exchange) idempotencyKey() (string, *api.Problem) { return meaning.Key(x.req.Header) }

@@ -124,6 +124,10 @@ func TestEverySpellingOfAPutIsTheSameCommit(t *testing.T) {
 			head("PUT /s/a/v1/shards/d/é+%20%3F", "Transfer-Encoding: Chunked", "Idempotency-Key: k") + chunks,
 		} {
 			w.say(request)
+			if content == "" && strings.HasSuffix(request, chunks) { // as a retry whose stream is spent sends it
+				w.answer().want(400, api.BadRequest)
+				continue
+			}
 			a := w.answer().ok()
 			equal(t, "body", a.body, "{\"position\":8}\n")
 			equal(t, "Shard-Version", a.header.Get("Shard-Version"), "8")

@@ -7,6 +7,7 @@ import (
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/mcpapi"
+	"readgate/internal/server/meaning"
 )
 
 const (
@@ -37,7 +38,11 @@ func (x *exchange) serveMCP() *api.Problem {
 		x.event.Code = ""
 		return p
 	}
-	body, p := x.readBody(readgate.MaxCommitBytes)
+	request := meaning.Request{Header: x.req.Header}
+	if p := request.CheckHead(); p != nil {
+		return p
+	}
+	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
 	if p != nil {
 		return p
 	}
@@ -71,7 +76,7 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 		return p
 	}
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
-		Caller: &x.caller, Body: body, Key: x.change.key, Client: x.req.Header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
+		Caller: &x.caller, Body: body, Headers: x.req.Header, Key: x.change.key, Client: x.req.Header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
 		Round: &x.batch.round, Reading: &x.fetch.reading, Committing: &x.change.committing,
 	})
 	// No client sends a notice twice, so one that went to the wrong session is served again.

@@ -14,6 +14,7 @@ import (
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/meaning"
 	"readgate/internal/server/urltext"
 	"readgate/internal/storage/delta"
 )
@@ -74,16 +75,27 @@ func (x *exchange) standardRequest(ctx context.Context) (*http.Request, *api.Pro
 	for name, value := range x.req.Header.All() {
 		r.Header.Add(string(name), string(value))
 	}
-	if key := r.Header.Get("Idempotency-Key"); key != "" {
-		r.Header.Set("Idempotency-Key", unquote(key))
+	key, p := x.idempotencyKey()
+	if p != nil {
+		return nil, p
 	}
+	r.Header.Set("Idempotency-Key", key)
 	r.Header.Del("Authorization")
 	r.Header.Del("Proxy-Authorization")
 	return r.WithContext(ctx), nil
 }
 
 func (x *exchange) attachBody(r *http.Request) *api.Problem {
-	body, p := x.readBody(readgate.MaxCommitBytes)
+	request := meaning.Request{Header: x.req.Header}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		if p := request.CheckHead(); p != nil {
+			return p
+		}
+	}
+	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
+	if p == nil && r.Method == http.MethodPut {
+		_, p = request.CheckContent(body)
+	}
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	return p
 }

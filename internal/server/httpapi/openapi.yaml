@@ -568,7 +568,9 @@ components:
       additionalProperties: false
       properties:
         shard: {type: string}
+        version: {type: integer, minimum: 0, description: "The version that the write rests on, or 0 if the shard does not exist. Any other gets stale_read."}
         content: {type: string, description: The whole new content.}
+        encoding: {type: string, enum: [base64], description: Given if the content is bytes in base64.}
         append: {type: string, description: Text to add at the end.}
         edits:
           type: array
@@ -617,9 +619,9 @@ components:
         code:
           type: string
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
-            edit_mismatch, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
+            edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
-            unsupported_encoding, headers_too_large]
+            unsupported_encoding, unsupported_type, headers_too_large]
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names

@@ -25,6 +25,9 @@ func (x *exchange) route() *api.Problem {
 	if p != nil && p.Code == readgate.Overloaded && x.mayBeNotice() {
 		p = x.takeNotice(p)
 	}
+	if p != nil && x.req.Length == http1.Chunked && x.event.Kind == KindCommit && retryable(p.Status) {
+		x.server.spent.add(x.stream())
+	}
 	if p != nil {
 		x.challenge(p)
 	}

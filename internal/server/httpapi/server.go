@@ -108,6 +108,7 @@ type Server struct {
 	ticker    schedule.Ticker
 	backlog   backlog
 	unseen    unseenKeys
+	spent     spentStreams
 	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.

@@ -92,7 +92,7 @@ func (x *exchange) followMount() *api.Problem {
 		}
 		fallthrough
 	default:
-		t.path = shardsPath + url.PathEscape(name)
+		t.path, t.mounted = shardsPath+url.PathEscape(name), true
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ type target struct {
 	token   string
 	path    string // the rest
 	query   string
+	mounted bool // the path stands for one beneath a mount
 }
 
 func parseTarget(uri string) (target, *api.Problem) {

@@ -25,7 +25,9 @@ type write struct {
 func (w write) Write() (readgate.Write, *api.Problem) {
 	w.JSONWrite.Shard = string(w.Shard)
 	decoded, p := w.WithoutPlaceholders().Write()
-	decoded.MayBeBase64 = !decoded.Literal && base64Text.Match(decoded.Content[:min(len(decoded.Content), base64Bytes)])
+	if !decoded.Literal && base64Text.Match(decoded.Content[:min(len(decoded.Content), base64Bytes)]) {
+		decoded.Doubts = readgate.MayBeBase64
+	}
 	return decoded, p
 }
 
