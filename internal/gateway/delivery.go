@@ -12,7 +12,6 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"readgate/internal/base/assert"
@@ -24,7 +23,7 @@ type DeliveryLog interface {
 	Late(context.Context, ...Receipt) error
 	Announce(...Receipt)
 	Settle(r Receipt, delivered bool)
-	TakeBack(proved bool, receipts ...Receipt)
+	TakeBack(Receipt)
 }
 
 // A Delivery is the reads that one answer shows, until they are settled. The zero value has none.
@@ -103,31 +102,42 @@ func (a *Announcement) Send(log DeliveryLog) {
 }
 
 // Settle settles the reads unless they await proof, and moves them to their connection's watch.
-// It reports whether there were any. If so, the watch must be given a fate.
-func (d *Delivery) Settle(log DeliveryLog, w *Watch) (watched bool) {
-	if !d.Pending() {
-		return false
-	}
+// Call it only if the delivery is Pending. The watch must then be given a fate.
+func (d *Delivery) Settle(log DeliveryLog, w *Watch) {
+	written := time.Now()
 	if d.answer.State() != delivery.Unproved {
 		d.answer.Settled()
 		for _, r := range d.receipts {
 			log.Settle(r, true)
 		}
 	}
-	w.add(log, d)
+	w.add(log, d, written)
 	d.clear()
-	return true
+}
+
+// Complete takes every step of an answer that goes over no connection, given how it goes.
+func (d *Delivery) Complete(ctx context.Context, log DeliveryLog, write delivery.Write, fate delivery.Fate) error {
+	if !d.Pending() {
+		return nil
+	}
+	err := d.Write(ctx, log, delivery.Route{}, func() delivery.Write { return write })
+	if d.Pending() {
+		var announcement Announcement
+		var watch Watch
+		announcement.Add(d)
+		announcement.Send(log)
+		d.Settle(log, &watch)
+		watch.End(log, fate)
+	}
+	return err
 }
 
 // maxWatchedReads bounds those of a pipeline's earlier answers. The oldest are the likeliest to have been taken.
 const maxWatchedReads = 256
 
 // A Watch has the reads whose answers await their fate on one connection. There are several
-// answers only if the client pipelines, and they share one fate. It is safe for concurrent use.
-type Watch struct {
-	mu    sync.Mutex
-	reads []watchedRead
-}
+// answers only if the client pipelines, and they share one fate.
+type Watch struct{ reads []watchedRead }
 
 type watchedRead struct {
 	Receipt
@@ -135,23 +145,18 @@ type watchedRead struct {
 	written time.Time
 }
 
-func (w *Watch) add(log DeliveryLog, d *Delivery) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 	if surplus := len(w.reads) - maxWatchedReads; surplus > 0 {
 		end(log, w.reads[:surplus], delivery.Unknown)
 		w.reads = slices.Delete(w.reads, 0, surplus)
 	}
-	now := time.Now()
 	for _, r := range d.receipts {
-		w.reads = append(w.reads, watchedRead{r, d.answer, now})
+		w.reads = append(w.reads, watchedRead{r, d.answer, written})
 	}
 }
 
 // End gives the watched answers their fate.
 func (w *Watch) End(log DeliveryLog, fate delivery.Fate) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	end(log, w.reads, fate)
 	if clear(w.reads); cap(w.reads) > 1 {
 		w.reads = nil
@@ -170,7 +175,7 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
 		case delivery.Failed:
 			log.Settle(r.Receipt, false)
 		case delivery.TakenBack:
-			log.TakeBack(true, r.Receipt)
+			log.TakeBack(r.Receipt)
 		default:
 			assert.That(r.answer.State() == delivery.Delivered, "a fate ends an answer")
 		}

@@ -24,7 +24,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	decision := c.decision(j)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
-	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At
+	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
 	evidence.Divides = c.reset || c.precedesReset()
 	if j.attached.Bytes > 0 {
 		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))

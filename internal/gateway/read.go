@@ -10,6 +10,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/net/wire"
@@ -105,6 +106,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document
 		return readgate.Document{}, delta.Body{}, refusal(err)
 	}
 	r.describe(r.result.Version)
+	r.weigh(ctx, func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
 	r.Held = r.held != 0 && r.held == r.result.Version
 	shown := r.doc.Document
 	shown.Version = g.shown(shown.Version)
@@ -234,7 +236,7 @@ func (r *Reading) record(ctx context.Context, guess *replica.Head) {
 func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 	r.recorded = r.recorded || !errors.Is(err, submit.ErrFull)
 	r.tried, r.result, r.err = true, answer.Result, err
-	r.replaceable, r.decided = answer.Replaceable, answer.Decided
+	r.decided = answer.Decided
 	if !r.doubtful { // or an earlier record may be the one that counts
 		r.submitted = submitted
 	}
@@ -324,5 +326,6 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	}
 	r.read.Reach = request.reach(page)
 	r.describe(r.result.Position) // a listing's version is when it was read
+	r.weigh(ctx, func(stake session.Stake) bool { return r.folderChanged(ctx, request.Session, stake) })
 	return page, r.Receipt, nil
 }

@@ -18,10 +18,9 @@ type Receipt struct {
 	// fetch is set if the read would let its session write, and recorded once the
 	// sequencer may have it.
 	fetch, recorded bool
-	again           event.Again // describes the record, once it has been placed
-	// These are from the sequencer's result.
-	replaceable bool
-	decided     readgate.Position
+	again           event.Again       // describes the record, once it has been placed
+	decided         readgate.Position // from the sequencer's result
+	alone           bool              // the read is known to replace nothing
 	// needsProof is set if the read may help only once its client has shown that it took the answer.
 	needsProof bool
 	// The request came no earlier than arrived, and was recorded no earlier than submitted. Its last round took round.
@@ -89,7 +88,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.retract(receipt, event.KindBroken)
-	case receipt.read.Reach != nil, receipt.replaceable && !g.alone(&receipt):
+	case receipt.read.Reach != nil, !receipt.alone:
 		// It replaces only what was decided before the request came (rule 4), however long that then waited.
 		if began := g.Sequencer.ReachedBy(receipt.arrived); began < receipt.decided {
 			receipt.read.Overtaken, receipt.read.Began = true, began
@@ -98,9 +97,13 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	}
 }
 
-// alone reports whether a read is known to have nothing to replace.
-func (g *Gateway) alone(r *Receipt) bool {
-	return g.views.Alone(r.session, &r.read, r.decided) || g.Partitions.Alone(r.session, r.decided)
+// TakeBack says that a read's answer was written, and did not reach its client.
+// The read then permits no write, and what it replaced counts again.
+func (g *Gateway) TakeBack(receipt Receipt) {
+	if receipt.again.Fetch {
+		receipt.read.Again = new(receipt.again)
+		g.retract(receipt, event.KindBroken)
+	}
 }
 
 // retract tells the log that a read's answer failed.

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/observe"
+	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -112,6 +113,7 @@ func (s *Store) serveQueries() {
 	serve[viewQuery, View](s, rpc.View)
 	serve[attachmentQuery, event.Outcome](s, rpc.Attachment)
 	serve[observedQuery, observe.Report](s, rpc.Observed)
+	serve[stakeQuery, session.Stake](s, rpc.Stake)
 	serve[headQuery, Head](s, rpc.Heads)
 	serve[contentQuery, Content](s, rpc.Revisions)
 	rpc.OnCall(s.RPC, rpc.Contents, s.serveContents)

@@ -33,7 +33,7 @@ const backlogBuckets = 1024
 // A bucket is a chain of the entries of the sessions whose IDs end alike.
 type bucket struct {
 	newest uint32 // one past the offset of its last entry, or 0
-	// decided is a Bloom filter of the sessions that have a decision in the chain.
+	// decided is a Bloom filter of the sessions that have a decision or a broken answer, which may be a take-back, in the chain.
 	decided uint32
 }
 
@@ -88,7 +88,7 @@ func (b *backlog) add(h *event.Header, e *event.Event) {
 		entry[restoredAt] = 1
 	}
 	k.newest = uint32(at) + 1
-	if e.Kind == event.KindDecision {
+	if e.Kind == event.KindDecision || e.Kind == event.KindBroken {
 		k.decided |= decidedBits(e.Owner)
 	}
 }
@@ -130,7 +130,7 @@ func (r *replica) takeBuckets(first int, into []bucket) (entries []byte) {
 	return r.backlog.entries
 }
 
-// mayHaveDecision reports whether the backlog may have a decision of a session.
+// mayHaveDecision reports whether the backlog may have a decision or a broken answer of a session.
 func (r *replica) mayHaveDecision(session readgate.ID) bool {
 	r.store.backlogs.Lock()
 	defer r.store.backlogs.Unlock()

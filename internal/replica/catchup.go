@@ -106,6 +106,8 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
 			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched
 			r.remember(s, d, &w.decoded.Decision)
+		} else if d.Kind == event.KindBroken {
+			r.stored.add(decisionOf(id))
 		}
 	}
 	if !s.appendToParts(events, &w.decoded.Decision) {
@@ -170,13 +172,13 @@ func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 // are all of the session's reads, what they were makes no difference afterwards, except to a view
 // from before the commit, and those need be given only for timing.KeepEnded. Replicas skip
 // different events, and must still agree. So this stops at whatever leaves another trace: a reset or a
-// commit from before one, a cancelled call, a write in scope session, or enough reads to get the session pruned.
+// commit from before one, a cancelled call, a broken answer, a write in scope session, or enough reads to get the session pruned.
 func skipRetired(s *session.State, events []deferred) []deferred {
 	now, lastRead, reads, from := events[len(events)-1].time, s.Active().Position, 0, 0
 scan:
 	for i := range events {
 		switch d := &events[i]; {
-		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel:
+		case now-d.time <= timing.KeepEnded, reads >= s.Room(d.maxReads), d.Kind == event.KindCancel, d.Kind == event.KindBroken:
 			break scan
 		case d.Kind == event.KindRead, d.Kind == event.KindLate:
 			lastRead, reads = d.Position, reads+1

@@ -171,12 +171,17 @@ func TestASessionIsAloneOnlyUntilItsFirstDecision(t *testing.T) {
 	defer func() { f.must(f.Close()) }()
 	f.save()
 	f.fetch(id, "plan")
-	if !f.Alone(id, 0) {
+	alone := func() bool {
+		at := f.header.Position
+		stake, _ := f.LocalStake(&StakeRequest{Session: id, Subject: readgate.Subject{Name: "plan"}, RequestID: 1 << 60, At: at + 1, Decided: at})
+		return stake.Alone && stake.Untried
+	}
+	if !alone() {
 		t.Error("a new session's read has nothing to replace")
 	}
 	f.decide(id, event.Rejected, f.header.Position)
 	for where, move := range []func(){func() {}, f.replica().catchUpAll, f.save, func() { f.must(f.Close()); f.open(); f.save() }} {
-		if move(); f.Alone(id, f.header.Position) {
+		if move(); alone() {
 			t.Errorf("the decision is overlooked at step %d", where)
 		}
 	}

@@ -57,7 +57,7 @@ func (f *filter) mayHave(id readgate.ID) bool {
 	return f.has(id) || !f.complete && (f.former == nil || f.former.has(id))
 }
 
-// decisionOf returns what stands in a filter for a session's having had a decision.
+// decisionOf returns what stands in a filter for a session's having had a decision or a broken answer.
 func decisionOf(session readgate.ID) readgate.ID {
 	binary.LittleEndian.PutUint32(session[4:], ^binary.LittleEndian.Uint32(session[4:]))
 	return session

@@ -72,19 +72,6 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
 }
 
-// Alone reports whether this node can tell at once that a session has had no decision, so that a read
-// has nothing to replace. Its last one, if any, was no later than a position.
-//
-// It does not look at the session's reads. That costs more than the event that it might save.
-func (s *Store) Alone(session readgate.ID, decided readgate.Position) bool {
-	r := s.local(session, decided)
-	if r == nil || r.lock() != nil {
-		return false
-	}
-	isNew := !r.stored.mayHave(session) && !r.stored.mayHave(decisionOf(session)) && !r.mayHaveDecision(session)
-	return r.unlock() == nil && isNew
-}
-
 // expectView loads at once what a view would otherwise wait for piece by piece.
 func (r *replica) expectView(session, key readgate.ID) byte {
 	return byte(r.stored.word(session) + r.stored.word(key) + r.tombstones.word(key) + r.sessions.home(session))

@@ -11,3 +11,6 @@ const (
 	// Balancers and firewalls mostly let a connection idle for 30 s or more.
 	DownloadDroppedWithin = 25 * time.Second
 )
+
+// StakeWait is how long a fetch waits for another node to say what it would replace. It then asks its client for proof in any case.
+const StakeWait = 50 * time.Millisecond

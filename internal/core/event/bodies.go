@@ -32,8 +32,6 @@ type Again struct {
 	First, Version readgate.Position
 	Fetch          bool
 	Call           Call
-	// Unproved is set if a delivery is taken back for a reset of its connection.
-	Unproved bool
 }
 
 // Fields implements wire.Message.
@@ -41,7 +39,7 @@ func (a *Again) Fields(c *wire.Codec) {
 	wire.Int(c, &a.First)
 	wire.Int(c, &a.Version)
 	c.Bool(&a.Fetch)
-	c.Bool(&a.Unproved)
+	c.Bool(new(bool)) // in format 6 this let a session overlook a take-back
 	a.Call.ID.Fields(c)
 	wire.Int(c, &a.Call.After)
 }

@@ -102,8 +102,8 @@ type Result struct {
 	Position readgate.Position
 	Version  readgate.Position // that a Read found; see also Allows
 	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
-	// For a read: whether its session may have any read that it could replace, and
-	// a position after which the session has had no decision.
+	// For a read: whether its session may have any read that it could replace, or may have had a take-back; and
+	// a position after which the session has had no decision, take-back or cancelled call.
 	Replaceable bool
 	Decided     readgate.Position
 	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.

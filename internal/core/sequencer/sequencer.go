@@ -229,8 +229,10 @@ func (s *Sequencer) placeInSession(e *event.Event, r *Result) {
 	case event.KindDelivered:
 		// A view that misses this shows the read as unsettled, and the gateway
 		// waits for it where it matters.
-	case event.KindWithdrawn, event.KindCancel:
+	case event.KindWithdrawn:
 		p.failed = s.position
+	case event.KindCancel:
+		p.failed, p.decided = s.position, s.position
 	case event.KindBroken:
 		s.noteSetback(p, e)
 	case event.KindLate:

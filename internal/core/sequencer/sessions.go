@@ -17,8 +17,8 @@ type past struct {
 	active readgate.Position
 	// failed is for those that even a fenced view must have: withdrawn reads, cancelled calls, and see Commit.Divides.
 	failed readgate.Position
-	// decided is for decisions. emptied is set if the last left no read to be
-	// replaced. They only save gateways work: see Result.Replaceable.
+	// decided is for decisions, take-backs and cancelled calls, which change what a fetch would replace. emptied is set
+	// if the last left no read to be replaced, and no reason to ask for proof. See Result.Replaceable.
 	decided readgate.Position
 	emptied bool
 	// linked is for events of any kind. recent is set if it is such an event's own position.
@@ -54,7 +54,7 @@ func (s *Sequencer) noteSetback(p *past, e *event.Event) {
 		s.keys.Write(fetchID(e.Owner, receipt.RequestID), s.position)
 	}
 	if e.Kind == event.KindBroken && receipt.Again != nil { // a view may have it as delivered, and so make no claim
-		p.failed = s.position
+		p.failed, p.decided, p.emptied = s.position, s.position, false
 	}
 }
 

@@ -19,11 +19,13 @@ func (s *State) Fields(c *wire.Codec) {
 	s.cancelFields(c)
 	s.reachFields(c)
 	s.resetFields(c)
-	s.suspicionFields(c)
+	suspected := s.skipSuspicions(c)
 	s.resetFromField(c)
 	s.refetchedFields(c)
+	takenBack := c.Added(7, s.takenBack)
 	s.pruningFields(c)
 	if c.Reading() {
+		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
 	}
 }

@@ -34,7 +34,6 @@ type record struct {
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched   bool
 	refetched bool // see refetch.go
-	suspicion suspicion
 	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
@@ -97,8 +96,8 @@ type State struct {
 	notices []Notice // of cancelled calls, oldest first
 	// refetched has the refetched shards whose records were retired in scope commit.
 	refetched event.ShardFilter
-	// habit is for how many more accepted commits the client is taken to reset connections that it has read.
-	habit uint8
+	// takenBack is set if a fetch has been taken back since the last reset.
+	takenBack bool
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -140,9 +139,6 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		Subject: read.Subject, version: version, first: at, last: at,
 		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
 	}
-	if read.Fetch {
-		r.suspicion = s.suspicionOf(r.Subject)
-	}
 	s.insert(s.cancellable(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }
@@ -151,8 +147,8 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, receipt *event.Receipt) {
 	s.advance(h, at)
 	//sim:plant ignored-withdrawal insert if kind == event.KindWithdrawn { return }
-	if kind == event.KindBroken && receipt.Again != nil && s.takeBack(receipt) {
-		return
+	if kind == event.KindBroken && receipt.Again != nil {
+		s.takeBack(receipt)
 	}
 	if kind != event.KindDelivered {
 		for i := range s.ended { // a commit in flight may still be judged by it
@@ -219,6 +215,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		s.decideLate(at, d)
 	case d.Effect == event.Reset:
 		s.divide(at, d)
+		s.takenBack = false
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
 		s.KeepRefetched(d.Refetched)
@@ -229,7 +226,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 			p.decide(at, validated)
 		}
 		if d.Effect == event.Accepted {
-			s.accepted, s.habit = at, max(s.habit, 1)-1
+			s.accepted = at
 			s.wrote(at, d, validated)
 		}
 	}
@@ -345,7 +342,7 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	}
 	s.retireEnded(until)
 	s.pages.dropEmpty()
-	s.subjects, s.habit = s.pages.countSubjects(), 0
+	s.subjects = s.pages.countSubjects()
 }
 
 // retireEnded says of the records that have ended that their memory has too.

@@ -20,6 +20,8 @@ type View struct {
 	// Unsettled is set if a fetch would replace a read of another version, and
 	// its gateway has yet to say whether it was delivered. Both count meanwhile.
 	Unsettled bool
+	// TakenBack is set if a fetch has been taken back since the last reset, whatever the position of the view.
+	TakenBack bool
 	Reads     []Counted // by subject, oldest first
 	// Notices are the latest, whatever the position of the view.
 	Notices []Notice
@@ -81,7 +83,7 @@ func (s *State) View(at readgate.Position) (View, bool) { return s.Between(at, a
 // counts if it did at any of them, and lets the session write only if it did at the first.
 func (s *State) Between(from, to readgate.Position) (View, bool) {
 	v := View{
-		Pruned: s.pruned, Notices: slices.Clone(s.notices), Refetched: s.refetched,
+		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched,
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
 	}
 	if s.pruned {
@@ -160,6 +162,7 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Int(c, &v.Lost)
 	c.Bool(&v.Unmended)
 	c.Bool(&v.Unsettled)
+	c.Bool(&v.TakenBack)
 	wire.Slice(c, &v.Notices)
 	wire.Int(c, &v.Progress)
 	wire.Int(c, &v.Changed)

@@ -43,6 +43,9 @@ type sessionCopy struct {
 	keysThrough readgate.Position
 	keysUnknown bool
 
+	// untriedBefore is a position before which the session is known to be untried; see session.Stake.
+	untriedBefore readgate.Position
+
 	// untilFetch is the number of events that must still come before the past is fetched.
 	untilFetch int
 	fetching   bool
@@ -115,6 +118,15 @@ func (c *sessionCopy) takePast(past *replica.Past) {
 		c.keys = slices.Compact(c.keys)
 	}
 	c.applyAfter(past.At)
+}
+
+// reaches reports whether the copy has come as far as a position. If so, its state is up to date.
+func (c *sessionCopy) reaches(atLeast readgate.Position) bool {
+	if !c.hasPast || c.through < atLeast {
+		return false
+	}
+	c.catchUp()
+	return true
 }
 
 // catchUp empties the backlog of a copy that has its past. Events wait there so that the

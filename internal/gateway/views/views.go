@@ -26,6 +26,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
 
@@ -80,7 +81,10 @@ func (t *Table) Placed(h *event.Header, e *event.Event, link sequencer.Link) {
 // View returns a session's reads, if they are known as of notBefore or later. If the commit is
 // keyed, its key must also be known to be new. Otherwise it returns nil, and a replica has to be asked.
 func (t *Table) View(session, key readgate.ID, keyed bool, notBefore readgate.Position) (view *replica.View) {
-	t.withCopy(session, notBefore, func(c *sessionCopy) {
+	t.withCopy(session, func(c *sessionCopy) {
+		if !c.reaches(notBefore) {
+			return
+		}
 		//sim:plant kept-view-ignores-keys false
 		if keyed && !c.isNew(key) {
 			return
@@ -92,23 +96,32 @@ func (t *Table) View(session, key readgate.ID, keyed bool, notBefore readgate.Po
 	return view
 }
 
-// Alone is replica.Store.Alone. It reports false if it cannot tell.
-func (t *Table) Alone(session readgate.ID, receipt *event.Receipt, decided readgate.Position) (alone bool) {
-	t.withCopy(session, decided, func(c *sessionCopy) { alone = c.state.Alone(receipt) })
-	return alone
+// Stake is replica.Store.LocalStake, from the session's copy.
+func (t *Table) Stake(request *replica.StakeRequest) (stake session.Stake, ok bool) {
+	t.withCopy(request.Session, func(c *sessionCopy) {
+		if ok = c.reaches(request.Decided); ok {
+			stake = request.StakeIn(&c.state)
+		} else if ok = request.Decided < c.untriedBefore; ok {
+			stake = session.Stake{Untried: true, Alone: true}
+		}
+	})
+	return stake, ok
 }
 
-// withCopy calls f if a session has a copy that has come as far as a position.
-func (t *Table) withCopy(session readgate.ID, atLeast readgate.Position, f func(*sessionCopy)) {
+// NoteUntried keeps a replica's word that a session was untried at a position.
+// A new session's reads mostly come before its past has been fetched, and so only the first has to ask.
+func (t *Table) NoteUntried(session readgate.ID, at readgate.Position) {
+	t.withCopy(session, func(c *sessionCopy) { c.untriedBefore = max(c.untriedBefore, at+1) })
+}
+
+// withCopy calls f if a session has a copy.
+func (t *Table) withCopy(session readgate.ID, f func(*sessionCopy)) {
 	c := t.find(session)
 	if c == nil {
 		return
 	}
 	c.mu.Lock()
-	if c.hasPast && c.through >= atLeast {
-		c.catchUp()
-		f(c)
-	}
+	f(c)
 	grown := c.growth()
 	c.mu.Unlock()
 	t.charge(grown)

@@ -57,6 +57,7 @@ const (
 
 	Pasts     // several sessions' states and keys, for a gateway to keep
 	NodeNames // the part of a listing that is in several of a node's partitions
+	Stake     // what hangs on the delivery of a fetch
 	Versions  // many shards' current versions
 
 	Refusal // the answer to a heartbeat from a process that may not speak for its node

@@ -55,6 +55,7 @@ var kindNames = map[Kind]string{
 	SentSet:        "ledger",
 	Contents:       "contents",
 	Rules:          "rules",
+	Stake:          "stake",
 	Pasts:          "pasts",
 	Versions:       "versions",
 	Observed:       "observed",

@@ -167,6 +167,16 @@ func (d *descriptor) ParkUntilOver(owner any) error {
 	return nil
 }
 
+// AwaitRoom implements Conn.
+func (d *descriptor) AwaitRoom() error {
+	return d.do(&d.out, func(fd int) syscall.Errno {
+		if kernel.Writable(fd) {
+			return 0
+		}
+		return syscall.EAGAIN
+	})
+}
+
 func (d *descriptor) park(owner any) {
 	d.owner = owner
 	if d.setTimer(&d.in); !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {

@@ -34,6 +34,8 @@ type Conn interface {
 	// ParkUntilOver is Park for a connection that is to be read no more. Owner is handed over by the time that
 	// it is reset, both sides have ended their streams, or its read deadline has passed. If that is so already, it fails.
 	ParkUntilOver(owner any) error
+	// AwaitRoom waits, as a write would, until a small write would not.
+	AwaitRoom() error
 	// CloseWrite ends this side's stream.
 	CloseWrite() error
 	// HasInput reports whether anything had come, at the last poll, that has not been read.

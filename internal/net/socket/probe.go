@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"readgate/internal/net/socket/kernel"
 )
@@ -26,6 +27,18 @@ func Readable(c net.Conn) bool { return pending(c, kernel.Readable) }
 func MayStall(c net.Conn, bytes int) bool {
 	paced, ok := c.(interface{ stalled(bytes int) bool })
 	return bytes > MaxUnsentBytes || ok && paced.stalled(bytes)
+}
+
+// A Flight describes the bytes that have been written to a connection. It is zero once all have been acknowledged.
+type Flight struct {
+	Unacknowledged bool
+	// Sent is set if all have left this host at least once.
+	Sent bool
+	// BackingOff is set if TCP's timer has had to retransmit, and nothing has been acknowledged since.
+	BackingOff bool
+	// AcknowledgedBytes counts from the start of the connection.
+	AcknowledgedBytes uint64
+	RoundTrip         time.Duration
 }
 
 type controller interface {

@@ -36,12 +36,16 @@ func Ending(c net.Conn) (unacknowledged, reset bool) {
 	return unacknowledged, reset
 }
 
-// BackingOff reports whether TCP's timer has had to retransmit on c, and nothing has
-// been acknowledged since. It may be called from any goroutine.
-func BackingOff(c net.Conn) (backingOff bool) {
-	_ = control(c, func(fd uintptr) { // a closed connection retransmits nothing that matters
-		info, ok := kernel.InfoOf(int(fd))
-		backingOff = ok && info.BackingOff
+// FlightOf tells how far what has been written to c has come. It may be called from any goroutine.
+func FlightOf(c net.Conn) (flight Flight) {
+	_ = control(c, func(fd uintptr) { // a closed connection has nothing in flight that matters
+		if kernel.Unacknowledged(int(fd)) {
+			info, _ := kernel.InfoOf(int(fd))
+			flight = Flight{
+				Unacknowledged: true, Sent: info.UnsentBytes == 0, BackingOff: info.BackingOff,
+				AcknowledgedBytes: info.AcknowledgedBytes, RoundTrip: info.RoundTrip,
+			}
+		}
 	})
-	return backingOff
+	return flight
 }

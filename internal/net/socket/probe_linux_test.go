@@ -27,9 +27,9 @@ func TestBackingOffLastsWhilePacketsAreDropped(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for deadline := time.Now().Add(time.Minute); socket.BackingOff(a) != (keptBytes == 0); time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); socket.FlightOf(a).BackingOff != (keptBytes == 0); time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("BackingOff is %v while the peer keeps %d bytes of a packet", socket.BackingOff(a), keptBytes)
+				t.Fatalf("BackingOff is %v while the peer keeps %d bytes of a packet", socket.FlightOf(a).BackingOff, keptBytes)
 			}
 		}
 	}

@@ -20,5 +20,5 @@ func SentBy(net.Conn, time.Time) bool { return false }
 // Ending reports neither.
 func Ending(net.Conn) (unacknowledged, reset bool) { return false, false }
 
-// BackingOff reports false.
-func BackingOff(net.Conn) bool { return false }
+// FlightOf reports nothing in flight.
+func FlightOf(net.Conn) Flight { return Flight{} }

@@ -75,7 +75,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		config.Dial = new(net.Dialer).DialContext
 	}
 	if config.BackingOff == nil {
-		config.BackingOff = socket.BackingOff
+		config.BackingOff = func(c net.Conn) bool { return socket.FlightOf(c).BackingOff }
 	}
 	t := &TCP{
 		config:   config,

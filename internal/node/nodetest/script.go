@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/delivery"
 	"readgate/internal/gateway"
 )
 
@@ -33,7 +34,9 @@ import (
 //	node=I           the gateway; without it the nodes that are up take turns
 //	within=DURATION  the deadline, if not 4s
 //	answer=broken    of a read whose answer is cut short; "stalled" if it is never
-//	                 completed; "lost" if it is, but its gateway never says so
+//	                 completed; "lost" if it is, but its gateway never says so;
+//	                 "unread" if it lies in an open socket; "dropped" if that is reset
+//	proof=BOOL       whether a read must ask its client for proof
 //	after=N limit=N  of a listing; shallow=yes if only one level of it is to be shown
 //	arrival=NAME     of a commit whose first byte came at "SESSION arrive NAME"
 //	sent=NAME        of a commit or a reset whose first byte came at "SESSION send NAME",
@@ -169,7 +172,9 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.settle(receipt)
+	if err := r.deliver(ctx, receipt); err != nil {
+		return nil, err
+	}
 	switch version := r.label(doc.Version); {
 	case !doc.Exists:
 		return []string{version, "absent"}, nil
@@ -188,21 +193,41 @@ func (r *request) list(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.settle(receipt); page.More {
+	if err := r.deliver(ctx, receipt); err != nil {
+		return nil, err
+	}
+	if page.More {
 		return append(page.Shards, "..."), nil
 	}
 	return orNone(page.Shards), nil
 }
 
-func (r *request) settle(receipt gateway.Receipt) {
-	answer := r.options["answer"]
-	if answer != "stalled" && answer != "broken" {
-		r.gateway.Announce(receipt)
+// deliver gives a read's answer the end that the line asks for.
+func (r *request) deliver(ctx context.Context, receipt gateway.Receipt) error {
+	var d gateway.Delivery
+	d.Add(receipt)
+	if want := r.options["proof"]; want != "" && want != strconv.FormatBool(d.NeedsProof()) {
+		return fmt.Errorf("the need for proof is not %s", want)
 	}
-	if answer != "stalled" && answer != "lost" {
-		r.gateway.Settle(receipt, answer != "broken")
+	switch r.options["answer"] {
+	case "stalled":
+		return nil
+	case "broken":
+		return d.Complete(ctx, r.gateway, delivery.Broken, delivery.Unknown)
+	case "lost":
+		return d.Complete(ctx, neverSettles{r.gateway}, delivery.Whole, delivery.Taken)
+	case "unread":
+		return d.Complete(ctx, r.gateway, delivery.Whole, delivery.Unknown)
+	case "dropped":
+		return d.Complete(ctx, r.gateway, delivery.Whole, delivery.Reset)
 	}
+	return d.Complete(ctx, r.gateway, delivery.Whole, delivery.Taken)
 }
+
+// neverSettles is a gateway that dies once it has announced a read.
+type neverSettles struct{ *gateway.Gateway }
+
+func (neverSettles) Settle(gateway.Receipt, bool) {}
 
 func (r *request) reads(ctx context.Context) (answer []string, err error) {
 	state, err := r.gateway.Session(ctx, r.session)

@@ -22,10 +22,9 @@ import (
 // Gateway is the part of a *gateway.Gateway that serves agents.
 type Gateway interface {
 	access.Shards
+	gateway.DeliveryLog
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
-	Announce(...gateway.Receipt)
-	Settle(r gateway.Receipt, delivered bool)
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
@@ -38,8 +37,6 @@ type Gateway interface {
 	Arrive(began time.Time) *gateway.Arrival
 	Refused(session, key string, arrived time.Time)
 	Withdrawn(session, key string, arrived time.Time)
-	TakeBack(proved bool, receipts ...gateway.Receipt)
-	Late(context.Context, ...gateway.Receipt) error
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AwaitDoom(ctx context.Context, session string, hungUp func() bool)
@@ -49,7 +46,7 @@ type Gateway interface {
 }
 
 // A Caller is one request's author. The protocol fills it in, makes its calls,
-// completes the answer, announces its Receipts, and then calls Settle.
+// and takes the answer through the steps of its Delivery.
 type Caller struct {
 	Gateway Gateway
 	Grant   *access.Grant
@@ -75,35 +72,16 @@ type Caller struct {
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
 	Outcome readgate.Outcome
 
-	writes   []readgate.Write  // of the last commit
-	receipts []gateway.Receipt // of the reads that are not yet settled
+	writes []readgate.Write // of the last commit
+	// Delivery has the reads that the answer shows.
+	Delivery gateway.Delivery
 }
 
-// Unsettled reports whether the answer reveals something that was read.
-func (c *Caller) Unsettled() bool { return len(c.receipts) > 0 }
-
-// Overdue reports whether the answer has taken so long that it needs Late.
-func (c *Caller) Overdue() bool { return c.Unsettled() && c.receipts[0].Overdue() }
-
-// Late tells the gateway that the answer was still incomplete just now. It comes before the last write.
-func (c *Caller) Late(ctx context.Context) error { return c.Gateway.Late(ctx, c.receipts...) }
-
-// Receipts returns the reads to announce, once the answer has been written. Only then
-// may the agent write what it has fetched.
-func (c *Caller) Receipts() []gateway.Receipt { return c.receipts }
-
-// Settle tells the gateway whether the agent was given what it has read. Only
-// then may those reads replace earlier ones.
-func (c *Caller) Settle(delivered bool) {
-	for _, r := range c.receipts {
-		c.Gateway.Settle(r, delivered)
-	}
-	clear(c.receipts)
-	c.receipts = c.receipts[:0]
-}
+// Withhold says that the answer will not show the content of what has been read. Those reads count, and do not help.
+func (c *Caller) Withhold() { c.Delivery.Withhold(c.Gateway) }
 
 // Clear readies a settled Caller for another request.
-func (c *Caller) Clear() { *c = Caller{receipts: c.receipts} }
+func (c *Caller) Clear() { *c = Caller{Delivery: c.Delivery} }
 
 // HasSession refuses a request that names no session.
 func (c *Caller) HasSession() *Problem {

@@ -56,7 +56,7 @@ func (c *Caller) took(ctx context.Context, receipt gateway.Receipt, err error) *
 		c.Gateway.Settle(receipt, false)
 		return ProblemOf(err)
 	}
-	c.receipts = append(c.receipts, receipt)
+	c.Delivery.Add(receipt)
 	return nil
 }
 

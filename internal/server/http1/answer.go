@@ -112,12 +112,13 @@ func (a *Answer) Send(parts [][]byte) {
 	}
 }
 
-// Waited reports whether a read or a write may have waited for the client since the last call.
-func (a *Answer) Waited() bool {
+// AwaitRoom returns once a small write would not wait for the client. If that never comes, the answer is broken.
+func (a *Answer) AwaitRoom() {
 	c := a.request.conn
-	waited := c.waited || c.paced == nil // such a socket gives no notice of a wait
-	c.waited = false
-	return waited
+	defer c.owner.EndWait()
+	if !a.broken && c.paced != nil && c.paced.AwaitRoom() != nil {
+		a.Break()
+	}
 }
 
 // SentBy reports whether all that has been written had left this host by some time.

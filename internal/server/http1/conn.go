@@ -36,9 +36,9 @@ type Owner interface {
 	EndWait()
 	// Idle is called when no request is left in the input that has been taken, or the connection ends.
 	Idle()
-	// Learn is told the fate of all answers that have been watched since it was last called, and when the
-	// last of them was written. It may be called on any goroutine, and must not block or use the connection.
-	Learn(fate Fate, written time.Time)
+	// Learn is told the fate of all answers that have been watched since it was last called.
+	// It may be called on any goroutine, and must not block or use the connection.
+	Learn(fate Fate)
 }
 
 // The states of a Conn. Shutdown may close only an idle one.
@@ -78,7 +78,6 @@ type Conn struct {
 	followed  bool
 
 	unhurried bool
-	waited    bool // the socket may have made the last write wait
 	// Moving a deadline moves a timer, so those that are set stay for as long
 	// as they are at least half as far off as wanted.
 	readDeadline, writeDeadline time.Time
@@ -105,8 +104,7 @@ func (c *Conn) Receive(p *Parser) bool {
 		c.endAfterWatch(err)
 	default:
 		if !c.followed {
-			c.report(Taken)
-			c.watch.asked = false
+			c.noteRequest()
 		}
 		c.dateRequest()
 		c.serving, c.requested, c.began = true, true, time.Now()
@@ -218,7 +216,7 @@ func (c *Conn) SetUnhurried(unhurried bool) { c.unhurried = unhurried }
 
 // beginWait is called when the socket has no bytes to read, or no room to write.
 func (c *Conn) beginWait() {
-	if c.waited = true; c.serving {
+	if c.serving {
 		c.owner.GoAlone()
 		c.owner.BeginWait()
 	}

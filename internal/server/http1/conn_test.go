@@ -45,8 +45,8 @@ type owner struct {
 	fates chan Fate
 }
 
-func (*owner) GoAlone()                       {}
-func (*owner) BeginWait()                     {}
-func (*owner) EndWait()                       {}
-func (*owner) Idle()                          {}
-func (o *owner) Learn(fate Fate, _ time.Time) { o.fates <- fate }
+func (*owner) GoAlone()          {}
+func (*owner) BeginWait()        {}
+func (*owner) EndWait()          {}
+func (*owner) Idle()             {}
+func (o *owner) Learn(fate Fate) { o.fates <- fate }

@@ -25,7 +25,7 @@ const (
 	// Reset says that the client reset the connection, as a kernel does that is told to close with
 	// bytes unread. Proxies and firewalls also reset connections that have been read to the end.
 	Reset = delivery.Reset
-	// Lost says that the answer was still being retransmitted after a while, or that the client closed without having acknowledged it.
+	// Lost says that the answer went unacknowledged for a while, or that the client closed without having acknowledged it.
 	Lost = delivery.Lost
 	// Unknown says that the connection ended on this side first.
 	Unknown = delivery.Unknown
@@ -34,6 +34,8 @@ const (
 const (
 	// acknowledgedWithin is more than a delayed acknowledgement and one retransmission take.
 	acknowledgedWithin = 500 * time.Millisecond
+	// progressWithin, with a round trip, is how long an answer that is slower than that may go without a further acknowledgement.
+	progressWithin = 100 * time.Millisecond
 	// closedWithin is how long a connection that has had its last answer is watched.
 	closedWithin = 25 * time.Second
 	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
@@ -44,10 +46,10 @@ const (
 type watch struct {
 	asked bool // the client has been asked to close. Only whoever serves the connection uses this
 
-	mu      sync.Mutex
-	on      bool
-	written time.Time
-	timer   *time.Timer
+	mu     sync.Mutex
+	on     bool
+	flight socket.Flight // at the last look
+	timer  *time.Timer
 }
 
 // Watch is called when an answer has been written whole. Owner.Learn is then told its fate, exactly once.
@@ -59,7 +61,7 @@ func (c *Conn) Watch(keep func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	keep()
-	w.on, w.written = true, time.Now()
+	w.on, w.flight = true, socket.Flight{}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(acknowledgedWithin, c.checkAcknowledged)
 	} else {
@@ -87,15 +89,35 @@ func (c *Conn) reportLocked(fate Fate) {
 	if w := &c.watch; w.on {
 		w.on = false
 		w.timer.Stop()
-		c.owner.Learn(fate, w.written)
+		c.owner.Learn(fate)
 	}
 }
 
+// checkAcknowledged looks at the answer until it has been acknowledged, or is lost.
+// TCP's own timeout is no measure of that by itself, since on a long link it can take seconds.
 func (c *Conn) checkAcknowledged() {
-	c.watch.mu.Lock()
-	defer c.watch.mu.Unlock()
-	if c.watch.on && socket.BackingOff(c.socket) {
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.on {
+		return
+	}
+	switch flight := socket.FlightOf(c.socket); {
+	case !flight.Unacknowledged:
+	case flight.BackingOff, flight.Sent && flight == w.flight:
 		c.reportLocked(Lost)
+	default:
+		w.flight = flight
+		w.timer.Reset(progressWithin + flight.RoundTrip)
+	}
+}
+
+// noteRequest is called when a request begins that was not seen to be pipelined. If it had followed the answer,
+// it would have acknowledged all of it. That costs a system call, so it is checked only where the client owes proof.
+func (c *Conn) noteRequest() {
+	if !c.watch.asked || !socket.FlightOf(c.socket).Unacknowledged {
+		c.report(Taken)
+		c.watch.asked = false
 	}
 }
 

@@ -98,6 +98,9 @@ func (x *exchange) sendBody(contentType string, body delta.Body) {
 		x.answer.Set("Content-Type", contentType)
 		x.answer.SetNumber("Content-Length", uint64(body.Len()))
 	}
+	if x.caller.Delivery.NeedsProof() {
+		x.answer.AskToClose()
+	}
 	x.complete(x.answer.EndHead(), body)
 }
 

@@ -103,6 +103,7 @@ func TestDownloadThatEndsDuringAnUploadDoesNothingForIt(t *testing.T) {
 	bobs, eves := s.stall("GET "+bobsBudget), s.stall("GET /s/eve/v1/shards/budget")
 	stale, unseen := s.begin("PUT "+bobsPlan, "fly"), s.begin("PUT /s/eve/v1/shards/budget", "0")
 	bobs.answer().ok()
+	equal(t, "the error of closing", bobs.Close(), nil)
 	eves.answer().ok()
 	stale().want(http.StatusConflict, api.StaleRead)
 	unseen().want(http.StatusConflict, api.UnreadTarget)
@@ -119,9 +120,10 @@ func TestPipelinedFetchDoesNothingForTheCommitBehindIt(t *testing.T) {
 				cfg.TLS, client = testTLS()
 			}
 			s := serveUnchecked(t, cfg)
+			var w *wire
 			// send puts requests in one packet, and under TLS in a record each.
 			send := func(requests ...string) (next func() answer) {
-				w := s.dial("")
+				w = s.dial("")
 				packet := &gathering{TCPConn: w.TCPConn}
 				var stream io.ReadWriter = packet
 				if secure {
@@ -144,6 +146,7 @@ func TestPipelinedFetchDoesNothingForTheCommitBehindIt(t *testing.T) {
 			equal(t, "the fetch", next().ok().body, "300")
 			next().ok()
 			next().want(http.StatusConflict, api.StaleRead)
+			equal(t, "the error of closing", w.Close(), nil)
 			s.do("PUT", bobsPlan, "take the train").ok()
 
 			next = send(head("GET /s/eve/v1/shards/budget"), put("/s/eve/v1/shards/budget", "unseen"))

@@ -37,7 +37,7 @@ type batch struct {
 	parts  [][]byte // of one write
 
 	work
-	receipts []gateway.Receipt
+	announcement gateway.Announcement
 }
 
 // work is what a batch has left to do. Each request is in one queue, but for the one being served.
@@ -105,7 +105,6 @@ func (b *batch) Serve() {
 			b.written.push(x)
 		}
 		b.announce()
-		// Settling may wait for a replica, so it comes after the announcement.
 		for x := range b.answered.drain() {
 			b.turnTo(x)
 			x.conclude()
@@ -188,7 +187,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 			b.deadline = x.budget.bare()
 		}
 		b.begun.push(x)
-	case x.caller.Unsettled():
+	case x.caller.Delivery.Pending():
 		b.composed.push(x)
 	default:
 		x.conclude()
@@ -199,16 +198,10 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 // Only then do they let their sessions write.
 func (b *batch) announce() {
 	for x := range b.written.drain() {
-		if !x.answer.Broken() {
-			b.receipts = append(b.receipts, x.caller.Receipts()...)
-		}
+		b.announcement.Add(&x.caller.Delivery)
 		b.answered.push(x)
 	}
-	if len(b.receipts) > 0 {
-		b.server.cfg.Gateway.Announce(b.receipts...)
-		clear(b.receipts)
-		b.receipts = b.receipts[:0]
-	}
+	b.announcement.Send(b.server.cfg.Gateway)
 }
 
 // turnTo makes x the request that is being served.

@@ -34,7 +34,7 @@ func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Documen
 func (instant) Announce(...gateway.Receipt)              {}
 func (instant) Settle(gateway.Receipt, bool)             {}
 func (instant) SetTick(tick time.Duration) time.Duration { return tick }
-func (instant) TakeBack(bool, ...gateway.Receipt)        {}
+func (instant) TakeBack(gateway.Receipt)                 {}
 func (instant) Expect(int)                               {}
 func (instant) Arrive(time.Time) *gateway.Arrival        { return nil }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
@@ -17,9 +18,9 @@ type conn struct {
 	window   schedule.Window
 	stall    admission.Stall
 
-	unseen  *unseen // see unseen.go
-	proxied bool    // its latest request came through a proxy
-	watched watchedReads
+	unseen  *unseen       // see unseen.go
+	proxied bool          // its latest request came through a proxy
+	watched gateway.Watch // the lock of http1.Conn.Watch guards it
 
 	peer identity.Peer
 }

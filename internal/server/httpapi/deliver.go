@@ -1,57 +1,60 @@
 package httpapi
 
+// Package delivery has the steps of an answer that shows reads. This file supplies their facts.
+
 import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/delivery"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 )
 
-// deliver writes the end of an answer that shows reads. Afterwards the exchange is broken,
-// or its reads are settled as failed, or they can be announced.
-//
-// Whatever may wait comes before the last look at the socket, and nothing between that and the write.
+// deliver writes the end of an answer that shows reads.
 func (x *exchange) deliver() {
-	if !x.req.SkipBody() { // it would hide a request behind it
+	if x.answer.Broken() || !x.req.SkipBody() { // an unread body would hide a request that is pipelined behind it
 		x.answer.Break()
+		x.caller.Withhold()
+		return
 	}
-	if !x.answer.Broken() && (x.unsent.begun || x.caller.Overdue()) {
-		if err := x.caller.Late(x.ctx); err != nil {
-			x.abandon(err)
-			return
-		}
+	route := delivery.Route{Download: x.unsent.begun, Proxied: x.conn.proxied}
+	switch err := x.caller.Delivery.Write(x.ctx, x.caller.Gateway, route, x.writeLast); {
+	case err == nil:
+	case x.unsent.begun:
+		x.answer.Break()
+	default:
+		x.event.SentBytes = 0
+		x.refuse(api.ProblemOf(err))
 	}
+}
+
+// writeLast makes the answer's last write. Nothing that may wait comes between its look at the socket and the write.
+func (x *exchange) writeLast() delivery.Write {
 	// A write to a client that has gone succeeds, so look first. Looking
 	// afterwards would mistake a client that read and left for one that did not.
-	looked := time.Now()
-	if !x.answer.Broken() && x.conn.HasLeft() {
+	by := time.Now().Add(timing.MaxBlindSpell)
+	if x.conn.HasLeft() {
 		x.answer.Break()
 	}
 	x.req.LookBehind()
-	x.answer.Waited() // only this write counts
-	x.transmit(x.unsent.head, x.unsent.body)
-	stalled := !x.answer.Waited()
-	// The write may have had to wait, or the process have stalled. A stall after it does no harm.
-	if by := looked.Add(timing.MaxBlindSpell); !x.answer.Broken() && time.Now().After(by) && !x.answer.SentBy(by) {
-		if x.conn.HasLeft() {
-			x.answer.Break()
-		}
+	x.transmit(x.unsent.head, x.unsent.body) // a client that has closed only its sending side still gets the answer
+	switch {
+	case x.answer.Broken():
+		return delivery.Broken
+	case time.Now().After(by) && !x.answer.SentBy(by): // a stall after the write does no harm
 		x.req.LookBehind()
-		// The agent's next commit may come before this record, and so not retire it. The read must then permit
-		// nothing. A slow client is spared that, since its write may wait every time.
-		if x.caller.Late(x.ctx) != nil || stalled {
-			x.caller.Settle(false)
-		}
+		return delivery.HeldUp
+	}
+	return delivery.Whole
+}
+
+// settle leaves an answer's reads with the connection, until it has shown their fate.
+func (c *conn) settle(caller *api.Caller) {
+	if caller.Delivery.Pending() {
+		c.Watch(func() { caller.Delivery.Settle(caller.Gateway, &c.watched) })
 	}
 }
 
-// abandon withholds an answer whose reads may no longer count, as they could not be recorded again.
-func (x *exchange) abandon(err error) {
-	x.caller.Settle(false)
-	if x.unsent.begun {
-		x.answer.Break()
-		return
-	}
-	x.event.SentBytes = 0
-	x.refuse(api.ProblemOf(err))
-}
+// Learn implements http1.Owner.
+func (c *conn) Learn(fate http1.Fate) { c.watched.End(c.server.cfg.Gateway, fate) }

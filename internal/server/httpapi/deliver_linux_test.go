@@ -19,7 +19,6 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 // stallingRand holds up a write under a cipher that takes random bytes for each record.
@@ -74,6 +73,6 @@ func TestAnAnswerWhoseLastWriteWaitedForItsClientIsRetiredByTheNextAccept(t *tes
 		close(g.released)
 		time.Sleep(time.Second)
 		blind := answerOn(t, dial(put(bobsBudget, "0")))
-		knownbug.Open(t, "stalled-answer-outlives-accept", blind.problem.Code == api.UnreadTarget, "the blind write got %d", blind.status)
+		blind.want(http.StatusConflict, api.UnreadTarget)
 	})
 }

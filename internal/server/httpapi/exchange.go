@@ -91,11 +91,10 @@ func unreadable(err error) *api.Problem {
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
 	c := x.conn
-	x.watchAnswer()
 	if c.Followed() {
 		x.fileFollowers()
 	}
-	x.caller.Settle(!x.answer.Broken())
+	c.settle(&x.caller)
 	x.concludePost()
 	x.observe()
 	x.body.release()

@@ -23,11 +23,11 @@ func (x *exchange) list() *api.Problem {
 	}
 	listing, p := x.listWhicheverExists(prefixes, string(query.Peek("cursor")), limit)
 	if p != nil {
-		x.caller.Settle(false) // the agent has seen no names
+		x.caller.Withhold() // the agent has seen no names
 		return p
 	}
 	if isGlance(x.req.Header) {
-		x.caller.Settle(false)
+		x.caller.Withhold()
 	}
 	x.begin(http.StatusOK)
 	x.send(jsonType, x.answer.listing(listing))

@@ -80,7 +80,7 @@ func (x *exchange) answerRead() *api.Problem {
 		return nil
 	}
 	if !helps {
-		x.caller.Settle(false) // it counts all the same
+		x.caller.Withhold() // it counts all the same
 	}
 	if status == http.StatusPreconditionFailed {
 		return api.Problemf(readgate.PreconditionFailed, "%q is not at a version named in If-Match: fetch it without that header.", x.event.Shard)
@@ -121,7 +121,7 @@ func (x *exchange) diff() *api.Problem {
 	}
 	doc, diff, p := x.caller.Diff(x.ctx, shard, readgate.Position(from))
 	if isGlance(x.req.Header) {
-		x.caller.Settle(false)
+		x.caller.Withhold()
 	}
 	switch {
 	case p != nil:

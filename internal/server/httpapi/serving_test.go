@@ -363,7 +363,11 @@ func listenOnPipes(t *testing.T, s *httpapi.Server) (dial func(text string) net.
 func answerOn(t *testing.T, c net.Conn) answer {
 	t.Helper()
 	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-	return answerOf(t, resp, err)
+	a := answerOf(t, resp, err)
+	if a.closes {
+		_ = c.Close()
+	}
+	return a
 }
 
 func TestServeAfterShutdownLeavesNoClientWaiting(t *testing.T) {

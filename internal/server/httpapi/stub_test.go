@@ -71,7 +71,7 @@ func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Doc
 }
 
 func (*stub) SetTick(tick time.Duration) time.Duration { return tick }
-func (*stub) TakeBack(bool, ...gateway.Receipt)        {}
+func (*stub) TakeBack(gateway.Receipt)                 {}
 func (*stub) Restoring() error                         { return nil }
 func (*stub) Expect(int)                               {}
 func (*stub) Arrive(time.Time) *gateway.Arrival        { return nil }

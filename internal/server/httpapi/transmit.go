@@ -18,7 +18,7 @@ type unsent struct {
 // complete writes the end of the answer. If that shows a read, it leaves that to the
 // batch, which then announces it.
 func (x *exchange) complete(head []byte, body delta.Body) {
-	if !x.caller.Unsettled() {
+	if !x.caller.Delivery.Pending() {
 		x.req.LookBehind()
 		x.transmit(head, body)
 		return
@@ -50,11 +50,15 @@ func trailingSpace(parts [][]byte) (n int) {
 }
 
 // transmitAllButLastByte holds back the last byte that is no white space, and what follows it.
+// It returns once the socket has room for those, so that their write does not wait for the client.
 func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
 	parts := x.partsOf(head, body)
 	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
 	last = slices.Concat(rest...)
-	x.budget.exclude(func() { x.sendParts(first, body.Len()) })
+	x.budget.exclude(func() {
+		x.sendParts(first, body.Len())
+		x.answer.AwaitRoom()
+	})
 	return last
 }
 

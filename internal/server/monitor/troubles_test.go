@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/delivery"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
@@ -43,8 +44,9 @@ func (w *watched) serve(node int, session string, e httpapi.Event, call func(con
 	if p := call(w.t.Context(), c); p != nil {
 		e.Code = p.Code
 	}
-	c.Gateway.Announce(c.Receipts()...)
-	c.Settle(true)
+	if err := c.Delivery.Complete(context.Background(), c.Gateway, delivery.Whole, delivery.Taken); err != nil {
+		panic(err)
+	}
 	e.Session, e.Outcome, e.Duration = session, c.Outcome, time.Since(e.Began)
 	w.monitors[node].Observe(&e)
 	return e.Code

@@ -21,6 +21,9 @@ func LimitUnsent(fd int) {
 // Readable reports whether a read would return at once.
 func Readable(fd int) bool { return polls(fd, unix.POLLIN) }
 
+// Writable reports whether a small write would return at once.
+func Writable(fd int) bool { return polls(fd, unix.POLLOUT) }
+
 // HungUp reports whether the other side has ended its stream, or has reset the connection.
 func HungUp(fd int) bool { return polls(fd, pollHangUp) }
 
@@ -45,6 +48,8 @@ type Info struct {
 	// UnsentBytes have been written, and have not left. The last that did left SinceSent ago.
 	UnsentBytes int
 	SinceSent   time.Duration
+	// AcknowledgedBytes counts those that the other side has acknowledged.
+	AcknowledgedBytes uint64
 	// RoundTrip is the shortest so far.
 	RoundTrip time.Duration
 	// BackingOff is set if TCP's timer has had to retransmit, and nothing has been acknowledged since.

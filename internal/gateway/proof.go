@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/session"
+	"readgate/internal/replica"
+)
+
+// weigh finds out what hangs on the delivery of a read that has been placed. A fetch needs proof if it would replace a
+// read of another version, or follows a take-back in its session (rule 4). So does one of which no replica tells in time.
+// differs reports whether the read shows something else than the oldest of those that it may replace.
+func (r *Reading) weigh(ctx context.Context, differs func(session.Stake) bool) {
+	if r.alone = !r.result.Replaceable; r.alone {
+		return
+	}
+	provable := r.replaces && !r.g.BehindHTTPProxy()
+	stake, known := r.stake(ctx, provable)
+	r.alone = stake.Alone
+	r.needsProof = provable && (!known || stake.TakenBack || stake.Replaces && differs(stake))
+}
+
+// stake asks other nodes only if the stake is needed and this one cannot tell.
+func (r *Reading) stake(ctx context.Context, needed bool) (stake session.Stake, known bool) {
+	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
+	if stake, known = r.g.views.Stake(&request); !known {
+		stake, known = r.g.Partitions.LocalStake(&request)
+	}
+	if known || !needed {
+		return stake, known
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.StakeWait)
+	defer cancel()
+	answer, err := r.g.Partitions.Stake(ctx, request)
+	if err != nil {
+		return session.Stake{}, false
+	}
+	if answer.Untried {
+		r.g.views.NoteUntried(r.session, r.decided)
+	}
+	return *answer, true
+}
+
+// folderChanged reports whether the oldest listing that this one may replace is stale.
+// A listing's version is when it was read, so only its folder can tell.
+func (r *Reading) folderChanged(ctx context.Context, sessionName string, stake session.Stake) bool {
+	asker := askerOf(sessionName, stake.Inherited, readgate.Read{Subject: r.read.Subject, Version: stake.Oldest}, r.again.First)
+	head, err := r.g.Partitions.Head(ctx, r.read.Subject, asker, r.again.First)
+	return err != nil || head.Version > stake.Oldest
+}

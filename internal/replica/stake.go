@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"context"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// A StakeRequest asks what hangs on the delivery of a session's fetch.
+type StakeRequest struct {
+	Session   readgate.ID
+	Subject   readgate.Subject
+	RequestID event.RequestID
+	// The fetch was recorded at position At. Decided is from its sequencer.Result.
+	At, Decided readgate.Position
+}
+
+// StakeIn answers the request from a state that has come as far as Decided.
+func (q *StakeRequest) StakeIn(s *session.State) session.Stake {
+	return s.StakeOf(&event.Receipt{Subject: q.Subject, RequestID: q.RequestID}, q.At)
+}
+
+// LocalStake returns a fetch's stake, if this node can tell at once.
+func (s *Store) LocalStake(request *StakeRequest) (stake session.Stake, ok bool) {
+	r := s.local(request.Session, request.Decided)
+	if r == nil {
+		return stake, false
+	}
+	stake, err := r.stake(request)
+	return stake, err == nil
+}
+
+// Stake returns a fetch's stake from any replica.
+func (s *Store) Stake(ctx context.Context, request StakeRequest) (*session.Stake, error) {
+	return ask[session.Stake](ctx, s, rpc.Stake, &stakeQuery{s.target(request.Session, request.Decided), request})
+}
+
+// stake leaves the session's events in the backlog if the filters show that it has had no decision and no broken answer.
+func (r *replica) stake(q *StakeRequest) (session.Stake, error) {
+	id, stake := q.Session, session.Stake{Untried: true, Alone: true}
+	err := r.with(func() {
+		if r.stored.mayHave(id) || r.stored.mayHave(decisionOf(id)) || r.mayHaveDecision(id) {
+			s := r.session(id, false)
+			defer r.keepOrUnload(id, s)
+			stake = q.StakeIn(&s.State)
+		}
+	})
+	return stake, err
+}
+
+type stakeQuery struct {
+	target
+	StakeRequest
+}
+
+func (q *stakeQuery) Fields(c *wire.Codec) {
+	q.target.Fields(c)
+	c.Array(q.Session[:])
+	event.Subject(c, &q.Subject)
+	q.RequestID.Fields(c)
+	wire.Int(c, &q.At)
+}
+
+func (q *stakeQuery) answer(r *replica) (*session.Stake, error) {
+	stake, err := r.stake(&q.StakeRequest)
+	return &stake, err
+}

@@ -1,0 +1,129 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/socket"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// awaitInput returns once something lies unread in the socket.
+func (w *wire) awaitInput() {
+	for !socket.Readable(w.TCPConn) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// eachRefetch runs a test for each kind of fetch that would end bob's one stale read, in plain and under TLS.
+// The test's dial sends that fetch, and returns the socket and the stream over it.
+func eachRefetch(t *testing.T, test func(s *site, g *watched, dial func() (*wire, net.Conn))) {
+	const listing = "/s/bob/v1/shards?prefix=claims/"
+	call := toolCall(1, "read", `{"shard": "budget"}`)
+	for kind, request := range map[string]string{
+		"GET":             head("GET " + bobsBudget),
+		"GET that closes": head("GET "+bobsBudget, "Connection: close"),
+		"diff":            head("GET /s/bob/v1/diffs/budget?from=1"),
+		"listing":         head("GET " + listing),
+		"MCP":             head("POST /s/bob/mcp", fmt.Sprint("Content-Length: ", len(call))) + call,
+	} {
+		for _, secure := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, TLS %v", kind, secure), func(t *testing.T) {
+				t.Parallel()
+				s, g := serveWatched(t)
+				if kind == "listing" {
+					for _, path := range []string{bobsBudget, listing} {
+						s.do("GET", path, "").ok()
+						<-g.settled
+					}
+					s.do("PUT", annsShards+"claims/7", "").ok()
+				}
+				s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+				server, client := testTLS()
+				client.ServerName = "127.0.0.1"
+				overTLS := serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute, TLS: server})
+				test(s, g, func() (*wire, net.Conn) {
+					if !secure {
+						w := s.dial(request)
+						return w, w
+					}
+					w := overTLS.dial("")
+					stream := tls.Client(w.TCPConn, client)
+					_, err := io.WriteString(stream, request)
+					equal(t, "the error of sending", err, nil)
+					w.in = bufio.NewReader(stream)
+					return w, stream
+				})
+			})
+		}
+	}
+}
+
+func TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder(t *testing.T) {
+	t.Parallel()
+	eachRefetch(t, func(s *site, g *watched, dial func() (*wire, net.Conn)) {
+		w, _ := dial()
+		w.awaitInput()
+		s.do("PUT", bobsPlan, "unread").want(http.StatusConflict, api.StaleRead)
+		equal(s.t, "the error of closing", w.Close(), nil)
+		<-g.takenBack
+		s.do("PUT", bobsPlan, "dropped").want(http.StatusConflict, api.StaleRead)
+		for range 3 {
+			w, _ = dial()
+			w.answer().ok()
+			w.reset()
+			<-g.takenBack
+			s.do("PUT", bobsPlan, "reset").want(http.StatusConflict, api.StaleRead)
+		}
+
+		w, stream := dial()
+		equal(s.t, "it asks for a close", w.answer().ok().closes, true)
+		equal(s.t, "the error of closing", stream.Close(), nil)
+		equal(s.t, "delivered", <-g.settled, true)
+		s.do("PUT", bobsPlan, "taken").ok()
+	})
+}
+
+func TestLaterRequestIsServedAndProvesARefetch(t *testing.T) {
+	s, _ := serveWatched(t)
+	w := s.dial(head("GET " + bobsBudget))
+	equal(t, "the fetch asks for a close", w.answer().ok().closes, true)
+	w.say(put(bobsBudget, "200"))
+	equal(t, "the commit asks for a close", w.answer().ok().closes, false)
+}
+
+func TestPipelinedRequestIsServedAndProvesNothing(t *testing.T) {
+	s, _ := serveWatched(t)
+	w := s.dial(head("GET "+bobsBudget) + head("GET /s/bob/v1/session"))
+	w.answer().ok()
+	equal(t, "the second answer asks for a close", w.answer().ok().closes, true)
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+}
+
+func TestRequestThatDoesNotAcknowledgeARefetchProvesNothing(t *testing.T) {
+	s, _ := serveWatched(t)
+	w := s.dial("")
+	w.deafen()
+	w.say(head("GET " + bobsBudget))
+	s.awaitArrivals()
+	w.say(head("GET /healthz"))
+	s.awaitArrivals()
+	s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+}
+
+func TestNoProofIsAskedForBehindAnHTTPProxy(t *testing.T) {
+	options := nodetest.Options{Found: func(s *cluster.Settings) { s.Rules.BehindHTTPProxy = true }}
+	s := serve(t, httpapi.Config{Gateway: nodetest.Start(t, options).Nodes[0].Gateway(), Timeout: time.Minute})
+	s.leaveBobStale("300")
+	equal(t, "the fetch asks for a close", s.do("GET", bobsBudget, "").ok().closes, false)
+	s.do("PUT", bobsBudget, "200").ok()
+}
