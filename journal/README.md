@@ -14,6 +14,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
 | | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |
 | | [dating](dating.md) | Where does a request stand in the order, if its node looks at it late? It replaces part of the two above. |
+| | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |

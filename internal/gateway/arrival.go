@@ -39,11 +39,18 @@ type Arrival struct {
 	err  error
 }
 
-// sinceStart returns a time as package arrival takes it.
-func (g *Gateway) sinceStart(t time.Time) time.Duration { return t.Sub(g.started) }
+// Arrivals returns the table of the node's requests that have no outcome yet.
+func (g *Gateway) Arrivals() *arrival.Table { return g.arrivals }
+
+// SpanSince returns the open span of a request whose first byte came no earlier than a time.
+func (g *Gateway) SpanSince(firstByte time.Time) arrival.Span {
+	span := arrival.Since(g.arrivals.Since(firstByte))
+	g.date(&span)
+	return span
+}
 
 // firstByte returns the earliest time at which a span's request may have come.
-func (g *Gateway) firstByte(span *arrival.Span) time.Time { return g.started.Add(span.FirstByte()) }
+func (g *Gateway) firstByte(span *arrival.Span) time.Time { return g.arrivals.Time(span.FirstByte()) }
 
 // age returns how long ago that was.
 func (g *Gateway) age(span *arrival.Span) time.Duration { return time.Since(g.firstByte(span)) }
@@ -62,8 +69,7 @@ func orNow(t time.Time) time.Time {
 // Arrive notes that a request has begun to arrive, at a time that was no earlier
 // than began. It does not wait. Close the result.
 func (g *Gateway) Arrive(began time.Time) *Arrival {
-	a := &Arrival{g: g, span: arrival.Since(g.sinceStart(began)), done: make(chan struct{})}
-	g.date(&a.span)
+	a := &Arrival{g: g, span: g.SpanSince(began), done: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	go func() {
 		defer close(a.done)

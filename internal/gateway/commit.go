@@ -119,9 +119,9 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		Gateway: g, CommitRequest: request, reset: reset,
 		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
-	c.span = arrival.Since(g.sinceStart(orNow(request.Arrived)))
+	c.span = arrival.Since(g.arrivals.Since(orNow(request.Arrived)))
 	//sim:plant arrival-too-early insert c.span = arrival.Since(c.span.FirstByte() - 2*time.Second)
-	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.span, request.Arrival = arrival.Since(g.sinceStart(time.Now())), nil }
+	//sim:plant arrival-at-last-byte insert if request.Arrival != nil { c.span, request.Arrival = arrival.Since(g.arrivals.Since(time.Now())), nil }
 	if request.Arrival != nil {
 		c.barrier, c.span = request.Arrival, arrival.Since(request.Arrival.span.FirstByte())
 	}

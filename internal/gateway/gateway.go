@@ -1,8 +1,8 @@
 // Package gateway carries out agents' requests: see Read and Commit.
 //
-// A gateway has no state that matters, so any node serves any request of any
-// session. It works from what some replica last told it, and has the sequencer
-// check that. What is out of date costs another round, never a wrong answer.
+// Any node serves any request of any session. A gateway works from what some replica last told it,
+// and has the sequencer check that. What is out of date costs another round, never a wrong answer.
+// The only state of its own that bears on a verdict is its arrival.Table, which dates retries.
 package gateway
 
 import (
@@ -18,6 +18,7 @@ import (
 	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
@@ -47,11 +48,11 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
-	started        time.Time // the times of arrivals count from it
+	arrivals       *arrival.Table
 	cache          *content.Cache
 	forecast       content.Forecast
 	views          *views.Table
-	refused        refusals
+	pursuedWrites  atomic.Int64 // see refused.go
 	holding        *holding
 	held           atomic.Bool // see HoldCommits
 	observedQueues queues.ByShard
@@ -59,7 +60,7 @@ type Gateway struct {
 
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	g := &Gateway{Config: cfg, started: time.Now(), cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.holding = newHolding(cfg.ViewBytes)
 	cfg.Sequencer.Watch(g.views)
 	return g

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/verify/knownbug"
@@ -59,7 +60,8 @@ func TestRefusedCommitIsAppliedOnlyByItsRetry(t *testing.T) {
 func TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway(t *testing.T) {
 	playOn(t, []int{3, 6}, nil, func(s *stage) {
 		s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent put notes x => accepted v2")
-		s.Nodes[0].Gateway().Refused("agent", "k", time.Now())
+		g := s.Nodes[0].Gateway()
+		g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
 		s.Run("owner put plan 2 => accepted v3 \n agent get plan => v3 2")
 		s.on(0, "agent put plan old key=k => stale_read plan:v1>v3")
 	})

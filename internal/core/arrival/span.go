@@ -1,6 +1,7 @@
 // Package arrival says when a commit arrived, which decides the reads that it is judged by (rule 11).
 //
-// It has no clock. Every time is an argument, and counts from a moment that the caller has chosen.
+// A [Span] is the arrival of one commit. A [Table] finds the first copy of a commit that has been sent again.
+// The package has no clock: every time is an argument.
 package arrival
 
 import (
@@ -38,6 +39,9 @@ const (
 
 // Since returns the open span of a request whose first byte came no earlier than a time.
 func Since(firstByte time.Duration) Span { return Span{firstByte: firstByte} }
+
+// start returns an open span that starts where this one does.
+func (s *Span) start() Span { return Span{firstByte: s.firstByte, from: s.from} }
 
 // Reached takes in that the order had come to a position by the time of the first byte.
 func (s *Span) Reached(position readgate.Position) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
@@ -35,8 +36,8 @@ type Gateway interface {
 	Restoring() error
 	BehindHTTPProxy() bool
 	Arrive(began time.Time) *gateway.Arrival
-	Refused(session, key string, arrived time.Time)
-	Withdrawn(session, key string, arrived time.Time)
+	Arrivals() *arrival.Table
+	SpanSince(firstByte time.Time) arrival.Span
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
 	AwaitDoom(ctx context.Context, session string, hungUp func() bool)

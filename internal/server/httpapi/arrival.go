@@ -1,11 +1,25 @@
 package httpapi
 
+import "time"
+
 // This file keeps rule 11: a commit arrives with its first byte. Every request is dated by the
 // earliest time at which that byte may have come, which can be long before the node looks at it.
 // It may have lain in the socket of a stalled process, or behind other requests.
 
-// arrive fixes the request's arrival, because it is about to wait for something.
+// stalled is a socket.Pacing's Stalled.
+func (s *Server) stalled(flush func()) {
+	stall := s.arrivals.BeginStall()
+	go func() {
+		flush()
+		stall.Drain()
+		stall.End(time.Now())
+	}()
+}
+
+// arrive must come before every wait of a request that may be a commit, until it has reached the
+// gateway. It ends the request's span there, and lets a retry that comes meanwhile be dated by it.
 func (x *exchange) arrive() {
+	x.filing.noteWait(x)
 	if x.caller.Arrival == nil {
 		x.caller.Arrival = x.server.cfg.Gateway.Arrive(x.caller.Arrived)
 	}

@@ -3,9 +3,11 @@ package httpapi_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate"
@@ -28,7 +30,18 @@ func TestRetryIsDatedByAFirstCopyThatWaitsToBeToldToGoOn(t *testing.T) {
 	})
 }
 
-// Proxy-Held stands in for the kernel's stamp on a request that has lain in a socket.
+// sendLate sends a request's first byte, and returns a function that sends the rest.
+// That stands in for the kernel's stamp on a request that has lain in a socket.
+func (n *pipedNode) sendLate(request string) (finish func() net.Conn) {
+	c := n.dial(request[:1])
+	n.t.Cleanup(func() { _ = c.Close() })
+	return func() net.Conn {
+		go fmt.Fprint(c, request[1:])
+		synctest.Wait()
+		return c
+	}
+}
+
 func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
 	call := func(content string) string {
 		return toolCall(1, "write", fmt.Sprintf(`{"shard": "budget", "content": %q, "idempotency_key": "k"}`, content))
@@ -38,7 +51,7 @@ func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
 		"a call of MCP":      {"POST /s/bob/mcp", call("stale"), "Accept: */*"},
 		"a long call of MCP": {"POST /s/bob/mcp", call(strings.Repeat("stale", 50_000)), "Accept: */*"},
 	} {
-		for _, age := range []string{"Proxy-Held: 0s", "Proxy-Held: 200ms"} {
+		for _, age := range []time.Duration{0, 200 * time.Millisecond} {
 			for _, issued := range []bool{false, true} {
 				t.Run(fmt.Sprint(name, ", ", age, ", issued ", issued), func(t *testing.T) {
 					withOneNode(t, func(t *testing.T, n *pipedNode) {
@@ -47,16 +60,21 @@ func TestRetryThatAStalledNodeTakesUpFirstIsDatedByItsFirstCopy(t *testing.T) {
 							bearer, _ = n.issue(0)
 						}
 						n.leaveStale(bearer)
-						time.Sleep(300 * time.Millisecond)
+						request := head(c.line, bearer, c.header, fmt.Sprint("Content-Length: ", len(c.body))) + c.body
+						time.Sleep(100 * time.Millisecond)
+						finishFirst := n.sendLate(request)
+						time.Sleep(200 * time.Millisecond)
 						n.do("GET "+bobsBudget, "", bearer).ok()
-						time.Sleep(300 * time.Millisecond)
+						time.Sleep(300*time.Millisecond - age)
+						finishRetry := n.sendLate(request)
+						time.Sleep(age)
 
 						flushed := make(chan struct{})
 						n.Stalled(func() { <-flushed })
-						retry := n.send(c.line, c.body, bearer, c.header, age)
+						retry := finishRetry()
 						time.Sleep(200 * time.Millisecond)
 						n.do("PUT /s/eve/v1/shards/keyless", "", bearer).ok()
-						first := n.send(c.line, c.body, bearer, c.header, "Proxy-Held: 700ms")
+						first := finishFirst()
 						close(flushed)
 						for _, a := range []answer{answerOn(t, retry), answerOn(t, first), answerOn(t, n.send(c.line, c.body, bearer, c.header))} {
 							equal(t, "it names the stale read", strings.Contains(a.body, "stale_read"), true)
@@ -110,9 +128,14 @@ func TestSlowUploadThatWasBadInputDatesNoOtherWithItsKey(t *testing.T) {
 func TestACommitThatIsOldButDidNotLieInAStalledNodeIsNotHeld(t *testing.T) {
 	withOneNode(t, func(t *testing.T, n *pipedNode) {
 		time.Sleep(10 * time.Second)
-		began := time.Now()
+		var finishers []func() net.Conn
 		for i := range 10 {
-			answerOn(t, n.send(fmt.Sprintf("PUT /s/%d/v1/shards/%[1]d", i), "", asAdmin, "Idempotency-Key: k", "Proxy-Held: 1s")).ok()
+			finishers = append(finishers, n.sendLate(withBody(fmt.Sprintf("PUT /s/%d/v1/shards/%[1]d", i), "", "Idempotency-Key: k")))
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		for _, finish := range finishers {
+			answerOn(t, finish()).ok()
 		}
 		if took := time.Since(began); took >= 500*time.Millisecond {
 			t.Errorf("ten commits took %v", took)

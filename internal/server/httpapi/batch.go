@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"sync"
 
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
@@ -57,10 +57,10 @@ type work struct {
 	answered  queue[*exchange]
 }
 
-// A readyConn has a request that counts in untaken; see backlog.go.
+// A readyConn has a request that the node has yet to read.
 type readyConn struct {
 	*conn
-	untaken *sync.WaitGroup
+	unread arrival.Unread
 }
 
 // serveReady is told of connections that have something to read.
@@ -69,12 +69,12 @@ func (s *Server) serveReady(owners []any) {
 	if batches > 1 {
 		s.cfg.Gateway.Expect(batches)
 	}
-	untaken := s.backlog.add(len(owners))
+	unread := s.arrivals.AddUnread(len(owners))
 	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true
 		for _, c := range chunk {
-			b.ready.push(readyConn{c.(*conn), untaken})
+			b.ready.push(readyConn{c.(*conn), unread})
 		}
 		s.workers.Run(b)
 	}
@@ -122,13 +122,13 @@ func (b *batch) Serve() {
 // begin takes the request that has come on a connection as far as it can go without the sequencer.
 func (b *batch) begin(c readyConn) {
 	if !c.Receive(b.parser) {
-		c.untaken.Done()
+		c.unread.Read()
 		return
 	}
 	b.server.ticker.CountConn(&c.window)
 	x := newExchange(c.conn)
 	b.turnTo(x)
-	x.filing.untaken = c.untaken
+	x.filing.unread = c.unread
 	p := x.readHead(b.parser)
 	if p == nil {
 		p = x.route()
@@ -164,13 +164,10 @@ func (b *batch) handOverCleared() {
 // advance puts a request in the queue for its next step, once a handler has returned.
 func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
-		x.noteRefusal(p)
+		x.filing.noteRefusal(x, p)
 	}
-	if !x.filing.handled {
-		x.filing.handled = true
-		x.noteUnseen()
-	}
-	x.filing.leaveBacklog()
+	x.filing.complete(x)
+	x.filing.release()
 	if p == overloaded {
 		x.turnAway()
 		return
@@ -209,11 +206,7 @@ func (b *batch) turnTo(x *exchange) { x.batch = b }
 
 // GoAlone implements wait.Sharer. It leaves the batch nothing to do but this request.
 func (x *exchange) GoAlone() {
-	x.noteWait()
-	x.leaveBatch()
-}
-
-func (x *exchange) leaveBatch() {
+	x.filing.release()
 	b := x.batch
 	if b.idle() {
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -36,6 +37,9 @@ func (instant) Settle(gateway.Receipt, bool)             {}
 func (instant) SetTick(tick time.Duration) time.Duration { return tick }
 func (instant) TakeBack(gateway.Receipt)                 {}
 func (instant) Expect(int)                               {}
+func (instant) SpanSince(time.Time) arrival.Span         { return arrival.Span{} }
+func (instant) Arrivals() *arrival.Table                 { return arrival.NewTable(time.Now()) }
+func (instant) BehindHTTPProxy() bool                    { return false }
 func (instant) Arrive(time.Time) *gateway.Arrival        { return nil }
 
 func (instant) BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing {

@@ -23,6 +23,7 @@ func (x *exchange) readChecked(request *meaning.Request, limitBytes int) ([]byte
 		return body, p
 	}
 	x.GoAlone()
+	x.filing.noteWait(x)
 	return body, request.CheckDigests(body)
 }
 

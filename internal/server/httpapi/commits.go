@@ -49,7 +49,7 @@ func (x *exchange) commitOne() *api.Problem {
 // checkHead refuses a commit whose headers or query ask for something else.
 func (x *exchange) checkHead(request *meaning.Request) *api.Problem {
 	if request.Query = x.target.query; request.Query != "" {
-		request.SessionParameter = x.namingSoFar().Query
+		request.SessionParameter = x.server.namingSoFar().Query
 	}
 	return request.CheckHead()
 }
@@ -114,7 +114,7 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
-	if p := x.recallFirstCopy(nil); p != nil {
+	if p := x.filing.recallFirstCopy(x, nil); p != nil {
 		return p
 	}
 	x.change.writes, x.change.mayBeRepeat = writes, x.change.key == "" && x.proxyMayRepeat()

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/http1"
@@ -18,9 +19,9 @@ type conn struct {
 	window   schedule.Window
 	stall    admission.Stall
 
-	unseen  *unseen       // see unseen.go
-	proxied bool          // its latest request came through a proxy
-	watched gateway.Watch // the lock of http1.Conn.Watch guards it
+	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
+	hidden  *arrival.Hidden // see filing.go
+	proxied bool            // its latest request came through a proxy
 
 	peer identity.Peer
 }
@@ -45,4 +46,4 @@ func (c *conn) BeginWait() {
 func (c *conn) EndWait() { c.stall.End() }
 
 // Idle implements http1.Owner.
-func (c *conn) Idle() { c.hide(nil) }
+func (c *conn) Idle() { c.showAll() }

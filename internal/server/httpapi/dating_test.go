@@ -18,6 +18,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -216,7 +217,8 @@ func TestKeyOfACommitThatIsTurnedAwayIsRemembered(t *testing.T) {
 		late := start(t, n.dial, head("PUT "+bobsPlan, "Idempotency-Key: k", "Content-Length: 1")+"x")
 		answerOn(t, late).want(http.StatusTooManyRequests, readgate.Overloaded)
 		answerOn(t, first)
-		equal(t, "refused", <-n.refused, "bob k")
+		retry := n.SpanSince(time.Now().Add(time.Second))
+		equal(t, "remembered", n.Arrivals().Date(readgate.KeyID(readgate.SessionID("bob"), "k"), arrival.Digest{}, &retry), true)
 		close(n.hold)
 		allOK(t, n.fillers)
 	})

@@ -68,7 +68,6 @@ func (x *exchange) readHead(parser *http1.Parser) *api.Problem {
 		return unreadable(err)
 	}
 	x.conn.proxied = x.server.cfg.Gateway.BehindHTTPProxy() && new(x.head()).ShowsProxy()
-	x.fileFollowersEarly()
 	return nil
 }
 
@@ -92,7 +91,7 @@ func unreadable(err error) *api.Problem {
 func (x *exchange) conclude() {
 	c := x.conn
 	if c.Followed() {
-		x.fileFollowers()
+		fileFollowers(x)
 	}
 	c.settle(&x.caller)
 	x.concludePost()
@@ -100,7 +99,7 @@ func (x *exchange) conclude() {
 	x.body.release()
 	x.pass.Leave()
 	var keep bool
-	if x.leavesFirstCopies() {
+	if leavesFirstCopies(x) {
 		keep = x.answer.FinishMute()
 	} else {
 		keep = x.answer.Finish()

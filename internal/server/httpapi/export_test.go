@@ -1,4 +1,4 @@
 package httpapi
 
 // Stalled does what the server's poller does when it finds that the node has stalled.
-func (s *Server) Stalled(flush func()) { s.backlog.stalled(flush) }
+func (s *Server) Stalled(flush func()) { s.stalled(flush) }

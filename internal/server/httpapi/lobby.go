@@ -38,7 +38,7 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 		return rest(x)
 	}
 	if x.event.Kind == KindCommit {
-		x.fileKeys(nil)
+		x.filing.add(x, nil)
 	}
 	x.next.whenAdmitted(cost, rest)
 	return nil

@@ -72,7 +72,7 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
-	if p := x.recallFirstCopy(body); p != nil {
+	if p := x.filing.recallFirstCopy(x, body); p != nil {
 		return p
 	}
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
@@ -105,7 +105,7 @@ func (x *exchange) finishPost() *api.Problem {
 // arriveInBatch is called if a commit may have to wait behind other calls of its post.
 func (x *exchange) arriveInBatch() {
 	x.arrive()
-	x.noteFirstCopy()
+	x.filing.addWhatCame(x)
 }
 
 func (x *exchange) sendMCP(answer *mcpapi.Answer) {
@@ -113,9 +113,9 @@ func (x *exchange) sendMCP(answer *mcpapi.Answer) {
 	if slices.ContainsFunc(answer.Calls, func(c mcpapi.Call) bool {
 		return c.Action == mcpapi.Commit && c.Problem != nil && retryable(c.Problem.Status)
 	}) {
-		x.noteFirstCopy()
+		x.filing.addWhatCame(x)
 	} else {
-		x.withdrawKeys()
+		x.filing.withdraw(x)
 	}
 	x.begin(answer.Status)
 	if answer.Client != "" {

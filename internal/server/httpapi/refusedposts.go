@@ -62,8 +62,7 @@ func (x *exchange) keepNotice(post []byte) {
 		count.Add(-1)
 		return
 	}
-	filed := &unseen{sender: x.sender(x.namingSoFar()), shown: make(chan struct{})}
-	s.keptNotices.replace(nil, filed)
+	passedOn := s.keptNotices.add(s.sender(x.head()))
 	head := new(x.head()).Clone()
 	s.http1.Go(func() {
 		defer count.Add(-1)
@@ -72,17 +71,17 @@ func (x *exchange) keepNotice(post []byte) {
 				return // it stays filed, so its sender's commits are refused
 			}
 		}
-		s.keptNotices.replace(filed, nil)
+		passedOn()
 	})
 }
 
 // noticesAhead returns the notices that the node keeps for the request's sender.
-func (x *exchange) noticesAhead() (notices []*unseen) {
+func (x *exchange) noticesAhead() (notices []chan struct{}) {
 	k := &x.server.keptNotices
 	if k.count.Load() == 0 {
 		return nil
 	}
-	senders := x.senders()
+	senders := x.server.senders(x.head())
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, sender := range slices.Compact(senders[:]) {
@@ -93,14 +92,14 @@ func (x *exchange) noticesAhead() (notices []*unseen) {
 
 // awaitNotices holds a commit until the gateway has those notices, or it could pass on a read that they cancel.
 // post is nil unless the request is one of MCP. One without a commit does not wait, since it may be a notice itself.
-func (x *exchange) awaitNotices(notices []*unseen, post []byte) *api.Problem {
+func (x *exchange) awaitNotices(notices []chan struct{}, post []byte) *api.Problem {
 	if x.GoAlone(); post != nil && !mcpapi.Commits(post) {
 		return nil
 	}
 	x.arrive()
 	for _, notice := range notices {
 		select {
-		case <-notice.shown:
+		case <-notice:
 		case <-x.ctx.Done():
 			return api.ProblemOf(x.ctx.Err())
 		}

@@ -13,6 +13,7 @@ import (
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	handle, p := x.match()
+	x.filing.noteHead(x)
 	if x.event.Kind != KindRead && x.event.Kind != KindCommit && x.event.Kind != KindMCP {
 		x.GoAlone() // the others have no use for the round, and some take long
 	}

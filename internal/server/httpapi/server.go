@@ -18,8 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"readgate/internal/base/recent"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/net/socket"
@@ -106,13 +106,11 @@ type Server struct {
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	ticker    schedule.Ticker
-	backlog   backlog
-	unseen    unseenKeys
+	arrivals  *arrival.Table
 	spent     spentStreams
-	unnamed   recent.Map[copyID, time.Time] // see firstcopy.go
 
 	// See refusedposts.go. Notices whose token was in the last table are counted apart from the others.
-	keptNotices           unseenKeys
+	keptNotices           keptNotices
 	keptIssued, keptOther atomic.Int64
 }
 
@@ -121,6 +119,7 @@ func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
 		cfg:       cfg,
+		arrivals:  cfg.Gateway.Arrivals(),
 		tokens:    access.NewStore(cfg.Gateway, cfg.AdminToken),
 		admin:     http.NewServeMux(),
 		openAPI:   sync.OnceValue(openAPIJSON),
@@ -133,7 +132,7 @@ func New(cfg Config) *Server {
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,
-		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.backlog.stalled},
+		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,
 		NotTLS:         notTLS(),

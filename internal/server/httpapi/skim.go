@@ -7,19 +7,40 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
+	"readgate/internal/server/mcpapi"
 )
 
-// skimBody passes all of a refused body through scan, which returns its reader's error, and keeps no more of it.
-// It reports whether all of it came. It begins no read after http1.LingerTimeout.
-func (x *exchange) skimBody(scan func(io.Reader) error) (whole bool) {
-	x.leaveBatch()
-	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout)}
-	if err := scan(io.MultiReader(bytes.NewReader(x.body.bytes()), rest)); err != nil || x.req.Unread() {
-		x.req.MakeLast()
-		return false
+// postSoFar returns what has been read of an MCP post, or all of one that fits the parser's buffer.
+func postSoFar(x *exchange) (body []byte) {
+	switch {
+	case x.event.Kind != KindMCP:
+	case x.body.bytes() != nil:
+		body = x.body.bytes()
+	default:
+		body = x.req.Peek()
 	}
-	return true
+	return body
+}
+
+// skimPost reads the rest of an MCP post that has got 429 or 503, and that the node may have no room for. It keeps
+// only the keys, for the table of arrivals, and the IDs, for the refusal. It begins no read after http1.LingerTimeout.
+func skimPost(x *exchange, p *api.Problem) {
+	if x.req.Header == nil || x.req.Length > readgate.MaxCommitBytes {
+		return
+	}
+	x.GoAlone()
+	var ends mcpapi.Ends
+	rest := timedReader{io.LimitReader(&x.req, readgate.MaxCommitBytes), time.Now().Add(http1.LingerTimeout)}
+	keys, err := mcpapi.ScanKeys(io.TeeReader(io.MultiReader(bytes.NewReader(x.body.bytes()), rest), &ends))
+	x.filing.add(x, keys)
+	if err != nil || x.req.Unread() {
+		x.req.MakeLast()
+		x.server.arrivals.AddBrokenOff(entryWithSender(x))
+	} else {
+		x.refusePost(ends.Post(), p)
+	}
 }
 
 type timedReader struct {

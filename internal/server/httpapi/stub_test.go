@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
@@ -32,17 +33,17 @@ type stub struct {
 	reads     chan gateway.ReadRequest
 	commits   chan gateway.CommitRequest
 	settled   chan bool
-	refused   chan string
+	arrivals  *arrival.Table
 	announced atomic.Int64
 }
 
 func newStub() *stub {
 	return &stub{
-		content: []byte("hello"),
-		reads:   make(chan gateway.ReadRequest, 100),
-		commits: make(chan gateway.CommitRequest, 100),
-		settled: make(chan bool, 100),
-		refused: make(chan string, 1),
+		content:  []byte("hello"),
+		reads:    make(chan gateway.ReadRequest, 100),
+		commits:  make(chan gateway.CommitRequest, 100),
+		settled:  make(chan bool, 100),
+		arrivals: arrival.NewTable(time.Now()),
 	}
 }
 
@@ -76,14 +77,8 @@ func (*stub) Restoring() error                         { return nil }
 func (*stub) Expect(int)                               {}
 func (*stub) Arrive(time.Time) *gateway.Arrival        { return nil }
 
-func (*stub) Withdrawn(string, string, time.Time) {}
-
-func (s *stub) Refused(session, key string, _ time.Time) {
-	select {
-	case s.refused <- session + " " + key:
-	default:
-	}
-}
+func (s *stub) Arrivals() *arrival.Table           { return s.arrivals }
+func (s *stub) SpanSince(t time.Time) arrival.Span { return arrival.Since(s.arrivals.Since(t)) }
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }

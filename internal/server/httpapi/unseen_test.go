@@ -63,7 +63,9 @@ func TestRetryWaitsForAFirstCopyThatWasPipelinedInAStall(t *testing.T) {
 func overtakeAPipeline(t *testing.T, begunBefore bool) {
 	withOneNode(t, func(t *testing.T, n *pipedNode) {
 		n.leaveStale(asAdmin)
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
+		finishFirst := n.sendLate(slowGet + slowGet + stalePut)
+		time.Sleep(200 * time.Millisecond)
 		n.do("GET "+bobsBudget, "", asAdmin).ok()
 		time.Sleep(300 * time.Millisecond)
 
@@ -72,11 +74,7 @@ func overtakeAPipeline(t *testing.T, begunBefore bool) {
 		if !begunBefore {
 			stall()
 		}
-		const held = "Proxy-Held: 500ms"
-		get := head("GET /s/bob/v1/shards/other", asAdmin, held)
-		first := n.dial(get + get + head("PUT "+bobsBudget, asAdmin, held, "Idempotency-Key: k", "Content-Length: 5") + "stale")
-		defer first.Close()
-		synctest.Wait()
+		first := finishFirst()
 		stall()
 		retry := n.send("PUT "+bobsBudget, "stale", asAdmin, "Idempotency-Key: k")
 		close(flushed)

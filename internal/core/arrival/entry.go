@@ -1,0 +1,61 @@
+package arrival
+
+import (
+	"readgate"
+	"readgate/internal/base/assert"
+)
+
+// An Entry is what a node knows of a request that may be a commit, and has no outcome yet.
+type Entry struct {
+	Span Span // which is open
+	// Sender is a hash of the token and the session's name as the request states them.
+	// A node can work it out before it knows whether the token is good, or whose it is.
+	Sender uint64
+	// Session is set once the node has identified the sender.
+	Session readgate.ID
+	// Path is a hash of the path. It tells apart senders whose sessions are named in a way that the node has yet to learn.
+	Path uint64
+	// IsPost is set for an MCP post, whose keys are in its body. Length is then that of the body, or -1 if it is chunked.
+	IsPost bool
+	Length int
+}
+
+// A state says how much is known of an entry that is no longer [Unread] or [Hidden].
+// Those two are types of their own, since a connection holds them. An entry only ever moves to named.
+type state uint8
+
+const (
+	// A brokenOff entry is a post that ended before it had shown all its keys. It has a sender and a length.
+	brokenOff state = iota + 1
+	// A keyed entry has a sender and a key. It is pipelined, waits for the cluster's tokens or settings, or was refused for want of them.
+	keyed
+	// A named entry has a session and a key, and so is known to be a copy of every commit that has the same.
+	named
+)
+
+// stateWith returns the state of an entry for one of its request's keys.
+func (e *Entry) stateWith(key string) state {
+	assert.That(key != "", "a commit without a key has no copies")
+	assert.That(!e.Span.Closed(), "an entry has only the start of its span")
+	if e.Session == (readgate.ID{}) {
+		return keyed
+	}
+	return named
+}
+
+// A clue is what the copies of a request have in common, if its first copy is keyed or broken off.
+type clue struct {
+	state        state
+	sender, path uint64
+	key          readgate.ID
+	length       int
+}
+
+func (e *Entry) keyClue(sender uint64, key string) clue {
+	return clue{state: keyed, sender: sender, path: e.Path, key: readgate.KeyID(readgate.ID{}, key)}
+}
+
+func (e *Entry) lengthClue(sender uint64, length int) clue {
+	assert.That(e.IsPost, "only a post has keys in its body")
+	return clue{state: brokenOff, sender: sender, path: e.Path, length: length}
+}

@@ -1,0 +1,78 @@
+package arrival
+
+import (
+	"slices"
+	"time"
+
+	"readgate/internal/base/assert"
+)
+
+const (
+	// MaxWait is the longest that a commit waits for a hidden entry, so that an upload which has stalled keeps no agent out.
+	MaxWait = 2 * time.Second
+	// maxLengthChange is by how much a post may differ from a hidden one that it waits for, in
+	// its IDs and whatever else a client adds. It is generous because a wrong guess costs only the wait.
+	maxLengthChange = 256
+)
+
+// Places says where a connection may have keys that the node has not read yet.
+type Places struct {
+	Body     bool // in the rest of an MCP post
+	Pipeline bool // in the requests behind the present one
+}
+
+// A Hidden entry stands for those keys. Its connection holds it, and replaces it as the node reads on.
+type Hidden struct {
+	Places
+	entry Entry
+	shown chan struct{} // closed when it leaves the table
+}
+
+// Hide enters a connection's hidden keys, under its present request. Call Show once they have been added, or cannot come.
+func (t *Table) Hide(e Entry, places Places) *Hidden {
+	assert.That(places != Places{}, "a hidden entry hides something")
+	assert.That(e.IsPost || !places.Body, "only a post has keys in its body")
+	h := &Hidden{places, e, make(chan struct{})}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.hidden[e.Sender] = append(t.hidden[e.Sender], h)
+	t.anyHidden.Store(true)
+	return h
+}
+
+// Show removes a hidden entry, and wakes the commits that wait for it. It may be given nil.
+func (t *Table) Show(h *Hidden) {
+	if h == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sender := h.entry.Sender
+	i := slices.Index(t.hidden[sender], h)
+	assert.That(i >= 0, "a hidden entry is shown once")
+	if t.hidden[sender] = slices.Delete(t.hidden[sender], i, i+1); len(t.hidden[sender]) == 0 {
+		delete(t.hidden, sender)
+	}
+	t.anyHidden.Store(len(t.hidden) > 0)
+	close(h.shown)
+}
+
+// AnyHidden reports whether HiddenCopy could find anything.
+func (t *Table) AnyHidden() bool { return t.anyHidden.Load() }
+
+// HiddenCopy looks among a sender's hidden entries, except the one of the request's own connection,
+// for an earlier copy of a request. It returns a channel that is closed when that is shown, or nil.
+//
+// A pipeline counts only just after a stall. At other times the node has read it before any retry can come.
+func (t *Table) HiddenCopy(e Entry, sender uint64, own *Hidden, now time.Time) (shown <-chan struct{}) {
+	stalled := t.JustStalled(now)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, h := range t.hidden[sender] {
+		alike := h.Body && e.IsPost && max(h.entry.Length-e.Length, e.Length-h.entry.Length) <= maxLengthChange
+		if (alike || h.Pipeline && stalled) && h != own && h.entry.Span.firstByte < e.Span.firstByte {
+			return h.shown
+		}
+	}
+	return nil
+}

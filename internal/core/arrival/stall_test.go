@@ -1,0 +1,43 @@
+package arrival
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAStallLastsUntilTheRequestsFromBeforeItsFlushAreRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(time.Now())
+		want := func(when string, pending bool) {
+			t.Helper()
+			if synctest.Wait(); table.Stalled() != nil != pending {
+				t.Errorf("%s, a stall is pending: %v", when, !pending)
+			}
+		}
+		stall := func(flush func()) {
+			s := table.BeginStall()
+			flush()
+			go func() {
+				s.Drain()
+				s.End(time.Now())
+			}()
+		}
+		before, flushed := table.AddUnread(1), Unread{}
+		want("before a stall", false)
+		stall(func() { flushed = table.AddUnread(1) })
+		want("after its flush", true)
+		stall(func() {})
+		want("after a second", true)
+		later := table.AddUnread(1)
+		defer later.Read()
+		before.Read()
+		before.Read()
+		want("with one request left", true)
+		flushed.Read()
+		want("with only a later request left", false)
+		if now := time.Now(); !table.JustStalled(now) || table.JustStalled(now.Add(MaxWait)) {
+			t.Error("pipelines do not count for just MaxWait after it")
+		}
+	})
+}

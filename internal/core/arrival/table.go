@@ -1,0 +1,199 @@
+package arrival
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/assert"
+	"readgate/internal/base/recent"
+)
+
+const (
+	// keepCluesFor is how long a keyed or broken-off entry waits for its retry.
+	keepCluesFor = time.Hour
+	// maxIDChange is by how many bytes a post may differ from the broken-off one that it retries, for its
+	// calls have new IDs. It is small because the first post that matches uses the entry up.
+	maxIDChange = 4
+)
+
+// A Table holds the requests that have come to one node, may be commits, and have no outcome yet.
+//
+// A commit that gets 429, 503 or no answer is sent again with its key. Its plan is as old as its first
+// copy, but its session may have fetched a newer version in between. Judged by its own arrival, the
+// retry would pass on that fetch. So the invariant is that a commit is dated by the earliest entry that
+// could be its copy. A commit with a key takes three steps for that, one for each group of states:
+//
+//  1. It waits for the earlier entries that are about to show their keys: see Stalled and HiddenCopy.
+//  2. It gives its session to the entries that resemble it, and will show no more: see Claim.
+//  3. It takes the earliest arrival that is on record for its session and key: see Date.
+//
+// A wrong guess costs a wait or one rejection. A commit that arrives whole and waits for nothing takes
+// only the last step. The table is lost with its process, and knows nothing of copies at other nodes:
+// see journal/first-copies.md. It is safe for concurrent use.
+type Table struct {
+	epoch time.Time
+	// These let a request skip steps 1 and 2 without the lock.
+	anyHidden, anyClue atomic.Bool
+	stalls             stalls
+
+	mu     sync.Mutex
+	hidden map[uint64][]*Hidden // by sender
+	// Clues have a bound of their own, so that requests with made-up tokens cannot push out named entries.
+	clues recent.Map[clue, Span]
+	named recent.Map[readgate.ID, firstCopy] // by readgate.KeyID
+}
+
+// A firstCopy is the earliest of the named entries that have one key.
+type firstCopy struct {
+	span    Span
+	digest  Digest
+	pursued bool
+}
+
+// A Digest tells a commit from another that reuses its key. It is zero if the body has not been read.
+type Digest = [16]byte
+
+// NewTable returns an empty table, whose times count from epoch.
+func NewTable(epoch time.Time) *Table { return &Table{epoch: epoch, hidden: map[uint64][]*Hidden{}} }
+
+// Since returns a time as the table and its spans count it.
+func (t *Table) Since(at time.Time) time.Duration { return at.Sub(t.epoch) }
+
+// Time undoes Since.
+func (t *Table) Time(since time.Duration) time.Time { return t.epoch.Add(since) }
+
+// Add enters a request under each of the keys that it has shown.
+func (t *Table) Add(e Entry, keys ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, key := range keys {
+		if e.stateWith(key) == named {
+			t.addNamed(readgate.KeyID(e.Session, key), firstCopy{span: e.Span})
+		} else {
+			t.addClue(e.keyClue(e.Sender, key), e.Span)
+		}
+	}
+}
+
+// AddBrokenOff enters a post that has ended before it could show all its keys.
+func (t *Table) AddBrokenOff(e Entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.addClue(e.lengthClue(e.Sender, e.Length), e.Span)
+}
+
+// Withdraw undoes Add for a request that has turned out to be bad, since the corrected
+// one is no copy of it. The entry of an earlier request with the same key stays.
+func (t *Table) Withdraw(e Entry, keys ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, key := range keys {
+		c, id := e.keyClue(e.Sender, key), readgate.KeyID(e.Session, key)
+		if first, found := t.clues.Get(c); found && first.firstByte == e.Span.firstByte {
+			t.deleteClue(c)
+		}
+		if first, found := t.named.Get(id); found && first.span.firstByte == e.Span.firstByte {
+			t.named.Delete(id)
+		}
+	}
+}
+
+// MayClaim reports whether Claim could find anything.
+func (t *Table) MayClaim() bool { return t.anyClue.Load() }
+
+// Claim names the keyed and broken-off entries of a sender that may be copies of a request, whose session is known.
+func (t *Table) Claim(e Entry, sender uint64, keys ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, key := range keys {
+		assert.That(e.stateWith(key) == named, "only a request with a session can name an entry")
+		t.name(e.keyClue(sender, key), &e, key)
+	}
+	if e.IsPost && len(keys) > 0 {
+		for change := -maxIDChange; change <= maxIDChange; change++ {
+			t.name(e.lengthClue(sender, e.Length+change), &e, keys...)
+		}
+	}
+}
+
+// name moves the entry that has a clue, if there is one, to the session and keys of its retry.
+func (t *Table) name(c clue, retry *Entry, keys ...string) {
+	first, found := t.clues.Get(c)
+	if !found {
+		return
+	}
+	if t.deleteClue(c); !expired(first, retry.Span) {
+		for _, key := range keys {
+			t.addNamed(readgate.KeyID(retry.Session, key), firstCopy{span: first})
+		}
+	}
+}
+
+func expired(clue, now Span) bool { return now.firstByte-clue.firstByte >= keepCluesFor }
+
+func (t *Table) addClue(c clue, span Span) {
+	assert.That(c.state == keyed || c.state == brokenOff, "a clue stands for an entry that has no session")
+	if first, found := t.clues.Get(c); found && !expired(first, span) {
+		span = earlier(first, span)
+	}
+	t.clues.Put(c, span)
+	t.anyClue.Store(true)
+}
+
+func (t *Table) deleteClue(c clue) {
+	t.clues.Delete(c)
+	t.anyClue.Store(t.clues.Len() > 0)
+}
+
+// Date enters a commit that is being judged. If an earlier copy is on record,
+// it gives the commit's span the start of that one's, and reports true.
+func (t *Table) Date(key readgate.ID, digest Digest, span *Span) (retry bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	first := t.addNamed(key, firstCopy{span: span.start(), digest: digest}).span
+	if retry = first.firstByte < span.firstByte; retry {
+		span.Backdate(first)
+	}
+	return retry
+}
+
+// Refuse keeps the entry of a commit that has been told to try again. If pursue is
+// set, it reports whether this is the first copy that its node is to go on judging.
+func (t *Table) Refuse(key readgate.ID, digest Digest, span Span, pursue bool) (first bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entry := t.addNamed(key, firstCopy{span: span.start(), digest: digest})
+	if first = pursue && !entry.pursued; first {
+		entry.pursued = true
+		t.named.Put(key, entry)
+	}
+	return first
+}
+
+// Decide removes the entry of a commit that has had a final answer.
+func (t *Table) Decide(key readgate.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.named.Delete(key)
+}
+
+// addNamed keeps and returns the earliest copy of a commit. A different commit with the same key takes its place.
+func (t *Table) addNamed(key readgate.ID, entry firstCopy) firstCopy {
+	var unknown Digest
+	if first, found := t.named.Get(key); found && (first.digest == entry.digest || first.digest == unknown || entry.digest == unknown) {
+		first.span = earlier(first.span, entry.span)
+		entry = first
+	}
+	t.named.Put(key, entry)
+	return entry
+}
+
+// earlier returns the span of the copy that came first. Of two for one copy, it returns the more exact.
+func earlier(a, b Span) Span {
+	if a.firstByte < b.firstByte || a.firstByte == b.firstByte && a.from > b.from {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,158 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/base/assert"
+	"readgate/internal/core/arrival"
+	"readgate/internal/server/api"
+	"readgate/internal/server/mcpapi"
+)
+
+// A filing keeps the node's arrival.Table up to date with one request, in case that is the first copy
+// of a commit. The gateway enters every commit that reaches it. So a request is entered here only if
+// it waits on its way there, or is refused before then. Its steps are:
+//
+//	noteHead     once its route is known
+//	noteWait     before each wait for its body, the cluster's tokens or its settings
+//	noteRefusal  if it ends with a problem
+//	complete     once it has shown all the keys that it ever will
+//	release      once the table has those
+type filing struct {
+	unread   arrival.Unread
+	callKeys []string // those in its body, if the table may have them
+	shown    bool     // complete has been called
+}
+
+func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
+
+func (f *filing) noteHead(x *exchange) {
+	if !x.req.Header.IsConnect() { // what follows that has no meaning until the tunnel is open
+		fileFollowers(x)
+	}
+	if !x.mayCommit() {
+		f.complete(x)
+	}
+}
+
+func (f *filing) noteWait(x *exchange) {
+	if !f.shown && x.mayCommit() {
+		f.add(x, nil)
+		x.conn.hide(x, arrival.Places{Body: x.event.Kind == KindMCP, Pipeline: lookForFollowers(x)})
+	}
+	f.unread.Read()
+}
+
+// complete may be called again, to take in the requests that have since come behind this one.
+func (f *filing) complete(x *exchange) {
+	if f.shown = true; x.req.Header != nil {
+		x.conn.hide(x, arrival.Places{Pipeline: lookForFollowers(x)})
+	}
+}
+
+// release stops a stalled node's commits from waiting for a request that is complete. It is called when
+// the request leaves its handler or its batch. By then the gateway has entered it, if it is a commit.
+func (f *filing) release() {
+	if f.shown {
+		f.unread.Read()
+	}
+}
+
+func (f *filing) noteRefusal(x *exchange, p *api.Problem) {
+	switch {
+	case !x.mayCommit():
+	case retryable(p.Status):
+		if f.addWhatCame(x) {
+			skimPost(x, p)
+		} else if x.event.Kind == KindMCP && x.req.Header != nil {
+			x.refusePost(postSoFar(x), p)
+		}
+	case x.req.Unread() && (p.Code == api.TooSlow || x.conn.HasLeft()): // its upload broke off
+		if f.addWhatCame(x) {
+			x.server.arrivals.AddBrokenOff(entryWithSender(x))
+		}
+	case p.Status != http.StatusUnauthorized: // after a 401 the same request may come with another token
+		f.withdraw(x)
+	}
+}
+
+// addWhatCame enters the request under the keys that have come, and reports whether it is an MCP post that may have more.
+func (f *filing) addWhatCame(x *exchange) (partial bool) {
+	post := postSoFar(x)
+	f.add(x, mcpapi.Keys(post))
+	return x.event.Kind == KindMCP && x.req.Unread() && len(post) != x.req.Length
+}
+
+// add enters the request under its own key and those of some of its calls, and reports whether there were any.
+func (f *filing) add(x *exchange, callKeys []string) (keyed bool) {
+	if callKeys != nil {
+		f.callKeys = callKeys
+	}
+	keys := withOwnKey(x, callKeys)
+	if len(keys) > 0 {
+		x.server.arrivals.Add(entryOf(x), keys...)
+	}
+	return len(keys) > 0
+}
+
+// withdraw removes the entries of a request that its client will not send again as it is.
+func (f *filing) withdraw(x *exchange) {
+	if keys := withOwnKey(x, f.callKeys); len(keys) > 0 {
+		x.server.arrivals.Withdraw(entryWithSender(x), keys...)
+	}
+}
+
+// withOwnKey adds the key in the request's head, if it has one, to those of its calls.
+func withOwnKey(x *exchange, callKeys []string) []string {
+	if x.req.Header != nil {
+		x.change.key, _ = x.idempotencyKey() // a malformed one is refused when it comes again
+	}
+	if x.change.key == "" {
+		return callKeys
+	}
+	return append(callKeys, x.change.key)
+}
+
+// entryOf describes a request by its session, or by its sender if the session is not known yet.
+func entryOf(x *exchange) arrival.Entry {
+	e := arrival.Entry{
+		Span: x.server.cfg.Gateway.SpanSince(x.caller.Arrived), Path: xxh3.HashString(x.target.path),
+		IsPost: x.event.Kind == KindMCP, Length: x.req.Length,
+	}
+	if x.caller.Session != "" {
+		e.Session = readgate.SessionID(x.caller.Session)
+	} else if x.req.Header != nil {
+		e.Sender = x.server.sender(x.head())
+	}
+	return e
+}
+
+// entryWithSender is entryOf with the sender in any case, which takes another pass over the head.
+func entryWithSender(x *exchange) arrival.Entry {
+	e := entryOf(x)
+	if e.Sender == 0 && x.req.Header != nil {
+		e.Sender = x.server.sender(x.head())
+	}
+	return e
+}
+
+// hide says where the connection, whose present request is x, may now have keys that the table lacks.
+func (c *conn) hide(x *exchange, places arrival.Places) {
+	assert.That(c.exchange == x, "a connection hides keys under its present request")
+	switch old := c.hidden; {
+	case places == arrival.Places{}:
+		c.showAll()
+	case old == nil || old.Places != places:
+		c.hidden = c.server.arrivals.Hide(entryWithSender(x), places) // first, so that a commit which waits finds one or the other
+		c.server.arrivals.Show(old)
+	}
+}
+
+// showAll says that the table has all the keys that have come on the connection.
+func (c *conn) showAll() {
+	c.server.arrivals.Show(c.hidden)
+	c.hidden = nil
+}

@@ -1,0 +1,24 @@
+package httpapi
+
+import (
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/identity"
+)
+
+// namingSoFar returns the cluster's naming, or none if that is not known yet.
+func (s *Server) namingSoFar() cluster.Naming {
+	if s.cfg.Naming != nil {
+		if naming, known := s.cfg.Naming(); known {
+			return naming
+		}
+	}
+	return cluster.Naming{}
+}
+
+// sender returns a request's arrival.Entry.Sender.
+func (s *Server) sender(head identity.Head) uint64 { return s.identity.Sender(&head, s.namingSoFar()) }
+
+// senders returns those that an earlier copy of a request may have. A node that had just started knew no naming.
+func (s *Server) senders(head identity.Head) [2]uint64 {
+	return [...]uint64{s.sender(head), s.identity.Sender(&head, cluster.Naming{})}
+}
