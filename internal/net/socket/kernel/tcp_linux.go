@@ -29,8 +29,18 @@ func Adopt(ln net.Listener) (fd int, err error) {
 	closed := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = cmp.Or(closed, err); err == nil {
 		askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
+		keepAlive(fd)
 	}
 	return fd, err
+}
+
+// probeIdleSeconds is less than clouds' balancers and NATs remember a silent connection, which is 4 minutes or more.
+const probeIdleSeconds = 120
+
+// keepAlive has TCP probe a listener's idle connections. They inherit that, so it costs them no system call.
+func keepAlive(listening int) {
+	_ = unix.SetsockoptInt(listening, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1) // these fail only if Accept will too
+	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, probeIdleSeconds)
 }
 
 // Accept takes a connection from a listener's queue.
