@@ -10,7 +10,7 @@ import (
 )
 
 func checkCommand() *cobra.Command {
-	options := check.Options{Doubt: check.LongestStall, Proxied: true}
+	options := check.Options{Doubt: check.LongestStall}
 	cmd := &cobra.Command{
 		Use:   "check FILE...",
 		Short: "Check the clients' record of a run against the promises",

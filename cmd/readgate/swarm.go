@@ -146,7 +146,7 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 		return err
 	}
 	if o.check && ctx.Err() == nil {
-		checkErr := checkSwarmHistory(ctx, record.Name(), !config.Direct, report, out)
+		checkErr := checkSwarmHistory(ctx, record.Name(), report, out)
 		temporary = temporary && checkErr == nil // keep the evidence
 		err = errors.Join(err, checkErr)
 	} else if o.check {
@@ -155,8 +155,8 @@ func (o *swarmOptions) run(ctx context.Context, out, progress io.Writer) error {
 	return errors.Join(err, writeSwarmReport(report, out, o.jsonFile))
 }
 
-func checkSwarmHistory(ctx context.Context, path string, proxied bool, report *swarm.Report, out io.Writer) error {
-	found, err := check.Files(ctx, []string{path}, check.Options{Doubt: check.LongestStall, Proxied: proxied})
+func checkSwarmHistory(ctx context.Context, path string, report *swarm.Report, out io.Writer) error {
+	found, err := check.Files(ctx, []string{path}, check.Options{Doubt: check.LongestStall})
 	if err != nil {
 		return err
 	}

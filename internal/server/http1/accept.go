@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"time"
@@ -29,35 +30,43 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *Conn {
 
 // start sees to a new connection, and does not wait.
 func (c *Conn) start() {
-	if c.records == nil {
+	balanced := c.isFromBalancer()
+	if c.records == nil && !balanced {
 		c.park()
 		return
 	}
 	go func() {
-		if !c.open() {
+		if !c.open(balanced) {
 			c.end()
 			return
 		}
-		c.dateRequest() // of any that came with the opening's last bytes
 		c.lookForRequest()
 		c.park()
 	}()
 }
 
-// open reads what the client sends ahead of HTTP, and reports whether requests can follow. It may wait.
-func (c *Conn) open() bool {
+// open reads what the client sends ahead of HTTP, and reports whether requests can follow.
+// It dates any request that came with that. It may wait.
+func (c *Conn) open(balanced bool) bool {
 	_ = c.socket.SetDeadline(time.Now().Add(2 * stallTimeout))
 	defer func() { _ = c.socket.SetDeadline(time.Time{}) }()
+	if balanced && !c.readProxyHeader() {
+		return false
+	}
+	if c.records == nil {
+		return true
+	}
+	defer c.dateRequest()
 	return c.handshake()
 }
 
-// RemoteAddr returns the client's address.
-func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+// RemoteAddr returns the client's address. That is no *net.TCPAddr if a balancer has not named its client.
+func (c *Conn) RemoteAddr() net.Addr { return cmp.Or(c.client, c.socket.RemoteAddr()) }
 
 // LocalAddr returns the listener's address.
 func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
 
-// OnLoopback reports whether the listener is on loopback.
+// OnLoopback reports whether the listener is on loopback, and no balancer has named a client that is not.
 func (c *Conn) OnLoopback() bool { return c.loopback }
 
 // Surplus reports whether the connection is over the limit on connections. It ends with its first answer.

@@ -58,6 +58,7 @@ type Conn struct {
 	records  *records    // under TLS
 	paced    socket.Conn // the socket, if it needs no goroutine between requests
 	hungUp   func() bool
+	client   net.Addr // set if the connection is from a balancer
 	loopback bool
 	surplus  bool
 

@@ -32,6 +32,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/networks"
 	"readgate/internal/net/socket"
 )
 
@@ -50,6 +51,9 @@ type Config struct {
 	TLS *tls.Config // nil for plain HTTP
 	// NotTLS is the whole answer to a client that sends plain HTTP where TLS is expected.
 	NotTLS []byte
+
+	// Balancers are the peers that may begin a connection with a header of the PROXY protocol.
+	Balancers networks.List
 
 	MaxConnections int
 	// Drain is how long Shutdown leaves idle connections open.

@@ -42,6 +42,7 @@ const (
 // crypto/tls shows nothing of one until it is whole, and a commit arrives with its first byte.
 type records struct {
 	net.Conn
+	ahead    []byte        // has been taken from the socket with a PROXY header
 	gathered *bufio.Writer // during send
 	began    time.Time     // when the first bytes came that have been read since it was cleared
 	reader   *Conn         // while it waits for more of a request. Part of a record is progress too
@@ -51,8 +52,12 @@ type records struct {
 	missingBytes int // of its body
 }
 
-func (r *records) Read(p []byte) (int, error) {
-	n, err := r.Conn.Read(p)
+func (r *records) Read(p []byte) (n int, err error) {
+	if n = copy(p, r.ahead); n > 0 {
+		r.ahead = r.ahead[n:]
+	} else {
+		n, err = r.Conn.Read(p)
+	}
 	if paced, ok := r.Conn.(socket.Conn); ok && n > 0 && r.began.IsZero() {
 		r.began = paced.Arrived()
 	}

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/networks"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
@@ -78,7 +79,8 @@ type Config struct {
 	AllowedHosts []string
 	OwnHost      string
 	ShardMounts  []ShardMount
-	TLS          *tls.Config // nil for plain HTTP
+	TLS          *tls.Config   // nil for plain HTTP
+	Balancers    networks.List // see http1.Config
 
 	MaxConnections int
 	Admission      admission.Config
@@ -135,6 +137,7 @@ func New(cfg Config) *Server {
 		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,
+		Balancers:      cfg.Balancers,
 		NotTLS:         notTLS(),
 		MaxConnections: cmp.Or(cfg.MaxConnections, DefaultMaxConnections),
 		Drain:          cmp.Or(cfg.Drain, DefaultDrain),

@@ -36,8 +36,6 @@ type Options struct {
 	Evicts bool
 	// Prunes says that their limits were so small that sessions may have been pruned, which a history need not show.
 	Prunes bool
-	// Proxied says that a proxy may have repeated a fetch whose node was lost, which a history does not show.
-	Proxied bool
 }
 
 // LongestStall is the Doubt for a run whose faults are not known.

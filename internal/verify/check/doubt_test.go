@@ -243,8 +243,7 @@ func TestAnAcceptInTheSpanOfARetryTakesTheRightToWrite(t *testing.T) {
 	})
 }
 
-func TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord(t *testing.T) {
-	proxied := check.Options{Doubt: time.Second, Proxied: true}
+func TestAFetchThatEndedBeforeTheCommitHadNoEarlierRecord(t *testing.T) {
 	script := func(fetchedAt int64) []op {
 		return []op{
 			put("bob", 1, "x").sent(1000, 1), put("bob", 2, "x").sent(2010, 1), get("ann", "x", 2).sent(fetchedAt, 30),
@@ -252,9 +251,7 @@ func TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord(t *testing.T) {
 		}
 	}
 	checkTimed(t, check.UnjustifiedRejection, map[string]timedCase{
-		"behind a proxy": {options: proxied, fine: true, script: script(2000)},
-		"with no proxy":  {options: check.Options{Doubt: time.Second}, script: script(2000)},
-		"with no fault":  {options: check.Options{Strict: true, Proxied: true}, script: script(2000)},
+		"with faults":   {options: check.Options{Doubt: time.Second}, script: script(2000)},
+		"with no fault": {options: check.Options{Strict: true}, script: script(2000)},
 	})
-	checkTimed(t, check.LostCommit, map[string]timedCase{"the version had gone before the fetch": {options: proxied, script: script(2100)}})
 }

@@ -171,15 +171,10 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 // checkFirstRecord checks a stale entry that names a version which the session was never shown.
 // A fetch that overlaps the commit can explain that. It starts again if its version leaves
 // the history, and its first record counts until then. That version was current during the fetch.
-// So does any fetch that a proxy has repeated, whose first record is that of a fetch that failed.
-// Either takes a fault, so a strict check does not allow it.
+// That takes a fault, so a strict check does not allow it.
 func (m *memory) checkFirstRecord(sub *subject, cm *commit, e staleEntry) {
-	fetches := cm.span
-	if m.Proxied {
-		fetches = m.unretired(sub, cm)
-	}
 	var earliest *read
-	sub.reads.has(fetches, func(r *read) bool {
+	sub.reads.has(cm.span, func(r *read) bool {
 		if r.write == nil && r.version > e.read && (earliest == nil || r.start < earliest.start) {
 			earliest = r
 		}

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -29,4 +30,20 @@ func TestProxyDatesNoCommitByABlankLineBeforeIt(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	p.say(conn, put("/s/bob/v1/shards/budget", "300"))
 	p.expectOn(conn, http.StatusOK)
+}
+
+func TestProxyNamesEachAgentsAddress(t *testing.T) {
+	c := clusterForProxy(t, "--proxy-protocol-from=127.0.0.1", "--session-from=address", "--session-networks=127.0.0.0/24")
+	p := c.proxyTo(c.nodes[0].URL, "# default-server send-proxy-v2", "default-server send-proxy-v2")
+	from := func(host byte, request string, status int) {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", p.address)
+		must(t, err)
+		defer conn.Close()
+		p.say(conn, request)
+		p.expectOn(conn, status)
+	}
+	from(2, put("/v1/shards/budget", "900"), http.StatusOK)
+	from(3, get("/v1/shards/budget"), http.StatusOK)
+	c.expect(http.StatusOK, 0, "PUT", "/s/127.0.0.2/v1/shards/budget", "1", "300")
+	from(3, put("/v1/shards/plan", "spend 900"), http.StatusConflict)
 }

@@ -73,7 +73,7 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	if c.gentle && lost > 0 {
 		t.Errorf("%d requests were sent and never answered", lost)
 	}
-	found, err := check.Files(t.Context(), []string{record.Name()}, check.Options{Doubt: check.LongestStall, Proxied: !c.direct})
+	found, err := check.Files(t.Context(), []string{record.Name()}, check.Options{Doubt: check.LongestStall})
 	must(t, err)
 	if t.Log(found); !found.OK() || found.Accepted == 0 || found.Rejected == 0 {
 		t.Fail()
