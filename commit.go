@@ -87,6 +87,8 @@ type Outcome struct {
 	Stale    []Stale  // for StaleRead
 	Shards   []string // for UnreadTarget and NotYourTurn
 	Replayed bool
+	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
+	Undelivered bool
 	// Observed is set if the commit was accepted in observe mode. It is the verdict that
 	// it would otherwise have had, and Stale and Shards are that verdict's.
 	Observed Verdict

@@ -71,7 +71,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 // decision marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
-	j.outcome.Strong = true
+	j.outcome.Strong, j.outcome.Undelivered = true, c.lacksDelivery(j.outcome.Verdict)
 	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome()}
 	switch {
 	case c.reset:

@@ -68,5 +68,8 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcom
 	for i := range o.Stale {
 		o.Stale[i].Version = c.shown(o.Stale[i].Version)
 	}
-	return readgate.Outcome{Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Replayed: o.RequestID != c.requestID, Observed: o.Observed}
+	return readgate.Outcome{
+		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards,
+		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
+	}
 }

@@ -180,6 +180,8 @@ type Outcome struct {
 	Observed readgate.Verdict
 	// Attached, if set, has Stale and Shards, which are then empty here. See Attachment.
 	Attached *BlobID
+	// Undelivered is as in readgate.Outcome.
+	Undelivered bool
 }
 
 // Fields implements wire.Message.
@@ -215,6 +217,9 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	}
 	if c.Added(4, o.Attached != nil) {
 		wire.Optional(c, &o.Attached)
+	}
+	if undelivered := c.Added(5, o.Undelivered); c.Reading() {
+		o.Undelivered = undelivered
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Caller) Accepted() Accepted {
 	if o.Observed == 0 {
 		return Accepted{Position: o.Position}
 	}
-	stale := c.staleRead(o.Stale).Stale
+	stale := c.staleRead(o.Stale, false).Stale
 	for i := range stale {
 		stale[i].Diff = "" // there is nothing to fetch again, and the link may hold a token
 	}

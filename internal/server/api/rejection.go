@@ -22,21 +22,27 @@ type Stale struct {
 	Diff string `json:"diff,omitzero"`
 }
 
+const undeliveredDetail = `Nothing was written, because a fetch that you need did not count: its connection was reset, lost or left open, so fetch %s again, ` +
+	`with a client that reads the whole answer and obeys "Connection: close" without a TCP reset (SO_LINGER 0), revise your plan, then send a new commit with a new idempotency key, if you use one.`
+
 func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	if o.Verdict == readgate.StaleRead {
-		return c.staleRead(o.Stale)
+		return c.staleRead(o.Stale, o.Undelivered)
 	}
 	var p *Problem
-	if o.Verdict == readgate.UnreadTarget {
+	switch {
+	case o.Undelivered:
+		p = Problemf(UnreadTarget, undeliveredDetail, some(o.Shards))
+	case o.Verdict == readgate.UnreadTarget:
 		p = Problemf(UnreadTarget, "Nothing was written, because you have not read what you would change: read %s, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
-	} else {
+	default:
 		p = Problemf(NotYourTurn, "Nothing was written, because another writer has its turn: read %s again, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
 	}
 	p.Shards = o.Shards // all are this commit's own targets
 	return p
 }
 
-func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
+func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 	stale := make([]Stale, 0, len(reads))
 	var names []string
 	for _, r := range reads {
@@ -59,6 +65,8 @@ func (c *Caller) staleRead(reads []readgate.Stale) *Problem {
 	switch {
 	case len(stale) < len(reads):
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
+	case undelivered:
+		p = Problemf(StaleRead, undeliveredDetail, some(names))
 	case len(reads) == 1 && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
 	default:

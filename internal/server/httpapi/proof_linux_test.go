@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +23,11 @@ func (w *wire) awaitInput() {
 	for !socket.Readable(w.TCPConn) {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+func (a answer) blamesConnection(want bool) {
+	a.t.Helper()
+	equal(a.t, "a reset is named in "+a.problem.Detail, strings.Contains(a.problem.Detail, "connection was reset"), want)
 }
 
 // eachRefetch runs a test for each kind of fetch that would end bob's one stale read, in plain and under TLS.
@@ -47,7 +53,7 @@ func eachRefetch(t *testing.T, test func(s *site, g *watched, dial func() (*wire
 					}
 					s.do("PUT", annsShards+"claims/7", "").ok()
 				}
-				s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead)
+				s.do("PUT", bobsPlan, "fly").want(http.StatusConflict, api.StaleRead).blamesConnection(false)
 				server, client := testTLS()
 				client.ServerName = "127.0.0.1"
 				overTLS := serve(t, httpapi.Config{Gateway: g, Timeout: time.Minute, TLS: server})
@@ -73,16 +79,16 @@ func TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder(t *testing.T) {
 	eachRefetch(t, func(s *site, g *watched, dial func() (*wire, net.Conn)) {
 		w, _ := dial()
 		w.awaitInput()
-		s.do("PUT", bobsPlan, "unread").want(http.StatusConflict, api.StaleRead)
+		s.do("PUT", bobsPlan, "unread").want(http.StatusConflict, api.StaleRead).blamesConnection(true)
 		equal(s.t, "the error of closing", w.Close(), nil)
 		<-g.takenBack
-		s.do("PUT", bobsPlan, "dropped").want(http.StatusConflict, api.StaleRead)
+		s.do("PUT", bobsPlan, "dropped").want(http.StatusConflict, api.StaleRead).blamesConnection(true)
 		for range 3 {
 			w, _ = dial()
 			w.answer().ok()
 			w.reset()
 			<-g.takenBack
-			s.do("PUT", bobsPlan, "reset").want(http.StatusConflict, api.StaleRead)
+			s.do("PUT", bobsPlan, "reset").want(http.StatusConflict, api.StaleRead).blamesConnection(true)
 		}
 
 		w, stream := dial()

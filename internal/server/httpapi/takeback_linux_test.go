@@ -73,7 +73,9 @@ func (s *site) dropUnread(g *watched, path string, headers ...string) {
 
 func (s *site) wantBlindWriteRejected(path string) {
 	s.t.Helper()
-	equal(s.t, "a blind write's status", s.do("PUT", path, "unseen").status, http.StatusConflict)
+	a := s.do("PUT", path, "unseen")
+	equal(s.t, "a blind write's status", a.status, http.StatusConflict)
+	a.blamesConnection(true)
 }
 
 // reset ends the connection as a client with SO_LINGER 0 does.
