@@ -24,6 +24,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |
+| | [long-rejections](long-rejections.md) | Where is a rejection that names thousands of shards kept? |
 | | [bodies](bodies.md) | Where does content live, and in what form? |
 | | [placement](placement.md) | Which nodes hold a partition? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |

@@ -1,6 +1,6 @@
 # long-rejection-deposes-leader
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent test on real processes, by a model.
 
@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** By the code, the rejection is one entry of about 4 MB. Heartbeats wait behind it on the control lane, and a follower counts only a whole frame as its leader's word, so it stands after 300 ms. The gateway then sends the same operation to the next leader.
 
-**The entry cannot be shorter** in this format. A rejection names every stale read, a repeat of its key gets the same list, and the list is compressed already.
+**The list cannot be shorter.** A rejection names every stale read, a repeat of its key gets the same list, and the list is compressed already.
 It cannot be worked out again later, since the versions and their writers move on. One that would fit in no frame is [refused](oversized-rejection-stops-log.md).
 
 **An attempt that failed**, in `cef66d8`. While an entry with one operation of 256 KiB or more was in flight, the leader sent each heartbeat on the query lane too.
@@ -26,10 +26,8 @@ The marked test's elections went away. We then ran three real processes, each in
 The last row breaks the promised 0.7 s, so the attempt was taken out. The likely cause, which we did not confirm, is that the frozen leader's kernel still delivers the entry to one follower. That restarts its timeout, and once elected it must send the 4 MB to the other.
 The row flatters the present code, which has deposed that leader by then; a later leader's loss may cost it as much, and a killed leader once cost it 0.71 s. But the attempt gains other agents little, since the log waits for the entry either way.
 
-**What is left to try.**
-- Keep a long list out of the log, as a staged blob. That removes the wait as well as the elections, but changes the format.
-- Count the bytes of an unfinished frame as the leader's word. It has not been built. A frozen leader's kernel goes on sending, so this should be worse in the last row.
+**Fix.** A list of over 32 KiB of names is staged as a blob on the session's replicas, and the log has only its ID. [Long rejections](../long-rejections.md) has the options and the figures.
 
 Nothing shows that this caused the election in [KB24](KB24.md).
 
-**Test.** `TestALongRejectionOnSlowLinksDeposesNoLeader` in `internal/node`, which is expected to fail. It has 1,000 stale reads and links of 512 KiB/s.
+**Test.** `TestALongRejectionOnSlowLinksDeposesNoLeader` in `internal/node`, which failed before. It has 1,000 stale reads and links of 512 KiB/s.
