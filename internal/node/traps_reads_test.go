@@ -84,7 +84,9 @@ func TestReadRecordedTwiceCountsOnlyAsAnswered(t *testing.T) {
 		s.on(leader, "agent reads => plan:v1", "owner put plan 2 => accepted v2", "agent put out x => stale_read plan:v1>v2")
 		mend()
 		s.expect(read, "v1 1")
-		s.on(a, "agent reads => plan:v1", "agent get plan => v2 2", "agent reads => plan:v2", "agent put plan 3 => accepted v3")
+		// Its answer came after that rejection, so only the next decision lets a fetch replace it.
+		s.on(a, "agent reads => plan:v1", "agent put out x => stale_read plan:v1>v2")
+		s.on(a, "agent get plan => v2 2", "agent reads => plan:v2", "agent put plan 3 => accepted v3")
 	})
 }
 
