@@ -27,19 +27,19 @@ type filing struct {
 	shown    bool     // complete has been called
 }
 
-func (x *exchange) mayCommit() bool { return x.event.Kind == KindCommit || x.event.Kind == KindMCP }
+func (k Kind) mayCommit() bool { return k == KindCommit || k == KindMCP }
 
 func (f *filing) noteHead(x *exchange) {
 	if !x.req.Header.IsConnect() { // what follows that has no meaning until the tunnel is open
 		fileFollowers(x)
 	}
-	if !x.mayCommit() {
+	if !x.event.Kind.mayCommit() {
 		f.complete(x)
 	}
 }
 
 func (f *filing) noteWait(x *exchange) {
-	if !f.shown && x.mayCommit() {
+	if !f.shown && x.event.Kind.mayCommit() {
 		f.add(x, nil)
 		x.conn.hide(x, arrival.Places{Body: x.event.Kind == KindMCP, Pipeline: lookForFollowers(x)})
 	}
@@ -63,7 +63,7 @@ func (f *filing) release() {
 
 func (f *filing) noteRefusal(x *exchange, p *api.Problem) {
 	switch {
-	case !x.mayCommit():
+	case !x.event.Kind.mayCommit():
 	case retryable(p.Status):
 		if f.addWhatCame(x) {
 			skimPost(x, p)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -245,4 +246,30 @@ func TestRetryWithANewTokenIsDatedByACopyThatWasRefusedUnidentified(t *testing.T
 		got := answerOn(t, n.send("PUT "+bobsBudget, "stale", renewed, "Idempotency-Key: k")).status
 		knownbug.Open(t, "kb7-retry-after-503", got == http.StatusConflict, "the stale plan got %d", got)
 	})
+}
+
+func TestRetryIsDatedByAFirstCopyThatWaitedForTheNaming(t *testing.T) {
+	for _, path := range []string{"/v1/shards/budget?task=bob", "/docs/budget?task=bob"} {
+		for name, outage := range map[string]time.Duration{"it still waits": time.Second, "it got 503": 10 * time.Second} {
+			t.Run(name+" at "+path, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					only, known := nodetest.Start(t, nodetest.Options{}).Nodes[0], new(atomic.Bool)
+					server := httpapi.New(httpapi.Config{
+						Gateway: only.Gateway(), AdminToken: "root", ShardMounts: []httpapi.ShardMount{{Path: "/docs/"}},
+						Naming: func() (cluster.Naming, bool) { return cluster.Naming{Query: "task"}, known.Load() },
+					})
+					sound, n := pipeNode(t, only, 0), &pipedNode{server, t, listenOnPipes(t, server)}
+					sound.leaveStale(asAdmin)
+					time.Sleep(100 * time.Millisecond)
+					first := n.send("PUT "+path, "stale", asAdmin, "Idempotency-Key: k")
+					time.Sleep(outage)
+					sound.do("GET "+bobsBudget, "", asAdmin).ok()
+					time.Sleep(101 * time.Millisecond)
+					known.Store(true)
+					equal(t, "the retry's status", answerOn(t, n.send("PUT "+path, "stale", asAdmin, "Idempotency-Key: k")).status, http.StatusConflict)
+					answerOn(t, first)
+				})
+			})
+		}
+	}
 }

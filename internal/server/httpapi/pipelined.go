@@ -3,8 +3,12 @@ package httpapi
 import (
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"readgate/internal/core/arrival"
 	"readgate/internal/server/http1"
 	"readgate/internal/server/mcpapi"
+	"readgate/internal/server/meaning"
 )
 
 // A first copy may be pipelined behind a slow request, and the node never begins it if the client hangs up
@@ -13,8 +17,7 @@ import (
 // fileFollowers enters the requests behind x, as far as the node has taken them from the socket. It uses up no input, and does not wait.
 func fileFollowers(x *exchange) {
 	for header, body := range x.req.Followers {
-		next := &exchange{server: x.server, conn: x.conn, req: http1.Request{Header: header}}
-		next.fileFollower(body)
+		x.conn.fileFollower(header, body)
 	}
 }
 
@@ -40,15 +43,22 @@ func leavesFirstCopies(x *exchange) bool {
 	return x.answer.Broken() && x.conn.hidden != nil && !x.req.Unread() && x.conn.HasLeft() && x.server.arrivals.JustStalled(time.Now())
 }
 
-// fileFollower files a request of which only the head has been parsed. It has the date of the one ahead.
-func (x *exchange) fileFollower(body []byte) {
-	x.caller.Arrived = x.conn.Arrived()
-	x.event.Kind = KindAdmin // for which match does not wait
-	if _, p := x.match(); p != nil || !x.mayCommit() {
+// fileFollower enters a pipelined request, given its head and what has come of its body. It has the date of the request ahead.
+func (c *conn) fileFollower(header *http1.Header, body []byte) {
+	var t target
+	kind, _, _ := c.match(header, &t)
+	if !kind.mayCommit() {
 		return
 	}
-	if x.event.Kind != KindMCP {
-		body = nil
+	var keys []string
+	if kind == KindMCP {
+		keys = mcpapi.Keys(body)
 	}
-	x.filing.add(x, mcpapi.Keys(body))
+	if key, _ := meaning.Key(header); key != "" {
+		keys = append(keys, key)
+	}
+	s := c.server
+	s.arrivals.Add(arrival.Entry{
+		Span: s.cfg.Gateway.SpanSince(c.Arrived()), Sender: s.sender(c.headOf(header, &t, kind)), Path: xxh3.HashString(t.path),
+	}, keys...)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
 )
 
@@ -16,8 +17,8 @@ import (
 // others. Nothing in this package opens a connection, so no request is ever forwarded.
 
 // host returns the name by which the request addresses this node.
-func (x *exchange) host() string {
-	return identity.HostOf(cmp.Or(x.target.authority, string(x.req.Header.Host())))
+func (t *target) host(h *http1.Header) string {
+	return identity.HostOf(cmp.Or(t.authority, string(h.Host())))
 }
 
 // isNamed reports whether the operator has said that this node answers to a host.
@@ -27,19 +28,19 @@ func (c *Config) isNamed(host string) bool {
 }
 
 // checkProxied refuses a request that asks this node, as a proxy, for another host.
-func (x *exchange) checkProxied() *api.Problem {
-	if x.req.Header.IsConnect() {
-		x.target = target{authority: x.target.path}
+func (c *conn) checkProxied(h *http1.Header, t *target) *api.Problem {
+	if h.IsConnect() {
+		*t = target{authority: t.path}
 	}
-	if tunnel := x.conn.peer.Tunnel; tunnel != nil && x.target.authority == "" {
-		x.target.authority = tunnel.Host
+	if tunnel := c.peer.Tunnel; tunnel != nil && t.authority == "" {
+		t.authority = tunnel.Host
 	}
-	if x.target.authority == "" {
+	if t.authority == "" {
 		return nil
 	}
-	cfg, host := &x.server.cfg, x.host()
+	cfg, host := &c.server.cfg, t.host(h)
 	address, _ := netip.ParseAddr(host)
-	if cfg.isNamed(host) || identity.IsLocalhost(host) || address.IsLoopback() || host == identity.HostOf(cfg.OwnHost) || host == identity.HostOf(x.conn.LocalAddr().String()) {
+	if cfg.isNamed(host) || identity.IsLocalhost(host) || address.IsLoopback() || host == identity.HostOf(cfg.OwnHost) || host == identity.HostOf(c.LocalAddr().String()) {
 		return nil
 	}
 	return api.Problemf(api.Forbidden, "This proxy forwards nothing, and does not answer for the host %.80q: reach that host directly, by listing it in NO_PROXY, or have the operator name it in --mount or --allowed-hosts.", host)

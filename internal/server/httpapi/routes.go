@@ -12,8 +12,12 @@ import (
 
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
-	handle, p := x.match()
+	kind, handle, p := x.conn.match(x.req.Header, &x.target)
+	x.event.Kind = kind
 	x.filing.noteHead(x)
+	if kind == KindCommit && x.target.mounted && x.target.query != "" {
+		p = x.refuseOwnQuery()
+	}
 	if x.event.Kind != KindRead && x.event.Kind != KindCommit && x.event.Kind != KindMCP {
 		x.GoAlone() // the others have no use for the round, and some take long
 	}
@@ -35,23 +39,22 @@ func (x *exchange) route() *api.Problem {
 	return p
 }
 
-// match takes the request's URL apart, and returns its handler.
-func (x *exchange) match() (handle handler, p *api.Problem) {
-	if x.target, p = parseTarget(string(x.req.Header.RequestURI())); p != nil {
-		return nil, p
+// match takes apart the URL of a request on the connection, which may be a pipelined one, and returns its handler. It does not wait.
+func (c *conn) match(h *http1.Header, t *target) (kind Kind, handle handler, p *api.Problem) {
+	if *t, p = parseTarget(string(h.RequestURI())); p != nil {
+		return KindOther, nil, p
 	}
-	if p := x.checkProxied(); p != nil {
-		return nil, p
+	if p := c.checkProxied(h, t); p != nil {
+		return KindOther, nil, p
 	}
-	if p := x.followMount(); p != nil {
-		return nil, p
+	if p := t.followMount(h, c.server.cfg.ShardMounts); p != nil {
+		return KindOther, nil, p
 	}
-	x.event.Kind, handle = x.handler()
-	return handle, nil
+	kind, handle = handlerOf(h, t.path)
+	return kind, handle, nil
 }
 
-func (x *exchange) handler() (Kind, handler) {
-	h, path := x.req.Header, x.target.path
+func handlerOf(h *http1.Header, path string) (Kind, handler) {
 	fetch := h.IsGet() || h.IsHead()
 	switch {
 	case path == "/v1/shards", path == "/v1/shards/" && fetch:

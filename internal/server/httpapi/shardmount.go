@@ -8,6 +8,7 @@ import (
 
 	"readgate"
 	"readgate/internal/server/api"
+	"readgate/internal/server/http1"
 	"readgate/internal/server/identity"
 	"readgate/internal/server/urltext"
 )
@@ -61,8 +62,7 @@ func ParseShardMount(text string) (ShardMount, error) {
 
 // followMount rewrites the target, if it lies in a mount, to the one under /v1/shards
 // that it stands for. The longest path wins, and between equals one that names the host.
-func (x *exchange) followMount() *api.Problem {
-	mounts, t := x.server.cfg.ShardMounts, &x.target
+func (t *target) followMount(h *http1.Header, mounts []ShardMount) *api.Problem {
 	if len(mounts) == 0 || beneathAny(t.path, agentsPaths) {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (x *exchange) followMount() *api.Problem {
 	if p != nil || beneathAny(path, commandsPaths) {
 		return p
 	}
-	host, ours := x.host(), beneathAny(path, operatorsPaths)
+	host, ours := t.host(h), beneathAny(path, operatorsPaths)
 	var best ShardMount
 	for _, m := range mounts {
 		applies := (m.Host == host || m.Host == "" && !ours) && strings.HasPrefix(path, m.Path)
@@ -82,24 +82,20 @@ func (x *exchange) followMount() *api.Problem {
 		return nil
 	}
 	name := best.Folder + path[len(best.Path):]
-	isFetch := x.req.Header.IsGet() || x.req.Header.IsHead()
+	isFetch := h.IsGet() || h.IsHead()
 	switch {
 	case isFetch && strings.HasSuffix(path, "/"):
 		t.path, t.query = "/v1/shards", "prefix="+strings.ReplaceAll(url.QueryEscape(name), "+", "%20")+"&"+t.query
-	case !isFetch && t.query != "":
-		if p := x.refuseOwnQuery(name); p != nil {
-			return p
-		}
-		fallthrough
 	default:
 		t.path, t.mounted = shardsPath+url.PathEscape(name), true
 	}
 	return nil
 }
 
-// refuseOwnQuery refuses a write whose query holds anything but the session's name.
+// refuseOwnQuery refuses a write at a mount whose query holds anything but the session's name.
 // The service that was here may have told /item?id=1 from /item?id=2.
-func (x *exchange) refuseOwnQuery(shard string) *api.Problem {
+func (x *exchange) refuseOwnQuery() *api.Problem {
+	shard, _ := x.shardAfter(shardsPath) // which followMount has escaped
 	naming, p := x.server.identity.AwaitNaming(x.ctx, x.head().Route, identifying{x})
 	values, err := url.ParseQuery(x.target.query)
 	if values.Del(naming.Query); p == nil && (err != nil || len(values) > 0) {
