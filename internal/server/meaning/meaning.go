@@ -5,7 +5,7 @@
 // parameter and media type that is known to change what a write means has a row in table.go, and
 // is either obeyed or refused with the cause. journal/meaning.md has the audit behind the rows.
 //
-// A request that has none of them costs one look-up for each of its headers, and no allocation.
+// A request that has none of them costs one pass over its header lines, and no allocation.
 package meaning
 
 import (
@@ -50,7 +50,11 @@ func (r *Request) CheckHead() *api.Problem {
 func hasRule(lines []byte) bool {
 	var lower [maxNameBytes]byte
 	for line := range bytes.Lines(lines) {
-		name := line[:min(max(bytes.IndexByte(line, ':'), 0), maxNameBytes)]
+		length := bytes.IndexByte(line, ':')
+		if length < 0 || nameLengths[line[0]%32]>>length&1 == 0 {
+			continue
+		}
+		name := line[:length]
 		for i, b := range name {
 			lower[i] = b | 0x20 // which leaves digits and hyphens as they are
 		}

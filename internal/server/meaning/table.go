@@ -143,6 +143,14 @@ var headers, parameters = func() (headers, parameters map[string]*rule) {
 	return headers, parameters
 }()
 
+// nameLengths has, for each first letter in either case, a bit for the length of each header that has a rule. It rules out most others at once.
+var nameLengths = func() (lengths [32]uint64) {
+	for name := range headers {
+		lengths[name[0]%32] |= 1 << len(name)
+	}
+	return lengths
+}()
+
 // matters reports whether a header can change what a write means.
 func matters(header string) bool {
 	return headers[strings.ToLower(header)] != nil || slices.Contains(keyHeaders, textproto.CanonicalMIMEHeaderKey(header))
