@@ -18,9 +18,9 @@ A Python agent that wrote 50 KB to a node at its limit on connections died befor
 
 **What is left.** These still get an HTTP status:
 
-- A notification, which can be given no answer.
+- A cancellation in an outage. A 202 would say that it holds on every node. Other notifications, such as `initialized`, ask for nothing and get 202.
 - A post that the node passes over, if it is over 2 KiB and is not one call of a tool with its ID near the start or last, or if its upload takes over 4 s.
-- A batch that has a notification, or [over eight messages](unchecked-posts-take-memory.md).
+- A batch that has a cancellation, or [over eight messages](unchecked-posts-take-memory.md).
 - Any post behind a proxy that reaches no node. The proxy does not read JSON-RPC, so no fix is possible there.
 
 Nothing wrong is accepted in any of them. The session is the URL's, so an agent that connects again has lost nothing.

@@ -46,8 +46,13 @@ func (x *exchange) refusePost(post []byte, p *api.Problem) {
 
 // sendToolErrors sends what refusePost has made of p. Observers are shown p itself.
 func (x *exchange) sendToolErrors(p *api.Problem) {
-	x.begin(http.StatusOK)
-	x.send(jsonType, x.post.toolErrors)
+	if len(x.post.toolErrors) == 0 {
+		x.begin(http.StatusAccepted)
+		x.send(textType, nil)
+	} else {
+		x.begin(http.StatusOK)
+		x.send(jsonType, x.post.toolErrors)
+	}
 	x.event.Status, x.event.Code = p.Status, p.Code
 }
 

@@ -119,10 +119,11 @@ func TestARefusalForLoadIsAToolError(t *testing.T) {
 	equal(t, "ID", got.ID, 6)
 	equal(t, "code", got.code(), readgate.Overloaded)
 
+	busy.postMCP(`{"jsonrpc": "2.0", "method": "notifications/initialized"}`).want(202, "")
+
 	for name, post := range map[string]string{
 		"a large batch": "[" + asTheSDKsDo + "]", "a long batch": pings,
 		"a batch with a notification": fmt.Sprintf("[%s, %s]", toolCall(7, "read", readBudget), cancelFirst),
-		"a notification":              `{"jsonrpc": "2.0", "method": "notifications/initialized"}`,
 	} {
 		status := busy.postMCP(post).status
 		knownbug.Open(t, "mcp-refusal-kills-python-agent", status < 300, "%s got the status %d", name, status)

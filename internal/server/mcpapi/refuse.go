@@ -11,21 +11,25 @@ import (
 // maxRefusedMessages keeps a refusal small. Its sender may be unknown, and is not charged for it.
 const maxRefusedMessages = 8
 
-// Refuse returns the answer that gives p to each request of a post which is not to be served.
-// It returns nil if only HTTP can say so: the post is malformed, has a notification, or is a long batch.
+// Refuse returns the answer that gives p to each request of a post which is not to be served. That is empty if the post
+// has no request. It is nil if only HTTP can refuse the post, which is malformed, has a cancellation, or is a long batch.
 func Refuse(body []byte, p *api.Problem) []byte {
 	messages, isBatch, failed := parse(body)
-	if failed != nil || len(messages) > maxRefusedMessages || slices.ContainsFunc(messages, func(m message) bool { return !m.isRequest() }) {
+	if failed != nil || len(messages) > maxRefusedMessages || slices.ContainsFunc(messages, func(m message) bool { return m.cancels() }) {
 		return nil
 	}
 	var responses [][]byte
 	for _, m := range messages {
 		switch {
+		case !m.isRequest(): // serving it would have done nothing either
 		case m.Method != "tools/call":
 			responses = append(responses, appendError(nil, &m, &failure{internalError, p}))
 		default:
 			responses = append(responses, appendOutput(nil, &m, output{about: p}, true))
 		}
+	}
+	if responses == nil {
+		return []byte{}
 	}
 	if !isBatch {
 		return responses[0]
