@@ -16,4 +16,12 @@ Five stricter rules were tried before. The only one that saved the updates, judg
 **What narrows it.** Rule 12 rejects whole writes that are in flight together. A name that looks shared is reported. Two ways of sharing a name without meaning to are closed:
 [http-proxy-uses-agents-own-login](http-proxy-uses-agents-own-login.md) and [join-advice-splits-sessions](join-advice-splits-sessions.md).
 
+A write can [name the version that it rests on](../sub-agents.md), and an MCP write must once its session has fetched one version of the shard twice. That closes history 1 for MCP.
+
+**What is left.**
+- Plain HTTP, where an agent cannot be asked.
+- A model that gives no version, if no two fetches met one version. One sub-agent writes a shard, another reads it, and the first writes it again from memory. The second's write is then accepted.
+- A shard that a sub-agent read and does not write. If another sub-agent changes it, or reads it again, the session's read is current.
+- A model that copies `current` from a rejection without reading.
+
 **Test.** `TestAgentsThatShareANameLoseNoUpdate` in `internal/node`, expected to fail.

@@ -9,6 +9,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 const (
@@ -175,4 +176,13 @@ func TestMCPHeadersMustAgreeWithTheBody(t *testing.T) {
 		answer := s.postMCP(body, newest, calls, "Mcp-Name: =?base64?ZGVsZXRl?=").ok().body
 		equal(t, answer+" has its type", strings.Contains(answer, `"resultType"`), true)
 	}
+}
+
+func TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode(t *testing.T) {
+	const put = "PUT /s/a/v1/shards/plan"
+	cutOff := newStub()
+	cutOff.err = &readgate.Refusal{Code: readgate.Unavailable, Detail: "Try again."}
+	serve(t, httpapi.Config{Gateway: cutOff}).dial(head(put, asChunks)+"4\r\nplan\r\n"+lastChunk).answer().want(503, readgate.Unavailable)
+	status := serve(t, httpapi.Config{Gateway: newStub()}).dial(head(put, "Content-Length: 0")).answer().status
+	knownbug.Open(t, "spent-stream-empties-shard", status != 200, "the retry got %d", status)
 }
