@@ -12,8 +12,11 @@ import (
 // MaxHeadBytes bounds a request's line and headers together.
 const MaxHeadBytes = 16 << 10
 
-// ErrHeadTooLarge is the error of a head that is over MaxHeadBytes.
-var ErrHeadTooLarge = errors.New("the request's head is too large")
+// The errors of a head that is over MaxHeadBytes.
+var (
+	ErrHeadTooLarge = errors.New("the request's head is too large")
+	ErrURLTooLong   = errors.New("the request's first line is too long")
+)
 
 // A Header is a request's line and headers.
 type Header = fasthttp.RequestHeader
@@ -49,6 +52,9 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	if err != nil {
 		r.unread, r.last = true, true
 		if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+			if !bytes.ContainsRune(r.buffered(), '\n') {
+				return ErrURLTooLong
+			}
 			return ErrHeadTooLarge
 		}
 		return err

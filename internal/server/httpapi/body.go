@@ -90,7 +90,7 @@ func (x *exchange) fill(n int) *api.Problem {
 		if transfer == nil && cap(body) > trustedBodyBytes {
 			transfer = x.conn.watchTransfer()
 		}
-		// A read of a chunk returns only when it is full, so a longer one would hide the steps.
+		// No read goes past the end of a step, so that each step is seen.
 		step := (len(body)/admission.StepBytes + 1) * admission.StepBytes
 		read, err := x.req.Read(body[len(body):min(n, cap(body), step)])
 		x.body.extend(read)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"sync"
 
@@ -77,6 +78,10 @@ func unreadable(err error) *api.Problem {
 	switch {
 	case errors.Is(err, http1.ErrHeadTooLarge):
 		return api.Problemf(api.HeadersTooLarge, "The URL and headers are over %d bytes: send fewer or shorter ones.", MaxHeaderBytes)
+	case errors.Is(err, http1.ErrURLTooLong):
+		p := api.Problemf(api.HeadersTooLarge, "The URL is over %d bytes: send a shorter one, with any content in the body.", MaxHeaderBytes)
+		p.Status, p.Title = http.StatusRequestURITooLong, http.StatusText(http.StatusRequestURITooLong)
+		return p
 	case errors.Is(err, http1.ErrNoLength):
 		return api.Problemf(api.BadRequest, "The request does not say how long its body is, and nothing was written: send it again with a Content-Length, which is 0 for no content, or with Transfer-Encoding: chunked.")
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -27,3 +27,9 @@ func TestBodyOfUnknownLengthIsNotTakenForEmpty(t *testing.T) {
 	equal(t, "content", string((<-g.commits).Writes[0].Content), "text")
 	s.dial(head("DELETE /s/a/v1/shards/a")).answer().ok()
 }
+
+func TestOverlongURLIsToldFromOverlongHeaders(t *testing.T) {
+	s, long := serve(t, httpapi.Config{Gateway: newStub()}), strings.Repeat("x", httpapi.MaxHeaderBytes)
+	s.dial(head("GET /s/a/v1/shards/"+long)).answer().want(414, api.HeadersTooLarge)
+	s.dial(head("GET /s/a/v1/shards/a", "X: "+long)).answer().want(431, api.HeadersTooLarge)
+}
