@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"readgate/internal/base/assert"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -90,6 +91,7 @@ func (b *batch) Serve() {
 		b.finish(x)
 	}
 	for x := range b.continued.drain() {
+		b.turnTo(x)
 		x.change.committing.Continue(&b.round)
 		b.advance(x, nil)
 	}
@@ -102,7 +104,7 @@ func (b *batch) Serve() {
 		for x := range b.composed.drain() {
 			b.turnTo(x)
 			x.deliver()
-			b.written.push(x)
+			b.written.push(b.turnFrom(x))
 		}
 		b.announce()
 		for x := range b.answered.drain() {
@@ -115,6 +117,7 @@ func (b *batch) Serve() {
 		b.round.AwaitFetch()
 		b.begun, b.fetching = b.fetching, b.begun
 	}
+	assert.That(b.idle(), "a batch ends with no request left")
 	b.deadline = nil
 	b.server.batches.Put(b)
 }
@@ -169,7 +172,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	x.filing.complete(x)
 	x.filing.release()
 	if p == overloaded {
-		x.turnAway()
+		b.turnAway(x)
 		return
 	}
 	if p != nil {
@@ -183,9 +186,9 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 		if b.deadline == nil {
 			b.deadline = x.budget.bare()
 		}
-		b.begun.push(x)
+		b.begun.push(b.turnFrom(x))
 	case x.caller.Delivery.Pending():
-		b.composed.push(x)
+		b.composed.push(b.turnFrom(x))
 	default:
 		x.conclude()
 	}
@@ -202,12 +205,24 @@ func (b *batch) announce() {
 }
 
 // turnTo makes x the request that is being served.
-func (b *batch) turnTo(x *exchange) { x.batch = b }
+func (b *batch) turnTo(x *exchange) {
+	assert.That(x.batch == nil && x.conn != nil, "a request is served by one batch at a time, and not after its end")
+	x.batch = b
+}
+
+// turnFrom undoes that, and returns x for a queue or a lobby. Another goroutine may take it from there at once.
+func (b *batch) turnFrom(x *exchange) *exchange {
+	assert.That(x.batch == b, "a request is put aside by the batch that serves it")
+	assert.That(x.req.Header == nil, "a request that is put aside has left the parser to the next")
+	x.batch = nil
+	return x
+}
 
 // GoAlone implements wait.Sharer. It leaves the batch nothing to do but this request.
 func (x *exchange) GoAlone() {
 	x.filing.release()
 	b := x.batch
+	assert.That(b != nil, "a request waits only while it is being served")
 	if b.idle() {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"readgate/internal/base/assert"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
@@ -21,7 +22,7 @@ const MaxHeaderBytes = http1.MaxHeadBytes
 type exchange struct {
 	server *Server
 	conn   *conn
-	batch  *batch
+	batch  *batch // nil while it lies in a queue or a lobby
 	next   step
 
 	// What was asked, and by whom.
@@ -94,6 +95,7 @@ func unreadable(err error) *api.Problem {
 
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
+	assert.That(x.next.none(), "a request ends with no step left")
 	c := x.conn
 	if c.Followed() {
 		fileFollowers(x)

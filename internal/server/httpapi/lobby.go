@@ -46,8 +46,9 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 
 // queueForWork sees to a request whose handler has stopped in inTurn.
 func (b *batch) queueForWork(x *exchange) {
-	asleep, err := x.pass.Queue(x.ctx, x.next.cost, x)
+	asleep, err := x.pass.Queue(x.ctx, x.next.cost, b.turnFrom(x))
 	if !asleep {
+		b.turnTo(x)
 		b.advance(x, x.afterQueue(err))
 	}
 }
@@ -80,13 +81,13 @@ func (x *exchange) afterQueue(err error) *api.Problem {
 }
 
 // turnAway gives back all that a refused request holds, and leaves its answer to a later batch.
-func (x *exchange) turnAway() {
+func (b *batch) turnAway(x *exchange) {
 	x.req.SkipBuffered()
 	x.req.ReleaseParser()
 	x.body.release()
 	x.pass.Leave()
 	x.next.then((*exchange).sendOverloaded)
-	x.server.refused.Enter(x)
+	b.server.refused.Enter(b.turnFrom(x))
 }
 
 func (x *exchange) sendOverloaded() *api.Problem {

@@ -15,6 +15,8 @@ type step struct {
 	cost     int
 }
 
+func (s *step) none() bool { return s.resume == nil && s.admitted == nil }
+
 // then has a handler called when a batch next takes the request up.
 func (s *step) then(rest handler) {
 	assert.That(s.resume == nil, "a request has one next step")
@@ -29,7 +31,7 @@ func (s *step) takeResume() (rest handler) {
 
 // whenAdmitted has a handler called once the node has room for its work.
 func (s *step) whenAdmitted(cost int, rest handler) {
-	assert.That(s.admitted == nil && s.resume == nil, "a request queues for work before it joins a round")
+	assert.That(s.none(), "a request queues for work before it joins a round")
 	s.admitted, s.cost = rest, cost
 }
 
