@@ -19,6 +19,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
@@ -43,9 +44,20 @@ func TestReadIsSettledOnlyOnceItsAnswerIsWritten(t *testing.T) {
 	})
 }
 
+// A finishing stub says when the server has begun to wait for a commit. Only then may another goroutine call its HungUp.
+type finishing struct {
+	*stub
+	waiting chan struct{}
+}
+
+func (g finishing) FinishCommit(ctx context.Context, c gateway.Committing) (readgate.Outcome, error) {
+	close(g.waiting)
+	return g.stub.FinishCommit(ctx, c)
+}
+
 func TestHangingUpIsSeenBeforeTheWrite(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		g := newStub()
+		g := finishing{newStub(), make(chan struct{})}
 		g.hold = make(chan struct{})
 		cfg, dial := httpapi.Config{Gateway: g}, net.Dial
 		if secure {
@@ -65,6 +77,7 @@ func TestHangingUpIsSeenBeforeTheWrite(t *testing.T) {
 		}
 		<-g.reads
 		commit := <-g.commits
+		<-g.waiting
 		equal(t, "hung up while waiting", commit.HungUp(), false)
 		for _, c := range conns { // the reader's first
 			c.Close()
