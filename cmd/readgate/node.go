@@ -239,8 +239,9 @@ var errNodeFailed = errors.New("the node cannot go on")
 // serve answers agents until ctx ends, and then leaves so that none of them notices.
 func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.Server, logger *slog.Logger) error {
 	// Until now connections were refused, which sends agents to another node at once.
-	// Idle ones time out, so they need no keep-alive, which costs four system calls each.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", o.listen)
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // such a listener does not pass on all its options to its connections
+	listener, err := config.Listen(ctx, "tcp", o.listen)
 	if err != nil {
 		return err
 	}
