@@ -59,6 +59,8 @@ type write struct {
 	shard   nameID
 	partial bool
 	state
+	named   bool
+	restsOn readgate.Position
 }
 
 // A state is what a shard holds at some version, as far as it is known.
@@ -197,9 +199,9 @@ func (t *table) addDetail(key string, op *history.Op) uint32 {
 		shards: convert(op.Shards, t.names.id),
 		writes: convert(op.Writes, func(w history.Write) write {
 			if w.Delete {
-				return write{t.names.id(w.Shard), false, state{presence: absent}}
+				return write{t.names.id(w.Shard), false, state{presence: absent}, w.Named, w.RestsOn}
 			}
-			return write{t.names.id(w.Shard), w.Partial, state{present, w.After}}
+			return write{t.names.id(w.Shard), w.Partial, state{present, w.After}, w.Named, w.RestsOn}
 		}),
 		stale: convert(op.Stale, func(s history.Stale) staleEntry {
 			return staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}
@@ -227,7 +229,7 @@ func (t *table) op(id opID) history.Op {
 	d := t.detail(id)
 	op.NotBeforeNanos, op.Shards = d.notBeforeNanos, convert(d.shards, t.name)
 	op.Writes = convert(d.writes, func(w write) history.Write {
-		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content}
+		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content, Named: w.named, RestsOn: w.restsOn}
 	})
 	op.Stale = convert(d.stale, func(s staleEntry) history.Stale {
 		return history.Stale{Shard: t.name(s.subject.name()), Listing: s.subject.listing(), Read: s.read, Current: s.current}

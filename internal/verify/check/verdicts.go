@@ -69,6 +69,7 @@ func (m *memory) checkVerdict(cm *commit) {
 	case accepted:
 		m.counts.Accepted++
 		m.checkTargetsRead(cm)
+		m.checkNamedVersions(cm)
 	case staleRead:
 		needless = !m.checkStaleList(cm)
 	case unreadTarget:
@@ -140,6 +141,10 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			isStale = isNamed
 		} else {
 			m.checkCurrent(sub, e.current, cm.span, cm.op)
+		}
+		if cm.restsOn(e) {
+			needed = true
+			continue
 		}
 		counts := m.mayCount(sub, cm, isNamed)
 		if (counts || m.impliesAbsence(cm, e)) && m.spared(sub, cm, e) {

@@ -11,6 +11,7 @@ package history
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -95,6 +96,9 @@ type Write struct {
 	// After is the content that the sender expects the shard to have if the
 	// commit is accepted. The zero Digest expects nothing in particular.
 	After Digest
+	// Named is set if the write says in its "version" that it rests on RestsOn.
+	Named   bool
+	RestsOn readgate.Position
 }
 
 // A Stale is one entry of a stale_read's list.
@@ -165,6 +169,12 @@ func (op *Op) Fields(c *wire.Codec) {
 	if beforeNanos := op.StartNanos - op.NotBeforeNanos; c.Added(1, op.NotBeforeNanos != 0) {
 		if wire.Int(c, &beforeNanos); c.Reading() {
 			op.NotBeforeNanos = op.StartNanos - beforeNanos
+		}
+	}
+	if c.Added(2, slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Named })) {
+		for i := range op.Writes {
+			c.Bool(&op.Writes[i].Named)
+			wire.Int(c, &op.Writes[i].RestsOn)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -80,13 +81,17 @@ func (w Write) String() string {
 	if w.Partial {
 		verb = "edit"
 	}
+	shard := strconv.Quote(w.Shard)
+	if w.Named {
+		shard += fmt.Sprint(" on version ", w.RestsOn)
+	}
 	switch {
 	case w.Delete:
-		return fmt.Sprintf("delete %q", w.Shard)
+		return "delete " + shard
 	case w.After == Digest{}:
-		return fmt.Sprintf("%s %q", verb, w.Shard)
+		return verb + " " + shard
 	default:
-		return fmt.Sprintf("%s %q %v", verb, w.Shard, w.After)
+		return fmt.Sprintf("%s %s %v", verb, shard, w.After)
 	}
 }
 
