@@ -33,6 +33,9 @@ func Paced(ln net.Listener, pacing Pacing) (net.Listener, error) {
 	return l, p.watch(&l.descriptor, fd)
 }
 
+// Reserve makes room at once for n descriptors, so that a first burst of connections is not held up.
+func Reserve(n int) { kernel.Reserve(n) }
+
 type pacedListener struct {
 	descriptor
 	addr net.Addr

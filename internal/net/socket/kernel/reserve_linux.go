@@ -1,4 +1,4 @@
-package socket
+package kernel
 
 import "golang.org/x/sys/unix"
 
