@@ -8,10 +8,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 )
 
-const worldPackage = "readgate/internal/verify/sim/world"
+const (
+	worldPackage  = "readgate/internal/verify/sim/world"
+	socketPackage = "readgate/internal/net/socket"
+	modelPackage  = "readgate/internal/verify/sim/kernel"
+)
 
 // The files that join the edited runtime to package world.
 var (
@@ -38,6 +43,9 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 		if err := sources.apply(e); err != nil {
 			return "", err
 		}
+	}
+	if err := sources.redirect(socketPackage, socketPackage+"/kernel", modelPackage); err != nil {
+		return "", err
 	}
 	for pkg, text := range map[string]string{"runtime": runtimeFile, worldPackage: hooksFile} {
 		if err := sources.add(pkg, text); err != nil {
@@ -90,7 +98,9 @@ func (s *sources) load(pkg string) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.text[path] = string(text)
+		if !s.edited[path] { // by a marker
+			s.text[path] = string(text)
+		}
 	}
 	return s.files[pkg], nil
 }
@@ -110,6 +120,15 @@ func (s *sources) apply(e edit) error {
 		return fmt.Errorf("package %s has %q %d times, and internal/verify/sim expects it once: update the edit there", e.pkg, e.old, found)
 	}
 	return nil
+}
+
+// redirect makes a package import one package in place of another.
+func (s *sources) redirect(pkg, from, to string) error {
+	paths, err := s.load(pkg)
+	for _, path := range paths {
+		s.text[path], s.edited[path] = strings.Replace(s.text[path], strconv.Quote(from), strconv.Quote(to), 1), true
+	}
+	return err
 }
 
 func (s *sources) add(pkg, text string) error {

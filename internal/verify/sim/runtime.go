@@ -13,6 +13,10 @@ var runtimeEdits = []edit{
 		if p := getg().process; p != nil { sec += p.WallOffsetNanos / 1e9 }
 		return sec, nsec, bubble.now` + "\n"},
 
+	// A timer's function runs in the process that set it.
+	after("time", "func AfterFunc(d Duration, f func()) *Timer {\n", "if Bind != nil { f = Bind(f) }\n"),
+	{"time", "func goFunc(", "var Bind func(func()) func()\nfunc goFunc("},
+
 	// Time passes while a goroutine waits for a mutex, whose holder may be waiting
 	// for a slow disk. And a goroutine can be stalled just before it takes one.
 	after("runtime", "var isIdleInSynctest = [len(waitReasonStrings)]bool{\n",

@@ -29,12 +29,15 @@ type agent struct {
 	unsure bool
 	// loyalty is the chance that a task uses the same node as the last, which may then keep a copy of the session.
 	loyalty float64
+	// mcpShare is the chance that a fetch or a commit is a call of a tool.
+	mcpShare float64
 }
 
 func (w *world) runAgent() {
-	a := &agent{client: client{world: w}, loyalty: pick(0, 0, 0.8, 0.95)}
+	a := &agent{client: client{world: w, pool: w.newPool()}, loyalty: pick(0, 0, 0.8, 0.95), mcpShare: pick(0, 0, 0, 0.3, 0.9)}
 	if w.faults != nil {
 		a.flakiness = pick(0, 0.01, 0.1)
+		a.pool.resetsAfter, a.pool.ignoresClose = pick(0, 0, 0, spread(10*time.Millisecond, 3*time.Second)), chance(0.1)
 	}
 	for a.forget(); !w.stopping; {
 		a.task()
@@ -129,6 +132,8 @@ func (a *agent) headOrFetch() {
 		a.read(history.Head, shard)
 	case chance(0.05):
 		a.askIfExists(shard)
+	case chance(0.03):
+		a.fetchSeveral()
 	case chance(0.01):
 		for range 12 { // more than a session keeps records of
 			a.fetch(shard)
@@ -140,8 +145,28 @@ func (a *agent) headOrFetch() {
 }
 
 func (a *agent) fetch(shard string) {
-	op, content := a.read(history.Get, shard)
-	if op.Unknown() {
+	if chance(a.mcpShare) {
+		a.remember(a.send(readCall(a.unique("call"), shard)))
+	} else {
+		a.remember(a.send(readRequest(history.Get, shard)))
+	}
+}
+
+// fetchSeveral pipelines its requests.
+func (a *agent) fetchSeveral() {
+	var requests []request
+	for range 2 + rand.IntN(3) {
+		requests = append(requests, readRequest(history.Get, a.shard()))
+	}
+	_, exchanges := a.pipeline(pick(0, spread(100*time.Microsecond, 10*time.Millisecond)), requests...)
+	for _, x := range exchanges {
+		a.remember(x)
+	}
+}
+
+func (a *agent) remember(fetch *exchange) {
+	op, shard, content := fetch.Op, fetch.Shard, fetch.content
+	if !shows(op) {
 		a.unsure = a.unsure || op.EndNanos != 0
 		return
 	}
@@ -165,26 +190,39 @@ func (a *agent) planFor(shards ...string) plan {
 	if chance(0.7) {
 		p.key = a.unique("key")
 	}
+	if chance(a.mcpShare) {
+		p.call = a.unique("call")
+	}
 	for _, shard := range shards {
-		w, after := a.write(shard)
+		w, after := a.makeWrite(shard)
 		expected := history.Write{Shard: shard, Delete: w.Kind == readgate.Delete, Partial: w.Kind == readgate.Append || w.Kind == readgate.Edit}
-		if after != nil {
+		if base, known := a.memory[shard]; known && (base.Exists || !expected.Partial) && (chance(0.3) || p.call != "" && chance(0.8)) {
+			w.RestsOn = &base.Version
+		}
+		// A commit that is delayed or sent again may meet later reads than it was planned on, unless it names its base.
+		if after != nil && (!expected.Partial || w.RestsOn != nil || !a.unsure && a.faults == nil) {
 			expected.After = a.contents.keep(after)
 		}
 		p.writes, p.expected = append(p.writes, w), append(p.expected, expected)
+	}
+	for i, w := range p.writes {
+		if w.RestsOn != nil && !p.isPlain() {
+			p.expected[i].Named, p.expected[i].RestsOn = true, *w.RestsOn
+		}
 	}
 	a.contents.note(p)
 	return p
 }
 
-// write returns a write, and the content after it if that is certain.
-func (a *agent) write(shard string) (w readgate.Write, after []byte) {
-	base, known := a.memory[shard]
+// makeWrite returns a write, and the content after it if it is made on the version in memory.
+func (a *agent) makeWrite(shard string) (w readgate.Write, after []byte) {
+	base := a.memory[shard]
 	line := []byte(a.unique("line") + ".\n")
 	w = readgate.Write{Shard: shard}
 	switch lines := slices.Collect(bytes.Lines(base.Content)); {
 	case chance(0.1):
-		return readgate.Write{Shard: shard, Kind: readgate.Delete}, nil
+		w.Kind = readgate.Delete
+		return w, nil
 	case len(lines) == 0 || len(base.Content) > maxContentBytes || chance(0.25):
 		w.Content = text(line, pick(0, 200, 1500, maxContentBytes/2))
 		return w, w.Content
@@ -198,15 +236,6 @@ func (a *agent) write(shard string) (w readgate.Write, after []byte) {
 		old := pick(lines...)
 		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: string(old), New: string(line)}}
 		after = bytes.Replace(base.Content, old, line, 1)
-	}
-	// A commit that is delayed or sent again may meet later reads than it was planned
-	// on, unless it names its base.
-	if known && chance(0.6) {
-		w.Condition = &readgate.Condition{Match: &readgate.Versions{List: []readgate.Position{base.Version}}}
-		return w, after
-	}
-	if a.unsure || a.faults != nil {
-		return w, nil
 	}
 	return w, after
 }

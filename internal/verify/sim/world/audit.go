@@ -74,9 +74,11 @@ func (w *world) auditDisks() {
 	time.Sleep(2*timing.CommitLifetime + 15*time.Second)
 	var liveBytes int64
 	latest := map[string]int{}
-	for _, op := range w.ops {
-		for _, write := range op.Writes {
-			latest[write.Shard] = max(latest[write.Shard], write.After.Bytes, 1)
+	for _, conn := range w.dialed {
+		for _, x := range conn.exchanges {
+			for _, write := range x.Writes {
+				latest[write.Shard] = max(latest[write.Shard], write.After.Bytes, 1)
+			}
 		}
 	}
 	for _, size := range latest {

@@ -12,10 +12,14 @@ import (
 // runCrossing has a fetch cross with a request that would end it, in one new session after another.
 // The fetch must still count, and once a teammate has changed its shard nothing else can stop the session's commit.
 func (w *world) runCrossing() {
-	shard, notes := w.unique("crossed"), w.unique("notes")
+	shard, notes := w.unique(largePrefix), w.unique("notes")
 	for ; !w.stopping; time.Sleep(spread(w.pace, 10*w.pace)) {
 		c := &client{world: w, session: w.unique("crossing")}
 		teammate := &client{world: w, session: w.unique("teammate")}
+		if chance(0.15) {
+			c.spendTwice(shard, notes)
+			continue
+		}
 		if chance(0.25) {
 			c.appendAcrossWrites(teammate, shard, notes)
 			continue
@@ -78,15 +82,14 @@ func (c *client) appendAcrossWrites(teammate *client, shard, notes string) {
 	c.put(shard)
 }
 
-// retryAcrossOwnWrite has a commit refused, and sends it to the same node again once the session's own
+// retryAcrossOwnWrite breaks off a commit's upload, and sends it to the same node again once the session's own
 // write has overtaken a fetch. The commit may have arrived before that write or after it (rule 12).
 func (c *client) retryAcrossOwnWrite(shard, notes string) {
 	c.via = pick(c.hosts...)
 	c.read(history.Get, shard)
 	c.read(history.Get, notes)
-	hurried, p := *c, c.planPut(notes)
-	hurried.deadline = time.Nanosecond
-	hurried.commit(p)
+	p := c.planPut(notes)
+	c.breakOff(p)
 	if c.fetchAcrossCommit(shard) {
 		c.commit(p)
 	}

@@ -2,11 +2,12 @@ package world
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"readgate"
-	"readgate/internal/verify/check"
 	"readgate/internal/verify/history"
+	"readgate/internal/verify/sim/kernel"
 )
 
 // runChancer fetches a shard that nobody else writes, in one new session after
@@ -16,16 +17,22 @@ func (w *world) runChancer() {
 	for ; !w.stopping; time.Sleep(spread(w.pace/30, w.pace)) {
 		c.session = w.unique("chancer")
 		hurried := *c // so that some fail once they have been recorded
-		hurried.deadline = pick(0, spread(100*time.Microsecond, 20*time.Millisecond))
+		hurried.patience = pick(0, spread(100*time.Microsecond, 20*time.Millisecond))
 		if op, _ := hurried.read(history.Get, shard); op.Status != http.StatusOK {
 			c.put(shard)
 		}
 	}
 }
 
+// largePrefix starts the name of a shard that put makes too large for one write of an answer.
+const largePrefix = "large"
+
 func (c *client) planPut(shard string) plan {
 	key := c.unique("key")
 	p := plan{session: c.session, key: key, writes: []readgate.Write{{Shard: shard, Content: []byte(key)}}}
+	if strings.HasPrefix(shard, largePrefix) {
+		p.writes[0].Content = []byte(key + strings.Repeat(".", kernel.MaxUnsentBytes+2*tinyBufferBytes))
+	}
 	p.expected = []history.Write{{Shard: shard, After: history.Sum(p.writes[0].Content)}}
 	return p
 }
@@ -43,19 +50,4 @@ func (c *client) put(shard string) bool {
 		time.Sleep(c.pace)
 	}
 	return true
-}
-
-// checkUndelivered uses what a real client cannot know: here, a read with no answer
-// was never settled as delivered, so it is held to the rules of one that got a 5xx.
-func (w *world) checkUndelivered() {
-	for i := range w.ops {
-		if op := &w.ops[i]; op.Status == history.NoAnswer && op.Kind != history.Commit && op.Kind != history.Reset {
-			op.Status = http.StatusBadGateway
-		}
-	}
-	for _, v := range check.Ops(history.Header{Scope: w.scope}, w.ops, w.checkOptions()).Violations {
-		if v.Kind == check.StaleAccepted || v.Kind == check.UnreadAccepted {
-			w.failf("%v", v)
-		}
-	}
 }

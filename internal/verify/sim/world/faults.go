@@ -28,6 +28,7 @@ var faults = []fault{
 	{"power loss at a write", (*world).tripDisk},
 	{"shutdown", func(w *world) { w.outage([]*host{w.victim()}, (*host).shutDown) }},
 	{"pause", (*world).pause},
+	{"pause or kill at an answer", (*world).tripAnswer},
 	{"clock jump", (*world).jumpClock},
 	{"partition", (*world).partition},
 	{"bad network", (*world).degradeNetwork},
@@ -159,7 +160,7 @@ func (w *world) pause() {
 	}
 	if l := h.incarnation; l != nil {
 		w.logf("%v pauses for %v", h, d)
-		l.HeldUntilNanos = max(l.HeldUntilNanos, time.Now().Add(d).UnixNano())
+		l.pause(d)
 		time.Sleep(d)
 	}
 }

@@ -10,7 +10,9 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/raftlog"
+	"readgate/internal/verify/sim/kernel"
 )
 
 // A host is a machine, with a supervisor that keeps one node running on it.
@@ -42,6 +44,9 @@ type incarnation struct {
 	process
 	node     *node.Node // nil until it has started, and once it is shutting down
 	requests int
+	server   *httpapi.Server
+	port     *kernel.Listener
+	atWrite  func() // or nil; see tripAnswer
 	// lastReadNanos is the latest start of a read that it has answered.
 	lastReadNanos int64
 	ended         chan struct{}
@@ -71,6 +76,7 @@ func (h *host) start() {
 		enter(&l.process)
 		n, err := node.Start(cfg)
 		if err == nil {
+			h.serveAgents(l, n)
 			l.node = n
 			err = <-n.Failed()
 			l.excused = l.excused || h.barred(err)
@@ -106,6 +112,7 @@ func (h *host) kill() {
 	h.net.Crash(h.name)
 	if h.incarnation != nil {
 		h.incarnation.HeldUntilNanos = time.Now().Add(forever).UnixNano()
+		h.incarnation.closeSockets(false)
 		close(h.incarnation.ended)
 		h.incarnation = nil
 	}
@@ -114,6 +121,7 @@ func (h *host) kill() {
 // powerOff ends the process without a word to its peers, and loses unsynced writes.
 func (h *host) powerOff() {
 	h.net.PowerOff(h.name)
+	h.incarnation.closeSockets(true)
 	h.kill()
 	h.disk.losePower()
 	clear(h.note[:])
@@ -122,7 +130,6 @@ func (h *host) powerOff() {
 // shutDown ends the process as a signal to it would.
 func (h *host) shutDown() {
 	l := h.incarnation
-	h.call(time.Second, func(ctx context.Context, n *node.Node) { _ = n.HandOver(ctx) }) // it stops either way
 	if l == nil || l.node == nil || h.incarnation != l {
 		h.kill()
 		return
@@ -131,6 +138,7 @@ func (h *host) shutDown() {
 	l.node = nil
 	go func() {
 		enter(&l.process)
+		l.leave(n)
 		for l.requests > 0 {
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -41,7 +41,7 @@ func stallAtLocks(probability float64, longest time.Duration) {
 		runtime.Callers(3, callers[:])
 		frame, _ := runtime.CallersFrames(callers[:]).Next()
 		// The network is shared, and must not stop with a process.
-		if strings.HasPrefix(frame.Function, "readgate/") && !strings.Contains(frame.Function, "memnet") {
+		if strings.HasPrefix(frame.Function, "readgate/") && !strings.Contains(frame.Function, "memnet") && !strings.Contains(frame.Function, "sim/kernel") {
 			time.Sleep(spread(10*time.Microsecond, longest))
 		}
 	}

@@ -45,16 +45,17 @@ func newScenario() scenario {
 		settings: cluster.Settings{Replicas: shape[1], MaxReads: pick(6, 10_000, 10_000)},
 		config: node.Config{
 			ClusterID: "sim", Dir: dataDir,
-			MemoryBytes:     pick[int64](2<<20, 4<<20, 16<<20),
-			SessionBytes:    pick[int64](1<<10, 8<<10, 1<<30),
-			HistoryBytes:    pick[int64](1, 64<<10, 1<<30),
-			LogBytes:        pick[int64](64<<10, 256<<10, 1<<30),
-			Rules:           cluster.Choices{cluster.KeyRetention: pick("1s", "1h")},
-			WindowSize:      pick(2, 8, 64, 4096),
-			MaxCheckedReads: pick(0, 0, 2),
-			CheckpointEvery: pick(200*time.Millisecond, time.Second, 5*time.Second),
-			SegmentBytes:    pick[int64](16<<10, 64<<10),
-			Placement:       placement.Policy{GoneAfter: pick(2*time.Second, 5*time.Second, 20*time.Second), MovesPerNode: pick(1, 4)},
+			MemoryBytes:        pick[int64](2<<20, 4<<20, 16<<20),
+			SessionBytes:       pick[int64](1<<10, 8<<10, 1<<30),
+			HistoryBytes:       pick[int64](1, 64<<10, 1<<30),
+			LogBytes:           pick[int64](64<<10, 256<<10, 1<<30),
+			Rules:              cluster.Choices{cluster.KeyRetention: pick("1s", "1h")},
+			WindowSize:         pick(2, 8, 64, 4096),
+			MaxLoggedNameBytes: pick(0, 0, 8),
+			MaxCheckedReads:    pick(0, 0, 2),
+			CheckpointEvery:    pick(200*time.Millisecond, time.Second, 5*time.Second),
+			SegmentBytes:       pick[int64](16<<10, 64<<10),
+			Placement:          placement.Policy{GoneAfter: pick(2*time.Second, 5*time.Second, 20*time.Second), MovesPerNode: pick(1, 4)},
 		},
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
@@ -65,6 +66,9 @@ func newScenario() scenario {
 
 		faultEvery: spread(300*time.Millisecond, 3*time.Second), stallChance: pick(0, 0.001, 0.01),
 		pounceChance: pick(0, 0.5, 1), duration: 25 * time.Second,
+	}
+	if s.scope == readgate.ScopeCommit {
+		s.config.Rules[cluster.ReadScope] = "commit"
 	}
 	if s.lingers = chance(0.15); s.lingers {
 		s.duration, s.pace, s.faultEvery = 80*time.Second, 3*s.pace, 2*s.faultEvery // long enough for keys to expire

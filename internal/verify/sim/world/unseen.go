@@ -1,73 +1,155 @@
 package world
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"readgate/internal/core/event"
-	"readgate/internal/node"
 	"readgate/internal/verify/history"
 )
 
-// runUnseeing commits without having seen the answer to a fetch, in one new session after
-// another: it has cancelled the fetch, or the answer is still on its way. Each session has
-// either no other read of the shard (rule 6), or a stale one that the fetch would have
-// replaced (rule 4). So nothing else can stop the commit.
+// An unseeing session commits without having seen the answer to a fetch. It has either no other read of the
+// fetched shard (rule 6), or a stale one that the fetch would have replaced (rule 4). So nothing else can stop the commit.
+//
+// It commits no more afterwards. So where the product promises that the fetch cannot help that one commit, its op is marked Unseen.
+type unseeing struct {
+	client
+	fetched, target string
+	stale           bool
+}
+
+// runUnseeing plays one unseeing session after another.
 func (w *world) runUnseeing() {
-	shard, notes := w.unique("unseen"), w.unique("notes")
-	for ; !w.stopping; time.Sleep(spread(w.pace, 10*w.pace)) {
-		c := &client{world: w, session: w.unique("unseeing")}
+	small, large, notes := w.unique("unseen"), w.unique(largePrefix), w.unique("notes")
+	for ; !w.stopping; time.Sleep(spread(w.pace/3, 3*w.pace)) {
+		u := &unseeing{client: client{world: w, session: w.unique("unseeing")}, fetched: pick(small, large), stale: chance(0.5)}
 		teammate := &client{world: w, session: w.unique("teammate")}
-		target, stale := shard, chance(0.5)
-		if stale {
-			target = notes
-			c.read(history.Get, notes)
-			c.read(history.Get, shard)
+		if u.target = u.fetched; u.stale {
+			u.target = notes
+			u.read(history.Get, notes)
+			u.read(history.Get, u.fetched)
 		}
-		teammate.read(history.Get, shard)
-		teammate.put(shard)
-		if stale && !c.put(target) {
+		teammate.read(history.Get, u.fetched)
+		teammate.put(u.fetched)
+		if u.stale && !u.put(u.target) {
 			return
 		}
-		switch {
-		case chance(0.5):
-			c.putDuringFetch(target, shard)
-		case c.fetchAndCancel(shard):
-			c.put(target)
-		}
+		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch,
+			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.retryAfterFetch)()
 	}
 }
 
-func (c *client) putDuringFetch(target, fetched string) {
+// putDuringFetch commits while the answer is on its way, on another connection.
+func (u *unseeing) putDuringFetch() {
 	var fetching sync.WaitGroup
-	c.slow = true
-	fetching.Go(func() { c.read(history.Get, fetched) })
+	u.slow = true
+	fetching.Go(func() { u.read(history.Get, u.fetched) })
 	time.Sleep(spread(time.Millisecond, 50*time.Millisecond))
-	c.put(target)
+	u.put(u.target)
 	fetching.Wait()
 }
 
-// fetchAndCancel sends a notice to any node, before or after the answer. It reports whether that
-// was confirmed. No commit may be in flight, since one may rightly rest on a fetch that is cancelled afterwards.
-func (c *client) fetchAndCancel(shard string) (confirmed bool) {
-	const call event.CallID = 1
-	var fetched history.Op
+// cancelFetch sends a notice to any node, before or after the answer, and commits if that was confirmed.
+func (u *unseeing) cancelFetch() {
 	var fetching sync.WaitGroup
-	fetching.Go(func() { fetched, _ = c.sendRead(history.Op{Kind: history.Get, Shard: shard}, call) })
+	// The checker is told even if the notice may have been lost: the session then does not commit.
+	fetching.Go(func() { u.send(readCall("call", u.fetched)).Unseen = true })
 	time.Sleep(spread(10*time.Microsecond, 2*time.Second))
-	var err error
-	confirmed = pick(c.hosts...).call(serverDeadline, func(ctx context.Context, n *node.Node) {
-		err = n.Gateway().Cancel(ctx, c.session, call)
-	}) && err == nil
-	fetching.Wait()
-
-	// The checker is told even if the notice may have been lost: the session then commits no more.
-	i := slices.IndexFunc(c.ops, func(op history.Op) bool { return op.Session == c.session && op.StartNanos == fetched.StartNanos })
-	if i >= 0 {
-		c.ops[i].Unseen = true
-		c.reach("fetch cancelled")
+	confirmed := u.cancel("call")
+	if fetching.Wait(); confirmed {
+		u.reach("fetch cancelled")
+		u.put(u.target)
 	}
-	return confirmed
+}
+
+// putBehindFetch pipelines the commit. Rule 11 then has no window.
+func (u *unseeing) putBehindFetch() {
+	u.slow = chance(0.5)
+	fetch, p := readRequest(history.Get, u.fetched), u.planPut(u.target)
+	fetch.body, fetch.blankLine = pick(nil, nil, []byte("{}")), chance(0.3)
+	conn, sent := u.pipeline(pick(0, spread(100*time.Microsecond, 100*time.Millisecond)), fetch, p.request())
+	if conn == nil || !sent[1].taken {
+		return
+	}
+	u.witness(conn)
+	sent[0].Unseen = sent[0].written.Sub(sent[1].arrived) > u.longestStall() || !sent[1].arrived.After(sent[0].begun)
+}
+
+// dropFetch never reads the answer, or loses it, and commits once the node has had time to learn of that.
+func (u *unseeing) dropFetch() {
+	u.slow = chance(0.3)
+	conn := u.connect()
+	if u.slow = false; conn == nil {
+		return
+	}
+	fetch, lost := readRequest(history.Get, u.fetched), chance(0.3)
+	fetch.followed = chance(0.3)
+	sent := []*exchange{u.write(conn, fetch)}
+	if fetch.followed {
+		sent = append(sent, u.write(conn, readRequest(history.Get, "nothing")))
+	}
+	if lost {
+		conn.LoseInput(clientTimeout)
+		time.Sleep(spread(10*time.Millisecond, time.Second))
+	} else {
+		conn.AwaitInput()
+		time.Sleep(spread(10*time.Microsecond, 50*time.Millisecond))
+	}
+	open := u.stale && chance(0.3)
+	if open { // the answer still lies in the socket
+		u.put(u.target)
+	}
+	// Once both sides have ended their streams, no kernel sends a reset. So this is beyond what a node can see if it has been told to close.
+	if chance(0.2) && !u.connections().saysClose {
+		conn.CloseWrite()
+		time.Sleep(spread(time.Microsecond, time.Millisecond))
+	}
+	conn.Close()
+	for _, x := range sent {
+		u.giveUp(conn, x)
+	}
+	if !open {
+		sent[0].Unseen = u.faults == nil // a fault may lose the news
+		time.Sleep(700 * time.Millisecond)
+		u.put(u.target)
+	}
+}
+
+// putAtPausedNode leaves the commit in the socket of a node that is not running, and fetches from another. It may then send the commit again.
+func (u *unseeing) putAtPausedNode() {
+	paused, p := u.client, u.planPut(u.target)
+	paused.via, p.upload = pick(u.hosts...), pick(0, spread(10*time.Millisecond, 300*time.Millisecond))
+	l := paused.via.incarnation
+	if l != nil && time.Since(u.began) < u.duration && slices.ContainsFunc(u.faults, func(f fault) bool { return f.name == "pause" }) {
+		u.logf("%v pauses before a commit", paused.via)
+		u.reach("commit left at a paused node")
+		l.pause(spread(150*time.Millisecond, time.Second))
+	}
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	committing.Go(func() { paused.commit(p) })
+	time.Sleep(spread(20*time.Millisecond, 200*time.Millisecond))
+	u.read(history.Get, u.fetched)
+}
+
+// retryAfterFetch breaks off the commit's upload, fetches, and sends the commit to the same node again.
+// That node has to date it by the first copy.
+func (u *unseeing) retryAfterFetch() {
+	home, p := u.client, u.planPut(u.target)
+	home.via = pick(u.hosts...)
+	l := home.via.incarnation
+	first := home.breakOff(p)
+	time.Sleep(spread(25*time.Millisecond, 200*time.Millisecond))
+	fetch := u.send(readRequest(history.Get, u.fetched))
+	if retry := home.send(p.request()); first.conn != nil && retry.conn != nil && retry.conn.process == l {
+		u.witness(first.conn)
+		fetch.Unseen = first.PendingNanos != 0 && first.PendingNanos < fetch.StartNanos
+	}
+}
+
+// breakOff sends the head of a commit and part of its body, and hangs up.
+func (c *client) breakOff(p plan) *exchange {
+	r := p.request()
+	r.upload, r.breaksOff, r.headFirst = spread(100*time.Microsecond, 100*time.Millisecond), true, true
+	return c.send(r)
 }

@@ -24,8 +24,8 @@ import (
 	"readgate/internal/core/placement"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
-	"readgate/internal/verify/check"
 	"readgate/internal/verify/history"
+	"readgate/internal/verify/sim/kernel"
 )
 
 // recoveryLimit is how long a cluster may take over anything, once faults have stopped.
@@ -49,9 +49,10 @@ type world struct {
 	background sync.WaitGroup
 	keyed      []plan // to send again, much later
 	names      int
+	sharedPool *pool
 
 	clock    history.Clock
-	ops      []history.Op
+	dialed   []*connection // with every request of the run
 	contents contents
 	began    time.Time
 	trace    bool
@@ -71,6 +72,8 @@ func run(seed uint64, trace bool) {
 	w.logger = w.newLogger()
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
+	kernel.Start()
+	w.sharedPool = w.newPool()
 	w.found()
 
 	if w.faults != nil {
@@ -175,14 +178,6 @@ func (w *world) unique(kind string) string {
 	return fmt.Sprint(kind, w.names)
 }
 
-func (w *world) record(op history.Op, via *host) {
-	w.ops = append(w.ops, op)
-	if op.Code != "" {
-		w.reach("answer: " + op.Code)
-	}
-	w.tracef("%v: %v", via, op)
-}
-
 func (w *world) reach(name string) { w.reached[name]++ }
 
 func (w *world) failf(format string, args ...any) { w.finish(fmt.Sprintf(format, args...)) }
@@ -195,12 +190,7 @@ func (w *world) finish(failure string) {
 		print("FAILED: ", failure, "\n")
 		os.Exit(1)
 	}
-	w.reached["writes predicted afterwards"] = w.contents.predict(w.ops)
-	report := check.Ops(history.Header{Scope: w.scope}, w.ops, w.checkOptions())
-	if w.logf("%v", report); !report.OK() {
-		w.failf("%s", report.Violations[0].Kind)
-	}
-	w.checkUndelivered()
+	report := w.check()
 	w.reached["requests"], w.reached["commits accepted"] = report.Ops, report.Accepted
 	w.reached["simulated seconds"] = int(time.Since(w.began).Seconds())
 	for _, name := range slices.Sorted(maps.Keys(w.reached)) {

@@ -1,0 +1,188 @@
+package world
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A request is what a client is to send, and how.
+type request struct {
+	op             history.Op
+	method, target string
+	headers        string // each with its CRLF
+	body           []byte
+	mcp            bool // the answer is a tool's result
+
+	// upload is how long its last byte comes after its first. If it breaksOff, the last never does.
+	upload    time.Duration
+	breaksOff bool
+	// headFirst is set if the whole head comes at once all the same.
+	headFirst bool
+	// blankLine is set if a CRLF comes after it, and followed if another request will.
+	blankLine, followed bool
+}
+
+type object = map[string]any
+
+func marshal(o object) []byte { return must(json.Marshal(o, json.Deterministic(true))) }
+
+func (r *request) encode(session string, last bool) []byte {
+	var text []byte
+	if chance(0.5) {
+		text = fmt.Appendf(text, "%s /s/%s%s HTTP/1.1\r\nHost: readgate\r\n%s", r.method, session, r.target, r.headers)
+	} else {
+		text = fmt.Appendf(text, "%s %s HTTP/1.1\r\nHost: readgate\r\nAgent-Session: %s\r\n%s", r.method, r.target, session, r.headers)
+	}
+	if r.op.Key != "" && !r.mcp {
+		text = fmt.Appendf(text, "Idempotency-Key: %s\r\n", r.op.Key)
+	}
+	if last {
+		text = append(text, "Connection: close\r\n"...)
+	}
+	switch {
+	case r.body == nil:
+		return append(text, "\r\n"...)
+	case r.op.Kind == history.Commit && len(r.body) > 0 && chance(0.1):
+		return fmt.Appendf(text, "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(r.body), r.body)
+	}
+	return fmt.Appendf(text, "Content-Length: %d\r\n\r\n%s", len(r.body), r.body)
+}
+
+// receive reads the request's answer, and reports whether all of it came.
+func (r *request) receive(in *bufio.Reader) (_ *http.Response, body []byte, ok bool) {
+	response, err := http.ReadResponse(in, &http.Request{Method: r.method})
+	if err == nil {
+		body = make([]byte, max(0, response.ContentLength))
+	}
+	if err == nil && r.method != http.MethodHead {
+		_, err = io.ReadFull(response.Body, body)
+	}
+	return response, body, err == nil
+}
+
+// An answer is what a client needs to know besides its Op.
+type answer struct {
+	content []byte
+	next    string // the cursor of a listing's next page
+	closes  bool
+}
+
+// expectedCodes are all that a well-formed request may get.
+var expectedCodes = []string{
+	"", "not_found", "stale_read", "unread_target", "not_your_turn", "session_pruned", "key_expired", "key_reused",
+	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed",
+}
+
+// decode copies an answer into an op. What is missing stays zero, for the checker to object to.
+func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body []byte) answer {
+	a := answer{closes: response.Close}
+	version, _ := strconv.ParseUint(response.Header.Get("Shard-Version"), 10, 64)
+	if op.Status = response.StatusCode; op.Kind <= history.Head {
+		op.Version = readgate.Position(version)
+	}
+	if mcp && op.Status == http.StatusOK {
+		body = unwrapResult(op, body)
+	}
+	op.Replayed = response.Header.Get("Idempotent-Replayed") == "true"
+	switch {
+	case op.Kind == history.Get && op.Status == http.StatusOK:
+		a.content, op.Content = body, history.Sum(body)
+		return a
+	case op.Kind == history.Head || len(body) == 0:
+		return a
+	}
+	var fields struct {
+		Position   readgate.Position
+		Code, Next string
+		Shards     []string
+		Stale      []struct {
+			Shard         string
+			Prefix        *string
+			Read, Current readgate.Position
+		}
+	}
+	if json.Unmarshal(body, &fields, json.MatchCaseInsensitiveNames(true)) != nil || !slices.Contains(expectedCodes, fields.Code) {
+		w.failf("an unexpected answer to %v: %s", *op, body)
+	}
+	op.Position, op.Code, op.Shards, op.More, a.next = fields.Position, fields.Code, fields.Shards, fields.Next != "", fields.Next
+	for _, s := range fields.Stale {
+		if s.Prefix != nil {
+			s.Shard = *s.Prefix
+		}
+		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
+	}
+	return a
+}
+
+// shows reports whether the answer to a read reveals anything.
+func shows(op *history.Op) bool {
+	return op.Status == http.StatusOK || op.Status == http.StatusNotModified || op.Status == http.StatusNotFound
+}
+
+const shardsPath = "/v1/shards/"
+
+func readRequest(kind history.Kind, shard string) request {
+	r := request{op: history.Op{Kind: kind, Shard: shard}, method: http.MethodGet, target: shardsPath + shard}
+	if kind == history.Head {
+		r.method = http.MethodHead
+	}
+	return r
+}
+
+func resetRequest(key string) request {
+	return request{op: history.Op{Kind: history.Reset, Key: key}, method: http.MethodDelete, target: "/v1/session"}
+}
+
+// isPlain reports whether the commit is a PUT or a DELETE, which names its version in If-Match.
+func (p *plan) isPlain() bool { return p.call == "" && len(p.writes) == 1 && !p.expected[0].Partial }
+
+// request returns the same form for every copy of a commit.
+func (p *plan) request() request {
+	r := request{op: history.Op{Kind: history.Commit, Key: p.key, Writes: p.expected}, upload: p.upload}
+	w := p.writes[0]
+	switch {
+	case p.call != "":
+		r.callTool(p.call, "commit", object{"writes": jsonWrites(p.writes), "idempotency_key": p.key})
+	case !p.isPlain():
+		r.method, r.target, r.body = http.MethodPost, "/v1/commits", marshal(object{"writes": jsonWrites(p.writes)})
+	case w.Kind == readgate.Delete:
+		r.method, r.target = http.MethodDelete, shardsPath+w.Shard
+	default:
+		r.method, r.target, r.body = http.MethodPut, shardsPath+w.Shard, w.Content
+	}
+	if p.isPlain() && w.RestsOn != nil {
+		r.headers = fmt.Sprintf("If-Match: \"%d\"\r\n", *w.RestsOn)
+	}
+	return r
+}
+
+func jsonWrites(writes []readgate.Write) (list []object) {
+	for _, w := range writes {
+		o := object{"shard": w.Shard}
+		switch w.Kind {
+		case readgate.Put:
+			o["content"] = string(w.Content)
+		case readgate.Append:
+			o["append"] = string(w.Content)
+		case readgate.Edit:
+			o["edits"] = []object{{"old": w.Edits[0].Old, "new": w.Edits[0].New}}
+		case readgate.Delete:
+			o["delete"] = true
+		}
+		if w.RestsOn != nil {
+			o["version"] = *w.RestsOn
+		}
+		list = append(list, o)
+	}
+	return list
+}
