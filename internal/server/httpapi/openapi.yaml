@@ -27,7 +27,7 @@ paths:
           content: &bytes
             "*/*": {}
         "304":
-          description: The shard has a version named in If-None-Match. This is a read too, but after a * it replaces none and permits no write.
+          description: The shard has a version named in If-None-Match, and the session has been sent that version. This is a read too, but after a * it replaces none and permits no write.
           headers: *versioned
         "404": &absent
           description: The shard does not exist. This is a read too.
