@@ -78,27 +78,33 @@ func TestProxyDatesACommitByItsFirstByte(t *testing.T) {
 	}
 }
 
-func TestProxyPassesOnThatAnAnswerWasDropped(t *testing.T) {
+func TestProxyPassesOnThatAnAnswerWasNotRead(t *testing.T) {
 	c := clusterForProxy(t)
 	p := c.proxyTo(c.nodes[0].URL)
-	staleWriteAfterDropping := func(bytes int) int {
-		ann, bob := fmt.Sprint("/s/ann/v1/shards/", bytes), fmt.Sprint("/s/bob", bytes, "/v1/shards/", bytes)
+	for i, fetch := range []struct {
+		bytes    int
+		header   string
+		leftOpen bool
+	}{{bytes: 1 << 20}, {bytes: 1 << 20, header: "Connection: close\r\n"}, {bytes: 50_000}, {bytes: 1000}, {bytes: 1000, leftOpen: true}} {
+		ann, bob := fmt.Sprint("/s/ann", i, "/v1/shards/", i), fmt.Sprint("/s/bob", i, "/v1/shards/", i)
 		c.expect(http.StatusOK, 0, "PUT", ann, "old"+ann, "old")
 		c.expect(http.StatusOK, 0, "GET", bob, "", "")
-		c.expect(http.StatusOK, 0, "PUT", ann, "new"+ann, strings.Repeat("n", bytes))
+		c.expect(http.StatusOK, 0, "PUT", ann, "new"+ann, strings.Repeat("n", fetch.bytes))
 		c.expect(http.StatusConflict, 0, "PUT", bob, "1", "old, and more")
-		conn := p.send(get(bob))
-		_, err := conn.Read(make([]byte, 500))
-		must(c.t, err)
+		conn := p.send(strings.Replace(get(bob), "Host", fetch.header+"Host", 1))
+		_, err := conn.Read(make([]byte, 100))
+		must(t, err)
 		time.Sleep(pause) // for the buffers to fill
-		conn.Close()
-		time.Sleep(pause)
-		return p.ask("PUT", bob, "old, and more").status
-	}
-	for _, bytes := range []int{1 << 20, 50_000, 1000} {
-		if status := staleWriteAfterDropping(bytes); status != http.StatusConflict {
-			t.Errorf("after %d bytes were dropped, a stale write got %d", bytes, status)
+		if !fetch.leftOpen {
+			conn.Close()
+			time.Sleep(pause)
 		}
+		if status := p.ask("PUT", bob, "old, and more").status; status != http.StatusConflict {
+			t.Errorf("after the fetch %+v, a stale write got %d", fetch, status)
+		}
+		c.await("an agent that reads the answer gets through", func() bool {
+			return p.ask("GET", bob, "").status == http.StatusOK && p.ask("PUT", bob, "new, and more").status == http.StatusOK
+		})
 	}
 }
 
