@@ -56,7 +56,7 @@ func newTuning() *tuning {
 	f.Var(&t.tokens, "tokens", "whether requests need a token; auto requires one off loopback")
 	f.Var(&t.adminTokenFile, "admin-token-file", "`file` with a token that has every right")
 	f.StringSliceVar(&t.allowedHosts, "allowed-hosts", nil, "host `names`, besides loopback's, that a request may use without a token, or through the node as its proxy")
-	f.StringSliceVar(&t.balancers, "proxy-protocol-from", nil, "`networks` or addresses of the TCP balancers that may name their clients by the PROXY protocol")
+	f.StringSliceVar(&t.balancers, "balancers", nil, "`networks` or addresses of the TCP balancers in front of the node, which may name their clients by the PROXY protocol")
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
@@ -98,7 +98,7 @@ func (o *nodeOptions) httpConfig() (httpapi.Config, error) {
 		Balancers:      networks.List(strings.Join(o.balancers, ",")),
 	}
 	if err := c.Balancers.Validate(); err != nil {
-		return c, fmt.Errorf("--proxy-protocol-from: %w", err)
+		return c, fmt.Errorf("--balancers: %w", err)
 	}
 	if o.adminTokenFile != "" {
 		var err error

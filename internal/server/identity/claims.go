@@ -71,13 +71,21 @@ func (r *Resolver) readClaims(h *Head, c *claims, naming *cluster.Naming, tokenR
 		}
 	}
 	if naming.Cookie != "" {
-		for key, value := range h.Header.Cookies() {
-			if string(key) == naming.Cookie {
-				c.session.add("the cookie", string(value))
-			}
+		for _, value := range h.cookies(naming.Cookie) {
+			c.session.add("the cookie", value)
 		}
 	}
 	return nil
+}
+
+// cookies is a function of its own because its loop moves all that it uses to the heap.
+func (h *Head) cookies(name string) (values []string) {
+	for key, value := range h.Header.Cookies() {
+		if string(key) == name {
+			values = append(values, string(value))
+		}
+	}
+	return values
 }
 
 // readCredentials takes the token from a password, and the session from a user name.

@@ -29,12 +29,9 @@ func (h *Head) signs() (s signs) {
 	if h.Peer.Tunnel != nil {
 		s = h.Peer.Tunnel.signs
 	}
-	for name, value := range h.Header.All() {
+	for _, name := range h.Header.PeekKeys() { // unlike Header.All, this allocates nothing
 		switch string(name) {
-		case "Forwarded", "X-Forwarded-For", "X-Real-Ip":
-			s.proxied = true
-			s.elsewhere = s.elsewhere || namesRemoteClient(string(value), string(name) == "Forwarded")
-		case "Via", "Cdn-Loop":
+		case "Forwarded", "X-Real-Ip", "Via", "Cdn-Loop":
 			s.proxied = true
 		case "Proxy-Held", "Proxy-Idempotency-Key":
 			s.proxied, s.repeats = true, true
@@ -44,18 +41,22 @@ func (h *Head) signs() (s signs) {
 			}
 		}
 	}
+	s.elsewhere = s.elsewhere || s.proxied && h.namesRemoteClient()
 	return s
 }
 
 // ShowsProxy reports whether the request, or the tunnel that it is in, has a header that HTTP proxies add.
 func (h *Head) ShowsProxy() bool { return h.signs().proxied }
 
-// namesRemoteClient takes a list of addresses or, with tagged, the pairs of a Forwarded header.
-func namesRemoteClient(list string, tagged bool) bool {
-	for client := range strings.FieldsFuncSeq(strings.ToLower(list), func(r rune) bool { return strings.ContainsRune(",; \t", r) }) {
-		client, isClient := strings.CutPrefix(client, "for=")
-		if (isClient || !tagged) && !isLoopback(strings.Trim(client, `"`)) {
-			return true
+func (h *Head) namesRemoteClient() bool {
+	for _, header := range [...]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"} {
+		for _, value := range h.Header.PeekAll(header) {
+			for client := range strings.FieldsFuncSeq(strings.ToLower(string(value)), func(r rune) bool { return strings.ContainsRune(",; \t", r) }) {
+				client, named := strings.CutPrefix(client, "for=")
+				if (named || header != "Forwarded") && !isLoopback(strings.Trim(client, `"`)) {
+					return true
+				}
+			}
 		}
 	}
 	return false

@@ -79,13 +79,25 @@ func TestProxyDatesACommitByItsFirstByte(t *testing.T) {
 }
 
 func TestProxyPassesOnThatAnAnswerWasNotRead(t *testing.T) {
-	c := clusterForProxy(t)
-	p := c.proxyTo(c.nodes[0].URL)
-	for i, fetch := range []struct {
-		bytes    int
-		header   string
-		leftOpen bool
-	}{{bytes: 1 << 20}, {bytes: 1 << 20, header: "Connection: close\r\n"}, {bytes: 50_000}, {bytes: 1000}, {bytes: 1000, leftOpen: true}} {
+	clusterForProxy(t).rejectsAfter([]unreadFetch{{bytes: 1 << 20}, {bytes: 1 << 20, header: sayClose}, {bytes: 50_000}, {bytes: 1000}, {bytes: 1000, leftOpen: true}})
+}
+
+func TestProxyThatIsListedPassesOnAResetAfterConnectionClose(t *testing.T) {
+	clusterForProxy(t, "--balancers=127.0.0.1").rejectsAfter([]unreadFetch{{bytes: 1000, header: sayClose}})
+}
+
+const sayClose = "Connection: close\r\n"
+
+type unreadFetch struct {
+	bytes    int
+	header   string
+	leftOpen bool
+}
+
+// rejectsAfter checks that none of some fetches through the proxy excuses a stale write.
+func (c *cluster) rejectsAfter(fetches []unreadFetch) {
+	t, p := c.t, c.proxyTo(c.nodes[0].URL)
+	for i, fetch := range fetches {
 		ann, bob := fmt.Sprint("/s/ann", i, "/v1/shards/", i), fmt.Sprint("/s/bob", i, "/v1/shards/", i)
 		c.expect(http.StatusOK, 0, "PUT", ann, "old"+ann, "old")
 		c.expect(http.StatusOK, 0, "GET", bob, "", "")

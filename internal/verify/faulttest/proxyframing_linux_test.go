@@ -33,7 +33,7 @@ func TestProxyDatesNoCommitByABlankLineBeforeIt(t *testing.T) {
 }
 
 func TestProxyNamesEachAgentsAddress(t *testing.T) {
-	c := clusterForProxy(t, "--proxy-protocol-from=127.0.0.1", "--session-from=address", "--session-networks=127.0.0.0/24")
+	c := clusterForProxy(t, "--balancers=127.0.0.1", "--session-from=address", "--session-networks=127.0.0.0/24")
 	p := c.proxyTo(c.nodes[0].URL, "# default-server send-proxy-v2", "default-server send-proxy-v2")
 	from := func(host byte, request string, status int) {
 		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).Dial("tcp", p.address)
