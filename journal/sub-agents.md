@@ -15,6 +15,9 @@ a rejection, and stopped when under 400 was left. Each cell is one run in each f
 | gives it only after a 422 | 3 spend, 600 left | 2 spend, 200 left | 2 spend, 200 left |
 | never gives it | 3 spend, 600 left | none spends, 1,000 left | none spends, 1,000 left |
 
+Eight scripted sub-agents of one session also raised a counter for 25 s, through any of five nodes, while the leader was killed three times.
+Six gave versions and had 828 commits accepted, two gave none and had none accepted, and the counter ended at 828.
+
 ## When to ask
 Only the last was built.
 
