@@ -196,3 +196,27 @@ func TestResetIsNeverTakenForTheEndOfTheStream(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallWriteDoesNotWaitOnceThereIsRoom(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
+		socket.LimitUnsent(c)
+		waited := false
+		c.OnWait(func() {
+			if !waited {
+				waited = true
+				go func() { _, _ = io.Copy(io.Discard, client) }()
+			}
+		})
+		for !waited { // the client's kernel makes room by itself at first
+			c.SetNonBlocking(true)
+			for err := error(nil); !errors.Is(err, socket.ErrWouldWait); _, err = c.Write(make([]byte, 64<<10)) {
+				must(t, err)
+			}
+			c.SetNonBlocking(false)
+			must(t, c.AwaitRoom())
+			c.SetNonBlocking(true)
+			_, err := c.Write(make([]byte, 4<<10))
+			must(t, err)
+		}
+	})
+}
