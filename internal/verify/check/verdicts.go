@@ -134,7 +134,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 		}
 		named[e.subject] = true
 
-		isNamed := func(r *read) bool { return !r.sure || r.version == e.read }
+		isNamed := func(r *read) bool { return !r.sure || r.version == e.read || e.read == 0 && m.mayBeTakenBack(r) }
 		isStale := func(r *read) bool { return r.version < e.current }
 		if e.subject.listing() {
 			isNamed = func(r *read) bool { return m.canBeStale(r, cm) }

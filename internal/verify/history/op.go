@@ -69,7 +69,8 @@ type Op struct {
 	// Content is the body of a Get that was answered 200.
 	Content Digest
 	// Unseen marks a Get that gave its agent no content and proved none held: a 304 to
-	// If-None-Match: *, or one whose cancellation was confirmed before any later Commit.
+	// If-None-Match: *, one whose cancellation was confirmed before any later Commit,
+	// or one that needed proof of its delivery and was given none.
 	Unseen bool
 	// Cursor is the last name of the page before, and empty on a first page.
 	// More says that the answer to a List had a next page.
