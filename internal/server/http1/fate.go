@@ -164,31 +164,29 @@ func (c *Conn) awaitEnd() {
 	if c.paced == nil {
 		go func() {
 			_, err := io.Copy(io.Discard, c.socket)
-			c.judgeEnd(err, 0)
+			c.judgeEnd(err)
 		}()
 		return
 	}
 	switch err := c.paced.ParkUntilOver(c.owner); {
 	case err == nil:
 	case errors.Is(err, syscall.ENOTCONN), c.ended && errors.Is(err, os.ErrDeadlineExceeded):
-		c.judgeEnd(nil, 0)
+		c.judgeEnd(nil)
 	default:
-		c.judgeEnd(err, 0)
+		c.judgeEnd(err)
 	}
 }
 
 // judgeEnd reports the fate that the end of a connection shows. err is nil if the client has ended it.
-func (c *Conn) judgeEnd(err error, waited time.Duration) {
+func (c *Conn) judgeEnd(err error) {
 	switch unacknowledged, reset := socket.Ending(c.socket); {
 	case reset || errors.Is(err, syscall.ECONNRESET):
 		c.report(Reset)
 	case err != nil || c.state.Load() == closed: // a closed socket shows nothing
-	case !unacknowledged:
+	case unacknowledged: // the end of a stream acknowledges all that has come
+		c.report(Lost)
+	default:
 		c.report(Taken)
-	case waited < acknowledgedWithin && c.watch.isOn():
-		// The client's end has crossed the answer, which it will reset, or only this side's end, which it will acknowledge.
-		time.AfterFunc(resetWithin, func() { c.judgeEnd(nil, waited+resetWithin) })
-		return
 	}
 	c.end()
 }

@@ -161,9 +161,16 @@ func UnsentBytes(fd int) int {
 	return int(bytes)
 }
 
-// Unacknowledged reports whether the other side has yet to acknowledge anything that has been written, or the end of the stream.
+// Unacknowledged reports whether the other side has yet to acknowledge anything that has been written. The end of the stream does not count.
 func Unacknowledged(fd int) bool {
 	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	if bytes == 1 { // which may be that end
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && (info.State == unix.BPF_TCP_FIN_WAIT1 || info.State == unix.BPF_TCP_CLOSING || info.State == unix.BPF_TCP_LAST_ACK) {
+			return false
+		}
+		bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it may have been acknowledged between the two calls
+	}
 	return bytes > 0
 }
 

@@ -174,7 +174,7 @@ func UnsentBytes(fd int) int { return ask(fd, (*socket).unsentBytes) }
 
 // Unacknowledged reports whether the client has yet to acknowledge anything.
 func Unacknowledged(fd int) bool {
-	return ask(fd, func(s *socket) bool { return s.acknowledged < s.streamEnd() })
+	return ask(fd, func(s *socket) bool { return s.acknowledged < len(s.stream) })
 }
 
 // TakeReset reports a reset, once.

@@ -110,7 +110,7 @@ func (u *unseeing) dropFetch() {
 	}
 	if !open {
 		sent[0].Unseen = u.faults == nil // a fault may lose the news
-		time.Sleep(700 * time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
 		u.put(u.target)
 	}
 }
