@@ -90,7 +90,7 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	case len(s.Reasons.With(node.Unserving)) > 0:
 		fmt.Fprintf(out, "Node %d is not serving as it should, at position %d.\n\n", s.Node, s.Position)
 	case s.Quarantine:
-		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore: see readgate lift-quarantine.\n\n", s.Position)
+		fmt.Fprintf(out, "Serving at position %d, in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.\n\n", s.Position)
 	default:
 		fmt.Fprintf(out, "Serving at position %d, with %d replicas and %d partitions moving.\n\n", s.Position, s.Replicas, s.Moving)
 	}

@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 
 	"github.com/spf13/cobra"
 
+	"readgate/internal/consensus"
 	"readgate/internal/server/operator"
 )
 
@@ -20,6 +22,12 @@ of the sequencer. If one of them cannot be started, run this for each node that
 readgate cluster status names. It holds until that node next stops, and running it
 again changes nothing. A node that then waits for a longer log than its own says
 which node has it: vouch for that one, or start it.
+
+A vouch may lose the latest reads and commits if most members' disks are lost or away,
+if it gives up a longer log, or if it is for one of two voters and the other has
+restarted since they last committed. The status says so beforehand. The cluster then
+goes on as after a restore: every session is in quarantine, issued tokens are
+suspended, and versions jump ahead.
 
 If the node's directory is an older copy, commits that were acknowledged can be
 lost for good, and a node that still has them will refuse to serve when it is back.`,
@@ -37,11 +45,27 @@ lost for good, and a node that still has them will refuse to serve when it is ba
 		if err != nil {
 			return err
 		}
-		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id, "&give_up=", *giveUp), nil, nil); err != nil {
+		var vouched consensus.Vouched                                                                                                                                           // the answer has no body if there is no quarantine
+		if err := client.Call(cmd.Context(), http.MethodPost, fmt.Sprint(operator.VouchPath, "?node=", id, "&give_up=", *giveUp), nil, &vouched); err != nil && err != io.EOF { //nolint:errorlint // a lost connection wraps it
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Node %d has your word for its disk. If there is still no leader, readgate cluster status says why.\n", id)
-		return err
+		fmt.Fprintf(cmd.OutOrStdout(), "Node %d has your word for its disk. If there is still no leader, readgate cluster status says why.\n", id)
+		if vouched.Quarantine {
+			fmt.Fprint(cmd.OutOrStdout(), lossAdvice)
+		}
+		return nil
 	}
 	return cmd
 }
+
+const lossAdvice = `
+The latest reads, commits, revocations and changes of settings may be lost, so the cluster
+will go on in quarantine. A session's commits get 410 until it is reset, and issued tokens
+are suspended. Once it serves, check its settings, revoke again what you had revoked, and run:
+
+  readgate token resume --all
+
+When you have stopped every agent that read before now, also run:
+
+  readgate lift-quarantine --earlier-agents-stopped
+`

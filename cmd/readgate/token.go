@@ -160,8 +160,8 @@ func tokenResumeCommand(connect func() (*admin.Client, error)) *cobra.Command {
 	var asked httpapi.Resumption
 	cmd := &cobra.Command{
 		Use:   "resume (ID... | --all)",
-		Short: "Put tokens that a restore has suspended in force again",
-		Long: "Put tokens that a restore has suspended in force again.\n\n" +
+		Short: "Put tokens that a restore or a vouch has suspended in force again",
+		Long: "Put tokens that a restore or a vouch has suspended in force again.\n\n" +
 			"A backup cannot say which of its tokens were revoked later. Revoke those again before you use --all.",
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			if asked.IDs = ids; asked.All == (len(ids) > 0) {

@@ -48,10 +48,10 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 	const reset = "It cannot commit until its launcher clears the agent's memory and sends DELETE /v1/session."
 	switch {
 	case s.Pruned && s.Quarantine:
-		_, err := fmt.Fprintf(out, "The cluster was restored from a backup, and does not know what %s has read.\n%s\n", name, reset)
+		_, err := fmt.Fprintf(out, "The cluster is in quarantine since a restore or a vouch, and does not know what %s has read.\n%s\n", name, reset)
 		return err
 	case s.Pruned:
-		_, err := fmt.Fprintf(out, "%s is pruned: it was idle too long, read too much, or is older than a restore.\n%s\n", name, reset)
+		_, err := fmt.Fprintf(out, "%s is pruned: it was idle too long, read too much, or is older than a quarantine.\n%s\n", name, reset)
 		return err
 	case len(s.Reads)+s.Hidden == 0:
 		_, err := fmt.Fprintf(out, "No read counts for %s. If its agent uses a token, give the name as holder/name.\n", name)

@@ -76,6 +76,9 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 		if err := wire.Unmarshal(batch.Header.Map, a.cluster); err != nil {
 			return err
 		}
+		if batch.Header.Barrier < a.cluster.LostBefore() { // a gateway may know versions that the log has lost
+			a.reclaimWindow()
+		}
 	}
 	if err := a.observe(batch); err != nil {
 		return err

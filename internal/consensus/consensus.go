@@ -5,7 +5,7 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine runs all of that, in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, founder.go, vouch.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, founder.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
 //	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //
@@ -28,6 +28,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/watermark"
 	"readgate/internal/consensus/feed"
@@ -59,6 +60,8 @@ type Config struct {
 	Holdings func(*cluster.Report)
 	// FoundPartitions durably gives the node the empty partitions of a new cluster.
 	FoundPartitions func(genesis *cluster.Map) error
+	// Answered returns the position of the leader's latest answer to the node's gateway.
+	Answered func() readgate.Position
 	// Stalled returns how long the node's disk has not answered, or 0 if that is not long.
 	Stalled func() time.Duration
 
@@ -100,7 +103,8 @@ type Peer struct {
 	rejoin    *rejoin.State
 	search    search
 	founder   founderState
-	member    *member // set while it runs Raft
+	vouch     rejoin.Vouch // the latest that was a loss; see loss.go
+	member    *member      // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
 	gaveWay   handover
 	stalls    map[cluster.NodeID]sighting // the last heartbeat of each that reported a stalled disk
@@ -171,7 +175,7 @@ func NewPeer(cfg Config) *Peer {
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
 	onChange(p, rpc.Rules, (*leaderState).onRuleChange)
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {
-		p.post(func() { answer(&rpc.None{}, p.onVouch(r)) })
+		p.post(func() { answer(p.onVouch(r)) })
 	})
 	rpc.OnCallAsync(p.RPC, rpc.Found, func(f *Founding, answer func(wire.Message, error)) {
 		p.post(func() { answer(&rpc.None{}, p.onFound(f)) })

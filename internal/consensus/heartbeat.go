@@ -105,6 +105,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
 		lead := p.member.leader()
+		e.unbroken = p.member.unbroken
 		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID && p.logMoves()
 	}
 	if o := p.leaderState(); o != nil {
@@ -141,6 +142,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 	p.extendRoster(e.roster)
 	p.Directory.Learn(e.stamp, e.cluster)
 	if e.leads != 0 {
+		p.checkAnswered()
 		p.Directory.Follow(cluster.Leader{Node: e.From, Address: from, Term: e.leads})
 		if e.committed.Index > p.followed.Index {
 			p.followed = e.committed

@@ -28,6 +28,10 @@ type member struct {
 
 	// relieved is set once it has been a voter with none to spare.
 	relieved bool
+	// unbroken is set once it has, as a voter, seen an entry commit that came after lastAtStart.
+	// It had every commit then, and its disk cannot have been replaced since.
+	unbroken    bool
+	lastAtStart uint64
 	// answered is the tick at which each node last answered a heartbeat.
 	answered map[cluster.NodeID]int
 
@@ -43,7 +47,8 @@ type member struct {
 func newMember(p *Peer) (*member, error) {
 	m := &member{
 		Peer: p, memberID: p.Log.Standing().MemberID, storage: budgetedLog{Storage: p.Log}, answered: map[cluster.NodeID]int{},
-		tenure: p.rejoin.Tenure(), chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(timing.RetrySpreadTicks),
+		lastAtStart: p.Log.Standing().LastIndex,
+		tenure:      p.rejoin.Tenure(), chosen: time.Now(), appended: time.Now(), standIn: 1 + rand.IntN(timing.RetrySpreadTicks),
 	}
 	snapshot, _ := p.Log.Snapshot() // it is in memory
 	var err error
@@ -88,7 +93,7 @@ func (p *Peer) onRaft(from string, e *envelope) {
 	if p.Log.Contradicts(e.committed) || !p.admit(speaker{sender, 0, from, e.tenure, cluster.MemberID(msg.GetFrom()), true}) {
 		return
 	}
-	p.extendRoster(cluster.Roster{Grants: e.grants})
+	p.extendRoster(cluster.Roster{Grants: e.grants, Losses: e.losses})
 	p.Log.Remember(sender, e.generation)
 	m := p.member
 	if m == nil || cluster.MemberID(msg.GetTo()) != m.memberID {
@@ -165,6 +170,8 @@ func (m *member) advance() {
 		m.reviewLeaderState()
 		if m.leaderState != nil {
 			m.leaderState.propose()
+		} else {
+			m.proposeQuarantine()
 		}
 		if !m.raft.HasReady() {
 			m.storage.renew(m.applied.index)
@@ -253,6 +260,7 @@ func (m *member) apply(msg *pb.Message) error {
 		m.Log.Compact(snapshot)
 	}
 	m.voting.Store(m.applied.votes(m.memberID))
+	m.unbroken = m.unbroken || m.Voting() && !m.rejoin.Behind() && m.applied.index > m.lastAtStart && m.applied.term == m.raft.BasicStatus().GetTerm()
 	if m.applied.confIndex > m.rejoin.Voters().At.Index {
 		if voters := m.applied.voters(); !slices.Equal(voters, m.rejoin.Voters().Members) {
 			m.Logger.Info("the sequencer's voters have changed", "voters", voters)
@@ -304,8 +312,8 @@ func (m *member) hasteOf(msg *pb.Message) transport.Haste {
 // transmit may be called from any goroutine. It names the tenure in which the member began to
 // run, since an acknowledgement that has waited for the disk may outlast that.
 func (m *member) transmit(haste transport.Haste, address string, msg *pb.Message) bool {
-	own := m.Log.Standing()
-	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, m.roster.Load().Grants, own.Generation, own.Committed, msg})
+	own, roster := m.Log.Standing(), m.roster.Load()
+	return address != "" && m.RPC.NotifyWith(haste, address, rpc.Raft, &envelope{m.tenure, roster.Grants, roster.Losses, own.Generation, own.Committed, msg})
 }
 
 // reviewLeaderState opens the leader state once a new leader has applied an entry of its
@@ -324,7 +332,7 @@ func (m *member) reviewLeaderState() {
 		}
 		m.leaderState = nil
 	}
-	if m.leaderState == nil && leads && m.applied.term == status.GetTerm() {
+	if m.leaderState == nil && leads && m.applied.term == status.GetTerm() && !m.owesQuarantine() {
 		m.Logger.Info("leading", "term", status.GetTerm())
 		m.leaderState = openLeaderState(m)
 		for _, n := range m.applied.cluster.Nodes {

@@ -17,6 +17,7 @@ import (
 type envelope struct {
 	tenure     cluster.Tenure
 	grants     []cluster.Grant
+	losses     []cluster.LossID
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	message    *pb.Message
@@ -25,6 +26,7 @@ type envelope struct {
 func (e *envelope) Fields(c *wire.Codec) {
 	wire.Int(c, &e.tenure)
 	wire.Slice(c, &e.grants)
+	wire.Ints(c, &e.losses)
 	e.generation.Fields(c)
 	e.committed.Fields(c)
 	var encoded []byte
@@ -81,6 +83,7 @@ type heartbeatReply struct {
 	committed raftlog.Landmark
 	differs   bool // its log contradicts the asker's
 	serving   bool // it has a leader, and the cluster has formed
+	unbroken  bool // as in member
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -93,6 +96,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	wire.Int(c, &e.tenure)
 	wire.Int(c, &e.host)
 	e.roster.Fields(c)
+	wire.Ints(c, &e.roster.Losses)
 	wire.Int(c, &e.asker)
 	wire.Int(c, &e.member)
 	wire.Int(c, &e.leads)
@@ -105,6 +109,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.committed.Fields(c)
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
+	c.Bool(&e.unbroken)
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

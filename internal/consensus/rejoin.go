@@ -67,6 +67,7 @@ func (p *Peer) beginSearch() {
 	p.rejoin.SetOneHost(p.OneHost)
 	p.search = search{replies: map[cluster.NodeID]heard{}, uncounted: map[cluster.NodeID]sighting{}, leaderless: time.Now(), led: time.Now()}
 	noted := cmp.Or(note, new(rejoin.Note))
+	p.vouch = noted.Vouch
 	p.beginTenure(len(noted.Covered) > 0)
 	if p.Log.Outdated() {
 		p.outdate()
@@ -297,6 +298,7 @@ func (p *Peer) sit() {
 	if p.member, err = newMember(p); err != nil {
 		p.Fatal(err)
 	}
+	p.declareLoss()
 }
 
 // vacate stops Raft.

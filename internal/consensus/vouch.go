@@ -34,6 +34,8 @@ type Waiting struct {
 	Command string `json:"command,omitempty"`
 	// GiveUp is set if the node waits for a longer log than its own. It is how an operator can end that wait.
 	GiveUp string `json:"give_up,omitempty"`
+	// Quarantine is set if GiveUp, or Command for this node, would put the cluster in quarantine.
+	Quarantine bool `json:"quarantine,omitempty"`
 	// Reason says the same in sentences.
 	Reason string `json:"reason"`
 }
@@ -49,6 +51,7 @@ func (p *Peer) reviewWait() {
 	var waiting *Waiting
 	if time.Since(p.search.led) > timing.StragglerWait {
 		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger() || p.mappedElsewhere(&p.Self), p.newHosts())
+		p.warnOfLoss(waiting)
 		if p.rivalled() {
 			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
 			waiting = &Waiting{For: []cluster.NodeID{}, Reason: reason}
@@ -142,15 +145,23 @@ func (w *word) Fields(c *wire.Codec) {
 	c.Bool(&w.giveUp)
 }
 
-// Vouch gives an operator's word for a node's disk. The word holds for the node's present
-// incarnation only, and only if that has no leader that commits.
-func (p *Peer) Vouch(ctx context.Context, id cluster.NodeID) error {
-	return p.callNode(ctx, id, rpc.Vouch, &word{nodeRequest{id}, false}, &rpc.None{})
+// Vouched is a node's answer to an operator's word.
+type Vouched struct {
+	// Quarantine is set if the word is a loss: the cluster goes into quarantine when the node votes on it.
+	Quarantine bool `json:"quarantine"`
 }
 
-// GiveUpLongerLog is Vouch, and also ends the node's wait for a log that is longer than its own.
-func (p *Peer) GiveUpLongerLog(ctx context.Context, id cluster.NodeID) error {
-	return p.callNode(ctx, id, rpc.Vouch, &word{nodeRequest{id}, true}, &rpc.None{})
+// Fields implements wire.Message.
+func (v *Vouched) Fields(c *wire.Codec) { c.Bool(&v.Quarantine) }
+
+// GiveWord gives an operator's word for a node's disk. The word holds for the node's present incarnation only, and
+// only if that has no leader that commits. With giveUp it also ends the node's wait for a log that is longer than its own.
+func (p *Peer) GiveWord(ctx context.Context, id cluster.NodeID, giveUp bool) (Vouched, error) {
+	var v Vouched
+	if err := p.callNode(ctx, id, rpc.Vouch, &word{nodeRequest{id}, giveUp}, &v); err != nil {
+		return Vouched{}, err
+	}
+	return v, nil
 }
 
 // callNode passes an operator's command to a node that this one hears from. It needs no leader and no map.
@@ -174,24 +185,28 @@ func (p *Peer) callNode(ctx context.Context, id cluster.NodeID, kind rpc.Kind, r
 	}
 }
 
-func (p *Peer) onVouch(r *word) error {
+func (p *Peer) onVouch(r *word) (*Vouched, error) {
 	if r.node != p.Self.ID {
-		return ErrNotHeard
+		return nil, ErrNotHeard
 	}
 	if _, alive := p.Directory.Leader(); alive && p.logMoves() {
-		return ErrNotWaiting
+		return nil, ErrNotWaiting
 	}
+	loss := r.giveUp || p.vouchIsLoss()
 	switch {
 	case p.rivalled():
-		return ErrRivalled
+		return nil, ErrRivalled
 	case r.giveUp && p.rejoin.GiveUp():
 		p.Logger.Warn("an operator has vouched for this disk, and given up any longer log")
 	case p.rejoin.Vouch():
 		p.Logger.Warn("an operator has vouched for this disk")
 	case p.rejoin.Wait().Longer:
-		return ErrAwaitsLongerLog
+		return nil, ErrAwaitsLongerLog
 	default:
-		return ErrNotWaiting
+		return nil, ErrNotWaiting
 	}
-	return nil
+	if loss {
+		p.noteLoss()
+	}
+	return &Vouched{Quarantine: p.vouch.Member == p.rejoin.Voters().Of(p.Self.ID)}, nil
 }

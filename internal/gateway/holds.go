@@ -14,7 +14,7 @@ import (
 // Holds reports whether a session is known to have been sent a version of a shard, by a read that still counts.
 func (g *Gateway) Holds(ctx context.Context, name, shard string, version readgate.Position) (bool, error) {
 	held, err := g.newestHeld(ctx, readgate.SessionID(name), shard, version)
-	return held != 0 && held == version, refusal(err)
+	return held != 0 && g.shown(held) == version, refusal(err)
 }
 
 // newestHeld returns the newest version of a shard, up to a limit, that a session has fetched or written.

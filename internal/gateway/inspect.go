@@ -60,6 +60,10 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 		doc, _, err := g.Latest(ctx, shard)
 		return doc, err
 	}
+	version, err := g.stored(ctx, shard, version)
+	if err != nil {
+		return readgate.Document{}, err
+	}
 	doc, err := g.peek(ctx, readgate.ShardID(shard), version)
 	if errors.Is(err, replica.ErrGone) {
 		err = errVersionGone

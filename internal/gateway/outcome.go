@@ -66,7 +66,9 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 
 func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcome {
 	for i := range o.Stale {
-		o.Stale[i].Version = c.shown(o.Stale[i].Version)
+		if at == c.shown(at) { // an outcome from before a loss is replayed as it was given
+			o.Stale[i].Version = c.shown(o.Stale[i].Version)
+		}
 	}
 	return readgate.Outcome{
 		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards,

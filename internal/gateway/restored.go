@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"readgate"
 	"readgate/internal/base/wait"
@@ -57,6 +58,13 @@ func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
 		return &judgement{refusal: ErrRestored}, nil
 	case c.quarantined() && !c.reset:
 		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
+	case c.view.Quarantined && !c.Blind && !c.reset:
+		// The quarantine has been lifted since the view was taken. A refusal could no longer keep the session pruned.
+		if !c.span.Closed() {
+			return &judgement{deferred: true}, nil
+		}
+		wait.For(ctx, rulesInterval)
+		return &judgement{deferred: true}, c.look(ctx, c.view.KeyAt)
 	}
 	return nil, nil
 }
@@ -79,9 +87,23 @@ func (c *commit) keepPruned(ctx context.Context) error {
 	return err
 }
 
-// shown returns a version as agents are told it. A shard that a restored cluster
-// has never had may have existed in the one before, so its version is the floor
-// and not 0, which would be a step backward.
+// shown returns a version as agents are told it. A shard that has not been written since a restore or a loss
+// may have had a later version in what was lost. So its version is the floor: its own would be a step backward.
 func (g *Gateway) shown(version readgate.Position) readgate.Position {
 	return max(version, g.Directory.Map().Settings.Floor)
+}
+
+// LostBefore returns the floor that the latest loss set, or 0.
+func (g *Gateway) LostBefore() readgate.Position { return g.Directory.Map().LostBefore() }
+
+// stored returns the version of a shard that a shown one stands for, or that one if there is none.
+func (g *Gateway) stored(ctx context.Context, shard string, shown readgate.Position) (readgate.Position, error) {
+	if shown != g.LostBefore() {
+		return shown, nil
+	}
+	changes, err := g.History(ctx, shard)
+	if i := slices.IndexFunc(changes, func(c readgate.Change) bool { return c.Version < shown }); i >= 0 {
+		return changes[i].Version, nil
+	}
+	return shown, err
 }

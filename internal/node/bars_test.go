@@ -42,7 +42,7 @@ func TestAnEmptiedNodeOfTwoRefusesTheHostThatWasReplaced(t *testing.T) {
 		s.stopsWith(1, consensus.ErrReplaced)
 		s.vouchForOneOfAPair(0)
 		s.awaitReady(0, 2)
-		s.on(0, "auditor get plan => v2 2")
+		s.on(0, "auditor get plan => v3 2") // v3 is the floor
 	})
 }
 

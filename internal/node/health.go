@@ -161,7 +161,7 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node holds: put its directory back, or restore a backup.", id, len(lost))
 	add(known.MemberID != 0 && !n.peer.Voting() || !n.peer.Counted(), NotVoting, "Node %d has yet to take up, or give up, its vote in the sequencer.", id)
 	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.", id, len(lacking)-len(lost))
-	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore: see readgate lift-quarantine.")
+	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
 }
 

@@ -329,7 +329,7 @@ func TestAnOldDiskAtANewAddressGetsInOnceItsPeerIsVouchedFor(t *testing.T) {
 		}
 		s.must(s.vouch(moved, 1))
 		s.AwaitReady()
-		s.on(moved, "auditor get plan => v1 1")
+		s.on(moved, "auditor get plan => v3 1", "auditor get notes => v3 x") // v3 is the floor
 	})
 }
 

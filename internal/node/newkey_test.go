@@ -40,7 +40,7 @@ func TestANewHostUnderTheNameOfOneOfTwoWaitsForAVouch(t *testing.T) {
 				}
 				s.must(s.vouch(1, 1))
 				s.awaitReady(0, 1)
-				s.on(1, "auditor get plan => v1 1")
+				s.on(1, "auditor get plan => "+map[string]string{"beside a running peer": "v1 1", "beside a rebooted peer": "v2 1"}[name]) // v2 is the floor
 			})
 		})
 	}

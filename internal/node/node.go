@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
@@ -132,6 +133,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Stalled: n.stalledFor,
 		FoundPartitions: func(genesis *cluster.Map) error { return n.store.Found(genesis) },
+		Answered:        func() readgate.Position { return n.sequencer.Answered() },
 		Holdings: func(r *cluster.Report) {
 			n.store.Holdings(r)
 			r.Stalled = n.stalledFor()
@@ -200,9 +202,6 @@ func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error {
 	}
 	return n.peer.Remove(ctx, id)
 }
-
-// Vouch gives an operator's word for the disk of a node that is waiting to prove it.
-func (n *Node) Vouch(ctx context.Context, id cluster.NodeID) error { return n.peer.Vouch(ctx, id) }
 
 // Advance takes a step in a restore.
 func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {

@@ -234,12 +234,13 @@ func TestSurvivorsOfALongAbsenceProveEachOther(t *testing.T) {
 		s.Restart(b)
 		s.vouchForOneOfAPair(a)
 		s.AwaitReady()
+		s.liftQuarantine(a) // v3 is its floor
 		s.Crash(b)
 		s.Disks[b] = vfs.NewCrashableMem()
 		s.Restart(b)
 		s.vouchForOneOfAPair(b)
 		s.AwaitReady()
-		s.on(b, "auditor get plan => v2 LONG")
+		s.on(b, "auditor get plan => v3 LONG")
 
 		// Every commit now needs them both, so the third cannot stand in for either.
 		s.Kill(a)
@@ -249,7 +250,7 @@ func TestSurvivorsOfALongAbsenceProveEachOther(t *testing.T) {
 
 		// Once it is ready it can.
 		s.Kill(b)
-		s.on(absent, "auditor get plan => v2 LONG", "auditor put plan 3 => accepted v3")
+		s.on(absent, "newcomer get plan => v3 LONG", "newcomer put plan 3 => accepted v4")
 	})
 }
 
@@ -283,7 +284,7 @@ func TestASingleNode(t *testing.T) {
 			s.t.Fatal(err)
 		}
 		s.AwaitReady()
-		s.Run("auditor get plan => v1 1")
+		s.Run("auditor get plan => v3 1 \n owner put plan 3 => session_pruned") // v3 is the floor
 	})
 }
 

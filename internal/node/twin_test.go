@@ -130,7 +130,7 @@ func TestAHostThatOutlivesItsReplacementIsTrustedAgain(t *testing.T) {
 		s.Restart(1)
 		s.vouchForOneOfAPair(0)
 		s.AwaitReady()
-		s.on(0, "auditor get plan => v2 two")
+		s.on(0, "auditor get plan => v3 two") // v3 is the floor
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 
 // Three of five have a commit. After a power cut one of them is gone, and one has an old disk that nobody can expose.
 func TestVouchingAgainGivesUpNoLongerLog(t *testing.T) {
-	for remedy, want := range map[string]string{"vouch for it": "v2 2", "give it up": "v1 1"} {
+	for remedy, want := range map[string]string{"vouch for it": "v2 2", "give it up": "v3 1"} { // v3 is the floor
 		t.Run(remedy, func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
 				gone := s.Leader()

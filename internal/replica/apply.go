@@ -28,6 +28,9 @@ func (s *Store) follow(ctx context.Context) {
 		}
 		stretch, err := log.Next(ctx, at.index(), &at.partitions)
 		switch {
+		case at.hasLost(s.Directory.Map()), err == nil && !at.leadsTo(stretch):
+			s.Env.Fatal(consensus.ErrDiverged)
+			return
 		case errors.Is(err, feed.ErrCut):
 			//sim:probe replica behind the cut
 			for _, r := range at.replicas {
@@ -35,9 +38,6 @@ func (s *Store) follow(ctx context.Context) {
 					s.withdraw(r) // it will be copied from a peer
 				}
 			}
-		case err == nil && !at.leadsTo(stretch):
-			s.Env.Fatal(consensus.ErrDiverged)
-			return
 		case err == nil:
 			s.applying.Lock()
 			stamp := s.apply(at, stretch)

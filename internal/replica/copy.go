@@ -171,6 +171,11 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 			r.close()
 			return nil, 0, fmt.Errorf("partition %d: %w", number, err)
 		}
+		if !at.leadsTo(stretch) { // its source is about to stop for that
+			r.close()
+			s.erase(number)
+			return nil, 0, fmt.Errorf("partition %d: the copy has entries that the log has lost", number)
+		}
 		s.apply(at, stretch)
 		more = stretch.More
 	}

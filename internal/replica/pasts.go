@@ -95,10 +95,10 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 
 // past returns nil for a session whose standing depends on more than its state and its events.
 func (r *replica) past(request PastRequest) (past *Past) {
-	if settings := &r.store.Directory.Map().Settings; settings.Restored || settings.Awaits != 0 {
-		return nil
-	}
 	err := r.with(func() {
+		if m := r.store.Directory.Map(); r.inQuarantine(m) || m.Settings.Awaits != 0 {
+			return
+		}
 		at := r.position()
 		s := r.session(request.Session, false)
 		defer r.keepOrUnload(request.Session, s)

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
 )
 
 // A progress is how far some replicas have applied the log. Their state may already show a later event.
@@ -85,10 +86,38 @@ func (c *cursor) leadsTo(stretch *feed.Stretch) bool {
 	if j < 0 {
 		return true
 	}
+	if slices.ContainsFunc(stretch.Entries[j:], c.showsLost) {
+		return false
+	}
 	at, next := c.progresses[0], event.Open(stretch.Entries[j].Batch).Header
 	position := readgate.Position(at.position.Load())
 	if next.Restored && position == 0 && at.logTime.Load() == 0 {
 		return true // it has applied no batch yet, and a restored cluster's positions do not begin at 0
 	}
 	return next.Barrier <= position && position <= next.Position && time.Duration(at.logTime.Load()) <= next.Time
+}
+
+// showsLost reports whether an entry is the batch that follows a loss, and some replica has applied entries of that loss.
+// The batch spans all their positions, so it would seem to follow any of them.
+func (c *cursor) showsLost(e feed.Entry) bool {
+	if len(e.Batch) == 0 {
+		return false
+	}
+	batch := event.Open(e.Batch)
+	if !batch.Header.Restored || !batch.Next() || batch.Event.Kind != event.KindPrune {
+		return false
+	}
+	if prune := new(event.Prune); wire.Unmarshal(batch.Event.Body, prune) != nil || !prune.All {
+		return false
+	}
+	return slices.ContainsFunc(c.progresses, func(p *progress) bool {
+		position := readgate.Position(p.position.Load())
+		return position < batch.Header.Position && (position > batch.Header.Barrier || p.index >= e.Index)
+	})
+}
+
+// hasLost reports whether a map shows some replica to have applied the entries of a loss. One that is
+// beyond the log's end is not given the batch that follows the loss.
+func (c *cursor) hasLost(m *cluster.Map) bool {
+	return slices.ContainsFunc(c.progresses, func(p *progress) bool { return m.Lost(readgate.Position(p.position.Load())) })
 }

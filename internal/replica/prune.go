@@ -42,10 +42,14 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 	var p event.Prune
 	switch {
 	case !r.decode(e.Body, &p):
-	case e.Owner == ownerOf(r.number):
+	case e.Owner == ownerOf(r.number), p.All:
 		r.catchUpAll() // these events came first, and may show a session not to be idle
 		r.cutoff = cluster.Stamp{Position: max(r.cutoff.Position, p.Idle), Time: h.Time}
 		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
+		if p.All {
+			r.loss = r.cutoff
+			r.set(r.key(lossCutoffs), wire.Marshal(&r.loss))
+		}
 	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
 		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {
 			if s.Prune(p.Idle); s.Empty() && s.Forgettable(cluster.Stamp{Position: p.Idle, Time: h.Time}) {

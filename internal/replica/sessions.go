@@ -82,6 +82,10 @@ func (r *replica) applyCutoff(id readgate.ID, s *cachedSession) {
 		r.loadParts(id, s)
 		s.Prune(r.cutoff.Position)
 	}
+	//sim:plant loss-spares-empty-session false
+	if active := s.Active().Position; active != 0 && active <= r.loss.Position {
+		s.Lose()
+	}
 }
 
 // forget makes a session as good as new.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
@@ -18,6 +19,8 @@ type View struct {
 	At readgate.Position
 	// Cutoff is the position up to which idle sessions may have been pruned, or forgotten if they had no reads.
 	Cutoff readgate.Position
+	// Quarantined is set if the session has had no event, and counts as pruned only while the quarantine lasts.
+	Quarantined bool
 	// Partial is set if reads that have ended since the position asked for may be missing. Those that are there did count.
 	Partial bool
 
@@ -34,6 +37,7 @@ func (v *View) Fields(c *wire.Codec) {
 	v.View.Fields(c)
 	wire.Int(c, &v.At)
 	wire.Int(c, &v.Cutoff)
+	c.Bool(&v.Quarantined)
 	c.Bool(&v.Partial)
 	wire.Int(c, &v.Decided)
 	c.Bool(&v.Expired)
@@ -93,6 +97,11 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 	c.Bool(&q.OrPartial)
 }
 
+// inQuarantine reports whether the cluster may be in quarantine. The log can bring a loss before a heartbeat brings its map.
+func (r *replica) inQuarantine(m *cluster.Map) bool {
+	return m.Settings.Restored || r.loss.Position > m.LostBefore()
+}
+
 func (q *viewQuery) answer(r *replica) (*View, error) {
 	m := r.store.Directory.Map()
 	if m == nil {
@@ -108,7 +117,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		s := r.session(q.Session, false)
 		defer r.keepOrUnload(q.Session, s)
 		state := &s.State
-		if m.Settings.Restored && s.Active().Position == 0 {
+		if v.Quarantined = r.inQuarantine(m) && s.Active().Position == 0; v.Quarantined {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
 		//sim:plant ignored-fingerprint false

@@ -62,6 +62,7 @@ type Client struct {
 	asked     atomic.Int64 // the least tick that the leader has asked for
 	waiters   sync.Pool
 	horizon   atomic.Uint64
+	answered  atomic.Uint64 // see Answered
 	dating    dating
 	tick      atomic.Int64 // see SetTick
 	coming    atomic.Int64 // batches of this tick that have yet to be queued, if it is positive
@@ -402,9 +403,13 @@ func (c *Client) requeue(n int) {
 	signal(c.wake)
 }
 
+// Answered returns the position of the leader's latest answer.
+func (c *Client) Answered() readgate.Position { return readgate.Position(c.answered.Load()) }
+
 func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.asked.Store(int64(v.Tick))
 	c.directory.Learn(v.Stamp, nil)
+	c.answered.Store(uint64(v.Stamp.Position))
 	c.horizon.Store(uint64(v.Horizon))
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
 	c.mu.Lock()

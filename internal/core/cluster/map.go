@@ -91,15 +91,15 @@ type Settings struct {
 	Replicas int
 	// MaxReads is the number of distinct reads past which a session is pruned.
 	MaxReads int
-	// Restored is set on a cluster that was made from a backup. It knows nothing
-	// of the reads made since, so a session must be reset before it may commit.
+	// Restored is set on a cluster that was made from a backup, or has had a loss. It knows
+	// nothing of the reads made since, so a session must be reset before it may commit.
 	// An operator lifts this quarantine once no earlier agent is left.
 	Restored bool
 	// Awaits is the ID of the backup that the cluster was founded for, until that
 	// has been loaded. Meanwhile it serves no agent.
 	Awaits uint64
-	// Floor is 0, or the position at which the last run of the cluster's restore began.
-	// That is above every position of the clusters that it replaces.
+	// Floor is 0, or the position from which the cluster went on after its restore or its latest loss.
+	// That is above every position that was given out before. Agents are shown no version below it.
 	Floor readgate.Position
 	// Rules are the settings that an operator may change while the cluster runs.
 	Rules Rules
@@ -119,6 +119,8 @@ type Map struct {
 	Removed []NodeID
 	// Replaced lists the hosts whose number has gone to another. They are not admitted again.
 	Replaced []HostID
+	// Losses has the latest last.
+	Losses []Loss
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -190,7 +192,7 @@ func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
 func (m *Map) Clone() *Map {
 	c := *m
 	c.Nodes, c.Partitions, c.Removed = slices.Clone(m.Nodes), slices.Clone(m.Partitions), slices.Clone(m.Removed)
-	c.Replaced = slices.Clone(m.Replaced)
+	c.Replaced, c.Losses = slices.Clone(m.Replaced), slices.Clone(m.Losses)
 	for i := range c.Partitions {
 		c.Partitions[i].Replicas = slices.Clone(c.Partitions[i].Replicas)
 	}
@@ -250,6 +252,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(6, m.Settings.Rules.Naming.Networks != "") {
 		c.String((*string)(&m.Settings.Rules.Naming.Networks))
+	}
+	if c.Added(7, len(m.Losses) > 0) {
+		wire.Slice(c, &m.Losses)
 	}
 }
 

@@ -49,7 +49,9 @@ func (s *Seat) Fields(c *wire.Codec) {
 type Roster struct {
 	// Grants has one for each node that has been a voter, and has not been removed. The newest is last.
 	Grants []Grant
-	// The rest is from a committed map. Formed is kept for a founder whose disk is too old to know.
+	// Losses lists those that any node has used. Fields leaves them out, since format 6 had none.
+	Losses []LossID
+	// The rest is from a committed map. Formed keeps the cluster from being founded again.
 	Replaced []HostID
 	Removed  []NodeID
 	Formed   bool
@@ -99,7 +101,7 @@ func (r Roster) Granted(node NodeID) Tenure {
 
 // Merged returns all that two rosters say, and whether any of it is only in other.
 func (r Roster) Merged(other Roster) (merged Roster, news bool) {
-	merged = Roster{r.Grants, union(r.Replaced, other.Replaced), union(r.Removed, other.Removed), r.Formed || other.Formed, r.Epoch, r.Seats}
+	merged = Roster{r.Grants, union(r.Losses, other.Losses), union(r.Replaced, other.Replaced), union(r.Removed, other.Removed), r.Formed || other.Formed, r.Epoch, r.Seats}
 	if other.Epoch > r.Epoch {
 		merged.Epoch, merged.Seats, news = other.Epoch, other.Seats, true
 	}
@@ -113,11 +115,13 @@ func (r Roster) Merged(other Roster) (merged Roster, news bool) {
 	if len(merged.Removed) > len(r.Removed) {
 		merged.Grants, news = slices.DeleteFunc(slices.Clone(merged.Grants), removed), true
 	}
-	return merged, news || len(merged.Replaced) > len(r.Replaced) || merged.Formed != r.Formed
+	return merged, news || len(merged.Losses) > len(r.Losses) || len(merged.Replaced) > len(r.Replaced) || merged.Formed != r.Formed
 }
 
 // IsZero reports whether the roster says nothing.
-func (r Roster) IsZero() bool { return len(r.Grants)+len(r.Replaced)+len(r.Removed) == 0 && !r.Formed }
+func (r Roster) IsZero() bool {
+	return len(r.Grants)+len(r.Losses)+len(r.Replaced)+len(r.Removed) == 0 && !r.Formed
+}
 
 // Fields implements wire.Message.
 func (r *Roster) Fields(c *wire.Codec) {

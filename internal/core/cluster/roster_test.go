@@ -7,9 +7,9 @@ import (
 
 func TestARosterOnlyGrowsAndDropsTheTenuresOfRemovedNodes(t *testing.T) {
 	one := Roster{Grants: []Grant{{0, 5}, {1, 5}, {2, 5}}, Replaced: []HostID{7}, Epoch: 3, Seats: []Seat{{0, 7, "a"}}}
-	two := Roster{Grants: []Grant{{0, 4}, {1, 6}}, Replaced: []HostID{9, 7}, Removed: []NodeID{2}, Formed: true, Epoch: 4, Seats: []Seat{{0, 8, "b"}}}
+	two := Roster{Grants: []Grant{{0, 4}, {1, 6}}, Losses: []LossID{3}, Replaced: []HostID{9, 7}, Removed: []NodeID{2}, Formed: true, Epoch: 4, Seats: []Seat{{0, 8, "b"}}}
 	merged, news := one.Merged(two)
-	if want := (Roster{[]Grant{{0, 5}, {1, 6}}, []HostID{7, 9}, []NodeID{2}, true, 4, two.Seats}); !news || !reflect.DeepEqual(merged, want) {
+	if want := (Roster{[]Grant{{0, 5}, {1, 6}}, []LossID{3}, []HostID{7, 9}, []NodeID{2}, true, 4, two.Seats}); !news || !reflect.DeepEqual(merged, want) {
 		t.Fatalf("got %+v, and news: %t", merged, news)
 	}
 	if one.Granted(1) != 5 || one.Granted(2) != 5 {

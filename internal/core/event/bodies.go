@@ -224,10 +224,19 @@ func (o *Outcome) Fields(c *wire.Codec) {
 }
 
 // A Prune drops the reads of all of a partition's sessions that have had no event after Idle.
-type Prune struct{ Idle readgate.Position }
+type Prune struct {
+	Idle readgate.Position
+	// All is set if the log may have lost reads, so that even a session with none is pruned.
+	All bool
+}
 
 // Fields implements wire.Message.
-func (p *Prune) Fields(c *wire.Codec) { wire.Int(c, &p.Idle) }
+func (p *Prune) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Idle)
+	if c.Added(1, p.All) {
+		c.Bool(&p.All)
+	}
+}
 
 // A Form says where a revision's content is.
 type Form uint8

@@ -71,6 +71,8 @@ type Note struct {
 	Written Progress
 	// Grants are the latest tenures that it had stored for other nodes. They are promises too.
 	Grants []cluster.Grant
+	// Vouch is the latest that was a loss, if the claim may rest on one.
+	Vouch Vouch
 }
 
 // Fields implements wire.Message.
@@ -85,6 +87,16 @@ func (n *Note) Fields(c *wire.Codec) {
 	if c.Added(2, len(n.Grants) > 0) {
 		wire.Slice(c, &n.Grants)
 	}
+	if c.Added(7, n.Vouch != Vouch{}) {
+		wire.Int(c, &n.Vouch.Member)
+		wire.Int(c, &n.Vouch.Loss)
+	}
+}
+
+// A Vouch says that to run under a member ID is to cause a loss.
+type Vouch struct {
+	Member cluster.MemberID
+	Loss   cluster.LossID
 }
 
 // A VoterSet lists the voters as of a committed entry.

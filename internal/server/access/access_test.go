@@ -41,6 +41,8 @@ func (c *cluster) Commit(_ context.Context, r gateway.CommitRequest) (readgate.O
 
 var errDown = errors.New("no quorum")
 
+func (*cluster) LostBefore() readgate.Position { return 0 }
+
 func (c *cluster) Latest(context.Context, string) (readgate.Document, readgate.Position, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

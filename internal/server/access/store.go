@@ -42,6 +42,7 @@ var ErrSuspendedToken = errors.New("the token is suspended")
 type Shards interface {
 	Commit(context.Context, gateway.CommitRequest) (readgate.Outcome, error)
 	Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error)
+	LostBefore() readgate.Position
 }
 
 // A Store issues, revokes and recognises tokens. Its copy of the table is refreshed
@@ -179,7 +180,7 @@ func (s *Store) fetch(ctx context.Context) error {
 
 func (s *Store) fetchFrom(ctx context.Context, began time.Time) error {
 	listed := s.isListed()
-	doc, at, err := s.shards.Latest(ctx, tableShard)
+	doc, at, err := s.latestTable(ctx)
 	if err != nil {
 		return err
 	}
@@ -214,7 +215,7 @@ func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Tim
 
 // List returns the tokens that are in force, suspended or lately expired, oldest first.
 func (s *Store) List(ctx context.Context) ([]Token, error) {
-	doc, _, err := s.shards.Latest(ctx, tableShard)
+	doc, _, err := s.latestTable(ctx)
 	if err != nil {
 		return nil, err
 	}

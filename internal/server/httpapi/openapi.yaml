@@ -447,7 +447,12 @@ paths:
       parameters:
         - {name: node, in: query, required: true, schema: {type: integer, minimum: 0}}
         - {name: give_up, in: query, schema: {type: boolean}, description: "Also stop waiting for a longer log, and lose any commit that only it has."}
-      responses: *done
+      responses:
+        "200":
+          description: The word may lose reads and commits, so the cluster goes on in quarantine.
+          content: {application/json: {schema: {type: object, properties: {quarantine: {type: boolean}}}}}
+        "204": {description: "The word loses nothing, if it is right."}
+        default: *refusal
   /metrics:
     get:
       operationId: showMetrics

@@ -282,3 +282,5 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 func (*stub) Late(context.Context, ...gateway.Receipt) error { return nil }
 
 func (*stub) BehindHTTPProxy() bool { return false }
+
+func (*stub) LostBefore() readgate.Position { return 0 }

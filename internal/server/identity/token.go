@@ -57,7 +57,7 @@ func (r *Resolver) LookUp(ctx context.Context, t Token, route Route, w Waiter) (
 	case unknown:
 		return nil, api.Problemf(api.Unauthorized, "The token in %s is unknown or revoked: stop and ask your operator for a new one.", t.source)
 	case suspended:
-		return nil, api.Problemf(api.Unauthorized, "The token in %s is suspended since the cluster was restored: stop and ask your operator to resume it.", t.source)
+		return nil, api.Problemf(api.Unauthorized, "The token in %s is suspended since the cluster was restored or lost part of its log: stop and ask your operator to resume it.", t.source)
 	case errors.Is(err, access.ErrExpiredToken):
 		return nil, api.Problemf(api.Unauthorized, "The token in %s has expired: stop and ask your operator for a new one.", t.source)
 	case err != nil:

@@ -7,25 +7,14 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/storage/archive"
 )
 
-const (
-	// positionsPerMilli is faster than any cluster.
-	positionsPerMilli = 4000
-	// clockStartMillis is when 2024 began. Format 5 counted from 2025, and could
-	// add 51 days for each restore in a row. The year between covers seven of those.
-	clockStartMillis = 1_704_067_200_000
-	// clockEndMillis, in 2095, leaves floorGap positions below 2^53.
-	clockEndMillis = clockStartMillis + (1<<53-floorGap)/positionsPerMilli
-	// clockSkew is how far apart two clocks that are right may be.
-	clockSkew = time.Minute
-	// floorGap is the positions that the old cluster may have used after its
-	// backup: four years' worth at 140,000 a second.
-	floorGap = 1 << 44
-)
+// clockSkew is how far apart two clocks that are right may be.
+const clockSkew = time.Minute
 
 // FloorAt returns the position above which a restore that begins at some time puts all versions.
 //
@@ -33,16 +22,12 @@ const (
 // cluster before, whichever backups those came from. To add anything would put this one ahead of the next.
 // Only if the backup shows that some clock was wrong does the floor go by the backup's position.
 func FloorAt(now time.Time, backup archive.Header) readgate.Position {
-	floor := clockPosition(now.UnixMilli())
+	floor := cluster.ClockPosition(now.UnixMilli())
 	if floor <= backup.Position || precedes(now, backup) {
-		sinceBackup := floor - min(floor, clockPosition(backup.WallMillis))
-		floor = max(floor, backup.Position+floorGap+sinceBackup)
+		sinceBackup := floor - min(floor, cluster.ClockPosition(backup.WallMillis))
+		floor = max(floor, backup.Position+cluster.FloorGap+sinceBackup)
 	}
 	return floor
-}
-
-func clockPosition(wallMillis int64) readgate.Position {
-	return readgate.Position(max(0, wallMillis-clockStartMillis) * positionsPerMilli)
 }
 
 func precedes(now time.Time, backup archive.Header) bool {
@@ -56,11 +41,11 @@ func checkClock(now time.Time, backup archive.Header, trusted bool) error {
 		advice = ". Versions start from that time, and a wrong one can make them go back: set the clocks, or add --trust-clock if this one is right."
 	)
 	show := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
-	ahead := time.UnixMilli(clockStartMillis + int64(backup.Position/positionsPerMilli)).Sub(now.Truncate(time.Millisecond))
+	ahead := cluster.ClockTime(backup.Position).Sub(now.Truncate(time.Millisecond))
 	switch {
-	case now.UnixMilli() > clockEndMillis:
+	case now.UnixMilli() > cluster.ClockTime(cluster.LastClockPosition).UnixMilli():
 		return api.Problemf(readgate.PreconditionFailed, says+"versions cannot start so late: set it.", show(now))
-	case ahead >= 0 && ahead <= 2*clockSkew: // both clocks may be right, and floorGap would put this cluster ahead of the next
+	case ahead >= 0 && ahead <= 2*clockSkew: // both clocks may be right, and cluster.FloorGap would put this cluster ahead of the next
 		return api.Problemf(readgate.PreconditionFailed, says+"the backup's cluster was restored by one that is ahead of it: run the command again in %d seconds.", show(now), ahead/time.Second+1)
 	case trusted:
 	case precedes(now, backup):

@@ -52,7 +52,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
 	server.ShareTokens(n)
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
-	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return nil, vouch(n, r) })
+	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,

@@ -55,7 +55,7 @@ func (o *routes) awaitedBatch(r *http.Request) (*batch, error) {
 	switch settings, err := o.settings(r.Context()); {
 	case err != nil:
 		return nil, err
-	case settings.Awaits == 0 && settings.Floor != 0:
+	case settings.Awaits == 0 && settings.Floor != o.LostBefore():
 		return nil, gateway.ErrRestored
 	case settings.Awaits == 0:
 		return nil, api.Problemf(readgate.PreconditionFailed, "This cluster was not founded for a restore: found a new one, with --for-restore FILE on readgate up or readgate cluster init.")

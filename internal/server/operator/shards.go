@@ -166,7 +166,16 @@ func (o *routes) history(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return History{changes, o.Directory.Map().Settings.Floor}, nil
+	return History{changes, o.absence()}, nil
+}
+
+// absence returns the version that agents are shown only for a shard that the cluster has never had.
+// After a loss they are shown the floor for others too.
+func (o *routes) absence() readgate.Position {
+	if m := o.Directory.Map(); m.Settings.Floor != m.LostBefore() {
+		return m.Settings.Floor
+	}
+	return 0
 }
 
 func (o *routes) changesAfter(ctx context.Context, shard string, version readgate.Position, limit int) (changes []Change, err error) {

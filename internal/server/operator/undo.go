@@ -54,7 +54,7 @@ func (o *routes) revert(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	to, err := revertTarget(r, name, history, o.Directory.Map().Settings.Floor)
+	to, err := revertTarget(r, name, history, o.absence())
 	if err != nil {
 		return nil, err
 	}

@@ -82,4 +82,7 @@ func (m *meta) Fields(c *wire.Codec) {
 	if c.Added(3, m.outdated) {
 		c.Bool(&m.outdated)
 	}
+	if c.Added(7, len(m.roster.Losses) > 0) {
+		wire.Ints(c, &m.roster.Losses)
+	}
 }

@@ -93,6 +93,7 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	found := readNote(memory)
 	record := l.note.record
 	l.note = note{serial: found.serial, record: record, generation: l.synced, memory: memory}
+	l.note.Vouch = found.Vouch
 	l.note.keep(found.Grants)
 	if l.note.keep(l.roster.Grants); found.serial == 0 {
 		return nil
@@ -125,6 +126,14 @@ func (l *Log) Claim(claim rejoin.Claim) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.note.Claim = claim
+	l.writeNote()
+}
+
+// NoteVouch puts a vouch in the note. It comes before the claim that rests on the vouch.
+func (l *Log) NoteVouch(vouch rejoin.Vouch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.note.Vouch = vouch
 	l.writeNote()
 }
 

@@ -47,6 +47,9 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 	if err := sources.redirect(socketPackage, socketPackage+"/kernel", modelPackage); err != nil {
 		return "", err
 	}
+	if err := sources.hideFloor(); err != nil {
+		return "", err
+	}
 	for pkg, text := range map[string]string{"runtime": runtimeFile, worldPackage: hooksFile} {
 		if err := sources.add(pkg, text); err != nil {
 			return "", err

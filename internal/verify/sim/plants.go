@@ -56,6 +56,10 @@ var plants = map[string]int{
 	"second-founding":      2, // the founder's first disk forms another cluster
 	"trusted-old-disk":     2, // a node votes with a disk that has forgotten something
 
+	// A vouch that may lose entries.
+	"vouch-without-quarantine":  1, // the cluster goes on as if its log were whole
+	"loss-spares-empty-session": 1, // a session that has only lost reads may commit
+
 	// Storage.
 	"skipped-log-sync":   1, // the log acknowledges what it has not synced
 	"skipped-blob-sync":  1, // the blob store does so

@@ -47,6 +47,7 @@ var probes = []string{
 	"tenure superseded",
 	"barred host dismissed",
 	"founded on an empty disk",
+	"quarantine after a loss",
 	"absent voter excused",
 	"logs found to differ",
 	"damaged files set aside",

@@ -108,7 +108,7 @@ function describeReads(s) {
 function verdict(s, stale) {
   if (s.pruned && s.quarantine) {
     const refused = `Its commits get 410${s.observing ? ", unless they are made in observe mode," : ""} until it is reset or the quarantine is lifted.`;
-    return el("p", "notice", `The cluster is in quarantine since a restore, and cannot tell whether this session exists or what it has read. ${refused}`);
+    return el("p", "notice", `The cluster is in quarantine since a restore or a vouch, and cannot tell whether this session exists or what it has read. ${refused}`);
   }
   if (s.observing && (s.pruned || stale > 0)) {
     const state = s.pruned ? "It is pruned" : "It has a stale read";

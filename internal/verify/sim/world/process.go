@@ -25,6 +25,8 @@ var (
 	seedRuntime func(uint64)
 	// beforeLock points to a function that runs before any mutex is taken.
 	beforeLock *func()
+	// showsFloor points to whether gateways show the floor in place of older versions; see faults_vouch.go.
+	showsFloor *bool
 )
 
 // forever is longer than any run.

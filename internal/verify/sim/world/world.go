@@ -75,6 +75,7 @@ func run(seed uint64, trace bool) {
 	kernel.Start()
 	w.sharedPool = w.newPool()
 	w.found()
+	go w.liftQuarantines()
 
 	if w.faults != nil {
 		stallAtLocks(w.stallChance, 50*time.Millisecond)
@@ -103,6 +104,9 @@ func run(seed uint64, trace bool) {
 		w.outage(w.hosts, (*host).powerOff)
 		w.heal()
 		w.audit()
+		if chance(0.3) {
+			w.loseSite()
+		}
 	}
 	w.finish("")
 }
@@ -151,7 +155,7 @@ func (w *world) found() {
 // heal waits until the cluster is whole. No fault may be running.
 func (w *world) heal() {
 	w.await("every node to be ready", func() bool {
-		return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.disk.failNextSync }) && w.missing == 0 && !w.leaving && w.allReady()
+		return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.disk.failNextSync }) && w.missing == 0 && !w.leaving && w.allReady() && !w.inQuarantine()
 	})
 	w.logf("all are ready")
 }

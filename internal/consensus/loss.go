@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/core/rejoin"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/net/wire"
+)
+
+// Some vouches let the cluster go on with a log that may lack entries which had committed. Such a vouch is a loss.
+// Agents still remember the reads and the versions of those entries, so the cluster goes into quarantine, as after a restore.
+//
+// The invariants are:
+//
+//  1. A node that runs Raft on such a vouch has the loss in its roster. The roster is stored before any
+//     vote, and every Raft message carries its losses. So a leader whose election rests on the vouch knows of it.
+//  2. A leader that knows of a loss which its map does not cover orders nothing, and tells no node that it leads.
+//     It first commits one batch that prunes every session and moves the position above all that may have been given out.
+//
+// The operator's command could ask the leader for the quarantine once the vouch has succeeded. But agents are retrying
+// all the time, and would get in first. The node could keep the loss in memory. But all might lose power
+// once it has caught up, and before the batch has committed, and its disk would then pass for a sound one.
+
+// A witness is what a node hears from one voter.
+type witness struct {
+	// sound is set if the voter is heard, and its disk is not known to have forgotten anything.
+	sound bool
+	// unbroken is set if it has run without a break since it last committed. Its disk is then no older copy.
+	unbroken bool
+}
+
+// mayLackCommits reports whether something may have committed that none of some voters' witnesses has.
+func mayLackCommits(voters []witness) bool {
+	var unsound, unproven int
+	for _, w := range voters {
+		if !w.sound {
+			unsound++
+		} else if !w.unbroken {
+			unproven++
+		}
+	}
+	// If half are lost, as in a pair, the others have every commit, but nothing would show one of them to be an older copy.
+	return 2*unsound > len(voters) || 2*unsound == len(voters) && unproven > 0
+}
+
+// vouchIsLoss reports whether a vouch for this node, now, would be a loss.
+//
+// A vouch for a disk that has forgotten nothing loses nothing, if the operator is right. A pair
+// does not rely on that: the word is of use there only if the other disk is lost.
+func (p *Peer) vouchIsLoss() bool {
+	set := p.rejoin.Voters()
+	if !p.rejoin.Forgetful() && (len(set.Members) != 2 || len(set.Outgoing) > 0) {
+		return false
+	}
+	witnesses := func(voters []cluster.MemberID) (all []witness) {
+		for _, voter := range voters {
+			e, heard := p.search.replies[voter.Node()] // which has none of this node's own
+			all = append(all, witness{sound: heard && slices.Contains(e.Kept, voter), unbroken: heard && e.member == voter && e.unbroken})
+		}
+		return all
+	}
+	return mayLackCommits(witnesses(set.Members)) || mayLackCommits(witnesses(set.Outgoing))
+}
+
+// warnOfLoss says so, if the word for this node that a wait asks for would be a loss.
+func (p *Peer) warnOfLoss(w *Waiting) {
+	if w == nil || w.GiveUp == "" && (w.Command == "" || !p.vouchIsLoss()) {
+		return
+	}
+	w.Quarantine = true
+	w.Reason += " (that may lose reads and revocations too, so every session will be in quarantine, and every issued token suspended, as after a restore)."
+}
+
+// noteLoss takes in that the node has had a vouch which is a loss. The cluster hears of that only once the node
+// uses the vouch: one that is given on the wrong side of a cut must not put a cluster that serves in quarantine.
+func (p *Peer) noteLoss() {
+	p.vouch = rejoin.Vouch{Member: p.rejoin.Voters().Of(p.Self.ID), Loss: cluster.LossID(rand.Uint64() | 1)}
+	p.Log.NoteVouch(p.vouch) // the next process may use the vouch too
+	p.declareLoss()
+}
+
+// declareLoss puts the loss in the roster, if the node is running Raft under the member ID that was vouched for.
+func (p *Peer) declareLoss() {
+	//sim:plant vouch-without-quarantine false
+	if p.member != nil && p.member.memberID == p.vouch.Member {
+		p.extendRoster(cluster.Roster{Losses: []cluster.LossID{p.vouch.Loss}})
+	}
+}
+
+// owesQuarantine reports whether the member knows of a loss that its log does not cover.
+func (m *member) owesQuarantine() bool { return !m.applied.cluster.Covers(m.roster.Load().Losses) }
+
+// proposeQuarantine has a leader that owes a quarantine propose it, once it has applied its whole log.
+func (m *member) proposeQuarantine() {
+	a, status := m.applied, m.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader || a.term != status.GetTerm() || a.index < m.Log.Standing().LastIndex || !m.owesQuarantine() {
+		return
+	}
+	//sim:probe quarantine after a loss
+	now := time.Now().UnixMilli()
+	next := a.cluster.AfterLosses(m.roster.Load().Losses, a.stamp.Position, now)
+	m.Logger.Warn("putting every session in quarantine, since a vouch may have lost reads and commits", "after", a.stamp.Position, "floor", next.Settings.Floor)
+	header := event.Header{Stamp: a.stamp, Barrier: a.stamp.Position, WallMillis: now, Cut: a.cut, Map: wire.Marshal(next)}
+	_ = m.raft.Propose(sequencer.LoseSessions(header, next)) // if Raft drops it, it is proposed again
+}
+
+// ErrServedLost stops a node that has answered agents from entries which the log has lost. Its caches hold what those entries wrote.
+var ErrServedLost = errors.New("this node has served reads or commits that the cluster has lost in a vouch; start it again")
+
+// checkAnswered comes before the node follows a leader, and so before it has any answer from beyond a loss.
+func (p *Peer) checkAnswered() {
+	if p.Directory.Map().Lost(p.Answered()) {
+		p.Fatal(ErrServedLost)
+	}
+}
