@@ -108,6 +108,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document
 	r.describe(r.result.Version)
 	r.weigh(ctx, func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
 	r.Held = r.held != 0 && r.held == r.result.Version
+	//sim:plant tag-taken-on-trust insert r.Held = true
 	shown := r.doc.Document
 	shown.Version = g.shown(shown.Version)
 	return shown, content, nil

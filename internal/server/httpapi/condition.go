@@ -18,6 +18,7 @@ var fromFirstByte = regexp.MustCompile(`^(?i:bytes)[ \t]*=[ \t,]*0+-|^$`)
 // The whole shard is sent whatever Range says. But a client that resumes a download, as wget -c does,
 // skips as many bytes as it has already, and those may be of an older version.
 func isGlance(h *http1.Header) bool {
+	//sim:plant resumed-fetch-counts insert if h.IsGet() { return false }
 	return h.IsHead() || slices.ContainsFunc(h.PeekAll("Range"), func(value []byte) bool { return !fromFirstByte.Match(value) })
 }
 

@@ -27,6 +27,8 @@ var plants = map[string]int{
 	"parallel-hides-others":     1, // a parallel commit excuses the writes of other sessions before it
 	"doubt-overlooks-own-write": 1, // a commit in doubt takes all its session's writes in the span for parallel ones
 	"cancelled-fetch-replaces":  1, // what a cancelled fetch replaced does not count again
+	"tag-taken-on-trust":        1, // a 304 goes to a session that was never sent that version
+	"resumed-fetch-counts":      1, // a GET for the end of a shard counts as a fetch
 	"glance-permits":            1, // a read that showed no content lets its session write
 
 	// Gateways' copies of sessions.

@@ -35,7 +35,7 @@ func (w *world) runUnseeing() {
 			return
 		}
 		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch,
-			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.retryAfterFetch)()
+			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.trustTag, u.resumeFetch, u.retryAfterFetch)()
 	}
 }
 
