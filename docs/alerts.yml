@@ -1,5 +1,5 @@
-# Example alerts for Prometheus. They expect one job for each cluster; the first
-# also expects that job's name to start with "readgate". See monitoring.md.
+# Example alerts for Prometheus. They expect one job for each cluster; the first three
+# also expect that job's name to start with "readgate". See monitoring.md.
 groups:
   - name: readgate
     rules:
@@ -11,6 +11,22 @@ groups:
           summary: "{{ $labels.instance }} cannot be scraped."
           action: Start it again, even with an empty directory, or remove it from the cluster.
 
+      - alert: ReadgateAllNodesDown
+        expr: max by (job) (up{job=~"readgate.*"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node can be scraped, so none of the alerts below can fire.
+          action: Start the nodes, or mend the network between them and Prometheus.
+
+      - alert: ReadgateNoTargets
+        expr: absent(up{job=~"readgate.*"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus has no node to scrape, as when every pod is gone.
+          action: Start the nodes, or mend the job's service discovery.
+
       - alert: ReadgateNoLeader
         expr: max by (job) (readgate_has_leader) == 0
         for: 30s
@@ -18,6 +34,14 @@ groups:
         annotations:
           summary: No node orders commits, so every read and commit is refused.
           action: Run readgate cluster status, and start the nodes that it says are waited for.
+
+      - alert: ReadgateAwaitsOperator
+        expr: readgate_awaits_command == 1 unless on (job) readgate_is_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot safely go on by itself, and the cluster has no leader."
+          action: "Run readgate cluster status on that node, and start any node that it waits for. Failing that, check what it says to, and run: {{ $labels.command }}"
 
       - alert: ReadgateNodeCutOff
         expr: readgate_has_leader == 0 and on (job) readgate_is_leader == 1

@@ -19,6 +19,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
+| | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
 | | [founding](founding.md) | How is a cluster founded once, and never again by a copy of a disk? |
 | | [losses](losses.md) | What keeps the promises when a vouch goes on with a log that may be short? |

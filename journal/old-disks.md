@@ -45,7 +45,7 @@ while a peer is dead now heals, if the other peer has everything. Before, it wai
 
 Two survivors can prove each other only if nothing can commit without them both, so the leader removes the absent voter. That has a price: if one of the two then stops and the third returns,
 a majority is up with sound disks, and cannot serve. We looked for a way to have both, and there is none. If B could leave the pair alone and commit with C, then a copy of B from before would look to A like B after a reboot.
-Hence the wait of a minute, which is longer than a restart or a partition that passes; notes cover that time. With `--trust-disks` the voter is never removed.
+Hence the wait of a minute, which is longer than a restart or a partition that passes; notes cover that time. [A clean stop](clean-stops.md) later gave a way to have both.
 
 Five voters shrink to four, and no further, since a commit would otherwise be on two disks. A third node that reboots while two are down could be proved by the two that stayed up. We did not
 build that: the exploration has only three nodes, and we found a race on paper if the absent voter's disk is old too.

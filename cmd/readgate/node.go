@@ -47,6 +47,7 @@ type nodeOptions struct {
 	place
 	*tuning
 	dir, identityFile, seedsFile pathValue
+	noteFilePath                 pathValue
 	id                           uint16
 	host                         cluster.HostID
 	clusterID                    string
@@ -95,6 +96,7 @@ readgate cluster set changes them.`,
 	f.BoolVar(&o.insecurePeers, "insecure-peers", false, "allow traffic between nodes off loopback with no authentication or encryption")
 	o.addFlags(f)
 	f.Var(&o.seedsFile, "seeds-file", "`file` outside --dir in which the node keeps more seeds, for when it has lost its data")
+	f.Var(&o.noteFilePath, "note-file", "`file`, off the data's volume and never copied or restored, that holds the node's proof of its disk from a clean stop to the next start")
 	f.AddFlagSet(o.flags)
 	f.AddFlagSet(rules.FlagSet)
 	// This is how up changes a cluster's settings: it may have no token with which to ask.
@@ -183,14 +185,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	nodeConfig := o.nodeConfig(network, logger)
 	nodeConfig.KeptBars = bars
-	nodeConfig.Note = func() []byte {
-		note, err := o.openNote()
-		if err != nil {
-			logger.Warn("cannot keep a note for the next process, which will need word from every member; give --note-dir", "error", err)
-		}
-		return note
-	}
-	n, err := node.Start(nodeConfig)
+	n, closeIt, err := o.startWithNote(nodeConfig)
 	if err != nil {
 		return err
 	}
@@ -213,7 +208,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.
 		return err
 	}
-	return errors.Join(err, closeNode(n.Close, n.Failed(), logger))
+	return errors.Join(err, closeNode(closeIt, n.Failed(), logger))
 }
 
 // removalProblem keeps a refusal from passing for a fault that a retry would cure.
@@ -259,6 +254,7 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	}
 
 	logger.Info("stopping")
+	n.BeginStop()
 	n.Gateway().Turns.Release()
 	ctx = context.WithoutCancel(ctx)
 	draining, cancel := context.WithTimeout(ctx, cmp.Or(o.drain, httpapi.DefaultDrain)+o.timeout+time.Second)

@@ -13,10 +13,43 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"readgate/internal/node"
 	"readgate/internal/storage/raftlog"
 )
 
 const noteFileBytes = sha256.Size + raftlog.NoteBytes
+
+// startWithNote starts a node with the note that its last process left. The function closes it, and leaves the note for the next.
+func (o *nodeOptions) startWithNote(cfg node.Config) (n *node.Node, closeIt func() error, err error) {
+	file, err := o.noteFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	note, err := file.take()
+	if err != nil {
+		return nil, nil, err
+	}
+	cfg.NoteLasts = file.path != ""
+	cfg.Note = func() []byte {
+		memory, err := o.openNote()
+		if err != nil {
+			cfg.Logger.Warn("cannot keep a note for the next process, which will need word from every member; give --note-dir", "error", err)
+			memory = make([]byte, raftlog.NoteBytes)
+		}
+		raftlog.AdoptNote(memory, note)
+		note = memory
+		return memory
+	}
+	if n, err = node.Start(cfg); err != nil {
+		return nil, nil, errors.Join(err, file.leave(note))
+	}
+	return n, func() error {
+		if err := n.Close(); err != nil {
+			return err
+		}
+		return file.leave(note)
+	}, nil
+}
 
 // openNote maps the file in which a node tells its next process how far its disk had come.
 // It stays mapped until the process ends.

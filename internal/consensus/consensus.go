@@ -5,7 +5,7 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine runs all of that, in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, founder.go, vouch.go, loss.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
 //	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //
@@ -67,6 +67,8 @@ type Config struct {
 
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note []byte
+	// NoteLasts is set if a clean stop passes the note on even to another boot or host.
+	NoteLasts bool
 	// OneHost is set if all the cluster's nodes run on this host, so that none can have been replaced by another host.
 	OneHost bool
 	// KeptBars is what KnownBars returned to an earlier process, which may have had another disk.
@@ -106,6 +108,7 @@ type Peer struct {
 	vouch     rejoin.Vouch // the latest that was a loss; see loss.go
 	member    *member      // set while it runs Raft
 	addresses map[cluster.NodeID]sighting
+	stops     stops
 	gaveWay   handover
 	stalls    map[cluster.NodeID]sighting // the last heartbeat of each that reported a stalled disk
 	rosterOf  *cluster.Map                // the last map that has gone into the roster
@@ -158,6 +161,7 @@ func NewPeer(cfg Config) *Peer {
 		shunned: rate.Sometimes{Interval: time.Minute},
 	}
 	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
 	p.silent.Store(new([]cluster.NodeID))
 	p.roster.Store(new(p.Log.Roster()))
 	if _, news := p.Log.Roster().Merged(p.KeptBars); news {
@@ -288,27 +292,6 @@ func (p *Peer) Counted() bool { return p.counted.Load() }
 
 // Silent returns the nodes from which the leader has not heard lately.
 func (p *Peer) Silent() []cluster.NodeID { return *p.silent.Load() }
-
-// HandOver passes the lead to another member, if this node has it, and keeps
-// the node from taking it again. It returns when that is done or ctx ends.
-func (p *Peer) HandOver(ctx context.Context) {
-	for {
-		leads := make(chan bool, 1)
-		p.post(func() {
-			p.retiring = true
-			leads <- p.member != nil && p.member.handOver()
-		})
-		select {
-		case still := <-leads:
-			if !still {
-				return
-			}
-			time.Sleep(timing.RaftTick)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
 
 // A durableQueue holds Raft's messages to itself that have waited for the disk.
 // Unlike the inbox it never drops one.

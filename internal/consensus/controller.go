@@ -158,6 +158,10 @@ func (o *leaderState) reconfigure() bool {
 			return change(pb.ConfChangeRemoveNode, id)
 		}
 	}
+	if third := excusedThird(o.current, o.applied.voters()); third != 0 && o.aVoterStops() {
+		//sim:probe vote given back at a stop
+		return propose(resize(pb.ConfChangeAddNode, third, len(o.applied.voters())))
+	}
 	for _, memberID := range o.applied.voters() {
 		if memberID == o.memberID {
 			continue
@@ -177,7 +181,7 @@ func (o *leaderState) reconfigure() bool {
 		case n.MemberID == 0, !placement.Live(o.healthOf(n.ID)):
 		case !known:
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
-		case progress.IsLearner && o.running(n.MemberID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
+		case progress.IsLearner && o.running(n.MemberID) && !o.defersFourth(n.ID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
 			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID && canSwap(r.Report, o.applied.voters()) {
 				return propose(promotion(r.Report, o.applied.voters()))
 			}
@@ -234,7 +238,7 @@ func resize(kind pb.ConfChangeType, member cluster.MemberID, voters int) pb.Conf
 // the rest until they have made it a voter again.
 func (o *leaderState) shouldExcuse(voter cluster.MemberID) bool {
 	silent := o.healthOf(voter.Node()).Silent >= cmp.Or(o.Placement.ExcuseAfter, placement.DefaultExcuseAfter)
-	return silent && o.mayExcuse() && o.majorityRunsWithout(voter)
+	return silent && !o.aVoterStops() && o.mayExcuse() && o.majorityRunsWithout(voter)
 }
 
 func (o *leaderState) mayExcuse() bool {

@@ -17,7 +17,7 @@ func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
 		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
-		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
+		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(), stopping: !p.stops.began.IsZero(),
 	}
 	if p.member != nil {
 		m.report.Node.MemberID, m.report.Hears = p.member.memberID, p.heardWithin(timing.SilentAfter)
@@ -75,6 +75,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
+	p.hearOfStop(from.ID, m.stopping)
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}
@@ -87,6 +88,19 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 // sendHeartbeatReply tells a node, whose map is of the given epoch, what this one knows.
 // It answers a heartbeat, unless that is nil.
 func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbeat) {
+	e := p.replyTo(to, asked)
+	if known := p.Directory.Map(); known != nil && known.Epoch > epoch {
+		e.cluster = known
+	}
+	haste := transport.Whenever
+	if asked == nil || e.cluster != nil {
+		haste = transport.Gathered // it has news of a leader or a map
+	}
+	p.RPC.NotifyWith(haste, to.Address, rpc.HeartbeatReply, e)
+}
+
+// replyTo returns a reply with no map.
+func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	var round uint64 // which counts toward no proof
 	//sim:plant unfenced-twin true 2
 	//sim:plant swap-beside-a-twin true 2
@@ -98,9 +112,8 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 		From: p.Self.ID, Incarnation: p.Self.Incarnation, Round: round,
 		Progress: rejoin.Progress{Term: own.Term, Last: own.Last()}, Kept: p.rejoin.Kept(), Voters: p.rejoin.Voters(),
 	}}
-	known := p.Directory.Map()
-	if known != nil && known.Epoch > epoch {
-		e.cluster = known
+	if e.unproven = p.rejoin.Unproven(); asked != nil {
+		e.Testimony = p.rejoin.Testify(to.ID, asked.tenure, p.latestTenure(to.ID))
 	}
 	e.stamp, e.committed, e.serving = p.Directory.Stamp(), own.Committed, p.serving()
 	if p.member != nil {
@@ -118,11 +131,7 @@ func (p *Peer) sendHeartbeatReply(to *cluster.Node, epoch uint64, asked *heartbe
 			}
 		}
 	}
-	haste := transport.Whenever
-	if asked == nil || e.cluster != nil {
-		haste = transport.Gathered // it has news of a leader or a map
-	}
-	p.RPC.NotifyWith(haste, to.Address, rpc.HeartbeatReply, e)
+	return e
 }
 
 func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {

@@ -81,6 +81,11 @@ func (p *Peer) reviewRoster() {
 // extendRoster stores what is news, and acts on what concerns this process.
 func (p *Peer) extendRoster(more cluster.Roster) {
 	if roster, news := p.roster.Load().Merged(more); news {
+		for _, g := range roster.Grants {
+			if before := p.latestTenure(g.Node); before != g.Tenure {
+				p.rejoin.Granted(g.Node, before, g.Tenure)
+			}
+		}
 		p.roster.Store(new(roster))
 		p.Log.SetRoster(roster)
 		p.enforceBars()

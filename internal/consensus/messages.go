@@ -53,6 +53,7 @@ type heartbeat struct {
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	round      uint64 // for the reply to repeat
+	stopping   bool
 }
 
 func (p *heartbeat) Fields(c *wire.Codec) {
@@ -62,6 +63,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.round)
+	c.Bool(&p.stopping)
 }
 
 // A heartbeatReply answers a heartbeat.
@@ -81,6 +83,7 @@ type heartbeatReply struct {
 	heardAt []string         // from a node that has no leader: where it hears the voters
 
 	committed raftlog.Landmark
+	unproven  bool // it withholds its vote for want of proof
 	differs   bool // its log contradicts the asker's
 	serving   bool // it has a leader, and the cluster has formed
 	unbroken  bool // as in member
@@ -93,6 +96,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.Progress.Fields(c)
 	wire.Ints(c, &e.Kept)
 	e.Voters.Fields(c)
+	e.Testimony.Fields(c)
 	wire.Int(c, &e.tenure)
 	wire.Int(c, &e.host)
 	e.roster.Fields(c)
@@ -110,6 +114,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	c.Bool(&e.differs)
 	c.Bool(&e.serving)
 	c.Bool(&e.unbroken)
+	c.Bool(&e.unproven)
 }
 
 // A refusal answers a heartbeat whose sender may not speak for its node.

@@ -54,7 +54,7 @@ func (p *Peer) beginSearch() {
 	if err != nil {
 		p.Fatal(err)
 	}
-	disk := rejoin.Disk{Members: p.Log.MemberIDs(), Progress: p.Log.Durable(), Voters: voters}
+	disk := rejoin.Disk{Members: p.Log.MemberIDs(), Progress: p.Log.Durable(), Voters: voters, Stop: p.Log.StopNote()}
 	if successors := p.Log.Successors(); successors.At.Index > voters.At.Index {
 		disk.Voters = successors
 	}
@@ -80,11 +80,13 @@ func (p *Peer) beginSearch() {
 // hear takes in a peer's answer to this incarnation of the node.
 func (p *Peer) hear(from string, e *heartbeatReply) {
 	p.search.replies[e.From] = heard{e, from, time.Now()}
+	p.hearDuringStop(p.search.replies[e.From])
 	if e.follows {
 		p.search.leaderless = time.Now()
 	}
 	p.compareDisk(e.yours)
 	p.rejoin.SetMoved(p.mayHaveMoved())
+	e.AtSeat, _ = p.expects(e.From, from)
 	if e.Stranger = p.roster.Load().Stranger(e.From, e.host, from); !p.rejoin.Hear(e.Reply) {
 		p.search.uncounted[e.From] = sighting{address: from, at: time.Now()}
 		p.strays.Do(func() {

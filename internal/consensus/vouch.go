@@ -50,7 +50,7 @@ func (p *Peer) reviewWait() {
 	}
 	var waiting *Waiting
 	if time.Since(p.search.led) > timing.StragglerWait {
-		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger() || p.mappedElsewhere(&p.Self), p.newHosts())
+		waiting = explain(p.Self.ID, p.rejoin.Wait(), p.stranger() || p.mappedElsewhere(&p.Self), p.newHosts(), p.unprovenPeers())
 		p.warnOfLoss(waiting)
 		if p.rivalled() {
 			reason := fmt.Sprintf("Another host, at %s, has the number of node %d. Stop one of the two.", p.search.rival.address, p.Self.ID)
@@ -85,8 +85,18 @@ func (p *Peer) newHosts() (hosts []cluster.Node) {
 	return hosts
 }
 
-func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cluster.Node) *Waiting {
-	if len(wait.For) == 0 && !wait.Unproven && len(newHosts) == 0 {
+// unprovenPeers returns the other voters that answer, and withhold their votes.
+func (p *Peer) unprovenPeers() (nodes []cluster.NodeID) {
+	for _, voter := range p.rejoin.Voters().Members {
+		if e, ok := p.search.replies[voter.Node()]; ok && e.unproven {
+			nodes = append(nodes, e.From)
+		}
+	}
+	return nodes
+}
+
+func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cluster.Node, unproven []cluster.NodeID) *Waiting {
+	if len(wait.For) == 0 && !wait.Unproven && len(newHosts)+len(unproven) == 0 {
 		return nil
 	}
 	w := &Waiting{For: append([]cluster.NodeID{}, wait.For...)}
@@ -96,6 +106,9 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cl
 	}
 	if stranger && wait.Unproven && (len(wait.For) > 0 || wait.Forgetful) {
 		sentences = append(sentences, fmt.Sprintf("Node %d was last on another host. Before you vouch for it, make sure that no other host has its number, or there may be two clusters.", self))
+	}
+	if wait.Unproven && wait.Deputy != 0 && slices.Contains(wait.For, wait.Deputy.Node()) {
+		sentences = append(sentences, fmt.Sprintf("Node %d is its deputy. After a vouch, put no directory back from a copy until that node has returned or been replaced.", wait.Deputy.Node()))
 	}
 	if wait.InPair && wait.Unproven && wait.Forgetful && len(wait.For) == 0 {
 		sentences = append(sentences, fmt.Sprintf("Node %d is one of a pair, and cannot tell whether the other is a host that was replaced. Make sure that it is not.", self))
@@ -120,6 +133,11 @@ func explain(self cluster.NodeID, wait rejoin.Wait, stranger bool, newHosts []cl
 	} else {
 		for _, n := range newHosts {
 			sentences = append(sentences, fmt.Sprintf("Node %d answers from a new host, at %s, and may need a vouch: run readgate cluster status there.", n.ID, n.Address))
+		}
+		for _, id := range unproven {
+			if !slices.ContainsFunc(newHosts, func(n cluster.Node) bool { return n.ID == id }) {
+				sentences = append(sentences, fmt.Sprintf("Node %d has no proof of its disk. Read its own status, which says what to check before you run: readgate cluster vouch %[1]d", id))
+			}
 		}
 	}
 	w.Reason = strings.Join(sentences, " ")

@@ -39,9 +39,11 @@ type Config struct {
 	Dir string
 	// Note, if set, returns raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	// A start that is refused does not call it.
-	Note    func() []byte
-	Network transport.Network
-	Logger  *slog.Logger
+	Note func() []byte
+	// NoteLasts is the caller's word that after Close it passes the note on, even to another boot or host.
+	NoteLasts bool
+	Network   transport.Network
+	Logger    *slog.Logger
 
 	MemoryBytes  int64 // for the whole process
 	SessionBytes int64 // of disk for read logs

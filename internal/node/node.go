@@ -138,7 +138,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 			n.store.Holdings(r)
 			r.Stalled = n.stalledFor()
 		},
-		OneHost: cfg.OneHost, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
+		OneHost: cfg.OneHost, NoteLasts: cfg.NoteLasts, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
 	n.store, err = replica.Open(replica.Config{
@@ -211,6 +211,9 @@ func (n *Node) Advance(ctx context.Context, step consensus.RestoreStep) error {
 // receiptsTimeout is how long a node that is about to stop tries to settle its reads.
 const receiptsTimeout = 250 * time.Millisecond
 
+// BeginStop tells the node's peers that it is about to stop. It goes on serving.
+func (n *Node) BeginStop() { n.peer.BeginStop() }
+
 // HandOver prepares the node to stop. It sees its last receipts into the log, for
 // want of which commits would be rejected, and passes on the sequencer's lead.
 func (n *Node) HandOver(ctx context.Context) error {
@@ -247,6 +250,8 @@ func (n *Node) stop() error {
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()
-	n.peer.Stop()
+	if n.peer.Stop(); !n.failing.Load() {
+		n.peer.LeaveStopNote()
+	}
 	return errors.Join(n.endpoint.Close(), n.store.Close(), n.log.Close())
 }

@@ -1,6 +1,6 @@
 # KB21
 
-Status: open.
+Status: narrowed, still open.
 
 **Found by** the project's own work on [old disks](../old-disks.md), which chose these waits.
 
@@ -9,9 +9,11 @@ Status: open.
 | case | the history that looks the same, in which serving loses a commit |
 |---|---|
 | All lost power, and one member stays away. | A and B commit while C is cut off. A's disk is put back to before that, and A and C start. Both have the same disks, and hear the same, as if A had only lost power. |
-| One of a pair stops, and the third returns. | A and B are the pair, and C has no vote. To A, a B that has stopped looks like one that is cut off. If either could leave the pair on its own word and go on with C, the other, after a reboot, could not take a reply from an old copy of it as proof. |
+| One of a pair crashes, and the third returns. | A and B are the pair, and C has no vote. To A, a B that has crashed looks like one that is cut off. If either could leave the pair on its own word and go on with C, the other, after a reboot, could not take a reply from an old copy of it as proof. |
 | With five replicas, a third reboots while two are down. | C, D and E commit while A and B are cut off. D and E stop, and C comes back on an older disk. |
 | A second member is lost while an emptied one is being swapped for its new ID. | The old ID is gone, and the lost member may have committed the change or not. Of the old voters, only one of three is left. |
+
+**What is fixed.** The second case no longer shows after a clean stop, and with `--note-file` nor does the first: see [clean stops](../clean-stops.md).
 
 **Why it stays.** In the first case no rule can tell the two histories apart, and we keep the promise that a minority may come back with old disks.
 The third is the same until the first absent member has been left out. From then on a commit is on three of four voters, so the two that stayed up have it, and a proof from them alone may exist.
@@ -47,6 +49,6 @@ We looked at whether [tenures](../hosts.md) end the fourth case, since with them
 
 **What is left to try.** No fix that is known to be safe. The first two cases, and the third in its first minute, cannot have one.
 
-**What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number. `--trust-disks` ends the first three cases, where no directory is ever put back.
+**What a user can do.** Start the node that `cluster status` names. If it cannot start, vouch as the status says, or join a new host with its number.
 
 **Tests.** The four in `internal/node/waits_test.go`, which are marked as expected to fail.

@@ -103,6 +103,8 @@ const (
 	ReportTicks = 10
 	// SilentAfter is the silence after which other nodes stop asking a node.
 	SilentAfter = 5 * ReportTicks * RaftTick
+	// StopNotice is the least time for which a voter that stops listens, to learn which peers stay up.
+	StopNotice = 3 * ReportTicks * RaftTick
 	// LeaderSilence is how long a node believes in a leader after its last word.
 	LeaderSilence = time.Second
 	// LiveWithin is how recently a node must have reported to be given work.

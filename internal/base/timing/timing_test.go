@@ -18,6 +18,9 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		shorter, longer time.Duration
 		orElse          string
 	}{
+		// A stop.
+		{2 * report, StopNotice, "one lost heartbeat leaves a voter that stops without a deputy"},
+
 		// A request.
 		{RequestTimeout, AnswerWithin, "a request that times out is answered later than promised"},
 		{FailoverWithin, WorkMargin, "a request that has waited for its turn cannot ride out a failover"},

@@ -24,6 +24,9 @@ func (w *world) hash() uint64 {
 		b = append(appendDisk(b, n.modelDisk), n.synced, n.match[0], n.match[1], n.match[2], byte(s.voters.At.Index), byte(s.tenure))
 		b = append(b, bits(n.running, n.leads, remembers, len(s.onDisk) > 0, len(s.covered) > 0, s.forgot, s.outdated, s.resumed && s.forgot))
 		b = appendProgress(b, Progress{max(s.bound.Term, uint64(n.term)), s.bound.Last})
+		if w.clean && w.elections > 0 {
+			b = w.appendStops(b, s)
+		}
 		if n.running && !s.Behind() {
 			continue
 		}
@@ -31,8 +34,9 @@ func (w *world) hash() uint64 {
 		for _, r := range s.replies {
 			b = append(b, byte(r.From), bits(r.Round == s.round, r.Incarnation == 1+uint64(w.node[r.From].incarnation), w.twins && r.Incarnation == 1+uint64(w.node[twin].incarnation), len(r.Kept) > 0))
 			if r.Round == s.round {
-				b = appendProgress(b, r.Progress)
+				b = appendProgress(appendProgress(b, r.Progress), r.Absentee.Progress)
 			}
+			b = append(b, bits(s.stop.Tenure != 0 && r.Follows == s.stop.Tenure, r.Absentee.Voter != 0, r.Rested && w.twinTakesAddress))
 		}
 	}
 	return maphash.Bytes(seed, b)
@@ -47,7 +51,19 @@ func appendLog(b []byte, l modelLog) []byte {
 }
 
 func appendDisk(b []byte, d modelDisk) []byte {
-	return append(appendLog(b, d.log), d.term, d.commit, d.granted, bits(d.voted, d.empty))
+	b = append(append(b, d.granted[:]...), d.stop.tenure, d.stop.term, d.stop.lastTerm, d.stop.lastIndex, d.stop.deputy)
+	return append(appendLog(b, d.log), d.term, d.commit, bits(d.voted, d.empty))
+}
+
+// appendStops leaves out the successions that no process with a stop note can ask about.
+func (w *world) appendStops(b []byte, s *State) []byte {
+	b = append(b, byte(s.stop.Tenure), bits(s.stop.Covered != nil, s.stop.names(0), s.stop.names(1), s.stop.names(2), s.emptied != 0, s.restsAt != Entry{} && w.twinTakesAddress))
+	b = appendProgress(append(b, bits(s.absentee.is(0), s.absentee.is(1), s.absentee.is(2))), s.absentee.Progress)
+	for _, i := range w.processes() {
+		asker := w.node[i].state
+		b = append(b, bits(slices.Contains(s.successions, succession{asker.self, asker.stop.Tenure, asker.tenure})))
+	}
+	return b
 }
 
 func appendProgress(b []byte, p Progress) []byte {
@@ -90,6 +106,9 @@ func explore(s scope) (worlds int, failure string) {
 		for i := range frontier {
 			parent := frontier[i].hash()
 			for number, step := range steps {
+				if step.turns&(1<<frontier[i].restarts) == 0 || step.ofTwin && frontier[i].node[twin].state == nil {
+					continue
+				}
 				*next = frontier[i]
 				if !step.take(next) {
 					continue

@@ -3,7 +3,10 @@ package rejoin
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"regexp"
 	"slices"
+	"strings"
 
 	"readgate/internal/core/cluster"
 )
@@ -28,6 +31,14 @@ type rule struct {
 	keepsTenures   bool // it does not pass that on
 	notesNoTenures bool // its note does not keep that when its disk is put back
 	hearsStrangers bool // an empty twin passes for the node that has lost its disk
+
+	trustsStopNotes  bool // a stop note counts with no peer's word
+	anyDeputy        bool // any peer's word will do
+	keepsNote        bool // a node that names a deputy keeps the note in its host's memory
+	reusesStopNotes  bool // a deputy confirms a stop note whatever tenures it has granted since
+	ignoresAbsentLog bool // it answers for a node with its own log alone
+	answersForEver   bool // it goes on answering once that node has started
+	twinTakesAddress bool // an empty twin answers at the address of a node that still runs
 }
 
 // A scope bounds the histories that are explored.
@@ -35,11 +46,13 @@ type scope struct {
 	nodes                         int
 	pair                          bool // node 2 starts outside the voter set
 	elections, restarts, appended int8
-	changes                       int8 // of the voter set
-	twins                         bool // node 0 may get a twin
-	comebacks                     int8 // of a process whose tenure is refused
-	oldPeer                       bool // beside the twin, node 1's disk may be put back
-	oneHost                       bool // one of a pair that has forgotten needs no operator
+	changes                       int8   // of the voter set
+	twins                         bool   // node 0 may get a twin
+	comebacks                     int8   // of a process whose tenure is refused
+	oldPeer                       bool   // beside the twin, node 1's disk may be put back
+	clean                         bool   // all nodes have tenures, and may stop cleanly
+	plot                          string // a pattern for the start of each restart's name, in turn, with "; " between them
+	oneHost                       bool   // one of a pair that has forgotten needs no operator
 	rule
 }
 
@@ -85,7 +98,8 @@ func (l modelLog) last() Entry {
 type modelDisk struct {
 	log          modelLog
 	term, commit uint8
-	granted      uint8 // node 0's tenure
+	granted      [3]uint8 // each node's tenure
+	stop         modelStop
 	voted, empty bool
 }
 
@@ -104,7 +118,7 @@ type modelNode struct {
 type world struct {
 	scope                  // what is left of it
 	node      [4]modelNode // the last is the twin
-	tenures   uint8
+	tenures   [3]uint8     // the latest that each node has taken
 	copied    modelDisk
 	hasCopy   bool
 	putBack   bool
@@ -129,7 +143,11 @@ func newWorld(s scope, leader int) world {
 		n.modelDisk, n.synced = modelDisk{log: w.committed, term: 1, commit: 1, voted: true}, 1
 		n.state, n.running, n.leads = Start(cluster.NodeID(i), w.diskOf(i), nil), true, i == leader
 		n.state.cover(n.state.onDisk) // it has run Raft
-		n.state.SetOneHost(s.oneHost)
+		if n.state.SetOneHost(s.oneHost); s.clean {
+			n.state.Hold(w.newTenure(i))
+			n.granted = [3]uint8{tenureStep, tenureStep, tenureStep}
+			n.granted[i] = 0
+		}
 	}
 	return w
 }
@@ -138,7 +156,7 @@ func (w *world) diskOf(i int) Disk {
 	if w.node[i].empty {
 		return Disk{}
 	}
-	return Disk{Members: members[numberOf(i):][:1], Progress: w.node[i].progress(), Voters: w.votersOf(i)}
+	return Disk{Members: members[numberOf(i):][:1], Progress: w.node[i].progress(), Voters: w.votersOf(i), Stop: w.node[i].stop.note(numberOf(i))}
 }
 
 // votersOf returns the voter set that a node's own log has committed.
@@ -193,7 +211,7 @@ func (w *world) meet(i, j int) {
 // settle tells a node's state what its Raft has stored and committed.
 func (w *world) settle(i int) {
 	s, voters := w.node[i].state, w.votersOf(i)
-	if s.Behind() || s.forgot || voters.At.Index > s.voters.At.Index {
+	if s.Behind() || s.forgot || s.restsAt != (Entry{}) || voters.At.Index > s.voters.At.Index {
 		s = w.edit(i)
 		s.Learn(voters)
 		s.Stored(w.node[i].log.prefix(w.node[i].synced).last())
@@ -348,7 +366,7 @@ func (w *world) commit(l int) {
 func (w *world) ask(i, j int) bool {
 	asker, peer := &w.node[i], &w.node[j]
 	news := peer.state.Voters().At.Index > asker.state.Voters().At.Index
-	if w.elections == 0 || asker.running && !asker.state.Behind() && !news || !w.connect(i, j) {
+	if w.elections == 0 || asker.running && !asker.state.Behind() && !news || !w.call(i, j) {
 		return false
 	}
 	s := w.edit(i)
@@ -358,7 +376,7 @@ func (w *world) ask(i, j int) bool {
 	s.Hear(Reply{
 		From: cluster.NodeID(numberOf(j)), Incarnation: 1 + uint64(peer.incarnation), Round: w.roundOf(i, j),
 		Progress: peer.progress(), Kept: peer.state.Kept(), Voters: peer.state.Voters(),
-		Stranger: w.oldPeer && j == twin && !w.hearsStrangers,
+		Stranger: w.oldPeer && j == twin && !w.hearsStrangers, AtSeat: w.twinTakesAddress, Testimony: w.testimony(i, j),
 	})
 	if w.anyRound {
 		for k := range s.replies {
@@ -366,12 +384,17 @@ func (w *world) ask(i, j int) bool {
 		}
 		s.prove()
 	}
-	// A node takes a peer's word that an entry which it has is committed.
-	if at := s.Voters().At; at.Index <= uint64(asker.log.length) && asker.log.prefix(uint8(at.Index)).last() == at {
-		asker.commit = max(asker.commit, uint8(at.Index))
+	w.learnCommit(i)
+	return true
+}
+
+// learnCommit has a node take a peer's word that an entry which it has is committed.
+func (w *world) learnCommit(i int) {
+	n := &w.node[i]
+	if at := n.state.Voters().At; at.Index <= uint64(n.log.length) && n.log.prefix(uint8(at.Index)).last() == at {
+		n.commit = max(n.commit, uint8(at.Index))
 	}
 	w.settle(i)
-	return true
 }
 
 func (w *world) resume(i int) bool {
@@ -380,6 +403,7 @@ func (w *world) resume(i int) bool {
 		return false
 	}
 	n.term, n.voted, n.running, n.empty = max(n.term, uint8(w.edit(i).Resume())), true, true, false
+	n.stop = modelStop{}
 	w.settle(i)
 	return true
 }
@@ -391,7 +415,7 @@ func (w *world) admit(i int) bool {
 		return false
 	}
 	w.edit(i).Admit(member(i))
-	n.running = true
+	n.running, n.stop = true, modelStop{}
 	return true
 }
 
@@ -409,10 +433,14 @@ func (w *world) copyDisk() bool {
 	return true
 }
 
+func (w *world) mayRestart(i int, disk string) bool {
+	return w.restarts > 0 && (disk == "its own" || i == w.rewinds() && !w.putBack && w.sparesADisk() && w.hasCopy == (disk == "the old"))
+}
+
 // restart ends a node's process or cuts its power, and starts it on one of three disks.
 func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	n := &w.node[i]
-	if w.restarts == 0 || disk != "its own" && (i != w.rewinds() || w.putBack || !w.sparesADisk()) || disk == "the old" && !w.hasCopy || disk == "an empty" && w.hasCopy {
+	if !w.mayRestart(i, disk) {
 		return false
 	}
 	var note *Note
@@ -429,17 +457,19 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	}
 	*n = modelNode{modelDisk: found, synced: found.log.length, incarnation: n.incarnation + 1, remembersTheOld: n.remembersTheOld && keepsNote}
 	n.state = Start(cluster.NodeID(numberOf(i)), w.diskOf(i), note)
-	if n.state.SetOneHost(w.oneHost); w.trustDisks {
+	if n.state.SetOneHost(w.oneHost); w.trustDisks || w.trustsStopNotes && found.stop.tenure != 0 {
 		n.state.cover(n.state.onDisk)
 	}
-	if w.twins && numberOf(i) == 0 && note == nil {
-		n.state.Hold(w.newTenure())
+	if w.hasTenures(i) && n.state.Tenure() == 0 {
+		n.state.Hold(w.newTenure(i))
 	}
 	if note != nil && !w.notesNoTenures {
-		n.granted = max(n.granted, noted)
+		for of, tenure := range noted {
+			w.grant(i, of, tenure)
+		}
 	}
 	if w.forgetsTenures {
-		n.granted = 0
+		n.granted = [3]uint8{}
 	}
 	return true
 }
@@ -447,15 +477,29 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 type step struct {
 	name   string
 	take   func(*world) bool
-	breaks bool // it is a fault
+	breaks bool   // it is a fault
+	ofTwin bool   // it needs the twin to have started
+	turns  uint32 // a bit for each number of restarts left at which it may be taken
+}
+
+// turnsOf holds a step that restarts a node to the scope's plot.
+func (s scope) turnsOf(name string) (turns uint32) {
+	if !strings.Contains(name, "and starts") {
+		return math.MaxUint32
+	}
+	plot := strings.Split(s.plot, "; ")
+	for i := range int(s.restarts) {
+		if i >= len(plot) || regexp.MustCompile("^("+plot[i]+")").MatchString(name) {
+			turns |= 1 << (int(s.restarts) - i)
+		}
+	}
+	return turns
 }
 
 func stepsOf(s scope) (steps []step) {
 	add := func(take func(*world) bool, format string, args ...any) {
-		started := func(w *world) bool {
-			return (w.node[twin].state != nil || !slices.Contains(args, any(twin))) && take(w)
-		}
-		steps = append(steps, step{name: fmt.Sprintf(format, args...), take: started})
+		name := fmt.Sprintf(format, args...)
+		steps = append(steps, step{name: name, take: take, ofTwin: slices.Contains(args, any(twin)), turns: s.turnsOf(name)})
 	}
 	add((*world).copyDisk, "%d's disk is copied", s.rewinds())
 	processes := []int{0, 1, 2}[:s.nodes]
@@ -483,6 +527,23 @@ func stepsOf(s scope) (steps []step) {
 			for k, how := range []string{"is killed", "loses power"} {
 				add(func(w *world) bool { return w.restart(i, k == 0, disk) }, "%d %s, and starts on %s disk", i, how, disk)
 				steps[len(steps)-1].breaks = true
+				if !s.clean {
+					continue
+				}
+				stops := func(deputy int, delivered bool, format string, args ...any) {
+					take := func(w *world) bool {
+						return w.mayRestart(i, disk) && w.stop(i, deputy, delivered) && w.restart(i, k == 0, disk)
+					}
+					add(take, "%d stops"+format+", and starts on %s disk %s", slices.Concat([]any{i}, args, []any{disk, []string{"in the same boot", "in a new boot"}[k]})...)
+					steps[len(steps)-1].breaks = true
+				}
+				stops(int(cluster.NoNode), false, "")
+				for _, j := range processes {
+					if numberOf(i) != numberOf(j) {
+						stops(j, true, " with %d as its deputy", j)
+						stops(j, false, " with %d as its deputy, whom it does not reach", j)
+					}
+				}
 			}
 		}
 	}

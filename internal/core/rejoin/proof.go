@@ -16,8 +16,11 @@ type Reply struct {
 	Progress
 	Kept   []cluster.MemberID
 	Voters VoterSet
+	Testimony
 	// Stranger is set by the receiver if the cluster has recorded another address or key for the node.
 	Stranger bool
+	// AtSeat is set by the receiver if the reply came from the recorded address.
+	AtSeat bool
 }
 
 // Round returns the number that the node's heartbeats must name.
@@ -29,8 +32,14 @@ func (s *State) Round() uint64 { return s.round }
 // voter's own disk may be sound, so the stranger must not pass for the one that is lost.
 func (s *State) Hear(r Reply) bool {
 	if s.Learn(r.Voters); r.Stranger && s.lacksPromises(r.From, r.Kept) {
-		s.Miss(r.From)
+		if s.Miss(r.From); r.AtSeat && r.Last == (Entry{}) {
+			s.emptied = s.voters.Of(r.From)
+		}
 		return false
+	}
+	s.forgetEmptied(r.From)
+	if r.Farewell && !s.lacksPromises(r.From, r.Kept) {
+		s.absentee = Absentee{s.voters.Of(r.From), r.Progress}
 	}
 	i, known := slices.BinarySearchFunc(s.replies, r.From, func(r Reply, id cluster.NodeID) int { return cmp.Compare(r.From, id) })
 	if !known {
@@ -47,6 +56,13 @@ func (s *State) Hear(r Reply) bool {
 // Miss takes in that a peer has fallen silent.
 func (s *State) Miss(peer cluster.NodeID) {
 	s.replies = slices.DeleteFunc(s.replies, func(r Reply) bool { return r.From == peer })
+	s.forgetEmptied(peer)
+}
+
+func (s *State) forgetEmptied(peer cluster.NodeID) {
+	if s.emptied != 0 && s.emptied.Node() == peer {
+		s.emptied = 0
+	}
 }
 
 // unsettled reports whether the node is a voter that has no bound, or has yet to reach it.
@@ -54,12 +70,18 @@ func (s *State) unsettled() bool {
 	return s.voters.Of(s.self) != 0 && (s.Resumable() == 0 || s.Behind())
 }
 
-// prove takes a bound from the replies, if every other voter has given one in this round.
+// Unproven reports whether the node is a voter that has no bound.
+func (s *State) Unproven() bool { return s.voters.Of(s.self) != 0 && s.Resumable() == 0 }
+
+// prove takes a bound from the stop note, or from the replies if every other voter is answered for in this round.
 //
 // Each such round gives a true bound, so a later one may lower the entry. It has to: the
 // entry may have been on one node only, which has since lost it.
 func (s *State) prove() {
-	if !s.unsettled() || len(s.unheard(s.round)) > 0 || !s.soundEnough() {
+	if s.Resumable() == 0 && s.stopConfirmed(s.round) {
+		s.useStopNote()
+	}
+	if !s.unsettled() || len(s.unanswered(s.round)) > 0 || !s.soundEnough() {
 		return
 	}
 	bound := s.boundOfReplies()
@@ -88,7 +110,7 @@ func (s *State) standsAside() bool {
 // or lacks only the voters' grants for one. A grant ends the proof of any other process with the
 // node's number, so it must not go to one that cannot take that one's place.
 func (s *State) WantsTenure() bool {
-	return s.Resumable() != 0 || s.unsettled() && len(s.unheard(0)) == 0 && s.soundEnough() && !s.standsAside()
+	return s.Resumable() != 0 || s.stopConfirmed(0) || s.unsettled() && len(s.unanswered(0)) == 0 && s.soundEnough() && !s.standsAside()
 }
 
 func (s *State) adopt(bound Bound) {
@@ -108,6 +130,10 @@ func (s *State) boundOfReplies() (bound Bound) {
 			r.Last = Entry{}
 		}
 		bound = bound.raisedTo(boundAfter(r.Progress))
+		if r.Absentee.Voter != 0 && slices.Contains(s.unheard(s.round), r.Absentee.Voter.Node()) {
+			//sim:probe deputy answered for a voter
+			bound = bound.raisedTo(boundAfter(r.Absentee.Progress))
+		}
 	}
 	return bound
 }
@@ -209,6 +235,8 @@ type Wait struct {
 	Forgetful bool
 	// InPair is set if it is one of two voters.
 	InPair bool
+	// Deputy is a member ID of the peer that its stop note names, or 0.
+	Deputy cluster.MemberID
 	// Longer is set if it waits for a log that is longer than its own, which no further Vouch changes.
 	// Holders lists the voters that it hears from and that have one.
 	Longer  bool
@@ -217,7 +245,7 @@ type Wait struct {
 
 // Wait returns what the node is waiting for, should the sequencer have no leader.
 func (s *State) Wait() Wait {
-	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), InPair: s.voters.hasPair(), Longer: s.awaitsLongerLog()}
+	w := Wait{For: s.unheard(0), Unproven: s.unsettled(), Forgetful: s.Forgetful(), Deputy: s.stop.Deputy, InPair: s.voters.hasPair(), Longer: s.awaitsLongerLog()}
 	for _, r := range s.replies {
 		if w.Longer && s.voters.Of(r.From) != 0 && !r.Last.Before(s.bound.Last) {
 			w.Holders = append(w.Holders, r.From)

@@ -12,7 +12,8 @@
 //  2. It votes in no term up to its bound's, and for no candidate, itself included, whose
 //     log ends before its bound's entry. So it keeps even the promises that its disk has lost.
 //  3. A bound comes from a [Note] that the node's last process left in the host's memory,
-//     from a reply of every other voter, or from an operator. It never comes from the passing of time.
+//     from a [StopNote] that a peer confirms, from a reply of every other voter, or from an
+//     operator. It never comes from the passing of time.
 //  4. A bound holds for one tenure of the node's number. A voter's reply counts only if it has stored
 //     that it refuses earlier tenures, so no other process can go on making promises under the ID.
 //
@@ -58,6 +59,7 @@ type Disk struct {
 	Members []cluster.MemberID
 	Progress
 	Voters VoterSet
+	Stop   StopNote
 }
 
 // State is one incarnation's knowledge of what its node has promised.
@@ -88,11 +90,21 @@ type State struct {
 
 	round   uint64
 	replies []Reply // the latest of each peer that is not silent, by node
+
+	// These are for clean stops; see stop.go.
+	stop        StopNote         // from the disk, until the node has a bound
+	restsAt     Entry            // where the log ended at a stop with no deputy, until it changes
+	emptied     cluster.MemberID // a voter at whose address an empty host with another key answers
+	absentee    Absentee         // whose deputy this process is
+	successions []succession     // the latest of each node
 }
 
 // Start returns the state of a node that has just started. The note is nil if its last process left none.
 func Start(self cluster.NodeID, disk Disk, note *Note) *State {
-	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1}
+	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1, stop: disk.Stop}
+	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 {
+		s.restsAt = disk.Last
+	}
 	if note != nil {
 		s.covered, s.bound, s.forgot = note.Covered, note.Bound, note.Forgot
 		s.tenure = note.Tenure
@@ -118,6 +130,7 @@ func (s *State) Hold(tenure cluster.Tenure) { s.tenure = tenure }
 // proof holds any more. The node must not be running Raft.
 func (s *State) Supersede(tenure cluster.Tenure) {
 	s.tenure, s.resumed, s.replies, s.covered = tenure, false, nil, nil
+	s.stop.Covered = nil
 	s.round++
 	s.prove()
 }
@@ -185,6 +198,7 @@ func (s *State) Admit(member cluster.MemberID) (former []cluster.MemberID) {
 	})
 	s.onDisk, s.forgot, s.outdated, s.resumed = append(slices.Clone(former), member), false, false, false
 	s.cover(s.onDisk[len(former):])
+	s.stop = StopNote{}
 	return former
 }
 
@@ -218,6 +232,9 @@ func (s *State) Behind() bool { return s.bound.Last != Entry{} }
 // Stored takes in the last entry that is durable on the disk. Once that has reached the
 // bound, the log keeps the promises by itself again.
 func (s *State) Stored(last Entry) {
+	if last != s.restsAt {
+		s.restsAt = Entry{}
+	}
 	if last.Before(s.bound.Last) {
 		return
 	}

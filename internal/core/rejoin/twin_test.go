@@ -53,45 +53,82 @@ func (w *world) startTwin(copied bool) bool {
 	}
 	w.node[twin] = modelNode{modelDisk: found, synced: found.log.length, incarnation: 100}
 	w.node[twin].state = Start(0, w.diskOf(twin), nil)
-	w.node[twin].state.Hold(w.newTenure())
+	w.node[twin].state.Hold(w.newTenure(twin))
 	w.node[twin].state.SetMoved(w.oldPeer)
 	return true
 }
 
-func (w *world) newTenure() cluster.Tenure {
-	w.tenures++
-	return cluster.Tenure(w.tenures)
+// hasTenures is false for a node whose tenures can make no difference.
+func (s scope) hasTenures(process int) bool { return s.clean || s.twins && numberOf(process) == 0 }
+
+// tenureStep leaves room for the tenures that stops with no deputy pass on.
+const tenureStep = 8
+
+func (w *world) newTenure(process int) cluster.Tenure {
+	w.tenures[numberOf(process)] += tenureStep
+	return cluster.Tenure(w.tenures[numberOf(process)])
 }
 
 // connect reports whether two processes take each other's messages, and has each grant the other's
 // tenure, and those that the other has granted.
 func (w *world) connect(i, j int) bool {
+	if !w.call(i, j) {
+		return false
+	}
+	w.passGrants(i, j)
+	return true
+}
+
+// call is connect for a heartbeat, which passes on no grants, and its reply, which does.
+func (w *world) call(i, j int) bool {
 	if i != j && (numberOf(i) == numberOf(j) || !w.admits(i, j) || !w.admits(j, i)) {
 		return false
 	}
-	if latest := max(w.node[i].granted, w.node[j].granted); !w.keepsTenures && !w.unfenced {
-		w.node[i].granted, w.node[j].granted = latest, latest
-	}
+	w.passGrants(j, i)
 	return true
+}
+
+func (w *world) passGrants(from, to int) {
+	for of, tenure := range w.node[from].granted {
+		if !w.keepsTenures && !w.unfenced && of != numberOf(to) {
+			w.grant(to, of, tenure)
+		}
+	}
+}
+
+// grant has a process store a node's tenure, unless it knows of a later one.
+func (w *world) grant(process, of int, tenure uint8) {
+	n := &w.node[process]
+	if tenure <= n.granted[of] {
+		return
+	}
+	if w.clean {
+		s := w.edit(process)
+		absentee := s.absentee
+		if s.Granted(cluster.NodeID(of), cluster.Tenure(n.granted[of]), cluster.Tenure(tenure)); w.answersForEver {
+			s.absentee = absentee
+		}
+	}
+	n.granted[of] = tenure
 }
 
 func (w *world) admits(receiver, sender int) bool {
 	n, tenure := &w.node[receiver], uint8(w.node[sender].state.Tenure())
-	if numberOf(sender) != 0 || w.unfenced {
+	if !w.hasTenures(sender) || w.unfenced {
 		return true
 	}
-	if tenure < n.granted {
+	if tenure < n.granted[numberOf(sender)] {
 		return false
 	}
-	if from := &w.node[sender]; n.state.Voters().Of(cluster.NodeID(receiver)) != 0 && (from.running || from.state.WantsTenure()) {
-		n.granted = tenure
+	if from := &w.node[sender]; n.state.Voters().Of(cluster.NodeID(numberOf(receiver))) != 0 && (from.running || from.state.WantsTenure()) {
+		w.grant(receiver, numberOf(sender), tenure)
 	}
 	return true
 }
 
 // roundOf returns the round that a reply names: none, unless its sender has granted the asker's tenure.
 func (w *world) roundOf(asker, peer int) uint64 {
-	if s := w.node[asker].state; numberOf(asker) != 0 || w.unfenced || w.node[peer].granted == uint8(s.Tenure()) {
+	if s := w.node[asker].state; !w.hasTenures(asker) || w.unfenced || w.node[peer].granted[numberOf(asker)] == uint8(s.Tenure()) {
 		return s.Round()
 	}
 	return 0
@@ -100,12 +137,12 @@ func (w *world) roundOf(asker, peer int) uint64 {
 // supersede has a process hear that a peer refuses it.
 func (w *world) supersede(i, peer int) bool {
 	n := &w.node[i]
-	if w.comebacks == 0 || w.elections == 0 || numberOf(i) != 0 || w.node[peer].granted <= uint8(n.state.Tenure()) {
+	if w.comebacks == 0 || w.elections == 0 || numberOf(i) != 0 || w.node[peer].granted[0] <= uint8(n.state.Tenure()) {
 		return false
 	}
 	w.comebacks--
 	n.running, n.leads, n.match, n.synced = false, false, [3]uint8{}, n.log.length
-	w.edit(i).Supersede(w.newTenure())
+	w.edit(i).Supersede(w.newTenure(i))
 	return true
 }
 

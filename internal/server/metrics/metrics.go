@@ -5,6 +5,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -103,6 +104,11 @@ func (s scrape) cluster(status *node.Status, m *cluster.Map, lacking []int) {
 	for _, code := range node.ReasonCodes() {
 		s.gauge("unwell", "Whether this node has that reason not to be well.", oneIf(status.Reasons.Has(code)), "reason", string(code))
 	}
+	var command string
+	if status.Waiting != nil {
+		command = cmp.Or(status.Waiting.Command, status.Waiting.GiveUp)
+	}
+	s.gauge("awaits_command", "Whether this node is in a wait that this command of an operator's would end.", oneIf(command != ""), "command", command)
 	s.gauge("has_leader", "Whether this node has lately heard from a leader.", oneIf(status.Leader != cluster.NoNode))
 	s.gauge("is_leader", "Whether this node orders commits.", oneIf(status.Leader == status.Node))
 	if status.Leader != cluster.NoNode {

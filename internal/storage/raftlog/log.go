@@ -159,7 +159,7 @@ func (l *Log) Discard(voters rejoin.VoterSet) bool {
 	l.drop(0, len(l.slots))
 	l.snapshot, l.written, l.evicted = pb.EnsureSnapshot(nil), 0, 0
 	l.meta.memberID, l.meta.former, l.meta.commit, l.meta.successors = 0, nil, 0, voters
-	l.meta.outdated = false
+	l.meta.outdated, l.meta.stop = false, rejoin.StopNote{}
 	l.enqueue(write{})
 	return true
 }

@@ -43,7 +43,7 @@ func (l *Log) TakeMemberID(memberID cluster.MemberID, epoch uint64, former []clu
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.meta.memberID, l.meta.former, l.meta.generation = memberID, former, Generation{Epoch: epoch}
-	l.meta.outdated = false
+	l.meta.outdated, l.meta.stop = false, rejoin.StopNote{}
 	l.enqueue(write{})
 }
 
@@ -71,13 +71,28 @@ func (l *Log) Outdated() bool {
 	return l.meta.outdated
 }
 
+// SetStopNote stores what a clean stop leaves, until the log next takes or resumes a member ID.
+func (l *Log) SetStopNote(note rejoin.StopNote) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.meta.stop = note
+	l.enqueue(write{unmarked: true})
+}
+
+// StopNote returns what SetStopNote stored.
+func (l *Log) StopNote() rejoin.StopNote {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.meta.stop
+}
+
 // Resume goes back to an earlier member ID. It gives up the right to vote in any term up
 // to the one given, since a disk may have lost the record of such a vote.
 func (l *Log) Resume(memberID cluster.MemberID, term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	others := slices.DeleteFunc(append(slices.Clone(l.meta.former), l.meta.memberID), func(s cluster.MemberID) bool { return s == memberID || s == 0 })
-	l.meta.memberID, l.meta.former, l.meta.outdated = memberID, others, false
+	l.meta.memberID, l.meta.former, l.meta.outdated, l.meta.stop = memberID, others, false, rejoin.StopNote{}
 	if term > l.meta.term || l.meta.vote == raft.None {
 		l.meta.term, l.meta.vote = max(term, l.meta.term), uint64(memberID)
 	}

@@ -53,6 +53,7 @@ type meta struct {
 	successors         rejoin.VoterSet // the voters when the log was last discarded
 	roster             cluster.Roster
 	outdated           bool // its member IDs have come further on another disk
+	stop               rejoin.StopNote
 }
 
 func newMeta() meta { return meta{peers: map[cluster.NodeID]Generation{}} }
@@ -84,5 +85,8 @@ func (m *meta) Fields(c *wire.Codec) {
 	}
 	if c.Added(7, len(m.roster.Losses) > 0) {
 		wire.Ints(c, &m.roster.Losses)
+	}
+	if c.Added(8, m.stop.Tenure != 0) {
+		m.stop.Fields(c)
 	}
 }

@@ -121,6 +121,15 @@ func RevokeNote(memory []byte) {
 	}
 }
 
+// AdoptNote puts a note that was kept elsewhere in a host's memory, unless the one there has seen the disk further along.
+func AdoptNote(memory, kept []byte) {
+	if n := readNote(kept); n.serial != 0 && !n.generation.Before(readNote(memory).generation) {
+		clear(memory) // or a kill could leave one half of each
+		n.memory = memory
+		n.write()
+	}
+}
+
 // Claim puts a claim in the note.
 func (l *Log) Claim(claim rejoin.Claim) {
 	l.mu.Lock()

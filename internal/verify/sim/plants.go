@@ -62,6 +62,10 @@ var plants = map[string]int{
 	"vouch-without-quarantine":  1, // the cluster goes on as if its log were whole
 	"loss-spares-empty-session": 1, // a session that has only lost reads may commit
 
+	// Clean stops.
+	"any-peer-is-deputy":   1, // a stop note counts on the word of a peer that it does not name
+	"note-outlives-deputy": 1, // a node that has named a deputy can still run without it
+
 	// Storage.
 	"skipped-log-sync":   1, // the log acknowledges what it has not synced
 	"skipped-blob-sync":  1, // the blob store does so
