@@ -25,7 +25,7 @@ nfpms:
     section: net
     maintainer: Readgate maintainers <maintainers@readgate.example>
     description: Gateway that rejects agents' commits made on stale reads
-    dependencies: [passwd]
+    dependencies: [passwd, procps]
     contents:
       - { src: packaging/readgate.service, dst: /usr/lib/systemd/system/readgate.service }
       - { src: bin/release-docs, dst: /usr/share/doc/readgate, type: tree }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -243,6 +244,9 @@ func (o *nodeOptions) serve(ctx context.Context, n *node.Node, server *httpapi.S
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	logger.Info("started", "version", buildVersion(), "url", o.url, "address", o.address, "memory", humanize.IBytes(uint64(o.memoryBytes)))
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		logger.Warn("cannot tell systemd that the node has started", "error", err)
+	}
 	select {
 	case err := <-n.Failed():
 		return fmt.Errorf("%w: %w", errNodeFailed, err)

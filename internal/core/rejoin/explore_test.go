@@ -79,8 +79,11 @@ func bits(flags ...bool) (b byte) {
 	return b
 }
 
+// maxFrontier is the number of waiting worlds past which the exploration goes depth first, to save memory.
+const maxFrontier = 100_000
+
 // explore visits every world within a scope, breadth first. It returns how many there were,
-// and the shortest history that breaks a promise or after which the cluster does not heal.
+// and a history that breaks a promise or after which the cluster does not heal.
 func explore(s scope) (worlds int, failure string) {
 	type origin struct {
 		parent uint64
@@ -101,33 +104,33 @@ func explore(s scope) (worlds int, failure string) {
 		w := newWorld(s, leader)
 		frontier, seen[w.hash()] = append(frontier, w), origin{uint64(leader), -1}
 	}
-	for next := new(world); len(frontier) > 0; {
-		var following []world
-		for i := range frontier {
-			parent := frontier[i].hash()
-			for number, step := range steps {
-				if step.turns&(1<<frontier[i].restarts) == 0 || step.ofTwin && frontier[i].node[twin].state == nil {
-					continue
-				}
-				*next = frontier[i]
-				if !step.take(next) {
-					continue
-				}
-				at := next.hash()
-				if _, known := seen[at]; known {
-					continue
-				}
-				seen[at] = origin{parent, number}
-				if next.violation != "" {
-					return len(seen), history(at, next.violation)
-				}
-				if step.breaks && s.rule == (rule{}) && !next.heals() {
-					return len(seen), history(at, "no leader can be elected")
-				}
-				following = append(following, *next)
-			}
+	for from, next := new(world), new(world); len(frontier) > 0; {
+		if last := len(frontier) - 1; last < maxFrontier {
+			*from, frontier = frontier[0], frontier[1:]
+		} else {
+			*from, frontier = frontier[last], frontier[:last]
 		}
-		frontier = following
+		parent := from.hash()
+		for number, step := range steps {
+			if step.turns&(1<<from.restarts) == 0 || step.ofTwin && from.node[twin].state == nil {
+				continue
+			}
+			if *next = *from; !step.take(next) {
+				continue
+			}
+			at := next.hash()
+			if _, known := seen[at]; known {
+				continue
+			}
+			seen[at] = origin{parent, number}
+			if next.violation != "" {
+				return len(seen), history(at, next.violation)
+			}
+			if step.breaks && s.rule == (rule{}) && !next.heals() {
+				return len(seen), history(at, "no leader can be elected")
+			}
+			frontier = append(frontier, *next)
+		}
 	}
 	return len(seen), ""
 }

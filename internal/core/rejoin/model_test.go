@@ -52,6 +52,7 @@ type scope struct {
 	oldPeer                       bool   // beside the twin, node 1's disk may be put back
 	clean                         bool   // all nodes have tenures, and may stop cleanly
 	plot                          string // a pattern for the start of each restart's name, in turn, with "; " between them
+	lateTwin                      bool   // the twin starts only after the last restart
 	oneHost                       bool   // one of a pair that has forgotten needs no operator
 	rule
 }
@@ -484,6 +485,9 @@ type step struct {
 
 // turnsOf holds a step that restarts a node to the scope's plot.
 func (s scope) turnsOf(name string) (turns uint32) {
+	if s.lateTwin && strings.Contains(name, "twin starts") {
+		return 1
+	}
 	if !strings.Contains(name, "and starts") {
 		return math.MaxUint32
 	}

@@ -9,7 +9,9 @@ import (
 	"readgate/internal/net/wire/wiretest"
 )
 
-func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(Note), new(VoterSet), new(StopNote), new(Testimony)) }
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f, new(Note), new(VoterSet), new(StopNote), new(Testimony))
+}
 
 // play runs a script on node 0. Each line is an event and, after "=>", the state that must
 // follow it. Progress is written as the term and the last entry: "t3 2.9" is term 3, and a

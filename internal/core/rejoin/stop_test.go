@@ -77,7 +77,7 @@ func (w *world) testimony(i, j int) Testimony {
 	return t
 }
 
-var allStops = flag.Bool("all-stops", false, "explore the large scopes with clean stops too, which takes an hour of CPU and tens of GiB")
+var allStops = flag.Bool("all-stops", false, "explore the large scopes with clean stops too, which takes about an hour of CPU")
 
 // plotted returns a scope with clean stops, whose restarts follow a plot.
 func plotted(plot string, s scope) scope {
@@ -104,7 +104,9 @@ func TestNoSmallHistoryWithCleanStopsIsUnsafe(t *testing.T) {
 	if *allStops {
 		scopes["any two restarts"] = plotted(".; .", scope{appended: 1})
 		scopes["two elections"] = plotted(". stops.*its own; 0 .*the old", scope{elections: 2})
-		scopes["two stops and a copy"] = plotted(". stops with ."+inPod+"; . stops with ."+inPod+"; "+putBack, scope{appended: 1})
+		for _, first := range []string{"0 stops with 2", "1 stops with 0", "1 stops with 2"} {
+			scopes[first+", another stops, and 0 is put back"] = plotted(first+inPod+"; . stops with ."+inPod+"; "+putBack, scope{appended: 1})
+		}
 		scopes["any stop beside a twin"] = plotted(".", scope{twins: true, appended: 1})
 		scopes["a pair become three"] = plotted(". stops with ."+inPod+"; "+putBack, scope{pair: true, changes: 1})
 		scopes["three become a pair"] = plotted(". stops with ."+inPod+"; "+putBack, scope{changes: 1})
@@ -127,7 +129,7 @@ func TestNoSmallHistoryWithCleanStopsIsUnsafe(t *testing.T) {
 }
 
 var allStopBesideATwin = plotted("1 stops, and starts on its own disk in the same; 2 stops, and starts on its own disk in a new; 1 loses power, and starts on the old",
-	scope{twins: true, oldPeer: true, appended: 1})
+	scope{twins: true, oldPeer: true, lateTwin: true, appended: 1})
 
 func TestTheExplorationRefutesEverySimplerRuleForStops(t *testing.T) {
 	type refuted struct {
