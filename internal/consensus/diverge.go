@@ -15,7 +15,7 @@ import (
 
 // ErrDiverged stops a node that has commits which the rest of the cluster has lost. Its
 // directory may be the only copy of them, so it is left as it is.
-var ErrDiverged = errors.New("this node has commits that the cluster has gone on without, because an old disk was vouched for or trusted; " +
+var ErrDiverged = errors.New("this node has commits that the cluster has gone on without, because an old disk was vouched for, or most disks were old; " +
 	"keep its directory if you need them, and start it on an empty one")
 
 // landmark returns the latest committed entry that the node knows. One that is no member has

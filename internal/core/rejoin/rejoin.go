@@ -114,6 +114,7 @@ func Start(self cluster.NodeID, disk Disk, note *Note) *State {
 			s.bound = s.bound.raisedTo(boundAfter(note.Written))
 		}
 	}
+	//sim:plant trusted-stop-note insert s.cover(disk.Stop.Covered)
 	//sim:plant trusted-old-disk insert s.cover(disk.Members)
 	s.prove()
 	return s

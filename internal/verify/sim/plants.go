@@ -63,8 +63,8 @@ var plants = map[string]int{
 	"loss-spares-empty-session": 1, // a session that has only lost reads may commit
 
 	// Clean stops.
-	"any-peer-is-deputy":   1, // a stop note counts on the word of a peer that it does not name
-	"note-outlives-deputy": 1, // a node that has named a deputy can still run without it
+	"any-peer-is-deputy": 1, // a stop note counts on the word of a peer that it does not name
+	"trusted-stop-note":  1, // it counts on no word at all
 
 	// Storage.
 	"skipped-log-sync":   1, // the log acknowledges what it has not synced

@@ -96,6 +96,10 @@ func (w *world) bide() {
 // Those are survived only if some peer has heard, and stored, that the disk has moved on.
 func (w *world) lull() {
 	w.heal()
+	if w.settings.Replicas == 3 && chance(0.25) { // its many steps seldom all come off beside other faults
+		w.rewindStopped()
+		return
+	}
 	if w.spare() > 0 && chance(0.3) {
 		w.reach("fault: slightly old disk")
 		h := w.victim()
