@@ -7,14 +7,14 @@ A pod has an empty `/dev/shm` at each start, so on Kubernetes every eviction loo
 
 | | event | before | etcd 3.4 | now |
 |---|---|---|---|---|
-| 1 | All three are evicted, and one stays away. | down | 2.0 s | down; @F s with `--note-file` |
-| 2 | One is away, and another restarts. | down | 0.2 s | @2 s |
-| 3 | One returns after 75 s, as another leaves. | down | 0.2 s | @3 s |
-| 4 | All three are evicted, and one volume is lost. | down | not run | @4 s |
-| 5 | Six pods lose a zone, and a member restarts 5 s later. | down | not run | @5 s |
+| 1 | All three are evicted, and one stays away. | down | 2.0 s | down; 1.7 s with `--note-file` |
+| 2 | One is away, and another restarts. | down | 0.2 s | 1.8 to 1.9 s |
+| 3 | One returns after 75 s, as another leaves. | down | 0.2 s | 2.3 to 2.6 s |
+| 4 | All three are evicted, and one volume is lost. | down | not run | 0.8 to 1.0 s |
+| 5 | Six pods lose a zone, and a member restarts 5 s later. | down | not run | 2.0 to 2.1 s |
 
 The last column has three runs, from the pod's start to the first accept. The pods were processes in network namespaces, under 30 agents; no real Kubernetes has run this.
-Of each wait, 1.5 s is the time that a majority leaves for a straggler.
+Where a member is away, 1.5 s of the wait is the time that a majority leaves for a straggler.
 
 etcd trusts its disks, and so did `--trust-disks`, which lost an acknowledged commit to a volume's snapshot. We keep the promise that one old or empty disk loses nothing, and the flag is gone.
 
@@ -82,7 +82,14 @@ Safety thus does not depend on how the deputy is chosen. Any two restarts make t
 
 | restarts; one election unless stated | worlds |
 |---|---|
-@WORLDS
+| a node stops, and is put back | 13,759 |
+| a node stops, and the peer that is not its deputy is put back | 27,499 |
+| any two restarts | 8,790,768 |
+| a stop and then an old disk, with two elections | 6,495,268 |
+| the same with one, while a pair become three | 330,984 |
+| the same with one, while three become a pair | 709,124 |
+| any restart, beside a twin on a copy or an empty disk | 2,790,570 |
+| two stop with no deputy, one is put back, and a twin starts at another address | 1,160,712 |
 
 It has to refute each simpler rule. In every history below, B stops with A as its deputy.
 
@@ -95,7 +102,17 @@ It has to refute each simpler rule. In every history below, B stops with A as it
 | Answer for B with A's log alone. | 7,807 | B and C had committed without A. C is put back, and takes its bound from A. |
 | Answer for B after it has started. | 19,819 | B starts on A's word and commits with C. C is put back, and A answers for B. |
 
-@SIM
+With the twin at its original's address, the exploration finds the loss under "A lost volume", after 2,176,943 worlds.
+Any two stops followed by an old disk did not finish: we ended that run at 25 GB. The exploration now goes depth first once its queue is long.
+
+## The simulation
+
+Nodes are now evicted into a new boot, alone and together. One fault plays the three steps above, with either peer as the one that is kept in the dark, and with a copy of either disk.
+120 ordinary seeds passed. So did 150 with these faults made frequent, in which 339 stop notes were confirmed and 309 such copies put back.
+
+At first 150 ordinary seeds missed the planted "take any peer's word", since other faults got in the way of so many steps. The fault now also runs alone, and seed 4 found both that and "trust a stop note".
+"Keep the note in memory too" was not found in 300 seeds, so it is no plant; the exploration and a test of whole nodes each catch it.
+The simulation has no `--note-file` and no second host at one address. Tests of whole nodes and of real processes cover those.
 
 ## What it costs
 
