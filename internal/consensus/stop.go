@@ -174,7 +174,9 @@ func (p *Peer) chooseDeputy() (deputy cluster.NodeID, useful bool) {
 // LeaveStopNote ends a stop that BeginStop or HandOver began. Call it after Stop, and before the log and the endpoint close.
 func (p *Peer) LeaveStopNote() {
 	deputy, useful := p.chooseDeputy()
-	if p.stops.began.IsZero() || !useful || !p.leavesStopNote() {
+	// The proof may rest on a vouch whose loss only the note in memory has so far.
+	undeclared := p.vouch.Member == p.rejoin.Resumable() && !slices.Contains(p.roster.Load().Losses, p.vouch.Loss)
+	if p.stops.began.IsZero() || !useful || undeclared || !p.leavesStopNote() {
 		return
 	}
 	p.member = nil

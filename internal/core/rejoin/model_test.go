@@ -461,7 +461,7 @@ func (w *world) restart(i int, keepsNote bool, disk string) bool {
 	if n.state.SetOneHost(w.oneHost); w.trustDisks || w.trustsStopNotes && found.stop.tenure != 0 {
 		n.state.cover(n.state.onDisk)
 	}
-	if w.hasTenures(i) && n.state.Tenure() == 0 {
+	if w.hasTenures(i) && (note == nil || w.clean && note.Tenure == 0) {
 		n.state.Hold(w.newTenure(i))
 	}
 	if note != nil && !w.notesNoTenures {

@@ -84,7 +84,7 @@ func (s *State) prove() {
 	if !s.unsettled() || len(s.unanswered(s.round)) > 0 || !s.soundEnough() {
 		return
 	}
-	bound := s.boundOfReplies()
+	bound := s.boundOfReplies().raisedTo(s.boundOfAbsentees())
 	if s.Resumable() != 0 {
 		if bound.Last.Before(s.bound.Last) {
 			s.bound.Last = bound.Last
@@ -130,10 +130,6 @@ func (s *State) boundOfReplies() (bound Bound) {
 			r.Last = Entry{}
 		}
 		bound = bound.raisedTo(boundAfter(r.Progress))
-		if r.Absentee.Voter != 0 && slices.Contains(s.unheard(s.round), r.Absentee.Voter.Node()) {
-			//sim:probe deputy answered for a voter
-			bound = bound.raisedTo(boundAfter(r.Absentee.Progress))
-		}
 	}
 	return bound
 }

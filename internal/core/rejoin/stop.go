@@ -180,3 +180,14 @@ func (s *State) unanswered(round uint64) []cluster.NodeID {
 		return slices.ContainsFunc(s.replies, func(r Reply) bool { return r.Absentee.is(id) && s.testifies(r, round) })
 	})
 }
+
+// boundOfAbsentees covers the voters for which only a deputy has replied in this round.
+func (s *State) boundOfAbsentees() (bound Bound) {
+	for _, r := range s.replies {
+		if slices.ContainsFunc(s.unheard(s.round), r.Absentee.is) {
+			//sim:probe deputy answered for a voter
+			bound = bound.raisedTo(boundAfter(r.Absentee.Progress))
+		}
+	}
+	return bound
+}
