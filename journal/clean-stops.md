@@ -89,7 +89,8 @@ Safety thus does not depend on how the deputy is chosen. Any two restarts make t
 | the same with one, while a pair become three | 330,984 |
 | the same with one, while three become a pair | 709,124 |
 | any restart, beside a twin on a copy or an empty disk | 2,790,570 |
-| two stop with no deputy, one is put back, and a twin starts at another address | 1,160,712 |
+| two stop with no deputy, one is put back, and a twin starts at another address | 6,263,822 |
+| two stops that each name a deputy, and then an old disk; in three parts | 1,160,712, 3,922,463 and 5,353,471 |
 
 It has to refute each simpler rule. In every history below, B stops with A as its deputy.
 
@@ -103,7 +104,7 @@ It has to refute each simpler rule. In every history below, B stops with A as it
 | Answer for B after it has started. | 19,819 | B starts on A's word and commits with C. C is put back, and A answers for B. |
 
 With the twin at its original's address, the exploration finds the loss under "A lost volume", after 2,176,943 worlds.
-Any two stops followed by an old disk did not finish: we ended that run at 25 GB. The exploration now goes depth first once its queue is long.
+Breadth first, the last two scopes had taken 25 GB when we ended them. The exploration now goes depth first once its queue is long.
 
 ## The simulation
 
