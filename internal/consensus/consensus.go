@@ -5,7 +5,7 @@
 // it replicates the log, and while it leads it orders operations and maintains
 // the map. One goroutine runs all of that, in three layers:
 //
-//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, vouch.go, loss.go, diverge.go
+//	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, voters.go, catchup.go
 //	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //

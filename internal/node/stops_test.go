@@ -227,3 +227,23 @@ func TestADeputyPassesOnTheEndOfALogThatItLacks(t *testing.T) {
 		s.on(a, "auditor get plan => v2 2")
 	})
 }
+
+// Node b's first start gets no further than a's grant, so its second must hear from both. It then has no deputy any more.
+func TestAMemberWhoseStopNoteWasSpentCanBeADeputyLater(t *testing.T) {
+	playEachRole(t, keyed, func(s *stage, a, b, c int) {
+		s.Kill(c)
+		s.evict(b)
+		s.Restart(b)
+		time.Sleep(time.Second)
+		s.Crash(b)
+		mend := s.lose(rpc.Raft, anyNode, anyNode) // so that it resumes its old ID
+		s.Restart(b)
+		s.Restart(c)
+		time.Sleep(5 * time.Second)
+		mend()
+		s.AwaitReady()
+		s.Crash(a)
+		s.evict(c)
+		s.servesSoon(c)
+	})
+}

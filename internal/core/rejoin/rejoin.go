@@ -92,7 +92,7 @@ type State struct {
 	replies []Reply // the latest of each peer that is not silent, by node
 
 	// These are for clean stops; see stop.go.
-	stop        StopNote         // from the disk, until the node has a bound
+	stop        StopNote         // from the disk, until it is used or the node runs Raft
 	restsAt     Entry            // where the log ended at a stop with no deputy, until it changes
 	emptied     cluster.MemberID // a voter at whose address an empty host with another key answers
 	absentee    Absentee         // whose deputy this process is
@@ -215,7 +215,7 @@ func (s *State) Resumable() cluster.MemberID {
 // which the node must not vote.
 func (s *State) Resume() (term uint64) {
 	assert.That(s.Resumable() != 0, "a node resumes only a member ID for which it has a bound")
-	s.forgot = s.Forgetful()
+	s.forgot, s.stop = s.Forgetful(), StopNote{}
 	s.onDisk, s.outdated, s.resumed = union(s.onDisk, s.Resumable()), false, true
 	return s.bound.Term
 }

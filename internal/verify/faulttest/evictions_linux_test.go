@@ -36,17 +36,11 @@ func TestAllPodsAreEvictedAndOneVolumeIsLost(t *testing.T) {
 
 func TestAZoneIsLostAndAMembersPodRestarts(t *testing.T) {
 	s := startPods(t, 6, false)
-	var members []int
-	s.await("each zone has a member", func() bool {
-		members = s.byRank()[:3]
-		return 1<<(members[0]%3)|1<<(members[1]%3)|1<<(members[2]%3) == 0b111
-	})
-	s.awaitReady()
-	zone := []int{members[0], (members[0] + 3) % 6}
+	zone := []int{s.members[0], (s.members[0] + 3) % 6}
 	s.kill(zone...)
 	s.misses(zone...)
-	s.evict(members[1])
-	s.schedule(members[1])
+	s.evict(s.members[1])
+	s.schedule(s.members[1])
 	s.serves()
 }
 

@@ -29,6 +29,7 @@ import (
 type statefulSet struct {
 	*cluster
 	pods      []*pod
+	members   []int // of the sequencer, before any fault, with the leader first
 	starts    int
 	noteFiles bool // each pod has a --note-file, off its volume
 
@@ -66,6 +67,11 @@ func startPods(t *testing.T, size int, noteFiles bool) *statefulSet {
 	s.command("cluster", "found", "--url", s.nodes[0].URL)
 	s.awaitReady()
 	s.await("nothing moves", func() bool { return s.status().Moving == 0 })
+	s.await("each zone has a member", func() bool {
+		s.members = s.byRank()[:3]
+		return 1<<(s.members[0]%3)|1<<(s.members[1]%3)|1<<(s.members[2]%3) == 0b111
+	})
+	s.awaitReady()
 	for i := range size {
 		load.Go(func() { s.commitThrough(i) })
 	}
@@ -136,8 +142,7 @@ func (s *statefulSet) schedule(pods ...int) {
 // it has heard from the other members that run, so that what it leaves behind does not depend on the machine's speed.
 func (s *statefulSet) evict(pods ...int) {
 	s.t.Helper()
-	status := s.status()
-	members := slices.DeleteFunc(s.serving(), func(i int) bool { return !status.Nodes[i].Sequencer })
+	members := slices.DeleteFunc(s.serving(), func(i int) bool { return !slices.Contains(s.members, i) })
 	logOf := func(i int) []byte {
 		text, _ := os.ReadFile(s.nodes[i].Dir + ".log")
 		return text
