@@ -35,6 +35,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |
+| | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |

@@ -1,5 +1,7 @@
 # Proxies in front, and being one
 
+The HTTP configurations that this entry describes were [later removed](no-http-proxy.md). Being the agents' proxy stays.
+
 ## The problem
 Behind HAProxy's defaults, or nginx with a cache, a client that hung up on a held GET was taken to have read it, and its stale write got 200.
 nginx also repeated a PUT on the next node, so that one write made two versions, or was applied and then told "Nothing was written".

@@ -1,6 +1,6 @@
 # KB14
 
-Status: open.
+Status: narrowed, still open.
 
 **Found by** the fault tests behind HAProxy and nginx, written by a model.
 
@@ -8,11 +8,14 @@ Status: open.
 
 **Cause.** The proxy ends the agent's connection, and the node sees only the proxy's.
 
-**Fix.** None. The shipped files cure the first two. For the rest, the node gets the same bytes at the same times in two histories, one of which it must accept:
+**Fix.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`.
+
+**What is left** is a proxy that adds no header, a cluster with `--behind-http-proxy`, and a TCP relay that turns a reset into an orderly close.
+nginx always does that, and HAProxy once either side has shut its end down. The node gets the same bytes at the same times in two histories, one of which it must accept:
 
 - The agent read the answer and then wrote, or it had hung up, or it had sent the write before the answer came.
 - The agent sent two equal appends, or the proxy sent one twice.
 
 **What failed.** To refuse requests from a proxy that sends no `Proxy-Held` would miss HAProxy's defaults, which add no header at all. [Proxies](../proxies.md) has an attempt to make HAProxy notice a hang-up. nginx's `$pipe` could mark a request that came in one read with the one before, but not one that came a moment later, and HAProxy 2.6 has nothing like it. I did not build that.
 
-**Tests.** `TestProxyDatesACommitByItsFirstByte` in `internal/verify/faulttest` marks the pipelined write as a known bug.
+**Tests.** `TestAnHTTPProxyIsRefusedUntilTheClusterDeclaresOne` in `internal/server/httpapi`. `TestAProxyThatAddsNoHeaderHidesPipelining` in `internal/verify/faulttest` marks what is left.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `TestABatchThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone` in `internal/server/httpapi`, which failed before.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

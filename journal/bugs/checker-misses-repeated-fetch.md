@@ -16,3 +16,5 @@ The agent's history shows one fetch that succeeded, and the checker allowed a hi
 **Not built.** The second node cannot drop the first record. It cannot tell that GET from a new one after an answer that the agent got and used.
 
 **Test.** `TestAFetchThatAProxyRepeatedMayHaveHadAnEarlierRecord` in `internal/verify/check`. The same history is still a violation with no proxy, with no fault, or if the version had gone before the fetch began. The test fails with the fix taken out, and also if the allowance is given with no proxy.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** A slow upload reaches its node 500 ms later. One that expects `100 Continue` is not waited for, and so is not repeated.
 
 **Tests.** `TestProxyRepeatsAgentsUsualRequests` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

@@ -13,3 +13,5 @@ Status: fixed.
 **Siblings.** nginx's rule was anchored, but knew only the `/t/` prefix.
 
 **Tests.** `TestProxyRepeatsAgentsUsualRequests` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

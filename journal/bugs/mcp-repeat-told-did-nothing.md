@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** Behind a proxy, a keyless MCP commit that is refused for load is always left in doubt.
 
 **Tests.** `TestAnMCPCommitThatAProxyMayHaveRepeatedIsNotToldThatNothingWasDone` in `internal/server/httpapi`, and the end of `TestProxyRepeatsAgentsUsualRequests` in `internal/verify/faulttest`. Both failed before.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

@@ -11,3 +11,5 @@ Status: fixed.
 **Fix.** It sets `proxy_send_timeout` too.
 
 **Tests.** `TestProxyWaitsForAWatcherAndNotForAFrozenNode` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Such a request takes its body's size in nginx's memory until it is answered.
 
 **Tests.** `TestProxyRepeatsAgentsUsualRequests` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

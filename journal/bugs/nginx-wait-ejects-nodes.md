@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** A watcher on a frozen node waits for 310 s.
 
 **Tests.** `TestProxyWaitsForAWatcherAndNotForAFrozenNode` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

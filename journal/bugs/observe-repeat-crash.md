@@ -17,4 +17,4 @@ A second test repeats every kind of commit, accepted, rejected and refused, unde
 
 **Cost.** None. Two copies that are judged at the same moment on two live nodes are both counted in the report of observe mode.
 
-**Tests.** `TestProxysRepeatOfAnObservedCommitIsAnsweredAndCountedOnce` and `TestEveryKindOfCommitCanBeRepeatedUnderEveryRule` in `internal/server/httpapi`. Without the fix the test's process dies.
+**Tests.** `TestARepeatOfAnObservedCommitIsAnsweredAndCountedOnce` and `TestEveryKindOfCommitCanBeRepeatedUnderEveryRule` in `internal/server/httpapi`. Without the fix the test's process dies.

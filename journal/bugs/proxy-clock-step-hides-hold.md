@@ -1,6 +1,6 @@
 # proxy-clock-step-hides-hold
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** a model that followed up an independent test's lead, on real processes.
 
@@ -8,12 +8,12 @@ Status: narrowed, still open.
 
 **Cause.** Both proxies measure `Proxy-Held` by the wall clock, and a negative time becomes 0. The node subtracts it on its monotonic clock, so its own wall clock plays no part.
 
-**Fix.** HAProxy's file now says a minute if the time comes out under minus a second. It then showed 0 of 3.
+**First attempt.** HAProxy's file now says a minute if the time comes out under minus a second. It then showed 0 of 3.
 
 **Tried.** HAProxy 2.6's monotonic timers have no value while its rules run: after a head of 0.4 s, `%TR` was -1 and `%Ta` was 0. nginx rounds `$request_time` up to 0 itself, so its file cannot see the step. A first form of the rule, `lt -1000`, matched every request, since HAProxy's patterns have no negative numbers.
 
-**What is left.** Any step back behind nginx, and a short one behind HAProxy. The node then gets the same bytes at the same times as for a commit that was planned after the fetch and not held, which must be accepted.
+**What that left.** Any step back behind nginx, and a short one behind HAProxy. The node then gets the same bytes at the same times as for a commit that was planned after the fetch and not held, which must be accepted.
 
-**Cost.** After such a step, a connection's next commit may be rejected once.
+**Fix.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It passes on each byte as it comes, so no proxy's clock plays a part.
 
-**Test.** `TestProxyWhoseClockIsSetBackStillDatesACommitByItsFirstByte` in `internal/verify/faulttest` asserts the long step, and marks the short one.
+**Test.** `TestProxyDatesACommitByItsFirstByte` in `internal/verify/faulttest`.

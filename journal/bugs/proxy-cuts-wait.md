@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TestProxyWaitsForAWatcherAndNotForAFrozenNode` in `internal/verify/faulttest` has both forms, and failed before for both proxies.
+**Test.** `TestProxyWaitsForAWatcher` in `internal/verify/faulttest` has both forms, and failed before for both proxies.

@@ -23,3 +23,5 @@ Storing the refusal as the outcome of the proxy's key would be exact, but needs 
 **Cost.** Two more events for a cancelled commit behind a proxy.
 
 **Test.** `TestANoticeRefusesOneWriteOnlyBehindAProxy` in `internal/server/httpapi`, which failed before.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

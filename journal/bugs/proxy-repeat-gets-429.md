@@ -17,3 +17,5 @@ Status: fixed.
 **Cost.** Behind nginx, a 429 to a large or chunked upload always becomes a 503, since nginx may itself have repeated it. A keyless agent that sends again after a 503 can still be applied twice, as the API says.
 
 **Tests.** `TestProxyRepeatsAgentsUsualRequests` in `internal/verify/faulttest`.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

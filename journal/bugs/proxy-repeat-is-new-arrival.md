@@ -22,3 +22,5 @@ Neither remembers which node it has tried, so both leave a node out after one fa
 - nginx repeats once, and not twice. An upload of under 100,000 bytes that takes over 30 s is too old for the node by the time that nginx passes it on (read, not run).
 
 **Tests.** `TestProxyDatesACommitByItsFirstByte` in `internal/verify/faulttest`. It also checks that a connection's idle time is not counted.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.

@@ -16,3 +16,5 @@ The node believes a hold of over 20 ms, as it does for dating. A shorter one wou
 **Cost.** Once the naming has ever been changed, a held write that is the first request of a node that has just started gets a needless 503.
 
 **Test.** `TestAProxysRepeatIsNotNamedAnewAfterAChangeOfTheNaming` in `internal/server/httpapi`, which failed before.
+
+**Since removed.** Nodes now [refuse HTTP proxies](../no-http-proxy.md), and the shipped file is in `mode tcp`. It repeats nothing, so this fix and its test are gone.
