@@ -21,7 +21,6 @@ type conn struct {
 
 	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
 	hidden  *arrival.Hidden // see filing.go
-	proxied bool            // its latest request came through a proxy
 
 	peer identity.Peer
 }

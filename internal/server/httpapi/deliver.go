@@ -18,7 +18,7 @@ func (x *exchange) deliver() {
 		x.caller.Withhold()
 		return
 	}
-	route := delivery.Route{Download: x.unsent.begun, Proxied: x.conn.proxied}
+	route := delivery.Route{Download: x.unsent.begun, Proxied: x.server.cfg.Gateway.BehindHTTPProxy()}
 	switch err := x.caller.Delivery.Write(x.ctx, x.caller.Gateway, route, x.writeLast); {
 	case err == nil:
 	case x.unsent.begun:

@@ -69,7 +69,6 @@ func (x *exchange) readHead(parser *http1.Parser) *api.Problem {
 	if err != nil {
 		return unreadable(err)
 	}
-	x.conn.proxied = x.server.cfg.Gateway.BehindHTTPProxy() && new(x.head()).ShowsProxy()
 	return nil
 }
 

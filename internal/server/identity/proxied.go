@@ -45,9 +45,6 @@ func (h *Head) signs() (s signs) {
 	return s
 }
 
-// ShowsProxy reports whether the request, or the tunnel that it is in, has a header that HTTP proxies add.
-func (h *Head) ShowsProxy() bool { return h.signs().proxied }
-
 func (h *Head) namesRemoteClient() bool {
 	for _, header := range [...]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded"} {
 		for _, value := range h.Header.PeekAll(header) {

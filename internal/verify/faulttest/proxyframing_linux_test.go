@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"net/http"
 	"testing"
@@ -58,4 +59,18 @@ func TestAProxyThatAddsNoHeaderHidesPipelining(t *testing.T) {
 	answers := bufio.NewReader(p.send(get("/s/bob/v1/shards/budget") + put("/s/bob/v1/shards/plan", "spend 900")))
 	read, commit := p.statusFrom(answers), p.statusFrom(answers)
 	knownbug.ByChance(t, "KB14", commit != http.StatusOK, "a read got %d, and the stale commit that was pipelined behind it %d", read, commit)
+}
+
+// HAProxy in mode http adds no header by default, and resets connections that it has read to the end.
+func TestADeclaredHTTPProxyServesAnHonestAgent(t *testing.T) {
+	c := clusterForProxy(t, "--behind-http-proxy")
+	p := c.proxyTo(c.nodes[0].URL, "    mode tcp", "    mode http\n    option http-server-close")
+	for i := range 5 {
+		budget := fmt.Sprint("/s/", i, "/v1/shards/budget")
+		p.ask("GET", budget, "")
+		time.Sleep(100 * time.Millisecond) // for the reset to reach the node
+		if a := p.ask("PUT", budget, "900"); a.status != http.StatusOK {
+			t.Fatalf("got %d %s", a.status, a.body)
+		}
+	}
 }
