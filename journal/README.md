@@ -12,6 +12,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [views](views.md) | How does a commit take one round, without asking a replica? |
 | | [leader](leader.md) | How little can the leader do? |
 | The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
+| | [delivery](delivery.md) | How does a node know that an agent took its answer? |
 | | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |
 | | [dating](dating.md) | Where does a request stand in the order, if its node looks at it late? It replaces part of the two above. |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None. Two listings that are dropped in a row, with a rejection between them, still look like those of a client that always resets.
 
 **Test.** `TestListingThatIsDroppedIsTakenBackThoughOneWasBefore` in `internal/server/httpapi`.
+
+**Since then.** [Proof by close](../delivery.md) has ended the sparing of fetches. The tests are now `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.

@@ -12,15 +12,18 @@ Status: narrowed, still open.
 
 **Tried, or not built.** Waiting for the acknowledgement before announcing would hold a quick agent's commit for a delayed ACK, 44 ms in the design review's run, and proves little: a client that reads nothing acknowledges everything. Taking back on every reset would lock out a client that closes with `SO_LINGER` 0, so fetches are [spared after a rejection](resetting-client-out-of-phase.md). The first form of this fix had [four](resetting-client-rejected-for-ever.md) [faults](dropped-listing-stands.md) [of its](shutdown-hides-unread-answer.md) [own](pipelined-answer-never-taken-back.md). Proxies reset idle connections, so behind one a reset means nothing.
 
+**Second fix.** A fetch that would replace another version now helps only with [proof](../delivery.md), and no fetch is spared. Stale commits after an unread or twice dropped answer fell from 60 of 60 to none.
+
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
-- The answer lies unread in an open socket, or a library read and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
+- A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
   The independent test of the connectors, by a model, had 4 of 4 stale writes accepted that way, after a pause of 0.8 s. Its requests are those of a client with no timeout, so no fix is possible in the node.
-- The client drops a shard's answer again after a rejection, and so looks like one that always resets.
-- It closes over 25 s after the answer, as a balancer does with an idle connection, or [over 10 ms after a shutdown](shutdown-then-commit.md).
-- It asked for `Connection: close` under TLS.
+- The client shuts its socket down with the answer unread, and closes it [over 10 ms later](shutdown-then-commit.md). If its request said `Connection: close`, a shutdown after the node has ended its own stream is enough.
 
-A commit at another node can also overtake the news of a reset. That node cannot wait for it, since a client that keeps its connection sends none.
+These permit a write after a fetch that needs no proof, and end no stale read:
+- The answer lies unread in an open socket, or is dropped after more than 1 s, or 25 s for a download.
+- The client asked for `Connection: close` under TLS.
+- A commit at another node overtakes the take-back. That node cannot wait for it, since a client that keeps its connection sends no news.
 
-**Cost.** A timer for each answer that shows a read. A client that ends its connections with resets loses its first commit.
+**Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
-**Test.** `TestAnswerThatIsDroppedUnreadReplacesNothingAndPermitsNothing`, `TestAnswerThatTheNetworkLosesIsTakenBack`, `TestFetchThatIsRetriedAfterItWasDroppedNeedsNoRejectionFirst` and `TestClientThatResetsEveryConnectionGetsThrough` in `internal/server/httpapi`. `TestAnswerThatLiesUnreadInAnOpenSocketReplacesNothing` shows what is left.
+**Tests.** `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `TestResetIsNeverTakenForTheEndOfTheStream` in `internal/net/socket`.
+
+**Since then.** [Proof by close](../delivery.md) has ended the sparing of fetches. The tests are now `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.

@@ -20,3 +20,5 @@ Status: fixed.
 **Cost.** A client that always resets loses its first commit. In scope `commit` that is one for each that it gets through.
 
 **Tests.** `TestClientThatResetsGetsThroughWithShardsThatItFirstReadAtDifferentTimes` and `TestClientThatResetsGetsThroughOnAShardThatKeepsChanging` in `internal/server/httpapi`. `TestResetsCostAtMostOneRejectionForEachShard` in `internal/core/session` draws the patterns of resets.
+
+**Since then.** That fix let dropped answers through too, and has gone with its tests. Under [proof by close](../delivery.md) a client gets through if it closes in good order when it is asked to. One that never does is rejected on purpose.

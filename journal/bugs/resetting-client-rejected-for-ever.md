@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A byte for each record of a session that has such a mark.
 
 **Test.** `TestClientThatResetsEveryConnectionGetsThrough` in `internal/server/httpapi`.
+
+**Since then.** That fix let dropped answers through too, and has gone with its tests. Under [proof by close](../delivery.md) a client gets through if it closes in good order when it is asked to. One that never does is rejected on purpose.

@@ -1,6 +1,6 @@
 # resetting-logger-rejected-for-ever
 
-Status: open.
+Status: closed. It is a [stated limit](../../docs/guarantees.md#when-a-fetch-is-delivered).
 
 **Found by** the independent test of the fixes to retries, by a model.
 
@@ -17,11 +17,11 @@ Their requests are the same. Each host acknowledges the answer and then sends a 
 Rule 6 forbids every PUT of the second, since its client cancelled each fetch. So at whichever attempt the first gets through, the second is wrongly accepted.
 Both were run on three real processes. Each got `unread_target` 20 times of 20, and `6f358d0` accepted each at once.
 
-We keep the side that rejects. The first agent gets through if it fetches again with nothing in between, or closes normally.
-That exception is itself a wrong accept for an agent that drops twice in a row, and is listed under [kb9-lost-answer](kb9-lost-answer.md). Without it such a client could never write at all.
+We keep the side that rejects. Fetching again with nothing in between used to get the first agent through, but did the same for one that drops twice in a row.
+Under [proof by close](../delivery.md) it gets through only by closing normally when it is asked to, and its rejection says so.
 
 **Not built.** Each of these only chooses the attempt at which both agents pass.
 - Keep the suspected subjects past an accept, for their next fetch. The second agent then passes at its second attempt. It cannot help a new name, whose first attempt has no past.
 - Believe in the habit once the connection of a commit has been reset too. The second agent may do that as well, and did in the run above.
 
-**Test.** `TestClientThatAlwaysResetsGetsThroughThoughItLogsEachAttempt` in `internal/core/session`, which is expected to fail.
+**Tests.** `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` in `internal/server/httpapi`, and `TestNoNumberOfDropsPermitsAWrite` in `internal/core/session`.

@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `TestAnswerThatIsDroppedAgainAndAgainReplacesNothing` in `internal/server/httpapi`.
+
+**Since then.** [Proof by close](../delivery.md) has ended the sparing of fetches. The tests are now `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.

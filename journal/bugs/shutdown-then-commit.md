@@ -16,4 +16,4 @@ Status: fixed.
 
 **Cost.** A connection with `Connection: close` keeps its descriptor until the client closes too, for 25 s at most.
 
-**Tests.** `TestCommitRightAfterAShutdownAndACloseGainsNothingFromTheDroppedAnswer` and `TestAnswerThatEndsItsConnectionIsTakenBackIfItIsDropped` in `internal/server/httpapi`.
+**Tests.** `TestCommitRightAfterAShutdownAndACloseGainsNothingFromTheDroppedAnswer` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.

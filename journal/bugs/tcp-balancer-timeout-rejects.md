@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** An answer that is closed unread after 25 to 60 s is no longer taken back.
 
 **Tests.** `TestClientThatAlwaysResetsIsRejectedOnceUntilItsMemoryEnds` and `TestReadThatStandsInIsNotCalledCarried` in `internal/core/session`. No test waits for the 25 s.
+
+**Since then.** The 25 s hold only for downloads; see [idle-reset-takes-back](idle-reset-takes-back.md), whose test replaces the first of those.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A client that resets only now and then loses a commit each time that it starts again.
 
 **Test.** `TestTwoDropsDoNotSpareALaterOneOnceTheClientHasStoppedResetting` in `internal/core/session`.
+
+**Since then.** [Proof by close](../delivery.md) has ended the sparing of fetches. The tests are now `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.

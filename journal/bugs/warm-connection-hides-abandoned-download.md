@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** That of [kb9-lost-answer](kb9-lost-answer.md), whose limits apply here too.
 
 **Test.** `TestAnswerThatIsDroppedUnreadReplacesNothingAndPermitsNothing` in `internal/server/httpapi`.
+
+**Since then.** [Proof by close](../delivery.md) has ended the sparing of fetches. The tests are now `TestRefetchHelpsOnlyOnceItsClientHasClosedInGoodOrder` and `TestFirstFetchThatIsDroppedUnreadPermitsNothing` in `internal/server/httpapi`.
