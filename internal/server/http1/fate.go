@@ -38,13 +38,18 @@ const (
 	progressWithin = 100 * time.Millisecond
 	// closedWithin is how long a connection that has had its last answer is watched.
 	closedWithin = 25 * time.Second
+	// closedFirstWithin is how long such a connection's stream is left open, if its client owes proof. Once both streams
+	// have ended, a close with bytes unread sends no reset. But some clients read until the stream ends.
+	closedFirstWithin = 100 * time.Millisecond
 	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
 	resetWithin = 10 * time.Millisecond
 )
 
 // A watch lasts from a watched answer until its fate is reported.
 type watch struct {
-	asked bool // the client has been asked to close. Only whoever serves the connection uses this
+	// Only whoever serves the connection uses these two.
+	asked   bool // the client has been asked to close
+	endOwed bool // the last answer has been written, and this side's stream is still open
 
 	mu     sync.Mutex
 	on     bool
@@ -151,9 +156,13 @@ func (c *Conn) endAfterAnswer() {
 		c.end()
 		return
 	}
-	_ = half.CloseWrite() // it fails if the connection is over
-	c.ended = false       // what counts is an end that follows the answer
-	c.setReadDeadline(time.Now().Add(closedWithin))
+	c.ended = false // what counts is an end that follows the answer
+	if c.watch.endOwed = c.watch.asked && c.paced != nil; c.watch.endOwed {
+		c.setReadDeadline(time.Now().Add(closedFirstWithin))
+	} else {
+		_ = half.CloseWrite() // it fails if the connection is over
+		c.setReadDeadline(time.Now().Add(closedWithin))
+	}
 	c.awaitEnd()
 }
 
@@ -168,8 +177,17 @@ func (c *Conn) awaitEnd() {
 		}()
 		return
 	}
+	if c.watch.endOwed && c.hungUp() {
+		c.watch.endOwed, c.ended = false, true
+		c.setReadDeadline(time.Now().Add(resetWithin))
+	}
 	switch err := c.paced.ParkUntilOver(c.owner); {
 	case err == nil:
+	case c.watch.endOwed && errors.Is(err, os.ErrDeadlineExceeded):
+		c.watch.endOwed = false
+		_ = c.paced.CloseWrite() // it fails if the connection is over
+		c.setReadDeadline(time.Now().Add(closedWithin))
+		c.awaitEnd()
 	case errors.Is(err, syscall.ENOTCONN), c.ended && errors.Is(err, os.ErrDeadlineExceeded):
 		c.judgeEnd(nil)
 	default:

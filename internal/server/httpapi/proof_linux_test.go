@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -132,4 +133,30 @@ func TestNoProofIsAskedForBehindAnHTTPProxy(t *testing.T) {
 	s.leaveBobStale("300")
 	equal(t, "the fetch asks for a close", s.do("GET", bobsBudget, "").ok().closes, false)
 	s.do("PUT", bobsBudget, "200").ok()
+}
+
+// Java closes so. If the node had ended its own stream first, no reset would follow.
+func TestRefetchThatAsksToCloseIsNotProvedByAShutdownWithItUnread(t *testing.T) {
+	s, g := serveWatched(t)
+	// A stall can outlast the node's waits. So it tries until there is none.
+	for try, inARow := 0, 0; inARow < 3; try++ {
+		if try == 200 {
+			t.Fatal("three in a row were never taken back")
+		}
+		path := fmt.Sprintf("/s/eve-%d/v1/shards/%[1]d", try)
+		s.do("GET", path, "").want(http.StatusNotFound, api.NotFound)
+		<-g.settled
+		s.do("PUT", fmt.Sprint(annsShards, try), "theirs").ok()
+		s.do("PUT", path, "stale").want(http.StatusConflict, api.StaleRead)
+		w := s.dial(head("GET "+path, "Connection: close"))
+		w.awaitInput()
+		time.Sleep(5 * time.Millisecond)
+		equal(t, "errors", errors.Join(w.CloseWrite(), w.Close()), nil)
+		select {
+		case <-g.takenBack:
+			inARow++
+		case <-g.settled:
+			inARow = 0
+		}
+	}
 }
