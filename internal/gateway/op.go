@@ -80,7 +80,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
 		decision.Effect, decision.Refetched = event.AcceptedOnly, c.refetchedReads()
-		if c.span.Vague() {
+		if c.span.InDoubt() {
 			decision.Doubted = c.span.To()
 		}
 	default:

@@ -67,6 +67,15 @@ func TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway(t *testing.T) {
 	})
 }
 
+func TestFetchJustBeforeAnAcceptedRetryPermitsNoWriteInScopeCommit(t *testing.T) {
+	playOn(t, []int{3, 6}, nil, func(s *stage) {
+		s.on(0, "owner put plan 1 => accepted v1")
+		g := s.Nodes[0].Gateway()
+		g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
+		s.on(0, "sleep 1ms", "agent get plan => v1 1", "agent put notes x key=k scope=commit => accepted v2", "agent put plan 2 scope=commit => unread_target plan")
+	})
+}
+
 func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		s.Run(rejectedOnce)
