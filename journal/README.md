@@ -18,6 +18,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
+| | [sub-agents](sub-agents.md) | How do sub-agents that share their tools lose no update? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
@@ -35,6 +36,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
+| | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |
 | | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
