@@ -60,7 +60,9 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, route delivery.Ro
 			return err
 		}
 	}
+	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {
+		//sim:probe last write held up
 		d.answer.RecordedAgain(log.Late(ctx, d.receipts...) == nil)
 	}
 	if d.answer.State() == delivery.Failed {
@@ -168,6 +170,7 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
 	for i := range reads {
 		switch r := &reads[i]; r.answer.End(fate, time.Since(r.written)) {
 		case delivery.Written:
+			//sim:probe delivery proved
 			log.Announce(r.Receipt)
 			r.answer.Announced()
 			log.Settle(r.Receipt, true)
@@ -175,6 +178,7 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
 		case delivery.Failed:
 			log.Settle(r.Receipt, false)
 		case delivery.TakenBack:
+			//sim:probe answer taken back
 			log.TakeBack(r.Receipt)
 		default:
 			assert.That(r.answer.State() == delivery.Delivered, "a fate ends an answer")

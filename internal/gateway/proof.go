@@ -19,6 +19,7 @@ func (r *Reading) weigh(ctx context.Context, differs func(session.Stake) bool) {
 	provable := r.replaces && !r.g.BehindHTTPProxy()
 	stake, known := r.stake(ctx, provable)
 	r.alone = stake.Alone
+	//sim:plant kb9-lost-answer false
 	r.needsProof = provable && (!known || stake.TakenBack || stake.Replaces && differs(stake))
 }
 

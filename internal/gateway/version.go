@@ -15,6 +15,7 @@ import (
 // Version 0 stands for any absence. The bases must have been described.
 func (c *commit) mismatched() (stale []readgate.Stale) {
 	for _, t := range c.targets {
+		//sim:plant ignored-version true
 		if t.RestsOn == nil {
 			continue
 		}
@@ -32,6 +33,7 @@ func (c *commit) mismatched() (stale []readgate.Stale) {
 // missingVersion refuses a whole write or a delete of a refetched shard, if it names no version.
 // The refusal does not say which is current, since a model would only copy that.
 func (c *commit) missingVersion() *readgate.Refusal {
+	//sim:plant unasked-version true
 	if !c.AskForVersions {
 		return nil
 	}

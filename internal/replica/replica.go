@@ -112,6 +112,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 		return true
 	})
 	r.needHistory()
+	//sim:plant swept-attachment skip
 	r.needAttachments()
 	return r, r.err
 }

@@ -154,6 +154,7 @@ func (t *Table) Date(key readgate.ID, digest Digest, span *Span) (retry bool) {
 	defer t.mu.Unlock()
 	first := t.addNamed(key, firstCopy{span: span.start(), digest: digest}).span
 	if retry = first.firstByte < span.firstByte; retry {
+		//sim:probe retry dated by its first copy
 		span.Backdate(first)
 	}
 	return retry

@@ -104,6 +104,7 @@ func (c *Conn) Receive(p *Parser) bool {
 	case err != nil && !nothingYet, c.state.Swap(busy) == closed:
 		c.endAfterWatch(err)
 	default:
+		//sim:plant pipelined-answer-never-taken-back insert c.report(Taken)
 		if !c.followed {
 			c.noteRequest()
 		}

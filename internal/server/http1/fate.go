@@ -94,6 +94,7 @@ func (c *Conn) reportLocked(fate Fate) {
 	if w := &c.watch; w.on {
 		w.on = false
 		w.timer.Stop()
+		//sim:plant warm-connection-hides-abandoned-download insert if fate == Reset { fate = Taken }
 		c.owner.Learn(fate)
 	}
 }
@@ -139,6 +140,7 @@ func (c *Conn) endAfterWatch(err error) {
 	case reset || errors.Is(err, syscall.ECONNRESET):
 		c.report(Reset)
 	case c.ended:
+		//sim:plant shutdown-hides-unread-answer insert c.report(Taken)
 		c.setReadDeadline(time.Now().Add(resetWithin))
 		c.awaitEnd()
 		return
@@ -202,6 +204,7 @@ func (c *Conn) judgeEnd(err error) {
 		c.report(Reset)
 	case err != nil || c.state.Load() == closed: // a closed socket shows nothing
 	case unacknowledged: // the end of a stream acknowledges all that has come
+		//sim:plant lost-last-answer-stands skip
 		c.report(Lost)
 	default:
 		c.report(Taken)

@@ -43,6 +43,7 @@ func (c *Conn) dateRequest() {
 		c.arrived = c.records.began
 	case c.paced != nil:
 		c.arrived = c.paced.Arrived()
+		//sim:plant paused-node-stale-write insert c.arrived = time.Now()
 	default:
 		c.arrived = time.Now()
 	}
@@ -50,6 +51,7 @@ func (c *Conn) dateRequest() {
 
 // lookForRequest notes whether the next request has begun to arrive. It then keeps the connection's date.
 func (c *Conn) lookForRequest() {
+	//sim:plant blank-line-hides-pipelining skip if len(c.pending) > 0
 	c.LookAhead()
 	// Some clients send a blank line after a body.
 	c.followed = len(bytes.TrimLeft(c.pending, "\r\n")) > 0 || len(c.pending) >= lookAheadBytes || c.records.midRecord()

@@ -226,6 +226,7 @@ func (x *exchange) GoAlone() {
 	if b.idle() {
 		return
 	}
+	//sim:probe request left a batch of several
 	rest := b.server.batches.Get().(*batch)
 	rest.work, b.work = b.work, rest.work
 	b.polled = false

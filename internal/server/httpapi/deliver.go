@@ -13,6 +13,7 @@ import (
 
 // deliver writes the end of an answer that shows reads.
 func (x *exchange) deliver() {
+	//sim:plant get-with-body-hides-pipelining false 2
 	if x.answer.Broken() || !x.req.SkipBody() { // an unread body would hide a request that is pipelined behind it
 		x.answer.Break()
 		x.caller.Withhold()
@@ -37,6 +38,7 @@ func (x *exchange) writeLast() delivery.Write {
 	if x.conn.HasLeft() {
 		x.answer.Break()
 	}
+	//sim:plant pipelined-during-download skip
 	x.req.LookBehind()
 	x.transmit(x.unsent.head, x.unsent.body) // a client that has closed only its sending side still gets the answer
 	switch {

@@ -62,6 +62,7 @@ func (f *filing) release() {
 }
 
 func (f *filing) noteRefusal(x *exchange, p *api.Problem) {
+	//sim:plant retry-forgets-first-copy insert f.withdraw(x); return
 	switch {
 	case !x.event.Kind.mayCommit():
 	case retryable(p.Status):

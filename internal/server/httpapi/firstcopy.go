@@ -19,6 +19,7 @@ func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	// The request may itself be the first copy of one that is waiting for it, or that comes while it waits.
 	keyed := (mayOvertake || notices != nil || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
 	f.complete(x)
+	//sim:plant late-retry-overtakes-first-copy false
 	if keyed && mayOvertake {
 		if p := awaitEarlierCopies(x); p != nil {
 			return p
@@ -37,6 +38,7 @@ func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 
 // awaitEarlierCopies holds a request until the entries that could be its first copy have shown their keys.
 func awaitEarlierCopies(x *exchange) *api.Problem {
+	//sim:probe commit waited for earlier copies
 	x.GoAlone()
 	x.arrive()
 	if ended := x.server.arrivals.Stalled(); ended != nil {

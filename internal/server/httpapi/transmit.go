@@ -23,6 +23,7 @@ func (x *exchange) complete(head []byte, body delta.Body) {
 		x.transmit(head, body)
 		return
 	}
+	//sim:plant pipelined-during-download insert x.req.LookBehind()
 	if !x.req.IsHead && body.Len() > 0 && x.answer.MayStall(body.Len()) {
 		x.unsent = unsent{head: x.transmitAllButLastByte(head, body), begun: true}
 	} else {
@@ -57,6 +58,7 @@ func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []
 	last = slices.Concat(rest...)
 	x.budget.exclude(func() {
 		x.sendParts(first, body.Len())
+		//sim:plant stalled-answer-outlives-accept skip
 		x.answer.AwaitRoom()
 	})
 	return last

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -39,7 +40,7 @@ func build(ctx context.Context, dir string, names []string) (string, error) {
 	if err := sources.activate(names); err != nil {
 		return "", err
 	}
-	for _, e := range runtimeEdits {
+	for _, e := range slices.Concat(runtimeEdits, thresholdEdits) {
 		if err := sources.apply(e); err != nil {
 			return "", err
 		}

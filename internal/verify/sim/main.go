@@ -90,7 +90,7 @@ func (c *campaign) hunt(ctx context.Context, name string) error {
 			return err
 		}
 		if r.failure != "" {
-			fmt.Fprintf(c.out, "%-24s seed %-5d %s\n", name, r.seed, r.failure)
+			fmt.Fprintf(c.out, "%-40s seed %-5d %s\n", name, r.seed, r.failure)
 			return nil
 		}
 	}

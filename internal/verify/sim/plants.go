@@ -31,6 +31,25 @@ var plants = map[string]int{
 	"resumed-fetch-counts":      1, // a GET for the end of a shard counts as a fetch
 	"glance-permits":            1, // a read that showed no content lets its session write
 
+	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
+	"pipelined-during-download":                2, // a node looks for a pipelined request before an answer waits, and not after
+	"blank-line-hides-pipelining":              1, // it does not look behind a blank line
+	"get-with-body-hides-pipelining":           1, // or behind a fetch's body
+	"paused-node-stale-write":                  1, // a request is dated by when the process reads it
+	"retry-forgets-first-copy":                 1, // a commit whose upload broke off does not date its retry
+	"late-retry-overtakes-first-copy":          1, // after a pause, a retry does not wait for a first copy in another socket
+	"stalled-answer-outlives-accept":           1, // an answer's last write may wait for its client
+	"kb10-node-dies-answering":                 1, // a fetch permits a write before its answer has been written
+	"kb9-lost-answer":                          1, // it ends a stale read with no proof of delivery
+	"pipelined-answer-never-taken-back":        1, // a pipelined request passes for that proof
+	"shutdown-hides-unread-answer":             1, // so does the end of a stream that a reset follows
+	"warm-connection-hides-abandoned-download": 1, // and a reset itself
+	"lost-last-answer-stands":                  1, // a lost answer is not taken back if it ended its connection
+
+	// Sub-agents that share a session.
+	"ignored-version": 1, // a write is accepted whatever version it names
+	"unasked-version": 1, // it need name none after two fetches of one version
+
 	// Gateways' copies of sessions.
 	"kept-view-ignores-gaps":      1, // a copy goes on after an event that it has not seen
 	"kept-view-ignores-keys":      1, // it takes every key for new
@@ -70,5 +89,6 @@ var plants = map[string]int{
 	"skipped-log-sync":   1, // the log acknowledges what it has not synced
 	"skipped-blob-sync":  1, // the blob store does so
 	"one-copy-of-a-blob": 1, // one replica's word is enough
+	"swept-attachment":   1, // a replica that restarts forgets the blobs that hold long rejections
 	"early-sweep":        2, // blobs that a commit may still name are deleted
 }

@@ -26,7 +26,8 @@ type exchange struct {
 	// The rest is from witness.go. Its first byte arrived at the host, the node had begun
 	// on it by reading its last, and the answer's last was written.
 	arrived, begun, written time.Time
-	undelivered             bool
+	// It is undelivered if its answer never left the node, and seemsTaken if a later request may pass for proof of that.
+	undelivered, seemsTaken bool
 }
 
 // send makes one request. If the connection is refused, nothing is recorded, and its Op has no times.

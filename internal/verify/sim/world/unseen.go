@@ -72,7 +72,7 @@ func (u *unseeing) putBehindFetch() {
 		return
 	}
 	u.witness(conn)
-	sent[0].Unseen = sent[0].written.Sub(sent[1].arrived) > u.longestStall() || !sent[1].arrived.After(sent[0].begun)
+	sent[0].Unseen = !sent[0].seemsTaken
 }
 
 // dropFetch never reads the answer, or loses it, and commits once the node has had time to learn of that.
@@ -115,21 +115,26 @@ func (u *unseeing) dropFetch() {
 	}
 }
 
-// putAtPausedNode leaves the commit in the socket of a node that is not running, and fetches from another. It may then send the commit again.
+// putAtPausedNode leaves the commit in the socket of a node that is not running, and fetches from another.
 func (u *unseeing) putAtPausedNode() {
 	paused, p := u.client, u.planPut(u.target)
 	paused.via, p.upload = pick(u.hosts...), pick(0, spread(10*time.Millisecond, 300*time.Millisecond))
-	l := paused.via.incarnation
-	if l != nil && time.Since(u.began) < u.duration && slices.ContainsFunc(u.faults, func(f fault) bool { return f.name == "pause" }) {
-		u.logf("%v pauses before a commit", paused.via)
-		u.reach("commit left at a paused node")
-		l.pause(spread(150*time.Millisecond, time.Second))
-	}
+	paused.via.pauseIfAllowed()
 	var committing sync.WaitGroup
 	defer committing.Wait()
 	committing.Go(func() { paused.commit(p) })
 	time.Sleep(spread(20*time.Millisecond, 200*time.Millisecond))
 	u.read(history.Get, u.fetched)
+}
+
+// pauseIfAllowed pauses a host's process, if that is among the run's faults.
+func (h *host) pauseIfAllowed() {
+	allowed := time.Since(h.began) < h.duration && slices.ContainsFunc(h.faults, func(f fault) bool { return f.name == "pause" })
+	if l := h.incarnation; l != nil && allowed {
+		h.logf("%v pauses before a commit", h)
+		h.reach("commit left at a paused node")
+		l.pause(spread(150*time.Millisecond, time.Second))
+	}
 }
 
 // retryAfterFetch breaks off the commit's upload, fetches, and sends the commit to the same node again.
@@ -138,6 +143,9 @@ func (u *unseeing) retryAfterFetch() {
 	home, p := u.client, u.planPut(u.target)
 	home.via = pick(u.hosts...)
 	l := home.via.incarnation
+	if chance(0.5) {
+		home.via.pauseIfAllowed()
+	}
 	first := home.breakOff(p)
 	time.Sleep(spread(25*time.Millisecond, 200*time.Millisecond))
 	fetch := u.send(readRequest(history.Get, u.fetched))

@@ -68,8 +68,7 @@ func (w *world) check() *check.Report {
 		return v.Kind == check.StaleAccepted || v.Kind == check.UnreadAccepted
 	})
 	// One that its client never read ends no stale read (rule 4), though it may permit a write until it is taken back.
-	// A request that was pipelined behind it, but came after it had been written, passes for proof.
-	w.checkAccepts(w.historyOf(exchanges, func(x *exchange) bool { return !x.taken && !x.followed }), func(v check.Violation) bool {
+	w.checkAccepts(w.historyOf(exchanges, func(x *exchange) bool { return !x.taken && !x.seemsTaken }), func(v check.Violation) bool {
 		return v.Kind == check.StaleAccepted && strings.Contains(v.String(), "went stale")
 	})
 	return report
@@ -97,7 +96,7 @@ func (w *world) witness(conn *connection) {
 	trace := conn.Trace()
 	output := bytes.NewReader(trace.Output)
 	in := bufio.NewReaderSize(output, 512)
-	for _, x := range conn.exchanges {
+	for i, x := range conn.exchanges {
 		response, body, whole := x.receive(in)
 		end := len(trace.Output) - output.Len() - in.Buffered()
 		first, _ := trace.Arrivals.Of(x.from)
@@ -105,6 +104,9 @@ func (w *world) witness(conn *connection) {
 		if x.arrived, x.begun = first.At, begun.At; whole {
 			last, _ := trace.Writes.Of(end - 1)
 			x.written = last.At
+		}
+		if i > 0 {
+			conn.exchanges[i-1].seemsTaken = !w.seenPipelined(conn.exchanges[i-1], x)
 		}
 		switch {
 		case x.Kind > history.List:
@@ -125,6 +127,11 @@ func (w *world) witness(conn *connection) {
 			}
 		}
 	}
+}
+
+// seenPipelined reports whether a node must have seen that a request came before the answer ahead of it was complete.
+func (w *world) seenPipelined(ahead, x *exchange) bool {
+	return ahead.written.Sub(x.arrived) > w.longestStall() || !x.arrived.After(ahead.begun)
 }
 
 // witnessArrival notes by when a commit or a reset has to count as arrived, and whether it can have done anything.
