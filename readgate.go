@@ -55,17 +55,28 @@ type Change struct {
 	Only bool
 }
 
-// A Subject is what a read is of: a shard, or the listing of a prefix.
+// A Subject is what a read is of: a shard, a part of one, or the listing of a prefix.
 type Subject struct {
-	Name    string
-	Listing bool
+	Name     string
+	Listing  bool
+	Question Question // set for a part
 }
 
-// Compare orders subjects by name, a shard before a listing.
+// Whole reports whether the subject is all of a shard.
+func (s Subject) Whole() bool { return !s.Listing && s.Question == "" }
+
+// Covers reports whether other is the same subject, or a part of it.
+func (s Subject) Covers(other Subject) bool {
+	return s.Name == other.Name && s.Listing == other.Listing && (s.Question == "" || s.Question == other.Question)
+}
+
+// Compare orders subjects by name: a shard, then its parts, then a listing.
 func (s Subject) Compare(other Subject) int {
 	switch c := strings.Compare(s.Name, other.Name); {
-	case c != 0 || s.Listing == other.Listing:
+	case c != 0:
 		return c
+	case s.Listing == other.Listing:
+		return strings.Compare(string(s.Question), string(other.Question))
 	case s.Listing:
 		return 1
 	default:

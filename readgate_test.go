@@ -48,7 +48,7 @@ func TestIDsAreStable(t *testing.T) {
 }
 
 func TestSubjectsSortByNameAndThenShardFirst(t *testing.T) {
-	want := []Subject{{"", true}, {"a", false}, {"a", true}, {"b", false}}
+	want := []Subject{{Name: "", Listing: true}, {Name: "a", Listing: false}, {Name: "a", Listing: true}, {Name: "b", Listing: false}}
 	got := []Subject{want[3], want[2], want[1], want[0]}
 	if slices.SortFunc(got, Subject.Compare); !slices.Equal(got, want) {
 		t.Fatal(got)

@@ -256,6 +256,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(7, len(m.Losses) > 0) {
 		wire.Slice(c, &m.Losses)
 	}
+	if c.Added(12, m.Settings.Rules.Parts != "") {
+		c.String((*string)(&m.Settings.Rules.Parts))
+	}
 }
 
 // Fields implements wire.Message.

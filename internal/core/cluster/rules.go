@@ -34,6 +34,8 @@ type Rules struct {
 	// BehindHTTPProxy is set if agents' requests may come through an HTTP proxy. A connection then proves
 	// nothing about what an agent received. The map codes it apart too, and it has no entry in Defaults.
 	BehindHTTPProxy bool
+	// Parts are the shards that may be read in parts. The same holds for it.
+	Parts Prefixes
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -141,6 +143,7 @@ var choosable = []rule{
 		return err
 	}},
 	sessionNetworksRule,
+	partsRule,
 }
 
 func parseSwitch(text string) (bool, error) {

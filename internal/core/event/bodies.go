@@ -24,6 +24,8 @@ type Receipt struct {
 	// arrival and its record. The order had reached Began by that arrival.
 	Overtaken bool
 	Began     readgate.Position
+	// Answer is that of a part. A Read lacks it, since a read is recorded before its content is known.
+	Answer readgate.Digest
 }
 
 // An Again is what it takes to record a read a second time.
@@ -47,6 +49,7 @@ func (a *Again) Fields(c *wire.Codec) {
 // Fields implements wire.Message.
 func (r *Receipt) Fields(c *wire.Codec) {
 	r.nameFields(c)
+	Answer(c, r.Subject, &r.Answer)
 	r.reachFields(c)
 	if c.Reading() {
 		r.Again = nil
@@ -137,6 +140,8 @@ type Decision struct {
 	Doubted readgate.Position
 	// Refetched has, in AcceptedOnly, the retired shards of which the session had fetched one version twice.
 	Refetched ShardFilter
+	// Advanced has the parts that an accepted commit has changed, of shards that are not in Written.
+	Advanced []Advance
 }
 
 // Fields implements wire.Message.
@@ -161,6 +166,11 @@ func (d *Decision) Fields(c *wire.Codec) {
 	}
 	if c.Added(4, d.Refetched != 0) {
 		wire.Int(c, &d.Refetched)
+	}
+	if c.Added(9, len(d.Advanced) > 0) {
+		wire.Slice(c, &d.Advanced)
+	} else if c.Reading() {
+		d.Advanced = nil
 	}
 }
 
@@ -310,7 +320,7 @@ func (s *Spent) Fields(c *wire.Codec) {
 // Subject codes a subject.
 func Subject(c *wire.Codec, s *readgate.Subject) {
 	c.String(&s.Name)
-	c.Bool(&s.Listing)
+	subjectKind(c, s)
 }
 
 // RevisionNames returns the Shard and the Session of an encoded Revision, which they point into.

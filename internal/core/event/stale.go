@@ -58,7 +58,7 @@ func (s *staleColumns) Fields(c *wire.Codec) {
 	column(func(this, before *readgate.Stale) { textAfter(c, &this.By, before.By) })
 	column(func(this, before *readgate.Stale) { positionAfter(c, &this.Version, before.Version) })
 	column(func(this, before *readgate.Stale) { positionAfter(c, &this.Current, before.Current) })
-	column(func(this, _ *readgate.Stale) { c.Bool(&this.Listing); c.Bool(&this.Carried) })
+	column(func(this, _ *readgate.Stale) { subjectKind(c, &this.Subject); c.Bool(&this.Carried) })
 }
 
 // textAfter codes the length of the start that a text shares with the one before, and then the rest.

@@ -58,6 +58,8 @@ type Commit struct {
 	Retires bool
 	// Divides is set if it changes what counts as the session's own: it is a reset, or came before one.
 	Divides bool
+	// Insists is set if the commit has been sent back before; see precedence.go.
+	Insists bool
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
@@ -148,6 +150,7 @@ func (m *Commit) Fields(c *wire.Codec) {
 	wire.Slice(c, &m.Staged)
 	c.Bool(&m.Retires)
 	c.Bool(&m.Divides)
+	c.Bool(&m.Insists)
 	wire.Int(c, &m.Rules)
 	m.Right.Fields(c)
 	wire.Slice(c, &m.Revokes)

@@ -36,6 +36,7 @@ type Sequencer struct {
 	position readgate.Position
 	// news is what sentSets has that the log does not.
 	sentSets, news event.SentSets
+	precedence     precedence
 
 	// The open batch.
 	header  event.Header
@@ -88,6 +89,7 @@ func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
 	s.position = max(s.position, m.Settings.Floor)
 	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
+	s.precedence.expire(header.Time)
 	for i := range s.news {
 		e := event.New(event.KindSentSet, readgate.ID{}, &s.news[i])
 		e.Fields(&s.events)
@@ -117,6 +119,7 @@ func (s *Sequencer) Order(op *Op) Result {
 				r = Result{Rejection: rejection}
 			}
 		}
+		s.giveWay(op, &r)
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, &r)

@@ -187,11 +187,11 @@ func summary(replaced []record) []record {
 	if len(replaced) == 0 {
 		return nil
 	}
-	sum := record{Subject: replaced[0].Subject, version: replaced[0].version, first: replaced[0].first, reach: replaced[0].reach}
+	sum := record{Subject: replaced[0].Subject, version: replaced[0].version, first: replaced[0].first, reach: replaced[0].reach, answer: replaced[0].answer}
 	var add func([]record)
 	add = func(records []record) {
 		for _, r := range records {
-			if r.first < sum.first {
+			if sum.mergeAnswer(&r); r.first < sum.first {
 				sum.version, sum.first = r.version, r.first
 			}
 			sum.widen(&r)

@@ -27,6 +27,7 @@ func (s *State) Fields(c *wire.Codec) {
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed
+		s.noteParts()
 	}
 }
 
@@ -78,6 +79,7 @@ func ActiveOf(encoded []byte) (active cluster.Stamp) {
 
 func (r *record) Fields(c *wire.Codec) {
 	event.Subject(c, &r.Subject)
+	event.Answer(c, r.Subject, &r.answer)
 	wire.Int(c, &r.version)
 	wire.Int(c, &r.first)
 	wire.Int(c, &r.last)

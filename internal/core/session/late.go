@@ -24,7 +24,7 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	//sim:plant late-answer-stays-ended false 1
 	if again != nil && again.First > s.resetFrom && !slices.ContainsFunc(s.pages.of(receipt.Subject), isIt) {
 		s.insert(s.cancellable(record{
-			Subject: receipt.Subject, version: again.Version, first: again.First, last: at, late: at,
+			Subject: receipt.Subject, version: again.Version, first: again.First, last: at, late: at, answer: receipt.Answer,
 			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID, reach: shallowOnly(receipt.Reach),
 		}, again.Call))
 		s.enforceLimit(h.MaxReads)

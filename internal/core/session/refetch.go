@@ -27,7 +27,7 @@ func (r *record) refetches(others []record) bool {
 }
 
 // isFetch reports whether the record is that of an answer with a shard's content, or its absence.
-func (r *record) isFetch() bool { return r.fetched && !r.Listing && !r.written() }
+func (r *record) isFetch() bool { return r.fetched && r.Whole() && !r.written() }
 
 // isRefetched reports whether any record of a subject has the mark.
 func (s *State) isRefetched(subject readgate.Subject) bool {

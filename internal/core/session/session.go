@@ -47,6 +47,8 @@ type record struct {
 	reach *event.Reach
 	// page is what a listing's later page covered, once it is settled. Such a record keeps began too.
 	page *event.Reach
+	// answer is what a part's read showed, once it is settled.
+	answer readgate.Digest
 	// id is the subject's, once a view of a large session has needed it. It is not stored.
 	id readgate.ID
 }
@@ -75,7 +77,7 @@ type ended struct {
 // shortens reports whether r, once delivered, replaces a record that something else has ended
 // since r was answered. That matters to a commit which arrived in between.
 func (r *record) shortens(old *ended) bool {
-	return r.answered() < old.until && r.Subject == old.Subject && r.replacesWhole(&old.record)
+	return r.answered() < old.until && r.Covers(old.Subject) && r.replacesWhole(&old.record)
 }
 
 // A State is one session's read log. The zero value is a new session.
@@ -104,6 +106,8 @@ type State struct {
 	floor readgate.Position // views from before it cannot be rebuilt
 	// calls, if not set, says that no record has an undo.
 	calls bool
+	// parts, if not set, says that no record is of a part.
+	parts bool
 }
 
 // Lost returns the state of a session whose reads are unknown.
@@ -157,8 +161,8 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 			}
 		}
 	}
+	var read record
 	s.edit(receipt.Subject, func(records []record) []record {
-		var read record
 		records = slices.DeleteFunc(records, func(r record) bool {
 			if r.requestID == receipt.RequestID {
 				read = r
@@ -173,9 +177,13 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		if receipt.Overtaken {
 			read.began = min(read.began, receipt.Began)
 		}
-		read.reach = cmp.Or(receipt.Reach, read.reach)
+		read.reach, read.answer = cmp.Or(receipt.Reach, read.reach), receipt.Answer
+		s.keepReplacedParts(&read)
 		return s.resumePages(s.replace(records, read), read.first)
 	})
+	if s.parts && kind == event.KindDelivered {
+		s.endParts(receipt.Subject, read.answered(), read.replaces)
+	}
 }
 
 // replace ends those of a subject's records that a settled read replaces, and puts the read among the rest.
@@ -196,6 +204,9 @@ func (s *State) replace(records []record, read record) []record {
 // is that read. If so, and every earlier decision has been applied, its
 // delivery replaces nothing and need not be settled.
 func (s *State) Alone(receipt *event.Receipt) bool {
+	if s.parts { // it may replace some
+		return false
+	}
 	records := s.pages.of(receipt.Subject)
 	if len(records) != 1 || records[0].requestID != receipt.RequestID {
 		return len(records) == 0
@@ -228,6 +239,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		if d.Effect == event.Accepted {
 			s.accepted = at
 			s.wrote(at, d, validated)
+			s.advanceParts(at, d.Advanced, validated)
 		}
 	}
 	if d.Effect == event.Accepted || d.Effect == event.AcceptedOnly {
@@ -296,6 +308,7 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 		subject := readgate.Subject{Name: shard}
 		crowd, refetched := s.crowdAfterWrite(subject), s.isRefetched(subject)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
+		s.endParts(subject, at, superseded)
 		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true, refetched: refetched, crowd: crowd})
 	}
 }
@@ -359,6 +372,7 @@ func (s *State) insert(r record) {
 	from, to := p.span(r.Subject)
 	if from == to {
 		s.subjects++
+		s.parts = s.parts || r.Question != ""
 	}
 	// A read is submitted again if its result is lost, and then answered from its first record.
 	if r.requestID != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.requestID == r.requestID }) {
@@ -398,7 +412,7 @@ func absorb(records []record, read record) []record {
 	})
 	if i > 0 && read.undo == nil && records[i-1].undo == nil {
 		before := &records[i-1]
-		alike := before.version == read.version && before.decided == read.decided && before.fetched == read.fetched
+		alike := before.agrees(&read) && before.decided == read.decided && before.fetched == read.fetched
 		if alike && before.requestID == 0 {
 			before.late = min(before.late, read.answered())
 			before.merge(&read)
@@ -429,7 +443,7 @@ func mergeOldest(records []record) []record {
 	}
 	a.undo = mergeUndos(a, b)
 	if !a.fetched || a.requestID != 0 {
-		a.fetched, a.late = b.fetched && b.requestID == 0 && b.version == a.version, b.answered()
+		a.fetched, a.late = b.fetched && b.requestID == 0 && b.agrees(a), b.answered()
 	}
 	a.last, a.requestID, a.began, a.page = max(a.last, b.last), 0, 0, nil
 	return slices.Delete(records, i+1, i+2)
@@ -441,7 +455,7 @@ func mergeLoss(a, b *record) (loss int) {
 	if (a.decided == 0) != (b.decided == 0) {
 		loss += 4
 	}
-	if a.version != b.version { // the older would outlive a commit that came between them
+	if !a.agrees(b) { // the older would outlive a commit that came between them
 		loss += 2
 	}
 	if a.fetched && a.requestID != 0 || b.fetched && b.requestID != 0 {

@@ -37,9 +37,12 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 	for i := range records {
 		consider(&records[i])
 	}
+	for part := range s.partsOf(receipt.Subject) {
+		consider(part)
+	}
 	if s.active.Position > at { // what has ended since the fetch still counts for a commit in flight
 		for i := range s.ended {
-			if old := &s.ended[i]; old.until > at && old.Subject == receipt.Subject {
+			if old := &s.ended[i]; old.until > at && receipt.Subject.Covers(old.Subject) {
 				consider(&old.record)
 			}
 		}

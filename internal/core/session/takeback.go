@@ -24,7 +24,9 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	s.takenBack = true
 	if fetch := &records[i]; fetch.requestID == 0 {
 		fetch.fetched = false
-		s.insert(record{Subject: fetch.Subject, last: fetch.first, decided: fetch.first, reach: fetch.reach})
+		standIn := record{Subject: fetch.Subject, last: fetch.first, decided: fetch.first, reach: fetch.reach}
+		standIn.mergeAnswer(fetch)
+		s.insert(standIn)
 	}
 }
 

@@ -50,6 +50,8 @@ func (v *View) HasNoticeSince(earlier *View) bool {
 type Counted struct {
 	readgate.Read
 	AsOf readgate.Position // a position at which Version was current
+	// Answer is what the read of a part showed. It may be Mixed. If it is empty, the answer is that of Version.
+	Answer readgate.Digest
 	// Until is the position at which it stopped counting, or 0 if it has not.
 	Until readgate.Position
 	// RequestID is set if no receipt has settled the read. Fetched then holds only if
@@ -104,7 +106,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
 				v.Reads = append(v.Reads, s.counted(r, from))
-				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && p.wouldReplace(i)
+				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}
 	}
@@ -127,7 +129,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, RequestID: r.requestID, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, RequestID: r.requestID, Crowd: r.crowd.size()}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {
 			r.id = r.ID()
@@ -137,23 +139,26 @@ func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	return c
 }
 
-// wouldReplace reports whether delivering records[i] would retire an older version.
-func (p *page) wouldReplace(i int) bool {
+// wouldReplace reports whether delivering p.records[i] would retire an older version.
+func (s *State) wouldReplace(p *page, i int) bool {
 	r := &p.records[i]
+	retired := func(old *record) bool { return r.replaces(old) && old.version != r.version }
 	for i--; i >= 0 && p.records[i].Subject == r.Subject; i-- {
-		if old := &p.records[i]; r.replaces(old) && old.version != r.version {
+		if retired(&p.records[i]) {
 			return true
 		}
 	}
-	return false
+	return s.parts && s.hasPart(r.Subject, retired)
 }
 
 // wouldBeShortened reports whether a fetch of another version, if it turns out to have
 // been delivered, had replaced an ended record by a position.
 func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
-	return slices.ContainsFunc(s.pages.of(old.Subject), func(r record) bool {
+	shortens := func(r record) bool {
 		return r.requestID != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
-	})
+	}
+	return slices.ContainsFunc(s.pages.of(old.Subject), shortens) ||
+		old.Question != "" && slices.ContainsFunc(s.pages.of(readgate.Subject{Name: old.Name}), shortens)
 }
 
 // Fields implements wire.Message.
@@ -173,6 +178,7 @@ func (v *View) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)
+		event.Answer(c, r.Subject, &r.Answer)
 		wire.Int(c, &r.Version)
 		c.Bool(&r.Carried)
 		wire.Int(c, &r.AsOf)

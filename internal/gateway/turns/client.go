@@ -214,7 +214,7 @@ func written(writes []readgate.Write) []string {
 func staleFirst(shards []string, stale []readgate.Stale) bool {
 	moved := 0
 	for _, s := range stale {
-		if i := slices.Index(shards[moved:], s.Name); i >= 0 && !s.Listing {
+		if i := slices.Index(shards[moved:], s.Name); i >= 0 && s.Whole() {
 			shards[moved], shards[moved+i] = shards[moved+i], shards[moved]
 			moved++
 		}
@@ -225,7 +225,7 @@ func staleFirst(shards []string, stale []readgate.Stale) bool {
 // staleInputs returns the stale shards that a commit only read.
 func staleInputs(stale []readgate.Stale, writes []string) (shards []string) {
 	for _, s := range stale {
-		if len(shards) < maxClaims && !s.Listing && !slices.Contains(writes, s.Name) {
+		if len(shards) < maxClaims && s.Whole() && !slices.Contains(writes, s.Name) {
 			shards = append(shards, s.Name)
 		}
 	}

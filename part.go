@@ -1,0 +1,36 @@
+package readgate
+
+import "strings"
+
+// A Question asks for a part of a shard. It is "outline", or another kind and its text, as in
+// "section=Risks". The empty question stands for the whole shard.
+type Question string
+
+// A QuestionKind is spelled as in a request.
+type QuestionKind string
+
+// The kinds of question.
+const (
+	Outline QuestionKind = "outline" // the headings of Markdown, or the top-level members of JSON
+	Section QuestionKind = "section" // a heading, and all that is under it
+	Pointer QuestionKind = "pointer" // the JSON value at a pointer
+	Lines   QuestionKind = "lines"   // the lines that contain a text
+	Line    QuestionKind = "line"    // the lines that equal a text
+)
+
+// Of returns the question of this kind about a text.
+func (k QuestionKind) Of(text string) Question {
+	if k == Outline {
+		return Question(k)
+	}
+	return Question(string(k) + "=" + text)
+}
+
+// Split undoes QuestionKind.Of.
+func (q Question) Split() (QuestionKind, string) {
+	kind, text, _ := strings.Cut(string(q), "=")
+	return QuestionKind(kind), text
+}
+
+// A Digest is the SHA-256 of the answer to a question. It is empty if that is not known.
+type Digest string
