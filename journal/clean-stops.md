@@ -82,15 +82,15 @@ Safety thus does not depend on how the deputy is chosen. Any two restarts make t
 
 | restarts; one election unless stated | worlds |
 |---|---|
-| a node stops, and is put back | 13,759 |
+| a node stops, and is put back | 13,561 |
 | a node stops, and the peer that is not its deputy is put back | 27,499 |
-| any two restarts | 8,790,768 |
-| a stop and then an old disk, with two elections | 6,495,268 |
-| the same with one, while a pair become three | 330,984 |
-| the same with one, while three become a pair | 709,124 |
-| any restart, beside a twin on a copy or an empty disk | 2,790,570 |
-| two stop with no deputy, one is put back, and a twin starts at another address | 6,263,822 |
-| two stops that each name a deputy, and then an old disk; in three parts | 1,160,712, 3,922,463 and 5,353,471 |
+| any two restarts | 8,205,784 |
+| a stop and then an old disk, with two elections | 6,256,307 |
+| the same with one, while a pair become three | 329,860 |
+| the same with one, while three become a pair | 699,817 |
+| any restart, beside a twin on a copy or an empty disk | 2,686,444 |
+| two stop with no deputy, one is put back, and a twin starts at another address | 5,366,546 |
+| two stops that each name a deputy, and then an old disk; in three parts | 1,122,489, 3,763,518 and 4,967,535 |
 
 It has to refute each simpler rule. In every history below, B stops with A as its deputy.
 
@@ -109,7 +109,7 @@ Breadth first, the last two scopes had taken 25 GB when we ended them. The explo
 ## The simulation
 
 Nodes are now evicted into a new boot, alone and together. One fault plays the three steps above, with either peer as the one that is kept in the dark, and with a copy of either disk.
-120 ordinary seeds passed. So did 150 with these faults made frequent, in which 339 stop notes were confirmed and 309 such copies put back.
+120 ordinary seeds passed. So did 300 with these faults made frequent, in which 695 stop notes were confirmed and 583 such copies put back.
 
 At first 150 ordinary seeds missed the planted "take any peer's word", since other faults got in the way of so many steps. The fault now also runs alone, and seed 4 found both that and "trust a stop note".
 "Keep the note in memory too" was not found in 300 seeds, so it is no plant; the exploration and a test of whole nodes each catch it.
