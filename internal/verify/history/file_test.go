@@ -25,6 +25,16 @@ var (
 			Stale:  []Stale{{Shard: "d/", Listing: true, Read: 1, Current: 9}},
 		},
 		{Kind: Reset, Session: "ann", Key: "r", StartNanos: 9, EndNanos: 12, NotBeforeNanos: 5},
+		{Kind: Get, Session: "ann", Status: 200, Shard: "a", Part: Question{Section, "Risks"}, Version: 7, Content: Sum([]byte("x"))},
+		{Kind: Commit, Session: "ann", Status: 200, Take: &Take{From: "d/", To: "e/"}, Taken: "e/b", Content: Sum(nil), Position: 8},
+		{
+			Kind: Commit, Session: "ann", Status: 409, Code: "stale_read",
+			Writes: []Write{
+				{Shard: "a", Partial: true, Change: &Change{Edits: []Edit{{"x", "y"}}}},
+				{Shard: "b", Partial: true, Change: &Change{Add: &Add{Pointer: "/n", Amount: -5, Min: new(int64(0))}}},
+			},
+			Stale: []Stale{{Shard: "a", Part: Question{Kind: Outline}, Read: 7, Current: 9}},
+		},
 	}
 )
 

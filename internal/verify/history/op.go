@@ -34,10 +34,10 @@ type Kind uint8
 
 // The kinds of request.
 const (
-	Get    Kind = iota // GET /v1/shards/{name}
-	Head               // HEAD /v1/shards/{name}
+	Get    Kind = iota // GET /v1/shards/{name}, or of a part
+	Head               // HEAD /v1/shards/{name}, or of a part
 	List               // GET /v1/shards?prefix=
-	Commit             // POST /v1/commits, or PUT, POST or DELETE of a shard
+	Commit             // POST /v1/commits or /v1/takes, or PUT, POST or DELETE of a shard
 	Reset              // DELETE /v1/session
 )
 
@@ -64,9 +64,11 @@ type Op struct {
 
 	// Shard is what a Get or a Head asked for, or the prefix of a List.
 	Shard string
+	// Part is the question of a Get or a Head that asked for a part of the shard.
+	Part Question
 	// Version is the Shard-Version of a Get or a Head, found or not.
 	Version readgate.Position
-	// Content is the body of a Get that was answered 200.
+	// Content is the body of a Get that was answered 200, or the content in the answer to a take from a folder.
 	Content Digest
 	// Unseen marks a Get that gave its agent no content and proved none held: a 304 to
 	// If-None-Match: *, one whose cancellation was confirmed before any later Commit,
@@ -86,13 +88,18 @@ type Op struct {
 	// not_your_turn names.
 	Shards   []string
 	Replayed bool // the answer had Idempotent-Replayed: true
+
+	// Take is the request of a Commit that is a take. It has no Writes.
+	Take *Take
+	// Taken is what an accepted take answered: the shard's new name, or the new line.
+	Taken string
 }
 
 // A Write is one shard's part of a commit.
 type Write struct {
 	Shard  string
 	Delete bool
-	// Partial marks an append or edits, which keep the rest of the shard.
+	// Partial marks an append, an add or edits, which keep the rest of the shard.
 	Partial bool
 	// After is the content that the sender expects the shard to have if the
 	// commit is accepted. The zero Digest expects nothing in particular.
@@ -100,6 +107,8 @@ type Write struct {
 	// Named is set if the write says in its "version" that it rests on RestsOn.
 	Named   bool
 	RestsOn readgate.Position
+	// Change is optional, except in a write that needs no whole read of its shard. Nobody may alter it once it is recorded.
+	Change *Change
 }
 
 // A Stale is one entry of a stale_read's list.
@@ -107,6 +116,7 @@ type Stale struct {
 	Shard         string // or the prefix, if Listing
 	Listing       bool
 	Read, Current readgate.Position
+	Part          Question `json:"-"` // of a part's read
 }
 
 // A Digest stands for a shard's content.
@@ -177,6 +187,22 @@ func (op *Op) Fields(c *wire.Codec) {
 			c.Bool(&op.Writes[i].Named)
 			wire.Int(c, &op.Writes[i].RestsOn)
 		}
+	}
+	if c.Added(3, slices.ContainsFunc(op.Writes, func(w Write) bool { return w.Change != nil })) {
+		for i := range op.Writes {
+			wire.Optional(c, &op.Writes[i].Change)
+		}
+	}
+	if c.Added(4, op.Part.Kind != "" || slices.ContainsFunc(op.Stale, func(s Stale) bool { return s.Part.Kind != "" })) {
+		op.Part.Fields(c)
+		for i := range op.Stale {
+			op.Stale[i].Part.Fields(c)
+		}
+	}
+	if c.Added(5, op.Take != nil) {
+		wire.Optional(c, &op.Take)
+		c.String(&op.Taken)
+		op.Content.Fields(c)
 	}
 }
 

@@ -32,6 +32,12 @@ func (op *Op) request() string {
 	case Reset:
 		text = "reset"
 	}
+	if op.Take != nil {
+		text = op.Take.String()
+	}
+	if op.Part.Kind != "" {
+		text += " " + op.Part.String()
+	}
 	if op.Cursor != "" {
 		text += fmt.Sprintf(" after %q", op.Cursor)
 	}
@@ -61,6 +67,7 @@ func (op *Op) answer() string {
 	add(op.Version != 0 || op.Status == http.StatusNotFound, "version %d", op.Version)
 	add(op.Content != Digest{}, "%v", op.Content)
 	add(op.Position != 0, "position %d", op.Position)
+	add(op.Taken != "", "took %q", op.Taken)
 	add(len(op.Stale) > 0, "%s", some("%v", op.Stale))
 	add(len(op.Shards) > 0, "%s", some("%q", op.Shards))
 	add(op.More, "%s", "and more")
@@ -78,8 +85,14 @@ func some[T any](verb string, list []T) string {
 
 func (w Write) String() string {
 	verb := "write"
-	if w.Partial {
+	switch {
+	case !w.Partial:
+	case w.Change == nil, len(w.Change.Edits) > 0:
 		verb = "edit"
+	case w.Change.Add != nil:
+		verb = fmt.Sprintf("add %d at %q in", w.Change.Add.Amount, w.Change.Add.Pointer)
+	default:
+		verb = "append to"
 	}
 	shard := strconv.Quote(w.Shard)
 	if w.Named {
@@ -99,6 +112,8 @@ func (s Stale) String() string {
 	subject := "shard"
 	if s.Listing {
 		subject = "prefix"
+	} else if s.Part.Kind != "" {
+		subject = s.Part.String() + " of"
 	}
 	return fmt.Sprintf("%s %q read %d current %d", subject, s.Shard, s.Read, s.Current)
 }
