@@ -25,6 +25,18 @@ A request is now entered where it fixes its arrival, in `exchange.arrive`. That 
 
 One commit's own arrival is an `arrival.Span`. It is closed once, and asserts that neither end moves afterwards. Writing it showed a leak: a commit that was dated by an earlier copy dropped its own barrier without closing it, and with it the room of any reads that it held.
 
+Listing those waits also showed a stale accept: [a write at a mount](bugs/mounted-retry-forgets-first-copy.md) waited for the naming before it was known to be a commit.
+
+## Cost
+`BenchmarkRoundTrip` in `httpapi` has a gateway that does nothing. These are three alternate runs on eight idle cores.
+
+| request | before, µs | after, µs | allocations |
+|---|---|---|---|
+| GET | 48.8, 49.5, 51.2 | 48.4, 49.3, 49.5 | 9 in both |
+| PUT with a key | 48.8, 49.9, 50.4 | 49.0, 50.7, 51.5 | 10 in both |
+
+In the gateway a commit with a key takes the table's lock twice, as it took the old map's.
+
 ## Options
 Only the last was built. The others are reasoned, and have no figures.
 

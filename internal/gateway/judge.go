@@ -113,6 +113,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return &judgement{refusal: errPruned}, nil
 	}
 	c.fetches = nil
+	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Blind { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
 		return rejectStale(stale), err

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Once no replica can show the whole span, the gateway asks for a partial view, and names the stale reads in it. Only a commit with none gets `unread_target`. The second judge is gone.
 
-**What is left.** A read that the session replaced after the commit arrived, and that every replica has forgotten, cannot be named. The commit is rejected all the same, and the session already has that shard's newer version.
+**What is left.** A read that the session replaced after the commit arrived, and that every replica has forgotten, cannot be named. Nor can one that an accept in scope `commit`, or a reset, has ended. The commit is rejected all the same. The simulation found this limit at once, and the checker now excuses only such reads.
 
 **Tests.** `TestACommitWhoseSpanIsPartlyForgottenIsToldItsStaleReads` and `TestACommitFromBeforeAllNodesRestartedIsToldItsStaleReads` in `internal/node`, which failed before.

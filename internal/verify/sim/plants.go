@@ -19,6 +19,7 @@ var plants = map[string]int{
 	"arrival-at-last-byte":      1, // a slow upload is judged by the reads at its end
 	"late-fetch-permits":        1, // a fetch counts as answered at its record, however long its answer waits
 	"arrival-when-looked-at":    1, // a commit that has waited is judged by the reads at the end of its wait
+	"partial-view-hides-stale":  1, // a commit whose span is partly forgotten is not told its stale reads
 	"arrival-too-early":         1, // a commit is judged by reads that had ended two seconds before it was sent
 	"late-answer-stays-ended":   1, // a read that was retired while its answer waited does not count again
 	"reset-ends-later-reads":    1, // a reset ends the reads that were made while it was on its way
