@@ -1,6 +1,6 @@
 # resetting-logger-rejected-for-ever
 
-Status: closed. It is a [stated limit](../../docs/guarantees.md#when-a-fetch-is-delivered).
+Status: intended. It is a [stated limit](../../docs/guarantees.md#a-reset-does-not-say-why).
 
 **Found by** the independent test of the fixes to retries, by a model.
 

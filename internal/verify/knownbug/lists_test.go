@@ -28,14 +28,14 @@ func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 		}
 		return names
 	}
-	listed := namesIn(`journal/bugs/([\w-]+)\.md`, read("README.md")+read("docs/known-issues.md"))
+	listed := namesIn(`journal/bugs/([\w-]+)\.md`, read("docs/guarantees.md")+read("docs/known-issues.md"))
 	open, marked := []string{}, slices.Clone(untested)
 	for _, dir := range []string{"journal/bugs", "bench", "cmd", "internal"} {
 		err := fs.WalkDir(root, dir, func(name string, _ fs.DirEntry, err error) error {
 			switch {
 			case strings.HasSuffix(name, "_test.go"):
 				marked = append(marked, namesIn(`knownbug\.\w+\([\w.]+, "([^"]+)"`, read(name))...)
-			case path.Dir(name) == "journal/bugs" && !strings.Contains(read(name), "\nStatus: fixed."):
+			case path.Dir(name) == "journal/bugs" && namesIn(`\nStatus: (fixed|intended)\.`, read(name)) == nil:
 				open = append(open, strings.TrimSuffix(path.Base(name), ".md"))
 			}
 			return err
