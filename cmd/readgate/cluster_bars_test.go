@@ -48,13 +48,19 @@ func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
 	emptied.Stderr = log
 	must(t, emptied.Start())
 	t.Cleanup(func() { _ = emptied.Wait() })
-	start(2)
+	expectKeyRefused(t, home(2, "node.pem"), fmt.Sprint("127.0.0.1:", port+100), "this host has been replaced")
+
+	stopReplaced := start(2)
 	eventually(t, "the replaced host is ignored", func() bool {
 		said, err := os.ReadFile(log.Name())
 		must(t, err)
 		return strings.Contains(string(said), "ignoring a host that seeds.barred lists")
 	})
 	time.Sleep(2 * time.Second) // many heartbeats, any of which would name the voters
+	eventually(t, "the replaced host still answers", func() bool {
+		code, _ := ask(http.MethodGet, urlOf(port+2)+"/healthz", "")
+		return code == http.StatusOK
+	})
 	var status string
 	eventually(t, "the node gives its status", func() bool {
 		_, status = ask(http.MethodGet, urlOf(port)+"/v1/cluster", "")
@@ -63,4 +69,5 @@ func TestANodeThatHasLostItsDataStillRefusesAReplacedKey(t *testing.T) {
 	if strings.Contains(status, `"for":[1]`) {
 		t.Errorf("the node counts the replaced host as a voter, and waits only for the other: %s", status)
 	}
+	must(t, stopReplaced(syscall.SIGTERM)) // the file may be from a history that was given up, so it must stop no host
 }

@@ -51,8 +51,22 @@ func (s *site) join(host, id int) {
 	s.enrol(host, "cluster", "join", "--secret", filepath.Join(s.dir, "cluster.secret"), "--id", fmt.Sprint(id))
 }
 
-func (s *site) start(host int) (stop func(os.Signal) error) {
-	return startProgram(s.t, "node", "--config", s.home(host, "node.toml"))
+func (s *site) start(host int, flags ...string) (stop func(os.Signal) error) {
+	return startProgram(s.t, append([]string{"node", "--config", s.home(host, "node.toml")}, flags...)...)
+}
+
+// startAll joins more hosts to host 0, starts them all, and waits until they are ready.
+func (s *site) startAll(hosts int) (stops []func(os.Signal) error) {
+	for host := range hosts {
+		if host > 0 {
+			s.join(host, host)
+		}
+		stops = append(stops, s.start(host))
+	}
+	for host := range hosts {
+		awaitReady(s.t, s.port+host)
+	}
+	return stops
 }
 
 func (s *site) awaitStatus(host int, want string) {

@@ -20,15 +20,27 @@ const (
 	// ErrRemoved stops a node that an operator has removed.
 	ErrRemoved rpc.Error = "this node has been removed from the cluster, and its number and key are no longer admitted; " +
 		"to use its host again, empty its home and run readgate cluster join with a new number"
+	// errShunned refuses a key that only the kept bars list. It stops no host; see shuns.
+	errShunned rpc.Error = "the peer's file seeds.barred says that this host has been replaced or removed, and no leader has confirmed that yet"
 )
 
 // Bars implements transport.Guard.
 func (p *Peer) Bars(key transport.Key) string {
-	return string(p.barring(cluster.NodeID(key.Node), cluster.HostID(key.Host)))
+	node, host := cluster.NodeID(key.Node), cluster.HostID(key.Host)
+	kept := p.kept.Load() // first, as it is dropped only after the roster has grown
+	reason := p.barring(node, host)
+	if reason == "" && p.listedIn(kept, node, host) {
+		reason = errShunned
+	}
+	return string(reason)
 }
 
 // Barred implements transport.Guard.
-func (p *Peer) Barred(reason string) { p.post(func() { p.dismiss(rpc.Error(reason)) }) }
+func (p *Peer) Barred(reason string) {
+	if rpc.Error(reason) != errShunned {
+		p.post(func() { p.dismiss(rpc.Error(reason)) })
+	}
+}
 
 // KnownBars returns the other hosts' keys and the other nodes' numbers that are no longer admitted.
 func (p *Peer) KnownBars() cluster.Roster {
@@ -44,19 +56,21 @@ func (p *Peer) KnownBars() cluster.Roster {
 }
 
 // shuns reports whether to ignore a host that only the kept bars list. They may be of a history
-// that was given up, so they never enter the roster, and the host is not told of them.
+// that was given up, so they never enter the roster, and the host does not stop for them.
 func (p *Peer) shuns(s speaker) bool {
 	kept := p.kept.Load()
-	if kept == nil {
+	// A Raft message names no key, so it must come from where another message has been admitted.
+	return p.listedIn(kept, s.node, s.host) || kept != nil && s.host == 0 && len(kept.Replaced) > 0 && p.addresses[s.node].address != s.address
+}
+
+// listedIn reports whether the kept bars, if any, list a host. Any goroutine may call it.
+func (p *Peer) listedIn(kept *cluster.Roster, node cluster.NodeID, host cluster.HostID) bool {
+	if kept == nil || !slices.Contains(kept.Removed, node) && !slices.Contains(kept.Replaced, host) {
 		return false
-	}
-	if !slices.Contains(kept.Removed, s.node) && !slices.Contains(kept.Replaced, s.host) {
-		// A Raft message names no key, so it must come from where another message has been admitted.
-		return s.host == 0 && len(kept.Replaced) > 0 && p.addresses[s.node].address != s.address
 	}
 	p.shunned.Do(func() {
 		p.Logger.Warn("ignoring a host that seeds.barred lists; if its replacement or removal was given up, "+
-			"and this node goes on waiting, stop this node and delete that file", "peer", s.node, "at", s.address)
+			"and this node goes on waiting, stop this node and delete that file", "peer", node)
 	})
 	return true
 }

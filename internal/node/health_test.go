@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,6 +49,30 @@ func TestANodeThatHasLostTheOnlyCopySaysSo(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if reasons := s.Nodes[loser].Check(node.Unready); !reasons.Has(node.PartitionLost) {
 			s.t.Error("it says:", reasons)
+		}
+	})
+}
+
+// An operator who asks for one replica keeps one, however many nodes join. What a disk takes with it is never shown as absent.
+func TestShardsWhoseOnlyCopyIsLostAreUnavailable(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3, Replicas: 1}, func(s *stage) {
+		const shards = 60
+		for i := range shards {
+			s.Run(fmt.Sprintf("ann%d put x%[1]d text => accepted v%d", i, i+1))
+		}
+		loser, lost := (s.Leader()+1)%3, 0
+		s.empty(loser)
+		s.Restart(loser)
+		time.Sleep(5 * time.Second)
+		for i := range shards {
+			if got := s.Do(fmt.Sprintf("reader%d get x%[1]d within=500ms node=%d", i, loser)); got == "unavailable" {
+				lost++
+			} else if got != fmt.Sprintf("v%d text", i+1) {
+				s.t.Errorf("shard %d is shown as %s", i, got)
+			}
+		}
+		if lost == 0 || lost == shards {
+			s.t.Errorf("%d of %d shards are unavailable", lost, shards)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -51,4 +52,51 @@ func TestVouchingAgainGivesUpNoLongerLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, for an operator who talks to one node, vouches again for whichever still asks, and then runs the commands that the statuses name.
+func TestDoingAsEveryStatusAsksLosesNoCommitThatARunningNodeHas(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 5, Replicas: 5}, func(s *stage) {
+		const gone, knows, forgets, via, other, commits = 0, 1, 2, 3, 4, 20
+		s.on(gone, "ann put budget 100 => accepted v1", "sleep 1s")
+		old := s.copyOfDisk(forgets)
+		s.Crash(via, other)
+		for i := range commits {
+			s.on(gone, fmt.Sprintf("ann put budget spent%d => accepted v%d", i, i+2))
+		}
+		s.Crash(gone, knows, forgets)
+		s.Disks[forgets] = old
+		s.Net.Partition([]string{nodetest.Address(knows)}, []string{nodetest.Address(forgets)})
+		for _, i := range []int{knows, forgets, via, other} {
+			s.Restart(i)
+		}
+		time.Sleep(5 * time.Second)
+		asks := func(i int) string { return cmp.Or(s.Nodes[i].Status().Waiting, new(consensus.Waiting)).Command }
+		behind := []int{forgets, via, other}
+		for _, i := range append(behind, knows) {
+			if asks(i) == "" {
+				s.t.Fatalf("node %d asks for no vouch", i)
+			}
+		}
+		for _, i := range behind {
+			s.must(s.vouch(via, i))
+		}
+		time.Sleep(4 * time.Second)
+		for _, i := range behind {
+			if asks(i) != "" {
+				_ = s.vouch(via, i) // it may be refused
+			}
+		}
+		s.on(via, "bob get budget within=20s => unavailable") // only the node that has had no vouch has the commits
+
+		for _, i := range behind {
+			var named int
+			if _, err := fmt.Sscanf(asks(i), "readgate cluster vouch %d", &named); err == nil {
+				_ = s.vouch(via, named) // several name the same one
+			}
+		}
+		s.on(via, fmt.Sprintf("bob get budget within=20s => v%d spent%d", commits+1, commits-1), "sleep 2s")
+		s.on(via, fmt.Sprintf("ann put budget more => accepted v%d", commits+2)) // and there is no quarantine
+		s.Stop(knows)                                                            // which fails if it has stopped by itself
+	})
 }

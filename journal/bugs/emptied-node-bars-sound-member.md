@@ -17,3 +17,4 @@ If the file lists every other member that runs, as it can in a pair, the node wa
 
 **Tests.** `TestBarsKeptFromAnotherHistoryShutNobodyOut` in `internal/node` fails without the fix. `TestATrustedOldDiskFollowsNoHostThatWasReplaced` covers an old disk in place of an empty one, and `TestBarsThatANodeHasDroppedLeaveTheFile` in `internal/cli/enroll` the file.
 Two tests of the earlier fix expected the emptied node to dismiss the replaced host. They now expect it to ignore that host.
+That made one of them weaker, and hid that the host's key could again open connections and make calls. The transport now refuses such a key, with a reason for which the host does not stop. `TestANodeThatHasLostItsDataStillRefusesAReplacedKey` asks for both.

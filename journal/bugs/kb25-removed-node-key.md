@@ -19,3 +19,4 @@ Every host also has the admin token, which is not a node's key and has to be [ch
 **Cost.** A removed node no longer serves agents as a gateway until it is stopped.
 
 **Tests.** `TestABarredHostIsRefusedAndExits` in `cmd/readgate`, `TestABarredKeyLosesItsConnectionsAndIsToldWhy` in `internal/net/transport`, and `TestARemovedNodeLeavesAndStaysOut` in `internal/node`.
+`TestAHostWithARemovedOrForeignKeyNeitherReadsNorWrites` in `cmd/readgate` sends the report's requests. They succeed while the key is admitted, and a host with another cluster's key must stay up and refuse them.

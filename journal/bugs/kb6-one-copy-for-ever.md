@@ -18,3 +18,5 @@ The refusal changes nothing, and says how to get more copies: a backup, restored
 **Cost.** A script that grows such a cluster must add `--replicas`.
 
 **Test.** `TestAClusterGrowsWithFewCopiesOnlyIfThatIsAskedFor` in `internal/cli/local`. The report's script gave `--replicas 1` itself, so we replaced it with one that does not. That one fails with the earlier build, and passes now.
+It emptied no disk, however. The two tests in `cmd/readgate/cluster_copies_test.go` do, after growing from one node by `join` and as `up` advises, and then read all 60 shards.
+With `--replicas 1` the report's own steps still lose a third of them, as that flag asks. `TestShardsWhoseOnlyCopyIsLostAreUnavailable` in `internal/node` shows that none is then served wrongly.
