@@ -60,3 +60,9 @@ Such a commit now takes a new view.
 - An agent that only the lost entries knew, and that stays silent until the quarantine is lifted, can commit on its lost read. Lifting is the operator's word that none is left.
 - The floor rests on the leader's clock, as a restore's rests on the command's.
 - If replicas on other nodes have saved lost entries, those nodes stop with 78. Where that leaves a partition with no replica, only a backup helps.
+
+## Tests
+The trial's steps, on real processes, now end in 410. Six mechanisms were each taken out in turn, and each made a test of whole nodes fail: the loss in the note and on the disk, the exit of a gateway, both races, and the suspension of tokens.
+The simulation ends about one run in six with the loss of a site. It found both of its planted bugs in seed 5.
+
+Its checker cannot describe a version that no commit made. We weighed translating each floor back afterwards, but a commit of unknown outcome makes that a guess. So the simulation's build hides the floor until the site is lost, and until then no vouch loses anything.
