@@ -36,10 +36,10 @@ func TestAHostWithARemovedOrForeignKeyNeitherReadsNorWrites(t *testing.T) {
 	intrude := func() (exited bool, refusals int, log string) {
 		must(t, os.RemoveAll(s.home(outsider, "data")))
 		var said bytes.Buffer
-		cmd, ended := program(t, "node", "--config", s.home(outsider, "node.toml")), make(chan error, 1)
+		cmd, ended := program(t, "node", "--config", s.home(outsider, "node.toml")), make(chan struct{}, 1)
 		cmd.Stderr = &said
 		must(t, cmd.Start())
-		go func() { ended <- cmd.Wait() }()
+		go func() { _ = cmd.Wait(); ended <- struct{}{} }()
 		requests := [][3]string{{http.MethodGet, "plan", ""}, {http.MethodPut, "plan", "overwritten"}, {http.MethodPut, "new", "x"}}
 		began, sent := time.Now(), 0
 		eventually(t, "the host has had its chance", func() bool {

@@ -85,7 +85,7 @@ func TestAnOperatorImportsBacksUpRestoresAndExports(t *testing.T) {
 	typeIn(t, "", "waiting for readgate restore", "cluster", "status")
 	typeIn(t, "", "Restored 1 shard", "restore", file)
 	expectPlan(t, url)
-	typeIn(t, "", "restored from a backup", "why", "reader")
+	typeIn(t, "", "in quarantine since a restore", "why", "reader")
 	typeIn(t, "", "error: stop every agent", "lift-quarantine")
 	typeIn(t, "", "not in quarantine", "lift-quarantine", "--earlier-agents-stopped")
 	typeIn(t, "", "Exported 1 shard", "export", to)
