@@ -206,7 +206,11 @@ func (o *swarmOptions) config() (c swarm.Config, err error) {
 		c.Workload.LargestGroup().Agents = o.agents
 	}
 	if o.shards != 0 {
-		c.Workload.LargestFolder().Shards = o.shards
+		folder := c.Workload.LargestFolder()
+		if folder == nil {
+			return c, fmt.Errorf("--shards: workload %s has no folder", o.workload)
+		}
+		folder.Shards = o.shards
 	}
 	if o.caFile != "" {
 		pem, err := textfile.Read(o.caFile)

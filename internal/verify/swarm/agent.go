@@ -115,7 +115,7 @@ func (a *agent) attempt() ending {
 // dropRefetches fetches each shard that the last rejection named, and drops the answer.
 func (a *agent) dropRefetches() {
 	for _, stale := range a.stale {
-		if plainShard.MatchString(stale.Shard) {
+		if !stale.Listing && plainShard.MatchString(stale.Shard) {
 			r := getRequest(a.session, stale.Shard)
 			r.drop = true
 			a.fetch(&r)
@@ -205,12 +205,17 @@ func (a *agent) read(name string, onContent func([]byte)) (_ readgate.Position, 
 
 // fetch sends a request that is a read, and counts its answer.
 func (a *agent) fetch(r *request) bool {
+	r.hangUp = a.chance(a.habits.HangUps)
+	return a.fetchWith(&a.client, r)
+}
+
+// fetchWith is fetch on any of the agent's clients. It changes nothing of the agent.
+func (a *agent) fetchWith(c *client, r *request) bool {
 	if a.over() {
 		return false
 	}
-	r.hangUp = a.chance(a.habits.HangUps)
 	due := a.elapsed() - a.pace.late
-	a.send(r)
+	c.send(r)
 	now := a.elapsed()
 	a.ledger.note(now, func(t *Tally) { t.read(&r.op, now-due) })
 	return answered(&r.op)
@@ -326,7 +331,7 @@ func (a *agent) conclude(op *history.Op) ending {
 		a.stale = append(a.stale, op.Stale...)
 		for _, stale := range op.Stale {
 			known := slices.Contains(a.names, stale.Shard) || slices.Contains(a.named, stale.Shard)
-			if !known && plainShard.MatchString(stale.Shard) {
+			if !known && !stale.Listing && plainShard.MatchString(stale.Shard) {
 				a.named = append(a.named, stale.Shard)
 			}
 		}

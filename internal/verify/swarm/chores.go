@@ -45,6 +45,11 @@ func (s *Swarm) Seed() error {
 // ReadBack fetches every shard that this part's agents tried to write, so that
 // the history shows the loss of a commit that no agent read again.
 func (s *Swarm) ReadBack() error {
+	for _, o := range s.offices {
+		if err := o.readBack(s); err != nil {
+			return err
+		}
+	}
 	return s.chore("read-back", shard.wasWritten, func(w *worker, sh shard) error {
 		r := getRequest(w.session, sh.name())
 		if w.send(&r); !answered(&r.op) {

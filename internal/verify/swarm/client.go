@@ -23,8 +23,10 @@ type request struct {
 	method      string
 	path, shard string // the URL's path is the two together
 	contentType string
+	part        history.Question // that it asks for
 	body        []byte
 	mcp         bool                 // the answer is a tool's result
+	doubtful    bool                 // an earlier try may have been decided
 	hangUp      bool                 // close the connection in place of reading the first answer
 	drop        bool                 // reset the connection after the answer, and make no use of it
 	onContent   func(content []byte) // sees the body of a GET's 200, and must not keep it
@@ -118,7 +120,7 @@ func (c *client) firstUp(i int) int {
 
 func (c *client) try(n *node, r *request) {
 	op := &r.op
-	*op = history.Op{Kind: op.Kind, Session: op.Session, Shard: op.Shard, Key: op.Key, Writes: op.Writes}
+	*op = history.Op{Kind: op.Kind, Session: op.Session, Shard: op.Shard, Part: r.part, Key: op.Key, Writes: op.Writes, Take: op.Take}
 	c.retryAfter = 0
 	if c.lastErr = c.connect(n); c.lastErr != nil {
 		n.down.Store(true)
@@ -129,6 +131,7 @@ func (c *client) try(n *node, r *request) {
 	op.StartNanos = c.clock.Nanos()
 	reusable, err := c.exchange(r)
 	op.EndNanos, c.lastErr = c.clock.Nanos(), err
+	r.doubtful = r.doubtful || op.Unknown()
 	if c.Direct {
 		c.conn.date(op)
 	}
@@ -289,7 +292,7 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 	}
 	status, version, text := answer.StatusCode(), readgate.Position(number("Shard-Version")), answer.Body()
 	if r.mcp && status == http.StatusOK {
-		status, version, text = unwrapResult(op.Kind, text)
+		status, version, text = unwrapResult(op, text)
 	}
 	op.Status = status
 	if op.Kind == history.Get {
@@ -307,14 +310,28 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 	var body struct {
 		Position readgate.Position
 		Code     string
-		Stale    []history.Stale
-		Shards   []string
-		Next     string
+		Stale    []struct {
+			Shard         string
+			Prefix        *string
+			Part          namedPart
+			Read, Current readgate.Position
+		}
+		Line   string
+		Shards []string
+		Next   string
 	}
 	_ = json.Unmarshal(text, &body)
 	op.More = body.Next != ""
-	op.Position, op.Code, op.Stale, op.Shards = body.Position, body.Code, body.Stale, body.Shards
-	op.Replayed = string(answer.Header.Peek("Idempotent-Replayed")) == "true"
+	op.Position, op.Code, op.Shards, op.Taken = body.Position, body.Code, body.Shards, body.Line
+	for _, entry := range body.Stale {
+		stale := history.Stale{Shard: entry.Shard, Part: entry.Part.question(), Read: entry.Read, Current: entry.Current}
+		if entry.Prefix != nil {
+			stale.Shard, stale.Listing = *entry.Prefix, true
+		}
+		op.Stale = append(op.Stale, stale)
+	}
+	// A tool's result does not say whether it is a replay. To call it one leaves open which try was decided.
+	op.Replayed = string(answer.Header.Peek("Idempotent-Replayed")) == "true" || r.mcp && r.doubtful && op.Key != ""
 	if op.Status >= http.StatusBadRequest {
 		c.retryAfter = time.Duration(number("Retry-After")) * time.Second
 	}

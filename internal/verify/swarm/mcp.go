@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
@@ -20,7 +21,8 @@ func (r *request) callTool(name string, arguments object) {
 
 // unwrapResult returns the parts of a tool's result that a plain answer has in its status,
 // its Shard-Version and its body. A result that is malformed gives status 500.
-func unwrapResult(kind history.Kind, answer []byte) (status int, version readgate.Position, body []byte) {
+// If a read was steered to an outline, it notes that in op.
+func unwrapResult(op *history.Op, answer []byte) (status int, version readgate.Position, body []byte) {
 	var response struct {
 		Result struct {
 			Content [1]struct {
@@ -34,12 +36,14 @@ func unwrapResult(kind history.Kind, answer []byte) (status int, version readgat
 	about := struct {
 		Status  int               `json:"status"` // of a problem
 		Version readgate.Position `json:"version"`
+		Part    namedPart         `json:"part"`
 	}{Status: http.StatusOK}
 	switch err := json.Unmarshal(firstLine, &about); {
 	case err != nil:
 		return http.StatusInternalServerError, 0, nil
-	case kind == history.Get && about.Status == http.StatusOK:
+	case op.Kind == history.Get && about.Status == http.StatusOK:
+		op.Part = cmp.Or(op.Part, about.Part.question())
 		return about.Status, about.Version, content
 	}
-	return about.Status, 0, firstLine
+	return about.Status, about.Version, firstLine
 }

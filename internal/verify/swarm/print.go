@@ -39,6 +39,12 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 
 	fmt.Fprintln(w)
+	for _, name := range sortedKeys(r.Groups) {
+		if g := r.Groups[name]; g.Team != nil {
+			fmt.Fprintf(w, "%s: %.1f tasks a minute (%d in %.1f minutes), %.1f model calls a task, %.2f attempts per accept, %d unsound accepts\n",
+				name, g.Team.TasksPerMinute, g.Team.Tasks, g.Team.Minutes, g.Team.CallsPerTask, g.Summary.AttemptsPerAccept, g.Team.Unsound)
+		}
+	}
 	if r.Servers.CPUSeconds > 0 {
 		fmt.Fprintf(w, "servers: %.0f µs of CPU per accept, %s\n", r.ServerCPUMicrosPerAccept, r.Servers.text(r.Seconds))
 	}

@@ -45,14 +45,34 @@ type Check struct {
 
 // A GroupReport is one group's part of a Report.
 type GroupReport struct {
-	Summary  Summary  `json:"summary"`
-	Timeline []Second `json:"timeline"` // warm-up included
+	Summary  Summary     `json:"summary"`
+	Timeline []Second    `json:"timeline"` // warm-up included
+	Team     *TeamReport `json:"team,omitempty"`
 
 	// What was counted. All else is worked out from it.
 	Agents           int           `json:"agents"`
 	OfferedPerSecond float64       `json:"offered_per_second"`
 	WritersByAccepts map[int]int64 `json:"writers_by_accepts,omitempty"`
 	Tallies          []Tally       `json:"tallies"`
+}
+
+// A TeamReport says how much a team got done. Its minutes are the team's own, which pass Load times as fast as the clock's.
+type TeamReport struct {
+	Minutes        float64 `json:"minutes"`
+	Tasks          int64   `json:"tasks"`
+	TasksPerMinute float64 `json:"tasks_per_minute"`
+	CallsPerTask   float64 `json:"model_calls_per_task"`
+	// Unsound counts the accepts that rested on a changed passage, warm-up included.
+	Unsound int `json:"unsound_accepts"`
+}
+
+func (t *TeamReport) summarize(measured []Tally, load float64) {
+	var sum Tally
+	for i := range measured {
+		sum.add(&measured[i])
+	}
+	t.Minutes, t.Tasks = float64(len(measured))*load/60, sum.Tasks
+	t.TasksPerMinute, t.CallsPerTask = ratio(float64(sum.Tasks), t.Minutes), ratio(float64(sum.ModelCalls), float64(sum.Tasks))
 }
 
 // A Summary describes the measured seconds.
@@ -181,6 +201,9 @@ func (r *Report) summarize() {
 	for _, g := range r.Groups {
 		all.add(g)
 		g.Summary, g.Timeline = g.summary(r.WarmupSeconds), nil
+		if g.Team != nil {
+			g.Team.summarize(g.Tallies[r.WarmupSeconds:], r.Load)
+		}
 		for i := range g.Tallies {
 			g.Timeline = append(g.Timeline, g.Tallies[i].second())
 		}

@@ -57,6 +57,7 @@ type Swarm struct {
 	scope   readgate.Scope
 	nodes   []*node
 	folders map[string]*folder
+	offices []*office
 	corpus  corpus
 	clock   history.Clock
 	history *recorder // nil if there is none
@@ -75,6 +76,7 @@ type group struct {
 	name                          string
 	readFrom, writeTo, alwaysRead *folder
 	ledgers                       []*ledger
+	office                        *office // of a team
 }
 
 // Open reaches the cluster and starts the history. The end of ctx interrupts
@@ -96,6 +98,11 @@ func Open(ctx context.Context, c Config) (*Swarm, error) {
 	}
 	if err := c.Workload.validate(); err != nil {
 		return nil, err
+	}
+	for name, g := range c.Workload.Groups {
+		if g.isTeam() && c.Parts > 1 {
+			return nil, fmt.Errorf("group %s is a team, which must run in one process", name)
+		}
 	}
 	s := &Swarm{
 		Config: c, id: strings.ToLower(rand.Text()[:10]), folders: map[string]*folder{},
@@ -162,6 +169,10 @@ func (s *Swarm) learnScope() error {
 // Run starts the agents at start, or now if that is zero, and returns when the
 // workload's time is up. If it is interrupted, it reports the seconds so far.
 func (s *Swarm) Run(start time.Time) (*Report, error) {
+	groups, err := s.openGroups()
+	if err != nil {
+		return nil, err
+	}
 	s.start = time.Now()
 	if !start.IsZero() {
 		if start.Before(s.start) {
@@ -170,17 +181,18 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 		s.start = s.start.Add(time.Until(start)) // keeps the monotonic clock
 	}
 	var running sync.WaitGroup
-	groups := map[*group][]*agent{}
-	for name, spec := range s.Workload.Groups {
-		if spec.Agents == 0 {
-			continue
-		}
-		g := s.newGroup(name, spec)
-		groups[g] = nil
+	for g := range groups {
 		for number := s.Part; number < g.Agents; number += s.Parts {
 			a := newAgent(s, g, number)
 			groups[g] = append(groups[g], a)
-			running.Go(a.run)
+			if g.office == nil {
+				running.Go(a.run)
+			} else {
+				running.Go((&planner{agent: a, office: g.office, signed: fmt.Sprintf(": a%d;", number)}).run)
+			}
+		}
+		if g.office != nil {
+			running.Go(func() { newAgent(s, g, g.Agents).meddle(g.office) })
 		}
 	}
 	report := s.observe(groups)
@@ -197,6 +209,25 @@ func (s *Swarm) Run(start time.Time) (*Report, error) {
 
 // Finish ends Run at the next whole second. It may be called from any goroutine.
 func (s *Swarm) Finish() { s.finishing.Store(true) }
+
+// openGroups returns the groups that have agents, as yet without them. It creates each team's documents.
+func (s *Swarm) openGroups() (map[*group][]*agent, error) {
+	groups := map[*group][]*agent{}
+	for name, spec := range s.Workload.Groups {
+		if spec.Agents == 0 {
+			continue
+		}
+		g := s.newGroup(name, spec)
+		if groups[g] = nil; spec.isTeam() {
+			o, err := s.openOffice(name, spec.Team)
+			if err != nil {
+				return nil, err
+			}
+			g.office, s.offices = o, append(s.offices, o)
+		}
+	}
+	return groups, nil
+}
 
 func (s *Swarm) newGroup(name string, spec *Group) *group {
 	g := &group{
@@ -260,6 +291,9 @@ func (g *group) report(agents []*agent, seconds int, load float64) *GroupReport 
 		}
 	}
 	r.Tallies[seconds-1].addTrouble(&after) // or a stall at the very end would vanish
+	if g.office != nil {
+		r.Team = &TeamReport{Unsound: g.office.countUnsound()}
+	}
 	for _, a := range agents {
 		if g.Writes > 0 {
 			increase(&r.WritersByAccepts, a.accepts, 1)

@@ -18,6 +18,9 @@ type Tally struct {
 	Rejections map[string]int64 `json:"rejections,omitempty"` // by code
 	Errors     map[string]int64 `json:"errors,omitempty"`     // tries that decided nothing, by cause
 	Failed     int64            `json:"failed,omitempty"`     // requests on which the agent gave up
+	// Only a team counts these.
+	Tasks      int64 `json:"tasks,omitempty"` // that were finished
+	ModelCalls int64 `json:"model_calls,omitempty"`
 
 	ReadWaits   Histogram `json:"read_waits,omitempty"`
 	CommitWaits Histogram `json:"commit_waits,omitempty"`
@@ -63,6 +66,8 @@ func (t *Tally) add(other *Tally) {
 	t.Reads += other.Reads
 	t.Attempts += other.Attempts
 	t.Accepts += other.Accepts
+	t.Tasks += other.Tasks
+	t.ModelCalls += other.ModelCalls
 	addCounts(&t.Rejections, other.Rejections)
 	t.AcceptSlots[0] |= other.AcceptSlots[0]
 	t.AcceptSlots[1] |= other.AcceptSlots[1]

@@ -80,6 +80,9 @@ type Group struct {
 	MinEditBytes int `toml:"min_edit_bytes"`
 	MaxEditBytes int `toml:"max_edit_bytes"`
 
+	// Team, if it has specs, replaces all the keys above but Agents and MCP, and the careless habits.
+	Team Team `toml:"team"`
+
 	Session        string        `toml:"session"`
 	Reset          bool          `toml:"reset"` // after each task
 	RandomNode     bool          `toml:"random_node"`
@@ -100,6 +103,7 @@ type Group struct {
 }
 
 func (g *Group) scales() bool { return g.Scales || g.Rate > 0 }
+func (g *Group) isTeam() bool { return g.Team != Team{} }
 
 // The values of Group.Write.
 const (
@@ -237,8 +241,11 @@ func (w *Workload) LargestGroup() *Group {
 	return largest(w.Groups, func(g *Group) int { return g.Agents })
 }
 
-// LargestFolder returns the folder with the most shards.
+// LargestFolder returns the folder with the most shards, or nil if there is none.
 func (w *Workload) LargestFolder() *Folder {
+	if len(w.Folders) == 0 {
+		return nil
+	}
 	return largest(w.Folders, func(f *Folder) int { return f.Shards })
 }
 
@@ -266,7 +273,7 @@ func (w *Workload) validate() error {
 		"duration and warmup must be whole seconds, and duration at least 1s")
 	need(w.Load > 0, "load must be above 0")
 	need(plainPrefix.MatchString(w.Prefix), "prefix must be folders of letters, digits, - and _, each ending in /")
-	need(len(w.Groups) > 0 && len(w.Folders) > 0, "a workload needs a group and a folder")
+	need(len(w.Groups) > 0, "a workload needs a group")
 	for _, name := range sortedKeys(w.Folders) {
 		f := w.Folders[name]
 		need(plainName.MatchString(name), "folder %q: use letters, digits, - and _ in its name", name)
@@ -280,6 +287,11 @@ func (w *Workload) validate() error {
 		need(plainName.MatchString(name), "group %q: use letters, digits, - and _ in its name", name)
 		need(min(float64(g.Agents), g.Rate, g.Reads, g.ReadSkew, g.WriteSkew, float64(g.Writes), float64(g.WorkingSet)) >= 0 &&
 			min(g.Think, g.Rest, g.GiveUp, g.ResetIdle) >= 0 && g.Timeout > 0, "group %s: a number is negative, or timeout is 0", name)
+		if t := g.Team; g.isTeam() {
+			need(t.Specs >= 2 && t.Tasks > g.Agents && t.Skim >= 0 && 0 <= t.Slips && t.Slips <= 1 && g.Rate == 0,
+				"group %s: a team needs two specs, more tasks than agents, slips from 0 to 1, and no rate", name)
+			continue
+		}
 		need(g.Parallel <= max(g.Writes, 1), "group %s: parallel must not be above writes", name)
 		need(g.Writes > 0 || g.Reads > 0, "group %s neither reads nor writes", name)
 		need(g.Writes == 0 || w.Folders[g.WriteTo] != nil, "group %s: write_to must name a folder", name)

@@ -1,0 +1,102 @@
+package swarm
+
+import (
+	"net/http"
+	"net/url"
+
+	"readgate/internal/verify/history"
+)
+
+// These requests are built from the history's own account of them, so the two cannot differ.
+
+func replacing(shard, content string) history.Write {
+	return history.Write{Shard: shard, After: history.Sum([]byte(content)), Change: &history.Change{Content: content}}
+}
+
+func editing(shard, old, updated string) history.Write {
+	return changing(shard, history.Change{Edits: []history.Edit{{Old: old, New: updated}}})
+}
+
+func changing(shard string, change history.Change) history.Write {
+	return history.Write{Shard: shard, Partial: true, Change: &change}
+}
+
+// changesRequest is a commit of writes that all have a Change.
+func changesRequest(session, key string, writes []history.Write, mcp bool) request {
+	list := make([]object, len(writes))
+	for i, w := range writes {
+		list[i] = object{"shard": w.Shard}
+		switch change := w.Change; {
+		case !w.Partial:
+			list[i]["content"] = change.Content
+		case change.Add != nil:
+			list[i]["add"] = object{"pointer": change.Add.Pointer, "amount": change.Add.Amount, "min": change.Add.Min}
+		case change.Append != "":
+			list[i]["append"] = change.Append
+		default:
+			var edits []object
+			for _, e := range change.Edits {
+				edits = append(edits, object{"old": e.Old, "new": e.New})
+			}
+			list[i]["edits"] = edits
+		}
+	}
+	r := request{op: history.Op{Kind: history.Commit, Session: session, Key: key, Writes: writes}}
+	r.post("/v1/commits", "commit", object{"writes": list}, mcp)
+	return r
+}
+
+func takeLineRequest(session, key string, take history.Take, mcp bool) request {
+	r := request{op: history.Op{Kind: history.Commit, Session: session, Key: key, Take: &take}}
+	r.post("/v1/takes", "take", object{"shard": take.Shard, "old": take.Old, "new": take.New}, mcp)
+	return r
+}
+
+// post addresses a request that has a key to a path, or to the MCP tool that does the same.
+func (r *request) post(path, tool string, body object, mcp bool) {
+	if mcp {
+		body["idempotency_key"] = r.op.Key
+		r.callTool(tool, body)
+		return
+	}
+	r.method, r.path, r.contentType, r.body = http.MethodPost, path, "application/json", marshal(body)
+}
+
+// A topic is a shard or a part of one.
+type topic struct {
+	shard string
+	part  history.Question
+}
+
+// topicRequest reads a topic. A server may answer an MCP read of a whole shard with its outline, unless the call insists.
+func topicRequest(session string, t topic, mcp, insist bool) request {
+	r := getRequest(session, t.shard)
+	r.part = t.part
+	arguments, query := object{"shard": t.shard}, string(t.part.Kind)
+	switch {
+	case t.part.Kind == history.Outline:
+		arguments[query] = true
+	case t.part.Kind != "":
+		arguments[query] = t.part.Text
+		query += "=" + url.QueryEscape(t.part.Text)
+	case insist:
+		arguments["whole"] = true
+	}
+	if mcp {
+		r.callTool("read", arguments)
+	} else if query != "" {
+		r.path, r.shard = "/v1/parts/", t.shard+"?"+query
+	}
+	return r
+}
+
+// A namedPart is how an answer names a part: an object whose one member is the question.
+type namedPart map[history.QuestionKind]any
+
+func (p namedPart) question() (q history.Question) {
+	for kind, value := range p {
+		q.Kind = kind
+		q.Text, _ = value.(string) // an outline has true
+	}
+	return q
+}
