@@ -32,6 +32,7 @@ func newRuleFlags() ruleFlags {
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
 	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")
+	f.StringSlice(cluster.Parts, nil, "a `prefix` of the names of shards that agents may read in parts, or * for all; repeatable, and empty for none")
 	f.String(cluster.SessionHeader, "", "`name` of a header that also names the session, on every node")
 	f.String(cluster.SessionCookie, "", "`name` of a cookie that also names the session, on every node")
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
@@ -44,6 +45,9 @@ func newRuleFlags() ruleFlags {
 func (f ruleFlags) choices() (cluster.Choices, error) {
 	choices := cluster.Choices{}
 	for name, value := range givenSettings(f.FlagSet) {
+		if list, isList := value.([]string); isList {
+			value = strings.Join(list, ",")
+		}
 		choices[name] = fmt.Sprint(value)
 	}
 	_, err := cluster.Settings{}.With(choices)

@@ -66,6 +66,8 @@ func explainSession(out io.Writer, name string, s *operator.Session) error {
 		subject, state := plain(r.Name), "current"
 		if r.Listing {
 			subject += "* (listing)"
+		} else if r.Part != "" {
+			subject += " (" + plain(string(r.Part)) + ")"
 		}
 		if !isFresh(r) {
 			state = "STALE"

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -111,13 +112,16 @@ func (c *commit) loadBase(ctx context.Context, t *target, maxBytes int) error {
 	s := t.subject
 	base, err := c.cache.Version(ctx, s.id, s.head.Version, maxBytes)
 	if errors.Is(err, replica.ErrGone) {
-		if err = pause(ctx); err == nil {
-			err = c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position)
-		}
-		if err == nil {
-			err = errOvertaken
-		}
+		err = c.overtake(ctx, s)
 	}
 	*t = target{Write: t.Write, subject: s, base: base}
 	return err
+}
+
+// overtake refreshes a subject whose version is no longer kept. It fails, with errOvertaken if the commit can be judged again.
+func (c *commit) overtake(ctx context.Context, s *subject) error {
+	if err := pause(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(c.refresh(ctx, []*subject{s}, c.Directory.Stamp().Position), errOvertaken)
 }

@@ -100,6 +100,8 @@ type commit struct {
 	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.
 	checked bool
+	// insists is set once it asks for a ticket. It then enters no queue, where it might wait for a later ticket.
+	insists bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.
@@ -185,6 +187,7 @@ func (c *commit) prepare(ctx context.Context) error {
 		err = c.attachIfLong(ctx, j)
 	}
 	if err == nil {
+		c.insists = c.checked
 		c.attempt = &attempt{judgement: j, op: c.op(j)}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
+	"readgate/internal/gateway/part"
 	"readgate/internal/storage/delta"
 )
 
@@ -22,6 +23,9 @@ type target struct {
 	*readgate.Write
 	subject *subject
 	base    *content.Document // the version that it follows
+	// within, if not nil, are the parts that it must keep to. edited is then the result.
+	within []readgate.Question
+	edited *part.Edited
 
 	content      []byte // the shard's content after it
 	failure      error  // in place of content
@@ -90,6 +94,10 @@ func (t *target) compose(ctx context.Context) {
 		t.content = t.Content
 	}
 	if t.content != nil || t.failure != nil || !t.changesBase() {
+		return
+	}
+	if t.within != nil {
+		t.editParts(ctx)
 		return
 	}
 	text, refusal := t.baseText()

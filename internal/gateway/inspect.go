@@ -26,6 +26,9 @@ func (g *Gateway) Session(ctx context.Context, name string) (SessionState, error
 func (g *Gateway) stateOf(view *replica.View) SessionState {
 	state := SessionState{Pruned: view.Pruned, inherited: view.Inherited}
 	for _, r := range view.Reads {
+		if r.Question != "" {
+			state.parts = append(state.parts, r)
+		}
 		r.Version = g.shown(r.Version)
 		if n := len(state.Reads) - 1; n < 0 || state.Reads[n].Subject != r.Subject || state.Reads[n].Version != r.Version {
 			state.Reads = append(state.Reads, r)

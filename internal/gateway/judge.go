@@ -19,12 +19,13 @@ import (
 type subject struct {
 	readgate.Read // the oldest that counts
 	id            readgate.ID
-	counted       bool // false for a shard that is written without having been read
+	counted       bool // false for a shard that has been read only in parts, or not at all
 	replaced      bool // the commit replaces or deletes the whole of it
 	reads         []session.Counted
+	parts         *partReads   // nil if no part of it has been read
 	head          replica.Head // the latest that the gateway knows
 	known         bool         // head has been set
-	overtaken     bool         // see overtakenBy
+	overtaken     bool         // see overtaken
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -39,12 +40,12 @@ func (s *subject) stale() bool {
 	return s.moved() && (!parallel || s.replaced || s.overtaken)
 }
 
-// overtakenBy reports whether, by the end of the commit's span, the session's own write had moved one of
-// the subject's reads and left it counting. That befalls a fetch which crosses with the write (rule 5).
+// overtaken reports whether, by the end of the commit's span, the session's own write had moved one of
+// a subject's reads and left it counting. That befalls a fetch which crosses with the write (rule 5).
 // The commit may have arrived after that write, and rule 12 would then not excuse it.
-func (s *subject) overtakenBy(end readgate.Position) bool {
-	return slices.ContainsFunc(s.reads, func(r session.Counted) bool {
-		writes := s.head.OwnWrites
+func overtaken(reads []session.Counted, head *replica.Head, end readgate.Position) bool {
+	return slices.ContainsFunc(reads, func(r session.Counted) bool {
+		writes := head.OwnWrites
 		next, _ := slices.BinarySearch(writes, r.Version+1)
 		return next < len(writes) && writes[next] <= end && (r.Until == 0 || writes[next] < r.Until)
 	})
@@ -87,7 +88,7 @@ func (c *commit) refresh(ctx context.Context, subjects []*subject, atLeast readg
 		if err == nil {
 			s.head, s.known = *head, true
 			//sim:plant doubt-overlooks-own-write false
-			s.overtaken = s.overtakenBy(c.view.At)
+			s.overtaken = overtaken(s.reads, head, c.view.At)
 		}
 		return err
 	})
@@ -112,6 +113,19 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	case c.view.Pruned && !c.Blind:
 		return &judgement{refusal: errPruned}, nil
 	}
+	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil }) {
+		if err := c.queueIfOvertaken(ctx); err != nil {
+			return nil, err
+		}
+	}
+	j, err := c.judgeReads(ctx)
+	if errors.Is(err, errOvertaken) {
+		return c.judge(ctx)
+	}
+	return j, err
+}
+
+func (c *commit) judgeReads(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Blind { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
@@ -121,11 +135,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if c.view.Partial && !c.Blind {
 		return c.rejectUnproved(), nil
 	}
-	j, err := c.judgeWrites(ctx)
-	if errors.Is(err, errOvertaken) {
-		return c.judge(ctx)
-	}
-	return j, err
+	return c.judgeWrites(ctx)
 }
 
 // maxOutcomeBytes leaves room in a frame for the rest of the message that stages an attachment.
@@ -161,7 +171,7 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if unread := c.unread(); unread != nil {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.UnreadTarget, Shards: unread}}, nil
 	}
-	if stale := c.mismatched(); stale != nil {
+	if stale := c.mismatched(ctx); stale != nil {
 		return rejectStale(stale), nil
 	}
 	if refusal := c.missingVersion(); refusal != nil {
@@ -182,7 +192,7 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	for i := range c.subjects {
 		s := &c.subjects[i]
 		// A target that was not read may have been created by a parallel commit.
-		needsWriter := s.moved() || s.head.Version > c.judgedFrom()
+		needsWriter := s.moved() || s.partsMoved() || s.head.Version > c.judgedFrom()
 		if !s.known || needsWriter && s.head.By == "" {
 			ask = append(ask, s)
 		}
@@ -191,10 +201,11 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 		c.beforeAsking()
 		err = c.refresh(ctx, ask, 0)
 	}
+	if err == nil {
+		err = c.checkParts(ctx)
+	}
 	for i := range c.subjects {
-		if s := &c.subjects[i]; s.stale() {
-			stale = append(stale, readgate.Stale{Read: s.Read, Current: s.head.Version, By: s.head.By})
-		}
+		stale = c.subjects[i].appendStale(stale)
 	}
 	return stale, err
 }

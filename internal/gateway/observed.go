@@ -71,7 +71,9 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		err = c.describeBases(ctx)
 	}
 	var refusal *readgate.Refusal
+	var unread []string
 	if err == nil {
+		unread = append(c.unread(), c.straying(ctx)...)
 		refusal, err = c.compose(ctx)
 	}
 	if errors.Is(err, errOvertaken) {
@@ -86,7 +88,6 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	if err != nil {
 		return nil, err
 	}
-	unread := c.unread()
 	for _, t := range c.targets {
 		if t.changesBase() && (t.subject.stale() || slices.Contains(unread, t.Shard)) {
 			j.unseen = append(j.unseen, t)
@@ -96,7 +97,7 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		unread = nil // those outrank it
 	}
 	if stale == nil && unread == nil {
-		stale = c.mismatched()
+		stale = c.mismatched(ctx)
 	}
 	found := c.finding(stale, unread)
 	j.outcome.Observed, j.outcome.Stale, j.outcome.Shards = found.Verdict, stale[:min(len(stale), maxObservedStale)], unread
@@ -111,11 +112,25 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 	return j, nil
 }
 
+// straying returns the shards whose edits do not fit the parts that were read, and lets those edits go anywhere.
+func (c *commit) straying(ctx context.Context) (shards []string) {
+	for _, t := range c.targets {
+		if t.within == nil {
+			continue
+		}
+		if t.compose(ctx); t.failure != nil {
+			t.keepWithin(nil)
+			shards = append(shards, t.Shard)
+		}
+	}
+	return shards
+}
+
 // queueIfOvertaken has a commit whose write has lost a race wait for those that lost before it.
 // It enters one queue at most, so no two commits wait for each other.
 func (c *commit) queueIfOvertaken(ctx context.Context) error {
 	i := slices.IndexFunc(c.targets, func(t *target) bool { return t.base != nil && t.base.Version != t.subject.head.Version })
-	if i < 0 || !c.span.Closed() || c.leaveQueue != nil {
+	if i < 0 || !c.span.Closed() || c.leaveQueue != nil || c.insists {
 		return nil
 	}
 	contended := c.targets[i].subject
@@ -148,9 +163,20 @@ func (c *commit) withoutCarriedReads() (stale []readgate.Stale, unread []string)
 				stale = append(stale, readgate.Stale{Read: s.Read, Current: s.head.Version, By: s.head.By})
 			}
 		}
+		for _, p := range s.checkedParts() {
+			if reads := uncarried(p.reads); p.stale != nil && len(reads) > 0 && reads[0].Answer != p.answer && reads[0].Version < s.head.Version {
+				stale = append(stale, readgate.Stale{Read: reads[0].Read, Current: s.head.Version, By: s.head.By})
+			}
+		}
 	}
 	for _, t := range c.targets {
-		settled, requestIDs := fetchesAmong(uncarried(t.subject.reads), c.unheard)
+		permits := slices.Clip(uncarried(t.subject.reads))
+		for _, p := range t.subject.checkedParts() {
+			if slices.Contains(t.within, p.reads[0].Question) {
+				permits = append(permits, uncarried(p.reads)...)
+			}
+		}
+		settled, requestIDs := fetchesAmong(permits, c.unheard)
 		if t.base.Exists && !settled && requestIDs == nil && !t.subject.createdInParallel() {
 			unread = append(unread, t.Shard)
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 
 	"readgate"
@@ -39,6 +40,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Blind,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
 		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
+		Insists: c.insists,
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
@@ -63,6 +65,8 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 	for i := range c.subjects {
 		if s := &c.subjects[i]; s.counted { // those come first
 			seen = append(seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
+		} else if s.parts != nil { // only a gateway can tell whether a write has changed them
+			seen = append(seen, sequencer.Seen{Version: math.MaxInt64})
 		}
 	}
 	return seen
@@ -86,7 +90,8 @@ func (c *commit) decision(j *judgement) event.Decision {
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
 		for _, t := range c.targets {
-			if slices.Contains(j.unseen, t) {
+			if slices.Contains(j.unseen, t) || t.within != nil {
+				decision.Advanced = append(decision.Advanced, c.advances(t)...)
 				continue
 			}
 			decision.Written = append(decision.Written, t.Shard)

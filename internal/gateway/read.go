@@ -13,6 +13,7 @@ import (
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
 	"readgate/internal/storage/delta"
@@ -24,6 +25,8 @@ type Reading struct {
 	// Held is set by FinishRead if the read is conditional, and the session had been sent its version before.
 	Held bool
 	held readgate.Position // the newest version that it had been sent
+	// Part is set by FinishRead if the read has a question.
+	Part part.Status
 
 	g     *Gateway
 	shard readgate.ID
@@ -92,7 +95,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if g.Partitions.Remote(r.shard) {
 		r.beginRemote(ctx, round, &guess, ok)
 	}
-	g.begin(r, request.Session, readgate.Subject{Name: request.Shard}, !request.Head)
+	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
 	round.add(g, r, round.scratch.of(r, &guess))
 	return nil
 }
@@ -122,6 +125,9 @@ func (r *Reading) describe(version readgate.Position) {
 func (r *Reading) content(ctx context.Context) (delta.Body, error) {
 	if err := r.run(ctx); err != nil {
 		return delta.Body{}, err
+	}
+	if r.read.Subject.Question != "" {
+		return r.answer(ctx)
 	}
 	if !r.encoded || r.doc.Small() {
 		return r.doc.Body, nil

@@ -88,7 +88,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 	switch {
 	case !delivered:
 		g.retract(receipt, event.KindBroken)
-	case receipt.read.Reach != nil, !receipt.alone:
+	case receipt.read.Reach != nil, receipt.read.Answer != "", !receipt.alone:
 		// It replaces only what was decided before the request came (rule 4), however long that then waited.
 		if began := g.Sequencer.ReachedBy(receipt.arrived); began < receipt.decided {
 			receipt.read.Overtaken, receipt.read.Began = true, began

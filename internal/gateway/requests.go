@@ -16,6 +16,8 @@ type ReadRequest struct {
 	Session string
 	Named   Named
 	Shard   string
+	// Question, if set, asks for a part. The content is then that part, and Reading.Part says whether there is one.
+	Question readgate.Question
 	// Head marks a HEAD. It counts as a read, but replaces none and does not
 	// entitle the session to write the shard.
 	Head bool
@@ -111,4 +113,5 @@ type SessionState struct {
 	Pruned bool
 
 	inherited readgate.Position // see session.View
+	parts     []session.Counted // every read of a part, with the version that is stored
 }

@@ -100,7 +100,7 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState) (m
 			moved[d.Subject] = *d.head
 		}
 	}
-	return moved, nil
+	return moved, g.spareUnchangedParts(ctx, state.parts, moved)
 }
 
 // AwaitDoom looks at a session this often, and a little less often for each of its reads.

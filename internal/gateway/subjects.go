@@ -30,7 +30,7 @@ func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
 		c.subjects = c.sift(ctx, atLeast)
 	} else {
 		c.subjects = make([]subject, 0, len(c.view.Reads)+len(c.Writes))
-		for reads := range bySubject(c.view.Reads) {
+		for reads := range byShard(c.view.Reads) {
 			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
 		}
 	}
@@ -49,9 +49,18 @@ func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
 
 // bySubject yields the reads of each subject in turn.
 func bySubject(reads []session.Counted) iter.Seq[[]session.Counted] {
+	return runs(reads, func(a, b *session.Counted) bool { return a.Subject == b.Subject })
+}
+
+// byShard is bySubject, but takes a shard and its parts together.
+func byShard(reads []session.Counted) iter.Seq[[]session.Counted] {
+	return runs(reads, func(a, b *session.Counted) bool { return a.Name == b.Name && a.Listing == b.Listing })
+}
+
+func runs(reads []session.Counted, together func(a, b *session.Counted) bool) iter.Seq[[]session.Counted] {
 	return func(yield func([]session.Counted) bool) {
 		for from, to := 0, 1; to <= len(reads); to++ {
-			if to < len(reads) && reads[to].Subject == reads[from].Subject {
+			if to < len(reads) && together(&reads[from], &reads[to]) {
 				continue
 			}
 			if !yield(reads[from:to]) {
@@ -63,11 +72,19 @@ func bySubject(reads []session.Counted) iter.Seq[[]session.Counted] {
 }
 
 func subjectOf(reads []session.Counted, id readgate.ID) subject {
-	oldest := &reads[0]
-	return subject{
-		Read: oldest.Read, id: id, counted: true, reads: reads,
+	oldest, whole := &reads[0], len(reads)
+	for whole > 0 && reads[whole-1].Question != "" {
+		whole--
+	}
+	s := subject{
+		Read: oldest.Read, id: id, counted: whole > 0, reads: reads[:whole],
 		head: replica.Head{Version: oldest.Version, AsOf: oldest.AsOf}, known: true,
 	}
+	if whole < len(reads) {
+		s.Question = ""
+		s.addParts(reads[whole:])
+	}
+	return s
 }
 
 // gatherTargets gives each write its subject. c.subjects must have room for one more for each.
@@ -92,7 +109,7 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 	c.beforeWaiting()
 	wait.Before(ctx)
 	ids := make([]readgate.ID, 0, len(c.view.Reads))
-	for reads := range bySubject(c.view.Reads) {
+	for reads := range byShard(c.view.Reads) {
 		ids = append(ids, reads[0].ID())
 	}
 	written := make(map[string]bool, len(c.Writes))
@@ -103,11 +120,11 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 	versions := c.Partitions.Versions(ctx, ids, since)
 	c.readSet = sequencer.NewReadSet(since, len(ids))
 	i := 0
-	for reads := range bySubject(c.view.Reads) {
+	for reads := range byShard(c.view.Reads) {
 		oldest, id, version := &reads[0], ids[i], versions[i]
 		i++
 		//sim:plant unsifted-read-set true 1
-		if version <= oldest.Version && !oldest.Listing && !written[oldest.Name] {
+		if version <= oldestVersion(reads) && !oldest.Listing && !written[oldest.Name] {
 			c.readSet.Add(id)
 			continue
 		}
@@ -115,7 +132,7 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 			subjects = slices.Grow(subjects, min(3*len(subjects), len(ids)-i)+len(c.Writes))
 		}
 		s := subjectOf(reads, id)
-		if version != replica.Unknown && version >= oldest.Version && !oldest.Listing {
+		if version != replica.Unknown && version >= s.head.Version && !oldest.Listing {
 			s.head = replica.Head{Version: version, AsOf: max(since, version)}
 		}
 		subjects = append(subjects, s)

@@ -24,7 +24,7 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 
 // awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
 func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
-	if !g.rules().NoTurns && !request.Head && g.Turns.MayHold(request.Shard) {
+	if !g.rules().NoTurns && !request.Head && request.Question == "" && g.Turns.MayHold(request.Shard) {
 		admission.From(ctx).Rest()
 		// Settle needs to know where the order stood when the fetch came. An idle node that
 		// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/core/session"
 )
 
 // lacksDelivery reports whether a commit is rejected over a subject whose latest fetch its client did not show that it took.
@@ -12,11 +13,11 @@ func (c *commit) lacksDelivery(verdict readgate.Verdict) bool {
 	if !c.view.TakenBack && !c.view.Unsettled {
 		return false
 	}
-	undelivered := func(s *subject) bool {
-		if len(s.reads) == 0 {
+	undelivered := func(reads []session.Counted) bool {
+		if len(reads) == 0 {
 			return false
 		}
-		latest := &s.reads[len(s.reads)-1]
+		latest := &reads[len(reads)-1]
 		if !latest.Fetched {
 			return c.view.TakenBack
 		}
@@ -24,9 +25,15 @@ func (c *commit) lacksDelivery(verdict readgate.Verdict) bool {
 	}
 	switch verdict {
 	case readgate.StaleRead:
-		return slices.ContainsFunc(c.subjects, func(s subject) bool { return s.stale() && undelivered(&s) })
+		return slices.ContainsFunc(c.subjects, func(s subject) bool {
+			return s.stale() && undelivered(s.reads) ||
+				slices.ContainsFunc(s.checkedParts(), func(p checkedPart) bool { return p.stale != nil && undelivered(p.reads) })
+		})
 	case readgate.UnreadTarget:
-		return slices.ContainsFunc(c.targets, func(t *target) bool { return undelivered(t.subject) })
+		return slices.ContainsFunc(c.targets, func(t *target) bool {
+			return undelivered(t.subject.reads) || t.Kind == readgate.Edit &&
+				slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool { return p.editable && undelivered(p.reads) })
+		})
 	default:
 		return false
 	}

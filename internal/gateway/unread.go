@@ -13,21 +13,25 @@ import (
 )
 
 // unread returns the shards that exist, and that the session would write unseen.
-// Where only a gateway's sent set can tell, it notes the claim for the sequencer to check.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
-		if !t.base.Exists || c.Blind || t.subject.createdInParallel() && !c.inDoubt() {
-			continue
-		}
-		switch settled, requestIDs := fetchesAmong(t.subject.reads, c.unheard); {
-		case settled:
-		case requestIDs != nil:
-			c.fetches = append(c.fetches, sequencer.Fetch{RequestIDs: requestIDs})
-		default:
+		if !t.base.Exists || c.Blind || t.subject.createdInParallel() && !c.inDoubt() || c.claimFetch(t.subject.reads) {
+			t.keepWithin(nil)
+		} else if !c.confine(t) {
 			shards = append(shards, t.Shard)
 		}
 	}
 	return shards
+}
+
+// claimFetch reports whether any of some reads has sent its content.
+// Where only a gateway's sent set can tell, it notes the claim for the sequencer to check.
+func (c *commit) claimFetch(reads []session.Counted) bool {
+	settled, requestIDs := fetchesAmong(reads, c.unheard)
+	if requestIDs != nil {
+		c.fetches = append(c.fetches, sequencer.Fetch{RequestIDs: requestIDs})
+	}
+	return settled || requestIDs != nil
 }
 
 // fetchesAmong reports whether any of some reads is known to have sent its content,

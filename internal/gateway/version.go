@@ -4,6 +4,7 @@ package gateway
 // each one's accepted write counts as read by all of them (rule 5), but each knows what it was shown.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -13,14 +14,14 @@ import (
 
 // mismatched returns the named versions that are not current, as the stale reads that they are.
 // Version 0 stands for any absence. The bases must have been described.
-func (c *commit) mismatched() (stale []readgate.Stale) {
+func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 	for _, t := range c.targets {
 		//sim:plant ignored-version true
 		if t.RestsOn == nil {
 			continue
 		}
 		named, current := *t.RestsOn, t.base.Version
-		if named == current || named == c.shown(current) || named == 0 && !t.base.Exists {
+		if named == current || named == c.shown(current) || named == 0 && !t.base.Exists || c.partsRestOn(ctx, t) {
 			continue
 		}
 		read := readgate.Read{Subject: t.subject.Subject, Version: named}

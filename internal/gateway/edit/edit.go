@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"index/suffixarray"
 	"slices"
+	"strconv"
 
 	"readgate"
 )
@@ -38,55 +39,59 @@ func SearchedBytes(size int, edits []readgate.Replacement) (searched int, indexe
 	return min(plain, withIndex), withIndex < plain
 }
 
-// A draft is a text that is being edited.
-type draft interface {
-	// find returns where a passage begins: nowhere, in one place, or in two of its places.
-	find(passage []byte) []int
-	replace(from, to int, text []byte)
-	bytes() []byte
+// A Draft is a text that is being edited.
+type Draft interface {
+	// Find returns where a passage begins: nowhere, in one place, or in two of its places.
+	Find(passage []byte) []int
+	Replace(from, to int, text []byte)
+	Bytes() []byte
 }
 
 // Apply returns the result of some edits, and may change content. It fails with a *readgate.Refusal, or when ctx ends.
 func Apply(ctx context.Context, shard string, content []byte, edits []readgate.Replacement) ([]byte, error) {
-	var d draft = (*plainDraft)(&content)
+	var d Draft = (*plainDraft)(&content)
 	if _, indexed := SearchedBytes(len(content), edits); indexed {
 		d = newIndexedDraft(content)
 	}
-	return applyEdits(ctx, shard, d, edits)
+	if err := ApplyTo(ctx, strconv.Quote(shard), d, edits); err != nil {
+		return nil, err
+	}
+	return d.Bytes(), nil
 }
 
-func applyEdits(ctx context.Context, shard string, d draft, edits []readgate.Replacement) ([]byte, error) {
+// ApplyTo makes some edits in a draft, which its errors call where.
+func ApplyTo(ctx context.Context, where string, d Draft, edits []readgate.Replacement) error {
 	mismatch := func(i int, how string) *readgate.Refusal {
 		return &readgate.Refusal{
 			Code:   readgate.EditMismatch,
-			Detail: fmt.Sprintf("The old text of edit %d %s in %q; quote a passage that occurs exactly once.", i+1, how, shard),
+			Detail: fmt.Sprintf("The old text of edit %d %s in %s; quote a passage that occurs exactly once.", i+1, how, where),
 		}
 	}
 	for i, e := range edits {
 		if err := ctx.Err(); err != nil {
-			return nil, err
+			return err
 		}
 		if e.Old == "" {
-			return nil, mismatch(i, "is empty, and so marks no place")
+			return mismatch(i, "is empty, and so marks no place")
 		}
-		switch places := d.find([]byte(e.Old)); len(places) {
+		switch places := d.Find([]byte(e.Old)); len(places) {
 		case 0:
 			refusal := mismatch(i, "does not occur")
-			if near := describeNearMatch(ctx, d.bytes(), []byte(e.Old)); near != "" {
-				refusal.Detail = fmt.Sprintf("The old text of edit %d does not occur in %q, %s; quote the passage exactly as the shard has it.", i+1, shard, near)
+			if near := describeNearMatch(ctx, d.Bytes(), []byte(e.Old)); near != "" {
+				refusal.Detail = fmt.Sprintf("The old text of edit %d does not occur in %s, %s; quote the passage exactly as the shard has it.", i+1, where, near)
 			}
-			return nil, refusal
+			return refusal
 		case 1:
-			d.replace(places[0], places[0]+len(e.Old), []byte(e.New))
+			d.Replace(places[0], places[0]+len(e.Old), []byte(e.New))
 		default:
-			return nil, mismatch(i, "occurs more than once")
+			return mismatch(i, "occurs more than once")
 		}
 	}
-	return d.bytes(), nil
+	return nil
 }
 
-// search adds to places, until there are two, the occurrences in a text that begins at offset. They may overlap.
-func search(places []int, text, passage []byte, offset int) []int {
+// Search adds to places, until there are two, the occurrences in a text that begins at offset. They may overlap.
+func Search(places []int, text, passage []byte, offset int) []int {
 	for len(places) < 2 {
 		at := bytes.Index(text, passage)
 		if at < 0 {
@@ -100,9 +105,9 @@ func search(places []int, text, passage []byte, offset int) []int {
 
 type plainDraft []byte
 
-func (d *plainDraft) find(passage []byte) []int         { return search(nil, *d, passage, 0) }
-func (d *plainDraft) replace(from, to int, text []byte) { *d = slices.Replace(*d, from, to, text...) }
-func (d *plainDraft) bytes() []byte                     { return *d }
+func (d *plainDraft) Find(passage []byte) []int         { return Search(nil, *d, passage, 0) }
+func (d *plainDraft) Replace(from, to int, text []byte) { *d = slices.Replace(*d, from, to, text...) }
+func (d *plainDraft) Bytes() []byte                     { return *d }
 
 type indexedDraft struct {
 	index  *suffixarray.Index
@@ -128,7 +133,7 @@ func newIndexedDraft(content []byte) *indexedDraft {
 	return &indexedDraft{index: suffixarray.New(content), pieces: []piece{{content, 0}}}
 }
 
-func (d *indexedDraft) find(passage []byte) (places []int) {
+func (d *indexedDraft) Find(passage []byte) (places []int) {
 	// Most occurrences in the original may have been edited away. If it has many, the index
 	// cannot say cheaply which are left, and the text is searched without it.
 	const maxOrigins = 256
@@ -143,7 +148,7 @@ func (d *indexedDraft) find(passage []byte) (places []int) {
 			seam, at = append(seam, p.text...), at+len(p.text)
 			continue
 		}
-		places = search(places, append(seam, p.text[:margin]...), passage, seamAt)
+		places = Search(places, append(seam, p.text[:margin]...), passage, seamAt)
 		for ; len(origins) > 0 && origins[0]+len(passage) <= p.origin+len(p.text); origins = origins[1:] {
 			if origins[0] >= p.origin {
 				places = append(places, at+origins[0]-p.origin)
@@ -153,10 +158,10 @@ func (d *indexedDraft) find(passage []byte) (places []int) {
 		seam, seamAt = append(seam[:0], p.text[len(p.text)-margin:]...), at-margin
 	}
 	d.seam = seam
-	return search(places, seam, passage, seamAt)
+	return Search(places, seam, passage, seamAt)
 }
 
-func (d *indexedDraft) replace(from, to int, text []byte) {
+func (d *indexedDraft) Replace(from, to int, text []byte) {
 	// locate returns the piece that holds a byte, and the byte's place in it.
 	locate := func(at int) (i, within int) {
 		for ; at >= len(d.pieces[i].text); i++ {
@@ -170,7 +175,7 @@ func (d *indexedDraft) replace(from, to int, text []byte) {
 	d.pieces = slices.Replace(d.pieces, first, last+1, before, piece{text, isNew}, after)
 }
 
-func (d *indexedDraft) bytes() []byte {
+func (d *indexedDraft) Bytes() []byte {
 	texts := make([][]byte, len(d.pieces))
 	for i, p := range d.pieces {
 		texts[i] = p.text

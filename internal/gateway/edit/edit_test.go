@@ -31,19 +31,19 @@ func TestIndexedEditsMatchPlainOnes(t *testing.T) {
 				from := random.IntN(len(plain))
 				passage = bytes.Clone(plain[from:min(len(plain), from+1+random.IntN(40))])
 			}
-			want, got := plain.find(passage), indexed.find(passage)
+			want, got := plain.Find(passage), indexed.Find(passage)
 			if min(len(got), 2) != len(want) || len(want) == 1 && got[0] != want[0] {
 				t.Fatalf("%q is at %v in %q, but the index says %v", passage, want, plain, got)
 			}
 			if len(want) == 1 {
 				replacement := text(random.IntN(10))
-				plain.replace(want[0], want[0]+len(passage), replacement)
-				indexed.replace(want[0], want[0]+len(passage), replacement)
+				plain.Replace(want[0], want[0]+len(passage), replacement)
+				indexed.Replace(want[0], want[0]+len(passage), replacement)
 				applied++
 			}
 		}
-		if !bytes.Equal(indexed.bytes(), plain) {
-			t.Fatalf("got %q, want %q", indexed.bytes(), plain)
+		if !bytes.Equal(indexed.Bytes(), plain) {
+			t.Fatalf("got %q, want %q", indexed.Bytes(), plain)
 		}
 	}
 	if applied < 10_000 {

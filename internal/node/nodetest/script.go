@@ -25,7 +25,8 @@ import (
 //
 // Positions differ from run to run, so a script calls the versions v1, v2 and so
 // on, in the order in which it first sees them. In content, LONG stands for a
-// text that is too long for the log.
+// text that is too long for the log, \n for a line break and \s for a space.
+// A part is named as in plan?outline or plan?section:Risks.
 //
 // The requests are get, head, list, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW and delete. Between them may stand
@@ -166,9 +167,17 @@ type request struct {
 
 var longText = strings.Repeat("some words and more\n", 300)
 
+var (
+	spelledOut = strings.NewReplacer("LONG", longText, `\n`, "\n", `\s`, " ")
+	shortened  = strings.NewReplacer(longText, "LONG", "\n", `\n`)
+)
+
 func (r *request) read(ctx context.Context) ([]string, error) {
 	head := r.words[0] == "head"
-	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{Session: r.session, Shard: r.words[1], Head: head})
+	shard, question, _ := strings.Cut(r.words[1], "?")
+	doc, receipt, err := r.gateway.Read(ctx, gateway.ReadRequest{
+		Session: r.session, Shard: shard, Question: readgate.Question(spelledOut.Replace(strings.Replace(question, ":", "=", 1))), Head: head,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -178,10 +187,10 @@ func (r *request) read(ctx context.Context) ([]string, error) {
 	switch version := r.label(doc.Version); {
 	case !doc.Exists:
 		return []string{version, "absent"}, nil
-	case head:
+	case head, question != "" && len(doc.Content) == 0:
 		return []string{version}, nil
 	default:
-		return []string{version, strings.ReplaceAll(string(doc.Content), longText, "LONG")}, nil
+		return []string{version, shortened.Replace(string(doc.Content))}, nil
 	}
 }
 
@@ -243,6 +252,9 @@ func (r *request) reads(ctx context.Context) (answer []string, err error) {
 func (r *request) describe(read readgate.Read) string {
 	if read.Listing {
 		return read.Name + "*"
+	}
+	if read.Question != "" {
+		read.Name += "?" + strings.Replace(string(read.Question), "=", ":", 1)
 	}
 	return read.Name + ":" + r.label(read.Version)
 }
@@ -343,9 +355,9 @@ func (r *request) write(words []string) readgate.Write {
 		w.Kind = readgate.Append
 		fallthrough
 	case "put":
-		w.Content = []byte(strings.ReplaceAll(words[2], "LONG", longText))
+		w.Content = []byte(spelledOut.Replace(words[2]))
 	case "edit":
-		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: words[2], New: words[3]}}
+		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: spelledOut.Replace(words[2]), New: spelledOut.Replace(words[3])}}
 	case "delete":
 		w.Kind = readgate.Delete
 	default:

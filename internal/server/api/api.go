@@ -35,6 +35,8 @@ type Gateway interface {
 	Expect(rounds int)
 	Restoring() error
 	BehindHTTPProxy() bool
+	InParts(shard string) bool
+	HasParts() bool
 	Arrive(began time.Time) *gateway.Arrival
 	Arrivals() *arrival.Table
 	SpanSince(firstByte time.Time) arrival.Span

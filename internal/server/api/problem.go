@@ -58,7 +58,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case UnsupportedEncoding, UnsupportedType:
 		return http.StatusUnsupportedMediaType
-	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite:
+	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite, AmbiguousPart, WrongFormat:
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests

@@ -31,6 +31,9 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 	if p := c.mayRead(request.Shard); p != nil {
 		return p
 	}
+	if p := c.mayAsk(request.Shard, request.Question); p != nil {
+		return p
+	}
 	request.Session, request.Named, request.Call, request.Arrived = c.Session, c.Named, c.Call, c.Arrived
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)

@@ -20,6 +20,8 @@ type Stale struct {
 	Carried bool `json:"carried,omitzero"`
 	// Diff links to what has changed. Fetching it is a read of the shard.
 	Diff string `json:"diff,omitzero"`
+	// Link takes its place for a part, and reads that again.
+	Link string `json:"link,omitzero"`
 }
 
 const undeliveredDetail = `Nothing was written, because a fetch that you need did not count: its connection was reset, lost or left open, so fetch %s again, ` +
@@ -51,9 +53,15 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 			continue
 		}
 		s := Stale{Subject: subjectOf(r.Subject), Read: r.Version, Current: r.Current, By: c.Grant.Describe(r.By), Carried: r.Carried}
-		if r.Listing {
+		switch {
+		case r.Listing:
 			names = append(names, r.Name+"*")
-		} else {
+		case s.Part != nil:
+			if !c.hasTokenInURL() {
+				s.Link = c.partLink(r.Subject)
+			}
+			names = append(names, r.Name+"?"+string(r.Question))
+		default:
 			if !c.hasTokenInURL() {
 				s.Diff = c.diffLink(r.Name, r.Version)
 			}
@@ -67,8 +75,10 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
 	case undelivered:
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
-	case len(reads) == 1 && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
+	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
+	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil }):
+		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: read again all that is under "stale", and exactly the "part" where one is named, even if it is gone, revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	default:
 		orDiff := ` (or its "diff")`
 		if c.hasTokenInURL() {

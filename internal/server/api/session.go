@@ -7,18 +7,19 @@ import (
 	"readgate/internal/gateway"
 )
 
-// A Subject names a shard or a listing. Prefix is a pointer because the
+// A Subject names a shard, a part of one, or a listing. Prefix is a pointer because the
 // listing of everything has an empty one.
 type Subject struct {
 	Shard  string  `json:"shard,omitzero"`
 	Prefix *string `json:"prefix,omitzero"`
+	Part   *Part   `json:"part,omitzero"`
 }
 
 func subjectOf(s readgate.Subject) Subject {
 	if s.Listing {
 		return Subject{Prefix: &s.Name}
 	}
-	return Subject{Shard: s.Name}
+	return Subject{Shard: s.Name, Part: PartOf(s.Question)}
 }
 
 // A CountedRead is a read that the session's next commit is checked against.

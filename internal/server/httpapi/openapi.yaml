@@ -82,6 +82,27 @@ paths:
               properties:
                 writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
       responses: *committed
+  /v1/parts/{name}:
+    get:
+      operationId: readPart
+      summary: Read one part of a shard under --parts. The read is current while its question has the same answer, and permits edits inside the part.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/session"
+        - {name: outline, in: query, description: "The headings of Markdown, or the top-level pointers of JSON. Give exactly one of these five.", allowEmptyValue: true, schema: {type: string}}
+        - {name: section, in: query, description: "A heading's title, or its line in the outline.", schema: {type: string}}
+        - {name: pointer, in: query, description: A JSON pointer (RFC 6901)., schema: {type: string}}
+        - {name: lines, in: query, description: The lines that contain this text., schema: {type: string}}
+        - {name: line, in: query, description: The lines that equal this text., schema: {type: string}}
+      responses:
+        "200":
+          description: The part. A 404 or a 422 is a read too.
+          headers:
+            Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+          content: *bytes
+        "404": *absent
+        "407": *proxyRefusal
+        default: *refusal
   /v1/diffs/{name}:
     get:
       operationId: readChanges
@@ -597,6 +618,7 @@ components:
       properties:
         shard: {type: string}
         prefix: &prefix {type: string, description: In place of shard for a listing.}
+        part: {$ref: "#/components/schemas/Part"}
         version: {$ref: "#/components/schemas/Position"}
         carried: &carried {type: boolean, description: The read was made before the session's last accepted commit.}
         stale: {type: boolean}
@@ -609,11 +631,25 @@ components:
       properties:
         shard: {type: string}
         prefix: *prefix
+        part: {$ref: "#/components/schemas/Part"}
         read: {$ref: "#/components/schemas/Position"}
         current: {$ref: "#/components/schemas/Position"}
         by: {type: string, description: The session that moved it.}
         carried: *carried
         diff: {type: string, description: A path on the same host. Fetching it shows the change and counts as a GET of the shard.}
+        link: {type: string, description: In place of diff for a part. Fetching it reads the part again.}
+    Part:
+      type: object
+      description: The question, if only a part of the shard was read.
+      minProperties: 1
+      maxProperties: 1
+      additionalProperties: false
+      properties:
+        outline: {type: boolean}
+        section: {type: string}
+        pointer: {type: string}
+        lines: {type: string}
+        line: {type: string}
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -626,7 +662,7 @@ components:
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
             edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
-            unsupported_encoding, unsupported_type, headers_too_large]
+            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format]
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names

@@ -22,13 +22,14 @@ const (
 
 // A fetch is a read of one shard, from its round until its answer.
 type fetch struct {
-	wanted  readgate.Condition
-	glance  bool // see isGlance
-	reading gateway.Reading
+	wanted   readgate.Condition
+	question readgate.Question
+	glance   bool // see isGlance
+	reading  gateway.Reading
 }
 
 func (f *fetch) request(shard string) gateway.ReadRequest {
-	return gateway.ReadRequest{Shard: shard, Head: f.glance, Conditional: f.wanted.NoneMatch != nil}
+	return gateway.ReadRequest{Shard: shard, Question: f.question, Head: f.glance, Conditional: f.wanted.NoneMatch != nil}
 }
 
 // status returns that of the answer for a shard that exists. helps is false if
@@ -73,6 +74,10 @@ func (x *exchange) answerRead() *api.Problem {
 	doc, content, p := x.caller.FinishRead(x.ctx, &x.fetch.reading)
 	if p != nil {
 		return p
+	}
+	if x.fetch.question != "" {
+		x.sendPart(doc.Version, content)
+		return nil
 	}
 	status, helps := x.fetch.status(doc.Version)
 	if !doc.Exists || status == http.StatusOK {

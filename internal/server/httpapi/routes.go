@@ -75,6 +75,11 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 			return KindCommit, (*exchange).commitMany
 		}
 		return KindOther, allow("POST")
+	case strings.HasPrefix(path, partsPath):
+		if fetch {
+			return KindRead, (*exchange).readPart
+		}
+		return KindOther, allow("GET, HEAD")
 	case strings.HasPrefix(path, diffsPath):
 		if fetch {
 			return KindDiff, (*exchange).diff

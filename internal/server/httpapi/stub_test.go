@@ -284,3 +284,6 @@ func (*stub) Late(context.Context, ...gateway.Receipt) error { return nil }
 func (*stub) BehindHTTPProxy() bool { return false }
 
 func (*stub) LostBefore() readgate.Position { return 0 }
+
+func (*stub) InParts(string) bool { return false }
+func (*stub) HasParts() bool      { return false }

@@ -23,7 +23,7 @@ const sseVersion = "2024-11-05"
 type object = map[string]any
 
 var (
-	capabilities = object{"tools": object{}} // the list never changes
+	capabilities = object{"tools": object{}} // no notice says that the list has changed
 	serverInfo   = sync.OnceValue(func() object {
 		version := "unknown"
 		if info, ok := debug.ReadBuildInfo(); ok {
@@ -31,10 +31,13 @@ var (
 		}
 		return object{"name": "readgate", "version": version}
 	})
-	toolList = sync.OnceValue(func() []byte {
-		return marshal(object{"tools": tools, "ttlMs": 0, "cacheScope": "public"})
-	})
+	toolList          = sync.OnceValue(func() []byte { return listOf(tools) })
+	toolListWithParts = sync.OnceValue(func() []byte { return listOf(withParts(tools)) })
 )
+
+func listOf(tools []tool) []byte {
+	return marshal(object{"tools": tools, "ttlMs": 0, "cacheScope": "public"})
+}
 
 // describe answers the requests that ask about the server.
 func (x *exchange) describe(m *message) *failure {
@@ -53,7 +56,9 @@ func (x *exchange) describe(m *message) *failure {
 			"_meta": object{"io.modelcontextprotocol/serverInfo": serverInfo()}, "ttlMs": 0, "cacheScope": "public",
 		})
 	case "tools/list":
-		result = toolList()
+		if result = toolList(); x.Caller.Gateway.HasParts() {
+			result = toolListWithParts()
+		}
 	case "ping", "logging/setLevel":
 		result = []byte("{}")
 	// Some clients ask for these whatever the capabilities say, and give up on an error.

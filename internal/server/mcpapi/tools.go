@@ -99,6 +99,8 @@ type heading struct {
 	Shard    string            `json:"shard"`
 	Version  readgate.Position `json:"version"`
 	DiffFrom readgate.Position `json:"diff_from,omitzero"`
+	Part     *api.Part         `json:"part,omitzero"`
+	Hint     string            `json:"hint,omitzero"`
 	// These are set for content that is not text.
 	Encoding    string `json:"encoding,omitzero"`
 	ContentType string `json:"content_type,omitzero"`
@@ -108,17 +110,30 @@ func read(in *invocation) (output, *api.Problem) {
 	var args struct {
 		Shard word        `json:"shard"`
 		Since api.Version `json:"since"`
+		partArguments
 	}
 	p := in.decode(&args)
 	if p != nil {
 		return output{}, p
 	}
 	in.call.Shard = string(args.Shard)
-	if args.Since.Position != 0 {
+	question, p := args.question()
+	rest := (*invocation).finishRead
+	switch {
+	case p != nil:
+		return output{}, p
+	case question != "" && bool(args.Whole):
+		return output{}, api.Problemf(api.BadRequest, `The read asks for a part and for the whole: leave out "whole".`)
+	case question != "":
+		rest = finishPart(question, "")
+	case !bool(args.Whole) && in.Caller.Gateway.InParts(in.call.Shard):
+		question = readgate.Outline.Of("")
+		rest = finishPart(question, outlineHint)
+	case args.Since.Position != 0:
 		return in.diff(args.Since.Position)
 	}
-	if p = in.Caller.BeginRead(in.ctx, in.Round, in.Reading, gateway.ReadRequest{Shard: in.call.Shard, Encoded: true}); p == nil {
-		in.rest = (*invocation).finishRead
+	if p = in.Caller.BeginRead(in.ctx, in.Round, in.Reading, gateway.ReadRequest{Shard: in.call.Shard, Question: question, Encoded: true}); p == nil {
+		in.rest = rest
 	}
 	return output{}, p
 }

@@ -95,7 +95,12 @@ func (in *invocation) finishCommit() (output, *api.Problem) {
 		// A model with only these tools cannot follow a link, and must not be
 		// shown the token in it.
 		for i, stale := range p.Stale {
-			if stale.Shard != "" {
+			switch {
+			case stale.Part != nil:
+				p.Stale[i].Link = ""
+			case stale.Shard != "" && in.Caller.Gateway.InParts(stale.Shard):
+				p.Stale[i].Diff = fmt.Sprintf("call read with whole=true and since=%d", stale.Read)
+			case stale.Shard != "":
 				p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
 			}
 		}

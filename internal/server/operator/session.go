@@ -30,10 +30,11 @@ type Session struct {
 	monitor.Findings
 }
 
-// A Read is a counted read of a shard or, if Listing is set, of a prefix.
+// A Read is a counted read of a shard or its Part or, if Listing is set, of a prefix.
 type Read struct {
 	Name    string            `json:"name"`
 	Listing bool              `json:"listing,omitzero"`
+	Part    readgate.Question `json:"part,omitzero"`
 	Read    readgate.Position `json:"read"`
 	Current readgate.Position `json:"current"`
 	Carried bool              `json:"carried,omitzero"`
@@ -57,7 +58,7 @@ func (o *routes) session(r *http.Request, grant *access.Grant) (any, error) {
 	holder, _, _ := strings.Cut(name, "/")
 	s.Observing = o.Directory.Map().Settings.Rules.Observe || slices.Contains(o.server.ObservedHolders(ctx), holder)
 	for _, counted := range standing.Reads {
-		read := Read{Name: counted.Name, Listing: counted.Listing, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
+		read := Read{Name: counted.Name, Listing: counted.Listing, Part: counted.Question, Read: counted.Version, Current: counted.Current, Carried: counted.Carried}
 		if read.Current > read.Read {
 			read.Changes = []Change{{Version: read.Current, By: readgate.ShowSession(counted.By), session: counted.By}}
 		}

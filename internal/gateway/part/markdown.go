@@ -1,0 +1,108 @@
+package part
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/yuin/goldmark/ast"
+	"github.com/yuin/goldmark/parser"
+	"github.com/yuin/goldmark/text"
+)
+
+const (
+	// MaxMarkdownLines bounds the parser's memory, which is a few hundred bytes for each block.
+	MaxMarkdownLines = 100_000
+	// maxNesting bounds its time, which grows with the square of the depth. What lies deeper is taken for a paragraph.
+	maxNesting = 8
+)
+
+// A heading is one at the top level: not in a code fence, a quotation or a list.
+type heading struct {
+	level int
+	title string
+	from  int // the start of its first line
+}
+
+// String returns the heading as an outline shows it.
+func (h heading) String() string { return strings.TrimSpace("######"[:h.level] + " " + h.title) }
+
+// blocks parses CommonMark's blocks, and nothing within their lines.
+var blocks = func() parser.Parser {
+	parsers := parser.DefaultBlockParsers()
+	for i, p := range parsers {
+		if p.Value == parser.NewListParser() || p.Value == parser.NewBlockquoteParser() {
+			parsers[i].Value = shallow{p.Value.(parser.BlockParser)}
+		}
+	}
+	return parser.NewParser(parser.WithBlockParsers(parsers...))
+}()
+
+// shallow opens no container below maxNesting.
+type shallow struct{ parser.BlockParser }
+
+func (s shallow) Open(parent ast.Node, reader text.Reader, pc parser.Context) (ast.Node, parser.State) {
+	for n, depth := parent, 0; n != nil; n, depth = n.Parent(), depth+1 {
+		if depth == maxNesting {
+			return nil, parser.NoChildren
+		}
+	}
+	return s.BlockParser.Open(parent, reader, pc)
+}
+
+// parse finds the headings, and reports false if the text has too many lines for that.
+func (t *Text) parse() bool {
+	if t.parsed || bytes.Count(t.content, []byte("\n")) > MaxMarkdownLines {
+		return t.parsed
+	}
+	source := t.content[t.start:len(t.content):len(t.content)]
+	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {
+		h, ok := n.(*ast.Heading)
+		if !ok {
+			continue
+		}
+		at, lines := h.Pos(), make([]string, h.Lines().Len())
+		for i := range lines {
+			line := h.Lines().At(i)
+			at, lines[i] = min(at, line.Start), strings.TrimSpace(string(source[line.Start:line.Stop]))
+		}
+		t.headings = append(t.headings, heading{h.Level, strings.Join(lines, " "), t.lineAround(t.start + at).from})
+	}
+	t.parsed = true
+	return true
+}
+
+func (t *Text) outline() (a Answer) {
+	if !t.parse() {
+		return Answer{Status: TooManyLines}
+	}
+	for _, h := range t.headings {
+		a.Text = append(append(a.Text, h.String()...), '\n')
+	}
+	return a
+}
+
+// section takes a heading's title, or its line in the outline.
+func (t *Text) section(name string) Answer {
+	if !t.parse() {
+		return Answer{Status: TooManyLines}
+	}
+	named := func(h heading) bool { return h.title == name || strings.HasSuffix(name, h.title) && h.String() == name }
+	i := slices.IndexFunc(t.headings, named)
+	if i < 0 {
+		return t.show()
+	}
+	this, later := t.headings[i], t.headings[i+1:]
+	if slices.ContainsFunc(later, named) {
+		return Answer{Status: Ambiguous}
+	}
+	if next := slices.IndexFunc(later, func(h heading) bool { return h.level <= this.level }); next >= 0 {
+		return t.show(span{this.from, later[next].from})
+	}
+	return t.show(span{this.from, len(t.content)})
+}
+
+// endsSection reports whether the text ends at an offset, or a heading starts there.
+func (t *Text) endsSection(at int) bool {
+	return at == len(t.content) || t.parse() && slices.ContainsFunc(t.headings, func(h heading) bool { return h.from == at })
+}

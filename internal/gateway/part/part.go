@@ -1,0 +1,181 @@
+// Package part answers questions about a shard's content, and makes edits inside the answers.
+//
+// It is pure: an answer depends on nothing but the content and the question. A session's reads keep only
+// the digests of their answers, so a change to what a question means makes those reads stale.
+package part
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"readgate"
+	"readgate/internal/base/charset"
+)
+
+// MaxQuestionBytes bounds the text of a question, which each read of it puts in the log.
+const MaxQuestionBytes = 1024
+
+// Kinds lists the kinds of question.
+var Kinds = []readgate.QuestionKind{readgate.Outline, readgate.Section, readgate.Pointer, readgate.Lines, readgate.Line}
+
+// Parse returns a question, or an error that tells a model how to mend it.
+func Parse(kind readgate.QuestionKind, text string) (readgate.Question, error) {
+	if kind == readgate.Section {
+		text = strings.TrimSpace(text)
+	}
+	switch {
+	case kind == readgate.Outline:
+	case len(text) > MaxQuestionBytes || !utf8.ValidString(text):
+		return "", fmt.Errorf("give %q at most %d bytes of UTF-8", kind, MaxQuestionBytes)
+	case kind == readgate.Pointer && (text == "" || !jsontext.Pointer(text).IsValid()):
+		return "", fmt.Errorf(`%.80q is no JSON pointer to a part, so write one like "/teams/0/budget", with ~1 for a slash and ~0 for a tilde within a key`, text)
+	case kind != readgate.Pointer && (text == "" || strings.ContainsAny(text, "\r\n")):
+		return "", fmt.Errorf("give %q some text, without a line break", kind)
+	}
+	return kind.Of(text), nil
+}
+
+// Work returns about how many passes over a text it takes to answer some questions, at 2 ns for each byte and pass.
+func Work(questions ...readgate.Question) int {
+	parse, passes := 0, 0
+	for _, question := range questions {
+		switch kind, _ := question.Split(); kind {
+		case readgate.Outline, readgate.Section:
+			parse = 16 // which they share
+		case readgate.Pointer:
+			passes += 3
+		default:
+		}
+		passes++
+	}
+	return parse + passes
+}
+
+// A Status says whether a question found its part. It belongs to the answer, like the text.
+type Status uint8
+
+// The statuses. Their numbers go into digests.
+const (
+	Found Status = iota
+	NoShard
+	Absent
+	Ambiguous // several headings match
+	NotText
+	NotJSON
+	TooManyLines // to be parsed as Markdown
+)
+
+// A span is the bytes of a text from one offset up to another.
+type span struct{ from, to int }
+
+// An Answer is what a question finds in one version of a shard.
+type Answer struct {
+	Status Status
+	Text   []byte // which may point into the content
+	spans  []span // where Text is from; an outline has none
+}
+
+// Editable reports whether the answer shows some of the shard as it is.
+func (a *Answer) Editable() bool { return len(a.spans) > 0 }
+
+// Digest returns what tells the answer from any other to its question.
+func (a *Answer) Digest() readgate.Digest {
+	hash := sha256.New()
+	hash.Write([]byte{byte(a.Status)})
+	hash.Write(a.Text)
+	return readgate.Digest(hash.Sum(nil))
+}
+
+// A Text is one version of a shard, ready for questions. It is not safe for concurrent use.
+type Text struct {
+	status  Status // Found, unless no question has an answer
+	content []byte // in UTF-8
+	start   int    // of what follows a byte-order mark
+
+	parsed   bool
+	headings []heading
+}
+
+// Of returns the text of a version. It keeps the content, and never changes it.
+func Of(doc readgate.Document) *Text {
+	if !doc.Exists {
+		return &Text{status: NoShard}
+	}
+	content, isText := charset.Decode(doc.ContentType, doc.Content)
+	if !isText {
+		return &Text{status: NotText}
+	}
+	return newText(content)
+}
+
+func newText(content []byte) *Text {
+	return &Text{content: content, start: len(content) - len(bytes.TrimPrefix(content, []byte("\ufeff")))}
+}
+
+// Ask answers a question.
+func (t *Text) Ask(question readgate.Question) Answer {
+	if t.status != Found {
+		return Answer{Status: t.status}
+	}
+	switch kind, text := question.Split(); kind {
+	case readgate.Section:
+		return t.section(text)
+	case readgate.Pointer:
+		return t.value(jsontext.Pointer(text))
+	case readgate.Lines, readgate.Line:
+		return t.lines([]byte(text), kind == readgate.Line)
+	default:
+		if members, ok := t.members(); ok {
+			return Answer{Text: members}
+		}
+		return t.outline()
+	}
+}
+
+// show returns the answer that consists of some spans.
+func (t *Text) show(spans ...span) Answer {
+	if len(spans) == 0 {
+		return Answer{Status: Absent}
+	}
+	text := t.content[spans[0].from:spans[0].to:spans[0].to]
+	for _, s := range spans[1:] {
+		text = append(text, t.content[s.from:s.to]...)
+	}
+	return Answer{Text: text, spans: spans}
+}
+
+// lines finds the lines that contain a text, or those that are nothing else. Neighbours make one span.
+func (t *Text) lines(text []byte, exactly bool) Answer {
+	var spans []span
+	for at := t.start; at < len(t.content); {
+		i := bytes.Index(t.content[at:], text)
+		if i < 0 {
+			break
+		}
+		line := t.lineAround(at + i)
+		switch at = line.to; {
+		case exactly && !bytes.Equal(withoutEnding(t.content[line.from:line.to]), text):
+		case len(spans) > 0 && spans[len(spans)-1].to == line.from:
+			spans[len(spans)-1].to = line.to
+		default:
+			spans = append(spans, line)
+		}
+	}
+	return t.show(spans...)
+}
+
+// lineAround returns the line that has an offset, with its ending.
+func (t *Text) lineAround(at int) span {
+	line := span{max(t.start, bytes.LastIndexByte(t.content[:at], '\n')+1), len(t.content)}
+	if i := bytes.IndexByte(t.content[at:], '\n'); i >= 0 {
+		line.to = at + i + 1
+	}
+	return line
+}
+
+func withoutEnding(line []byte) []byte { return bytes.TrimRight(line, "\r\n") }

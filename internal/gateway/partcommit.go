@@ -1,0 +1,191 @@
+package gateway
+
+// This file has the steps of a commit that concern the parts which its session has read.
+// A shard's parts share its subject, and so one claim that the sequencer checks.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/part"
+	"readgate/internal/replica"
+)
+
+// partReads are the counted reads of one shard's parts.
+type partReads struct {
+	reads  []session.Counted
+	oldest readgate.Position // of their versions
+
+	// These are set once the questions have been asked of a version. The text is kept only for a shard that is written.
+	version readgate.Position
+	checked []checkedPart
+	text    *part.Text
+}
+
+// addParts gives a subject the reads of its parts.
+func (s *subject) addParts(reads []session.Counted) {
+	s.parts = &partReads{reads: reads, oldest: oldestVersion(reads)}
+	for i := range reads {
+		if r := &reads[i]; r.AsOf > s.head.AsOf {
+			s.head = replica.Head{Version: r.Version, AsOf: r.AsOf}
+		}
+	}
+}
+
+func oldestVersion(reads []session.Counted) readgate.Position {
+	oldest := reads[0].Version
+	for i := 1; i < len(reads); i++ {
+		oldest = min(oldest, reads[i].Version)
+	}
+	return oldest
+}
+
+// partsMoved reports whether the shard is known to have been written since some part of it was read.
+func (s *subject) partsMoved() bool { return s.parts != nil && s.head.Version > s.parts.oldest }
+
+func (s *subject) checkedParts() []checkedPart {
+	if s.parts == nil {
+		return nil
+	}
+	return s.parts.checked
+}
+
+// appendStale adds the subject's stale reads: the whole, since fetching that replaces the parts too, or else each stale part.
+func (s *subject) appendStale(stale []readgate.Stale) []readgate.Stale {
+	if s.stale() {
+		return append(stale, readgate.Stale{Read: s.Read, Current: s.head.Version, By: s.head.By})
+	}
+	for _, p := range s.checkedParts() {
+		if p.stale != nil {
+			stale = append(stale, readgate.Stale{Read: p.stale.Read, Current: s.head.Version, By: s.head.By})
+		}
+	}
+	return stale
+}
+
+// checkParts asks the questions again of each shard that has moved, or that the commit changes.
+func (c *commit) checkParts(ctx context.Context) error {
+	in := inquiry{g: c.Gateway, pay: func(ctx context.Context, work int) error {
+		c.beforeWaiting()
+		c.bill.parts = work
+		return c.pay(ctx)
+	}}
+	for _, t := range c.targets { // first, since the inquiry may not afford all
+		if t.subject.parts != nil && t.changesBase() {
+			if err := c.checkPartsOf(ctx, &in, t.subject, t); err != nil {
+				return err
+			}
+		}
+	}
+	for i := range c.subjects {
+		if s := &c.subjects[i]; s.partsMoved() {
+			if err := c.checkPartsOf(ctx, &in, s, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkPartsOf does that for one shard. t is the write that changes it, or nil.
+func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *target) (err error) {
+	parts := s.parts
+	if parts.checked != nil && parts.version == s.head.Version {
+		return nil
+	}
+	c.beforeAsking()
+	parts.version = s.head.Version
+	if parts.checked, parts.text, err = in.check(ctx, parts.reads, parts.version); errors.Is(err, replica.ErrGone) {
+		parts.checked = nil
+		return c.overtake(ctx, s)
+	}
+	if t == nil {
+		parts.text = nil
+	}
+	for i := 0; i < len(parts.checked) && err == nil; i++ {
+		if p := &parts.checked[i]; p.stale != nil && s.head.Own && !s.replaced {
+			err = c.excuseParallel(ctx, in, s, p, t)
+		}
+	}
+	return err
+}
+
+// excuseParallel applies rule 12 to a part that has changed. It is not stale if it had the answer that was read until the
+// session's parallel commits came, unless this commit replaces all of it.
+func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p *checkedPart, t *target) error {
+	before, err := in.answerAt(ctx, p.stale.Subject, s.head.Before)
+	replacesAll := func(e readgate.Replacement) bool { return (&part.Answer{Text: []byte(e.Old)}).Digest() == before }
+	if before == "" || t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
+		return err
+	}
+	stale, err := in.firstChanged(ctx, p.reads, s.head.Before, before)
+	if err == nil && stale == nil {
+		p.stale = nil
+	}
+	return err
+}
+
+// confine has a write that no whole fetch permits keep within the parts that the session has been sent.
+// It reports whether there are any.
+func (c *commit) confine(t *target) bool {
+	var within []readgate.Question
+	for _, p := range t.subject.checkedParts() {
+		if t.Kind == readgate.Edit && p.editable && c.claimFetch(p.reads) {
+			within = append(within, p.reads[0].Question)
+		}
+	}
+	t.keepWithin(within)
+	return within != nil
+}
+
+// keepWithin sets the parts that the write may change, or nil for all, and forgets what was worked out for others.
+func (t *target) keepWithin(parts []readgate.Question) {
+	if !slices.Equal(parts, t.within) {
+		*t = target{Write: t.Write, subject: t.subject, base: t.base, within: parts}
+	}
+}
+
+// editParts composes a write that is confined.
+func (t *target) editParts(ctx context.Context) {
+	if t.edited, t.failure = t.subject.parts.text.Edit(ctx, t.Shard, t.within, t.Edits); t.failure == nil {
+		t.content = t.edited.Content()
+	}
+}
+
+// partsRestOn reports whether a confined write's parts are as they were in the version that it names.
+func (c *commit) partsRestOn(ctx context.Context, t *target) bool {
+	in := inquiry{g: c.Gateway, pay: func(context.Context, int) error { return nil }} // checkParts has paid for as much
+	return t.within != nil && *t.RestsOn < t.base.Version && !slices.ContainsFunc(t.subject.checkedParts(), func(p checkedPart) bool {
+		if !slices.Contains(t.within, p.reads[0].Question) {
+			return false
+		}
+		then, _ := in.answerAt(ctx, p.reads[0].Subject, *t.RestsOn) // in doubt it has changed
+		return then != p.answer
+	})
+}
+
+// advances applies rule 5 to the parts of a shard whose new content the session has not seen whole.
+func (c *commit) advances(t *target) (advances []event.Advance) {
+	if t.within != nil && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
+		advances = append(advances, event.Advance{Subject: t.subject.Subject})
+	}
+	after := t.edited
+	for _, p := range t.subject.checkedParts() {
+		if p.stale != nil || p.answer == "" {
+			continue
+		}
+		if after == nil {
+			after = &part.Edited{Text: part.Of(readgate.Document{Exists: true, ContentType: t.revision.ContentType, Content: t.content})}
+		}
+		subject := p.reads[0].Subject
+		answer := after.Ask(subject.Question)
+		if digest := answer.Digest(); digest != p.answer {
+			advances = append(advances, event.Advance{Subject: subject, Before: p.answer, Answer: digest, Permits: slices.Contains(after.Intact, subject.Question)})
+		}
+	}
+	return advances
+}

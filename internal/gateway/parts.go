@@ -1,0 +1,171 @@
+package gateway
+
+// A read of a part is current while its question has the same answer. It is recorded, delivered and settled like
+// any other read. This file has what differs: when the shard has moved, the question is asked again.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
+	"readgate/internal/replica"
+	"readgate/internal/storage/delta"
+)
+
+// InParts reports whether a shard may be read in parts, as far as this node knows.
+func (g *Gateway) InParts(shard string) bool {
+	m := g.Directory.Map()
+	return m != nil && m.Settings.Rules.Parts != "" && m.Settings.Rules.Parts.Match(shard)
+}
+
+// HasParts reports whether any shard may be.
+func (g *Gateway) HasParts() bool {
+	m := g.Directory.Map()
+	return m != nil && m.Settings.Rules.Parts != ""
+}
+
+const (
+	// maxInquiryWork is about a second's worth. A shard counts for minInquiryWork at least, since it may be on another node.
+	maxInquiryWork = 512 << 20
+	minInquiryWork = 512 << 10
+)
+
+// answer finds the read's part in the version that was recorded, and puts its digest in the receipt.
+func (r *Reading) answer(ctx context.Context) (delta.Body, error) {
+	if work := part.Work(r.read.Subject.Question) * r.doc.Size(); work > admission.SmallBytes {
+		wait.Before(ctx)
+		if err := charge(ctx, work); err != nil {
+			return delta.Body{}, err
+		}
+	}
+	answer := part.Of(r.g.cache.Whole(r.shard, r.doc)).Ask(r.read.Subject.Question)
+	r.Part, r.read.Answer = answer.Status, answer.Digest()
+	return delta.Whole(answer.Text), nil
+}
+
+// An inquiry asks the questions of one session again. Its work is bounded: a part
+// that it cannot afford to check is stale if its shard has moved, like a whole read.
+type inquiry struct {
+	g *Gateway
+	// pay is given the work so far, before each large shard is loaded.
+	pay           func(ctx context.Context, work int) error
+	work, counted int
+}
+
+// text returns a version of a shard, to be asked some questions. It returns nil if that would be too much work.
+func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate.Position, questions ...readgate.Question) (*part.Text, error) {
+	if in.counted >= maxInquiryWork {
+		return nil, ctx.Err()
+	}
+	doc, err := in.g.cache.Version(ctx, shard, version, admission.SmallBytes)
+	if err != nil {
+		return nil, err
+	}
+	work := part.Work(questions...) * doc.Size()
+	if in.counted+work > maxInquiryWork {
+		return nil, ctx.Err()
+	}
+	in.work, in.counted = in.work+work, in.counted+max(work, minInquiryWork)
+	if in.work > admission.SmallBytes {
+		wait.Before(ctx)
+		err = in.pay(ctx, in.work)
+	}
+	if err == nil && doc.Withheld() {
+		doc, err = in.g.cache.Version(ctx, shard, version, content.AnySize)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return part.Of(in.g.cache.Whole(shard, doc)), ctx.Err()
+}
+
+// answerAt returns the digest of a part in some version, or none if that version is out of reach.
+func (in *inquiry) answerAt(ctx context.Context, of readgate.Subject, version readgate.Position) (readgate.Digest, error) {
+	text, err := in.text(ctx, of.ID(), version, of.Question)
+	if errors.Is(err, replica.ErrGone) {
+		return "", nil
+	} else if text == nil {
+		return "", err
+	}
+	answer := text.Ask(of.Question)
+	return answer.Digest(), err
+}
+
+// firstChanged returns the oldest of one part's reads that may differ from its answer in a version, or nil.
+// Every read is checked, since an answer can change back. The answer is empty if it is not known.
+func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, version readgate.Position, answer readgate.Digest) (*session.Counted, error) {
+	for i := range reads {
+		r := &reads[i]
+		if r.Version >= version && r.Answer != session.Mixed {
+			continue
+		}
+		shown := r.Answer
+		if shown == "" && answer != "" { // its receipt is on its way, or lost
+			var err error
+			if shown, err = in.answerAt(ctx, r.Subject, r.Version); err != nil {
+				return nil, err
+			}
+		}
+		if shown != answer || answer == "" {
+			return r, nil
+		}
+	}
+	return nil, nil
+}
+
+// A checkedPart is what has become of one question.
+type checkedPart struct {
+	reads []session.Counted
+	// answer is the current one, or empty if it is not known. editable is set if it has text to edit.
+	answer   readgate.Digest
+	editable bool
+	stale    *session.Counted // the oldest read that had another answer
+}
+
+// check asks a version of a shard the questions of some reads.
+func (in *inquiry) check(ctx context.Context, reads []session.Counted, version readgate.Position) (parts []checkedPart, text *part.Text, err error) {
+	var questions []readgate.Question
+	for reads := range bySubject(reads) {
+		parts, questions = append(parts, checkedPart{reads: reads}), append(questions, reads[0].Question)
+	}
+	text, err = in.text(ctx, reads[0].ID(), version, questions...)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		p := &parts[i]
+		if text != nil {
+			answer := text.Ask(p.reads[0].Question)
+			p.answer, p.editable = answer.Digest(), answer.Editable()
+		}
+		p.stale, err = in.firstChanged(ctx, p.reads, version, p.answer)
+	}
+	return parts, text, err
+}
+
+// spareUnchangedParts takes out of some moved subjects the parts whose answers are as they were.
+func (g *Gateway) spareUnchangedParts(ctx context.Context, parts []session.Counted, moved map[readgate.Subject]replica.Head) error {
+	in := inquiry{g: g, pay: charge}
+	for reads := range byShard(parts) {
+		var version readgate.Position
+		for i := range reads {
+			version = max(version, moved[reads[i].Subject].Version)
+		}
+		if version == 0 {
+			continue
+		}
+		checked, _, err := in.check(ctx, reads, version)
+		if errors.Is(err, replica.ErrGone) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, p := range slices.DeleteFunc(checked, func(p checkedPart) bool { return p.stale != nil }) {
+			delete(moved, p.reads[0].Subject)
+		}
+	}
+	return nil
+}
