@@ -167,7 +167,7 @@ func (w *world) pause() {
 	}
 	if l := h.incarnation; l != nil {
 		w.logf("%v pauses for %v", h, d)
-		l.pause(d)
+		w.pauseProcess(l, d)
 		time.Sleep(d)
 	}
 }

@@ -36,7 +36,7 @@ const forever = 1000 * time.Hour
 
 // stallAtLocks makes production code lose the processor now and then, just before
 // it takes a mutex. Otherwise all that lies between two waits would be atomic.
-func stallAtLocks(probability float64, longest time.Duration) {
+func (w *world) stallAtLocks(probability float64, longest time.Duration) {
 	*beforeLock = func() {
 		if !chance(probability) {
 			return
@@ -47,6 +47,7 @@ func stallAtLocks(probability float64, longest time.Duration) {
 		// The network is shared, and must not stop with a process.
 		if strings.HasPrefix(frame.Function, "readgate/") && !strings.Contains(frame.Function, "memnet") && !strings.Contains(frame.Function, "sim/kernel") {
 			time.Sleep(spread(10*time.Microsecond, longest))
+			w.stallEnds[w.nanosOf(time.Now())] = true
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (w *world) tripAnswer() {
 			return
 		}
 		w.logf("%v pauses at an answer for %v", h, d)
-		l.pause(d)
+		w.pauseProcess(l, d)
 	}
 	time.Sleep(time.Second)
 	l.atWrite = nil
@@ -70,8 +70,9 @@ func (w *world) tripAnswer() {
 	}
 }
 
-func (l *incarnation) pause(d time.Duration) {
+func (w *world) pauseProcess(l *incarnation, d time.Duration) {
 	l.HeldUntilNanos = max(l.HeldUntilNanos, time.Now().Add(d).UnixNano())
+	w.stallEnds[l.HeldUntilNanos] = true
 }
 
 // closeSockets is for a process that has ended. It does nothing if there is none.

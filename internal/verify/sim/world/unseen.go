@@ -67,7 +67,7 @@ func (u *unseeing) putBehindFetch() {
 	u.slow = chance(0.5)
 	fetch, p := readRequest(history.Get, u.fetched), u.planPut(u.target)
 	fetch.body, fetch.blankLine = pick(nil, nil, []byte("{}")), chance(0.3)
-	conn, sent := u.pipeline(pick(0, spread(100*time.Microsecond, 100*time.Millisecond)), fetch, p.request())
+	conn, sent := u.pipeline(pick(0, spread(300*time.Microsecond, 3*time.Millisecond), spread(time.Millisecond, 100*time.Millisecond)), fetch, p.request())
 	if conn == nil || !sent[1].taken {
 		return
 	}
@@ -99,8 +99,8 @@ func (u *unseeing) dropFetch() {
 	if open { // the answer still lies in the socket
 		u.put(u.target)
 	}
-	// Once both sides have ended their streams, no kernel sends a reset. So this is beyond what a node can see if it has been told to close.
-	if chance(0.2) && !u.connections().saysClose {
+	// Once both sides have ended their streams, no kernel sends a reset. A node that has been told to close waits with its end only if it needs proof.
+	if chance(0.2) && (!u.connections().saysClose || u.stale && !fetch.followed) {
 		conn.CloseWrite()
 		time.Sleep(spread(time.Microsecond, time.Millisecond))
 	}
@@ -133,7 +133,7 @@ func (h *host) pauseIfAllowed() {
 	if l := h.incarnation; l != nil && allowed {
 		h.logf("%v pauses before a commit", h)
 		h.reach("commit left at a paused node")
-		l.pause(spread(150*time.Millisecond, time.Second))
+		h.pauseProcess(l, spread(150*time.Millisecond, time.Second))
 	}
 }
 
@@ -146,7 +146,9 @@ func (u *unseeing) retryAfterFetch() {
 	if chance(0.5) {
 		home.via.pauseIfAllowed()
 	}
-	first := home.breakOff(p)
+	newcomer := home
+	newcomer.pool = pick(nil, u.newPool()) // whose connection may wait in the listener's queue
+	first := newcomer.breakOff(p)
 	time.Sleep(spread(25*time.Millisecond, 200*time.Millisecond))
 	fetch := u.send(readRequest(history.Get, u.fetched))
 	if retry := home.send(p.request()); first.conn != nil && retry.conn != nil && retry.conn.process == l {

@@ -119,7 +119,7 @@ func (w *world) witness(conn *connection) {
 				x.PendingNanos = max(x.PendingNanos, w.nanosOf(almost.At)) // a large answer is recorded again before its last byte
 			}
 			if sent := (history.Op{Kind: x.Kind}); !x.taken {
-				hungUp := !trace.HungUp.IsZero() && x.written.Sub(trace.HungUp) > w.longestStall()
+				hungUp := !trace.HungUp.IsZero() && x.written.Sub(trace.HungUp) > w.blindFor(x)
 				if x.undelivered = hungUp || x.breaksOff; !x.undelivered {
 					w.decode(&sent, x.mcp, response, body)
 					x.undelivered = sent.Status != history.NoAnswer && !shows(&sent) || sent.Status == http.StatusNotModified && x.headers == ifAbsent
@@ -131,7 +131,7 @@ func (w *world) witness(conn *connection) {
 
 // seenPipelined reports whether a node must have seen that a request came before the answer ahead of it was complete.
 func (w *world) seenPipelined(ahead, x *exchange) bool {
-	return ahead.written.Sub(x.arrived) > w.longestStall() || !x.arrived.After(ahead.begun)
+	return ahead.written.Sub(x.arrived) > w.blindFor(ahead) || !x.arrived.After(ahead.begun)
 }
 
 // witnessArrival notes by when a commit or a reset has to count as arrived, and whether it can have done anything.
@@ -155,16 +155,18 @@ func (w *world) recordedAfter(x *exchange) time.Time {
 	if took > time.Second {
 		round = took * 2 / 3
 	}
-	return x.written.Add(-timing.PromptAnswer - round - w.longestStall())
+	return x.written.Add(-timing.PromptAnswer - round - w.blindFor(x))
 }
 
 // nanosOf converts a time that any host's clock has told.
 func (w *world) nanosOf(t time.Time) int64 { return w.began.UnixNano() + int64(t.Sub(w.began)) }
 
-// longestStall is how long a node may lose between its last look at a connection and its last write, and not notice.
-func (w *world) longestStall() time.Duration {
-	if w.faults == nil {
-		return time.Millisecond
+// blindFor returns how long before an answer's last write its node may have taken its last look at the connection, and not have noticed.
+// Simulated code takes no time, so the node can have stalled between the two only if a stall ended at the instant of that write.
+func (w *world) blindFor(x *exchange) time.Duration {
+	const pollAge = 200 * time.Microsecond
+	if w.stallEnds[w.nanosOf(x.written)] {
+		return timing.MaxBlindSpell + pollAge
 	}
-	return timing.MaxBlindSpell + time.Millisecond
+	return pollAge
 }

@@ -51,15 +51,16 @@ type world struct {
 	names      int
 	sharedPool *pool
 
-	clock    history.Clock
-	dialed   []*connection // with every request of the run
-	contents contents
-	began    time.Time
-	trace    bool
-	logger   *slog.Logger
-	logged   chan struct{} // is told of each line that a node logs
-	swapped  chan struct{} // and of each change of voters
-	reached  map[string]int
+	clock     history.Clock
+	dialed    []*connection // with every request of the run
+	contents  contents
+	stallEnds map[int64]bool // when a pause or a stall at a mutex has ended, in Unix nanoseconds
+	began     time.Time
+	trace     bool
+	logger    *slog.Logger
+	logged    chan struct{} // is told of each line that a node logs
+	swapped   chan struct{} // and of each change of voters
+	reached   map[string]int
 }
 
 // run plays out a seed inside a synctest bubble, and ends the program with its verdict.
@@ -67,7 +68,7 @@ func run(seed uint64, trace bool) {
 	seedRuntime(seed)
 	w := &world{
 		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
-		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{},
+		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{}, stallEnds: map[int64]bool{},
 	}
 	w.logger = w.newLogger()
 	w.logf("seed %d: %v", seed, &w.scenario)
@@ -79,7 +80,7 @@ func run(seed uint64, trace bool) {
 	go w.liftQuarantines()
 
 	if w.faults != nil {
-		stallAtLocks(w.stallChance, 50*time.Millisecond)
+		w.stallAtLocks(w.stallChance, 50*time.Millisecond)
 		w.background.Go(w.runChancer)
 	}
 	w.background.Go(w.runUnseeing)
@@ -94,7 +95,7 @@ func run(seed uint64, trace bool) {
 	}
 	w.stopping = true
 	w.background.Wait()
-	stallAtLocks(0, 0)
+	w.stallAtLocks(0, 0)
 
 	if !w.endsInDisaster {
 		w.audit()
