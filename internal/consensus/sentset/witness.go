@@ -31,6 +31,7 @@ func (l *Announcer) tellWitnesses(own event.SentSet) (addresses []string) {
 	if self < 0 || m.Nodes[self].MemberID != 0 {
 		return nil
 	}
+	//sim:probe sent set told to witnesses
 	wanted := max(1, m.Settings.Replicas/2)
 	for step := 1; step < len(m.Nodes); step++ {
 		n := &m.Nodes[(self+step)%len(m.Nodes)]

@@ -91,6 +91,7 @@ func (s *State) dropThrough(position readgate.Position) {
 
 // mend makes a pruned session usable, if it has every read since a reset arrived. The reset is at a later position.
 func (s *State) mend(at, arrived readgate.Position) {
+	//sim:plant doubted-reset-leaves-session-pruned skip if s.beforeNewest(0) > arrived
 	switch {
 	case !s.pruned:
 	case s.NewestLost() <= arrived:

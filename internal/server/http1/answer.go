@@ -156,6 +156,7 @@ func (a *Answer) Finish() (keep bool) {
 		c.linger()
 	case r.unread:
 		skipped := r.SkipBody()
+		//sim:plant get-with-body-hides-pipelining skip
 		r.LookBehind()
 		return skipped
 	}

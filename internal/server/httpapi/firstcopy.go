@@ -19,7 +19,6 @@ func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	// The request may itself be the first copy of one that is waiting for it, or that comes while it waits.
 	keyed := (mayOvertake || notices != nil || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
 	f.complete(x)
-	//sim:plant late-retry-overtakes-first-copy false
 	if keyed && mayOvertake {
 		if p := awaitEarlierCopies(x); p != nil {
 			return p

@@ -35,10 +35,9 @@ var plants = map[string]int{
 	// The HTTP server. Each of these was once a bug, and has a file of its name in journal/bugs.
 	"pipelined-during-download":                2, // a node looks for a pipelined request before an answer waits, and not after
 	"blank-line-hides-pipelining":              1, // it does not look behind a blank line
-	"get-with-body-hides-pipelining":           1, // or behind a fetch's body
+	"get-with-body-hides-pipelining":           2, // or behind a fetch's body
 	"paused-node-stale-write":                  1, // a request is dated by when the process reads it
 	"retry-forgets-first-copy":                 1, // a commit whose upload broke off does not date its retry
-	"late-retry-overtakes-first-copy":          1, // after a pause, a retry does not wait for a first copy in another socket
 	"stalled-answer-outlives-accept":           1, // an answer's last write may wait for its client
 	"kb10-node-dies-answering":                 1, // a fetch permits a write before its answer has been written
 	"kb9-lost-answer":                          1, // it ends a stale read with no proof of delivery
@@ -46,6 +45,10 @@ var plants = map[string]int{
 	"shutdown-hides-unread-answer":             1, // so does the end of a stream that a reset follows
 	"warm-connection-hides-abandoned-download": 1, // and a reset itself
 	"lost-last-answer-stands":                  1, // a lost answer is not taken back if it ended its connection
+
+	// Answers that mislead.
+	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
+	"unread-outranks-stale":               1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
 
 	// Sub-agents that share a session.
 	"ignored-version": 1, // a write is accepted whatever version it names

@@ -24,6 +24,7 @@ var probes = []string{
 	"retry dated by its first copy",
 	"commit waited for earlier copies",
 	"fetch not yet in a sent set",
+	"sent set told to witnesses",
 	"read shed",
 	"partition copied",
 	"replica behind the cut",

@@ -20,6 +20,10 @@ func (w *world) runCrossing() {
 			c.spendTwice(shard, notes)
 			continue
 		}
+		if w.settings.MaxReads < 10 && chance(0.2) {
+			c.mendAcrossFetch(shard, notes)
+			continue
+		}
 		if chance(0.25) {
 			c.appendAcrossWrites(teammate, shard, notes)
 			continue
@@ -48,6 +52,20 @@ func (c *client) fetchAcrossReset(shard string) (answered bool) {
 	c.read(history.Get, shard)
 	resetting.Wait()
 	return answered
+}
+
+// mendAcrossFetch reads until the session is pruned, and resets it across a fetch. After a 204 it must be usable.
+func (c *client) mendAcrossFetch(shard, notes string) {
+	for i := range c.settings.MaxReads + 1 {
+		c.read(history.Head, shardName(i))
+	}
+	if !c.fetchAcrossReset(shard) {
+		return
+	}
+	op := c.commit(c.planPut(notes))
+	if mayBePrunedAgain := c.config.SessionBytes < 1<<30 || c.vouched; op.Code == string(readgate.SessionPruned) && !mayBePrunedAgain {
+		c.failf("a reset got 204, and left its session pruned: %v", op)
+	}
 }
 
 // fetchAcrossCommit writes a shard while the answer to a second fetch of it waits (rules 5 and 8).

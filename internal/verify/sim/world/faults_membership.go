@@ -52,6 +52,7 @@ func (w *world) vouchInPlaceOf(gone *host) {
 			case waiting.GiveUp != "":
 				_ = n.GiveUpLongerLog(ctx, h.id) // it is tried again
 			case waiting.Command != "":
+				w.vouched = true
 				_ = n.Vouch(ctx, h.id) // likewise
 			}
 		})
@@ -66,6 +67,7 @@ func (w *world) vouchForOneOfAPair(h *host) {
 		unsound := slices.ContainsFunc(w.hosts, func(other *host) bool { return other != h && (other.lost || other.tainted) })
 		if !unsound && !w.twinned && waiting != nil && strings.Contains(waiting.Reason, "is one of a pair") {
 			w.reach("one of a pair vouched for")
+			w.vouched = true
 			_ = n.Vouch(ctx, h.id) // it is tried again
 		}
 	})

@@ -34,7 +34,7 @@ func (w *world) runUnseeing() {
 		if u.stale && !u.put(u.target) {
 			return
 		}
-		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch,
+		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch,
 			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.trustTag, u.resumeFetch, u.retryAfterFetch)()
 	}
 }
@@ -67,7 +67,8 @@ func (u *unseeing) putBehindFetch() {
 	u.slow = chance(0.5)
 	fetch, p := readRequest(history.Get, u.fetched), u.planPut(u.target)
 	fetch.body, fetch.blankLine = pick(nil, nil, []byte("{}")), chance(0.3)
-	conn, sent := u.pipeline(pick(0, spread(300*time.Microsecond, 3*time.Millisecond), spread(time.Millisecond, 100*time.Millisecond)), fetch, p.request())
+	inRound := spread(50*time.Microsecond, 2*time.Millisecond)
+	conn, sent := u.pipeline(pick(0, inRound, inRound, inRound, spread(time.Millisecond, 100*time.Millisecond)), fetch, p.request())
 	if conn == nil || !sent[1].taken {
 		return
 	}

@@ -43,6 +43,7 @@ type world struct {
 	keys    []*key // in the order of their first use
 	// firstDisk is node 0's from before it first ran, if the cluster began with it alone.
 	firstDisk *vfs.MemFS
+	vouched   bool // so every session may have been quarantined
 	tormented bool // no more faults will begin
 
 	stopping   bool // the agents are to finish
