@@ -48,7 +48,7 @@ var plants = map[string]int{
 
 	// Answers that mislead.
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
-	"unread-outranks-stale":               1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
+	"forgotten-span-hides-stale-reads":    1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
 
 	// Sub-agents that share a session.
 	"ignored-version": 1, // a write is accepted whatever version it names
