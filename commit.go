@@ -9,6 +9,7 @@ const (
 	Append                  // add to its end
 	Edit                    // replace passages of it
 	Delete
+	Add // change an integer in it
 )
 
 // A Write is one shard's part of a commit.
@@ -19,6 +20,7 @@ type Write struct {
 	ContentType string
 	Content     []byte        // of a Put or an Append
 	Edits       []Replacement // of an Edit, applied in order
+	Add         *Addition     // of an Add
 	// Text marks a Put whose content is UTF-8 whatever its type says, as an Append's and an Edit's always is.
 	Text bool
 	// Literal is set if the write's author has said that Content is meant exactly as it is.
@@ -42,6 +44,17 @@ const (
 
 // A Replacement swaps Old, which must occur exactly once, for New.
 type Replacement struct{ Old, New string }
+
+// An Addition changes the integer at a JSON pointer. The sum must keep to the bounds that are set.
+type Addition struct {
+	Pointer string `json:"pointer"`
+	Amount  int64  `json:"amount"`
+	Min     *int64 `json:"min,omitzero"`
+	Max     *int64 `json:"max,omitzero"`
+}
+
+// A Take moves any one shard from beneath a folder to the same name beneath another.
+type Take struct{ From, To string }
 
 // A Condition is the If-Match and If-None-Match of a write.
 type Condition struct{ Match, NoneMatch *Versions }
@@ -71,10 +84,14 @@ const (
 	NotYourTurn
 	// ReadsLost is only ever an Outcome's Observed. Outside observe mode it is the refusal SessionPruned.
 	ReadsLost
+	// These two tell the session a fact, which then counts as a read.
+	OutOfBounds
+	NothingToTake
 )
 
 var verdictCodes = [...]Code{
 	Accepted: "accepted", StaleRead: "stale_read", UnreadTarget: "unread_target", NotYourTurn: "not_your_turn", ReadsLost: SessionPruned,
+	OutOfBounds: "out_of_bounds", NothingToTake: "nothing_to_take",
 }
 
 // Code returns the verdict's name in answers.
@@ -85,7 +102,8 @@ type Outcome struct {
 	Verdict  Verdict
 	Position Position
 	Stale    []Stale  // for StaleRead
-	Shards   []string // for UnreadTarget and NotYourTurn
+	Shards   []string // for UnreadTarget, NotYourTurn and OutOfBounds
+	Taken    string   // for an accepted Take: the shard's new name
 	Replayed bool
 	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
 	Undelivered bool

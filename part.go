@@ -16,6 +16,8 @@ const (
 	Pointer QuestionKind = "pointer" // the JSON value at a pointer
 	Lines   QuestionKind = "lines"   // the lines that contain a text
 	Line    QuestionKind = "line"    // the lines that equal a text
+	// Bounds asks whether an Addition breaks its bounds. Only the verdict OutOfBounds answers it.
+	Bounds QuestionKind = "add"
 )
 
 // Of returns the question of this kind about a text.

@@ -12,6 +12,9 @@ const (
 	EditMismatch       Code = "edit_mismatch"
 	VersionNeeded      Code = "version_needed"
 	AmbiguousWrite     Code = "ambiguous_write"
+	WrongFormat        Code = "wrong_format"
+	NameInUse          Code = "name_in_use"
+	BadRequest         Code = "bad_request"
 	TooLarge           Code = "too_large"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
 	Cancelled          Code = "cancelled"    // by its client, with a notice

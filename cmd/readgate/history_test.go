@@ -77,7 +77,7 @@ func TestRevertToADeletionThatHistoryNoLongerLists(t *testing.T) {
 	deletion := versionIn(typeIn(t, "", "^Deleted", "rm", "lock"))
 	for i := range 10_000 {
 		_, err := n.Gateway().Commit(t.Context(), gateway.CommitRequest{
-			Session: "ann", Scope: readgate.ScopeCommit, Blind: true, Writes: []readgate.Write{{Shard: "lock", Content: fmt.Append(nil, i)}},
+			Session: "ann", Scope: readgate.ScopeCommit, Forced: true, Writes: []readgate.Write{{Shard: "lock", Content: fmt.Append(nil, i)}},
 		})
 		must(t, err)
 	}

@@ -37,7 +37,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	if folders != nil {
 		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})
 	}
-	if len(folders) > maxFolders && !c.Blind || len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
+	if len(folders) > maxFolders && !c.Forced || len(folders)*(len(touch.Body)+len(touch.Owner)) > maxEventBytes {
 		return &judgement{refusal: tooLarge("The commit creates or deletes shards in more than %d folders, counting those above them; write fewer in one commit.", maxFolders)}, nil
 	}
 	c.bill.folders = len(folders) * admission.EventWork
@@ -67,6 +67,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	}
 
 	j := &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}, events: make([]event.Event, 0, len(c.targets)+1)}
+	if c.Take != nil {
+		j.outcome.Taken = c.Writes[1].Shard
+	}
 	for _, t := range c.targets {
 		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
 		if t.revision.Form == event.Staged {
@@ -116,7 +119,7 @@ func (c *commit) touched() (folders map[string]struct{}) {
 		if folders == nil {
 			folders = map[string]struct{}{"": {}}
 		}
-		if len(folders) > maxFolders && !c.Blind {
+		if len(folders) > maxFolders && !c.Forced {
 			break
 		}
 		for rest := t.Shard; strings.Contains(rest, "/"); {

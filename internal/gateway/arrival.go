@@ -197,7 +197,7 @@ func (c *commit) fenceAt(ctx context.Context, barrier, atLeast readgate.Position
 	c.dateArrival()
 	//sim:plant arrival-when-looked-at insert c.span.Reached(barrier)
 	switch {
-	case c.Blind: // its session never reads
+	case c.Forced: // its session never reads
 		c.span.Confirm(barrier)
 	case c.barrier.known():
 		c.span.Bound(barrier, c.barrier.span.Vague())

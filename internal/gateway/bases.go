@@ -24,7 +24,7 @@ const maxUnchargedBytes = 1 << 20
 var errOvertaken = errors.New("the version to write over has been replaced")
 
 // changesBase reports whether the write is made from its base's content.
-func (t *target) changesBase() bool { return t.Kind == readgate.Append || t.Kind == readgate.Edit }
+func (t *target) changesBase() bool { return t.Kind != readgate.Put && t.Kind != readgate.Delete }
 
 // needsBase reports whether the write cannot be judged without its base's content.
 func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.MayBeBase64 != 0 }
@@ -114,7 +114,7 @@ func (c *commit) loadBase(ctx context.Context, t *target, maxBytes int) error {
 	if errors.Is(err, replica.ErrGone) {
 		err = c.overtake(ctx, s)
 	}
-	*t = target{Write: t.Write, subject: s, base: base}
+	*t = target{Write: t.Write, subject: s, base: base, blind: t.blind, within: t.within}
 	return err
 }
 

@@ -54,6 +54,7 @@ func chargeForWhole(ctx context.Context, doc *content.Document) error {
 type bill struct {
 	pass                                 *admission.Pass
 	writes, reads, parts, bases, folders int
+	search                               int // of a take
 	// resent is set if the commit may be in the log without the gateway having heard.
 	resent bool
 }
@@ -93,7 +94,7 @@ func (c *commit) admit(ctx context.Context) error {
 // pay returns when the commit may do all the work on its bill.
 func (c *commit) pay(ctx context.Context) error {
 	b := &c.bill
-	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.folders, c.beforeWaiting))
+	return b.refusal(b.pass.Work(ctx, b.writes+b.reads+b.parts+b.bases+b.search+b.folders, c.beforeWaiting))
 }
 
 // payForReads charges for the reads in the commit's view, if there are more than before.

@@ -96,6 +96,9 @@ type commit struct {
 	view     *replica.View
 	subjects []subject
 	targets  []*target
+	// repeated are the facts that it asks for again, which its view lacks.
+	repeated []readgate.Subject
+	taking   *taking // set for a take
 	// readSet stands for the rest of the subjects, if there are many.
 	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.
@@ -136,7 +139,10 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), digest(request.Writes, strongHash)
+		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), digest(request.Writes, request.Take, strongHash)
+	}
+	if request.Take != nil {
+		c.taking = new(taking)
 	}
 	return c
 }
@@ -162,7 +168,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 		case len(a.answer.Rejection) > 0:
 			return c.finishRejected(a.answer.Rejection, a.answer.Position)
 		case a.answer.Status == sequencer.Placed && !a.deferred:
-			return c.finish(a.judgement, a.answer.Position)
+			return c.finish(ctx, a.judgement, a.answer.Position)
 		default:
 			c.attempt, c.err = nil, c.catchUp(ctx, a.answer)
 		}
@@ -243,6 +249,9 @@ func (c *commit) begin(ctx context.Context) error {
 
 // catchUp refreshes whatever the sequencer could not confirm.
 func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
+	if c.taking != nil {
+		c.taking.answered = max(c.taking.answered, answer.Position)
+	}
 	if !c.span.Closed() {
 		if answer.Status == sequencer.Behind {
 			barrier := answer.Barrier

@@ -26,6 +26,7 @@ type target struct {
 	// within, if not nil, are the parts that it must keep to. edited is then the result.
 	within []readgate.Question
 	edited *part.Edited
+	blind  bool // it needs no read, and its session has no whole fetch of the shard
 
 	content      []byte // the shard's content after it
 	failure      error  // in place of content
@@ -35,6 +36,11 @@ type target struct {
 
 // compose works out each shard's new content, or why there is none.
 func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
+	if c.Take != nil && len(c.targets) > 0 {
+		if err := c.carry(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for _, t := range c.targets {
 		if shown := c.shown(t.base.Version); !holds(t.Condition, &t.base.Document, shown) {
 			return &readgate.Refusal{
@@ -56,8 +62,13 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
 			return refusal, nil
 		}
-		if t.failure != nil {
+		if errors.Is(t.failure, errOutOfBounds) {
+			continue // a refusal of a later write outranks it
+		} else if t.failure != nil {
 			return nil, t.failure
+		}
+		if refusal := c.spoilsJSON(t); refusal != nil {
+			return refusal, nil
 		}
 		total += len(t.content)
 		switch {
@@ -98,6 +109,10 @@ func (t *target) compose(ctx context.Context) {
 	}
 	if t.within != nil {
 		t.editParts(ctx)
+		return
+	}
+	if t.Kind == readgate.Add {
+		t.add()
 		return
 	}
 	text, refusal := t.baseText()

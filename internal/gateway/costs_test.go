@@ -31,7 +31,7 @@ func largeShards(t *testing.T, count int) (cold *gateway.Gateway, names []string
 }
 
 func blind(ctx context.Context, g *gateway.Gateway, writes ...readgate.Write) (readgate.Outcome, error) {
-	return g.Commit(ctx, gateway.CommitRequest{Session: readgate.SystemSession("test"), Blind: true, Writes: writes})
+	return g.Commit(ctx, gateway.CommitRequest{Session: readgate.SystemSession("test"), Forced: true, Writes: writes})
 }
 
 func codeOf(err error) readgate.Code {

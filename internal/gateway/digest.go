@@ -7,6 +7,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/part"
 	"readgate/internal/net/wire"
 )
 
@@ -24,12 +25,17 @@ func (c *commit) matches(held *event.Outcome) bool {
 	if held.Strong || held.Internal {
 		return held.Digest == c.digest
 	}
-	return held.Digest == digest(c.Writes, format4Hash)
+	return held.Digest == digest(c.Writes, c.Take, format4Hash)
 }
 
 // digest tells one request from another that reuses its key.
-func digest(writes []readgate.Write, hash func([]byte) [16]byte) [16]byte {
+func digest(writes []readgate.Write, take *readgate.Take, hash func([]byte) [16]byte) [16]byte {
 	c := wire.Writer(make([]byte, 0, 128))
+	if take != nil {
+		c.String(new(string)) // no write has an empty name
+		c.String(&take.From)
+		c.String(&take.To)
+	}
 	for i := range writes {
 		w := &writes[i]
 		sum := hash(w.Content)
@@ -40,6 +46,9 @@ func digest(writes []readgate.Write, hash func([]byte) [16]byte) [16]byte {
 		for j := range wire.Len(&c, &w.Edits) {
 			c.String(&w.Edits[j].Old)
 			c.String(&w.Edits[j].New)
+		}
+		if w.Kind == readgate.Add {
+			c.String(new(string(part.BoundsOf(w.Add))))
 		}
 		var condition readgate.Condition
 		if w.Condition != nil {

@@ -19,7 +19,7 @@ func TestKeysDigestIsSHA256AndFormat4sStillMatches(t *testing.T) {
 	if c.digest != [16]byte(want[:]) {
 		t.Errorf("the digest is %x, want %x", c.digest, want[:16])
 	}
-	weak := digest(writes, format4Hash)
+	weak := digest(writes, nil, format4Hash)
 	if !c.matches(&event.Outcome{Digest: weak}) || c.matches(&event.Outcome{Digest: weak, Strong: true}) {
 		t.Error("XXH3 must match an outcome of format 4, and no other")
 	}

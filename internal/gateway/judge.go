@@ -108,12 +108,18 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 		return nil, errUnavailable
 	case c.cancelled():
 		return &judgement{refusal: errCancelled}, nil
-	case c.isObserved():
-		return c.judgeObserved(ctx)
-	case c.view.Pruned && !c.Blind:
+	case c.view.Pruned && !c.Forced && !c.isObserved():
 		return &judgement{refusal: errPruned}, nil
 	}
-	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil }) {
+	if c.Take != nil && !c.onlyRejects {
+		if refusal, err := c.choose(ctx); refusal != nil || err != nil {
+			return &judgement{refusal: refusal}, err
+		}
+	}
+	if c.isObserved() {
+		return c.judgeObserved(ctx)
+	}
+	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) {
 		if err := c.queueIfOvertaken(ctx); err != nil {
 			return nil, err
 		}
@@ -127,13 +133,13 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 
 func (c *commit) judgeReads(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
-	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Blind { return c.rejectUnproved(), nil }
-	//sim:plant forgotten-span-hides-stale-reads insert if c.view.Partial && !c.Blind { return c.rejectUnproved(), nil }
+	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
+	//sim:plant forgotten-span-hides-stale-reads insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
 		return rejectStale(stale), err
 	}
-	if c.view.Partial && !c.Blind {
+	if c.view.Partial && !c.Forced {
 		return c.rejectUnproved(), nil
 	}
 	return c.judgeWrites(ctx)
@@ -183,6 +189,9 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
+	}
+	if j := c.rejectForFact(); j != nil {
+		return j, nil
 	}
 	return c.acceptInTurn(ctx)
 }

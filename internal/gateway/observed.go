@@ -56,7 +56,7 @@ func (g *Gateway) Observed(ctx context.Context) (observe.Report, error) {
 
 // isObserved reports whether the commit is to be applied whatever its reads were.
 func (c *commit) isObserved() bool {
-	return !c.Blind && !c.reset && (c.Observe || c.judgedBy.Observe)
+	return !c.Forced && !c.reset && (c.Observe || c.judgedBy.Observe)
 }
 
 // judgeObserved accepts the commit, and notes the verdict that it would otherwise have had.
@@ -77,12 +77,15 @@ func (c *commit) judgeObserved(ctx context.Context) (*judgement, error) {
 		refusal, err = c.compose(ctx)
 	}
 	if errors.Is(err, errOvertaken) {
-		return c.judgeObserved(ctx)
+		return c.judge(ctx)
 	} else if err != nil {
 		return nil, err
 	}
 	if refusal != nil {
 		return &judgement{refusal: refusal}, nil
+	}
+	if j := c.rejectForFact(); j != nil {
+		return j, nil
 	}
 	j, err := c.accept(ctx)
 	if err != nil {

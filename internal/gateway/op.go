@@ -18,7 +18,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")
-		assert.That(!c.view.Pruned && !c.view.Partial || c.reset || c.Blind || c.isObserved(), "an accepted commit's reads are known in full")
+		assert.That(!c.view.Pruned && !c.view.Partial || c.reset || c.Forced || c.isObserved(), "an accepted commit's reads are known in full")
 	} else {
 		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
 	}
@@ -37,7 +37,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	evidence := &sequencer.Commit{
 		Began:   c.born,
-		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Blind,
+		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Forced,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
 		Fetches: c.fetches, Staged: j.staged, Rules: sequencer.Under(c.judgedBy), Right: c.allowedBy,
 		Insists: c.insists,
@@ -90,7 +90,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
 		for _, t := range c.targets {
-			if slices.Contains(j.unseen, t) || t.within != nil {
+			if slices.Contains(j.unseen, t) || t.within != nil || t.blind || t.Shard == j.outcome.Taken {
 				decision.Advanced = append(decision.Advanced, c.advances(t)...)
 				continue
 			}
@@ -100,5 +100,6 @@ func (c *commit) decision(j *judgement) event.Decision {
 			}
 		}
 	}
+	decision.Blind = c.blindEffects(j, &decision)
 	return decision
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // finish answers with a judgement that the sequencer has placed.
-func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, error) {
+func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position) (readgate.Outcome, error) {
 	if j.refusal != nil {
 		return readgate.Outcome{}, j.refusal
 	}
@@ -18,6 +18,11 @@ func (c *commit) finish(j *judgement, at readgate.Position) (readgate.Outcome, e
 			if c.cache.WantsSuccessor(t.subject.id, t.base) {
 				c.cache.Keep(t.subject.id, t.written(at))
 			}
+		}
+	}
+	if c.isNews(j.outcome.Fact) {
+		if err := c.tell(ctx, j.outcome.Fact, at); err != nil {
+			return readgate.Outcome{}, err
 		}
 	}
 	outcome := c.outcome(&j.outcome, at)
@@ -60,6 +65,11 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 		if err := c.fetchAttached(ctx, held); err != nil {
 			return readgate.Outcome{}, err
 		}
+		if held.Fact != nil && !c.onlyRejects {
+			if err := c.tell(ctx, held.Fact, c.view.Decided); err != nil {
+				return readgate.Outcome{}, err
+			}
+		}
 		return c.outcome(held, c.view.Decided), nil
 	}
 }
@@ -71,7 +81,7 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcom
 		}
 	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards,
+		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Taken: o.Taken,
 		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
 	}
 }

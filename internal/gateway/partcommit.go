@@ -75,7 +75,7 @@ func (c *commit) checkParts(ctx context.Context) error {
 		return c.pay(ctx)
 	}}
 	for _, t := range c.targets { // first, since the inquiry may not afford all
-		if t.subject.parts != nil && t.changesBase() {
+		if t.subject.parts != nil && (t.changesBase() || c.Take != nil) {
 			if err := c.checkPartsOf(ctx, &in, t.subject, t); err != nil {
 				return err
 			}
@@ -170,7 +170,7 @@ func (c *commit) partsRestOn(ctx context.Context, t *target) bool {
 
 // advances applies rule 5 to the parts of a shard whose new content the session has not seen whole.
 func (c *commit) advances(t *target) (advances []event.Advance) {
-	if t.within != nil && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
+	if (t.within != nil || c.needsNoRead(t)) && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
 		advances = append(advances, event.Advance{Subject: t.subject.Subject})
 	}
 	after := t.edited
@@ -179,7 +179,7 @@ func (c *commit) advances(t *target) (advances []event.Advance) {
 			continue
 		}
 		if after == nil {
-			after = &part.Edited{Text: part.Of(readgate.Document{Exists: true, ContentType: t.revision.ContentType, Content: t.content})}
+			after = &part.Edited{Text: part.Of(readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content})}
 		}
 		subject := p.reads[0].Subject
 		answer := after.Ask(subject.Question)

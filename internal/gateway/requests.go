@@ -53,13 +53,15 @@ type Page struct {
 }
 
 // A CommitRequest asks for writes to be applied together. Each names a
-// different shard. The gateway keeps none of its memory after Commit returns.
+// different shard. The gateway keeps none of its memory after Commit returns, except a Take and each Addition.
 type CommitRequest struct {
 	Session string
 	Named   Named
 	Scope   readgate.Scope
 	Key     string // the idempotency key, if any
 	Writes  []readgate.Write
+	// Take, if set, stands in place of the writes. FetchTaken makes the answer to one that is accepted.
+	Take *readgate.Take
 	// CommandKey stands in for a Key that is empty. An operator's command makes it up for its own repeats. The
 	// operator cannot ask for its outcome, and so can still call the commit off by hanging up, as one without a key.
 	CommandKey string
@@ -67,9 +69,9 @@ type CommitRequest struct {
 	Call event.CallID
 	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
 	AskForVersions bool
-	// Blind marks an operator's commit, which rests on no reads, waits for no
+	// Forced marks an operator's commit, which rests on no reads, waits for no
 	// turn and may replace any shard. Session must be a system session that never reads.
-	Blind bool
+	Forced bool
 	// Observe puts the commit in observe mode, even if the cluster is not.
 	Observe bool
 	// Arrived is as in a ReadRequest.

@@ -58,7 +58,7 @@ func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
 		return &judgement{refusal: ErrRestored}, nil
 	case c.quarantined() && !c.reset:
 		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
-	case c.view.Quarantined && !c.Blind && !c.reset:
+	case c.view.Quarantined && !c.Forced && !c.reset:
 		// The quarantine has been lifted since the view was taken. A refusal could no longer keep the session pruned.
 		if !c.span.Closed() {
 			return &judgement{deferred: true}, nil
@@ -71,7 +71,7 @@ func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
 
 // quarantined reports whether the session may be pruned for no other reason than that the cluster was restored.
 func (c *commit) quarantined() bool {
-	return c.view.Pruned && !c.Blind && c.Directory.Map().Settings.Restored
+	return c.view.Pruned && !c.Forced && c.Directory.Map().Settings.Restored
 }
 
 // keepPruned has a session that the quarantine refuses stay pruned once that is lifted. Replicas

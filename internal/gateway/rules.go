@@ -96,5 +96,5 @@ func (c *commit) scope() readgate.Scope {
 
 // takesTurns reports whether the commit has a place in the queues for contended shards.
 func (c *commit) takesTurns() bool {
-	return !c.Blind && c.judgedBy != nil && !c.judgedBy.NoTurns && !c.isObserved()
+	return !c.Forced && c.judgedBy != nil && !c.judgedBy.NoTurns && !c.isObserved()
 }

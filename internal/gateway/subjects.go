@@ -143,8 +143,14 @@ func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects 
 // siftAgain brings all that is known of a large read set up to a position.
 func (c *commit) siftAgain(ctx context.Context, atLeast readgate.Position) error {
 	//sim:probe large read set sifted again
-	c.gather(ctx, atLeast)
+	err := c.gatherAsOf(ctx, atLeast)
 	c.checked = true
+	return err
+}
+
+// gatherAsOf is gather, but knows every subject as of a position.
+func (c *commit) gatherAsOf(ctx context.Context, atLeast readgate.Position) error {
+	c.gather(ctx, atLeast)
 	var behind []*subject
 	for i := range c.subjects {
 		if s := &c.subjects[i]; s.head.AsOf < atLeast {

@@ -45,8 +45,8 @@ func (c *commit) labelOverflows(t *target) bool {
 // contentType returns the type of the version that the write makes.
 func (c *commit) contentType(t *target) string {
 	contentType := cmp.Or(t.ContentType, t.base.ContentType, defaultContentType)
-	if t.Kind == readgate.Put && !t.Text {
-		if c.Blind && t.ContentType == "" { // an operator's file, of which only the bytes tell
+	if t.Kind == readgate.Put && !t.Text || t.Kind == readgate.Add {
+		if c.Forced && t.ContentType == "" { // an operator's file, of which only the bytes tell
 			return charset.Refit(contentType, t.content)
 		}
 		return contentType

@@ -64,7 +64,7 @@ func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
 func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err error) {
 	switch {
 	case !c.takesTurns() || outcome.Replayed:
-	case err != nil:
+	case err != nil, outcome.Verdict == readgate.OutOfBounds, outcome.Verdict == readgate.NothingToTake:
 		c.Turns.Failed(c.CommitRequest.Session, c.Writes)
 	default:
 		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome)

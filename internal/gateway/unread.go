@@ -15,7 +15,9 @@ import (
 // unread returns the shards that exist, and that the session would write unseen.
 func (c *commit) unread() (shards []string) {
 	for _, t := range c.targets {
-		if !t.base.Exists || c.Blind || t.subject.createdInParallel() && !c.inDoubt() || c.claimFetch(t.subject.reads) {
+		if t.blind = false; c.needsNoRead(t) {
+			t.blind = !c.claimFetch(t.subject.reads)
+		} else if !t.base.Exists || c.Forced || t.subject.createdInParallel() && !c.inDoubt() || c.claimFetch(t.subject.reads) {
 			t.keepWithin(nil)
 		} else if !c.confine(t) {
 			shards = append(shards, t.Shard)

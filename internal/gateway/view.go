@@ -12,7 +12,7 @@ import (
 
 // firstLook takes the session's latest reads, unless they may be from after the commit's arrival.
 func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error {
-	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Blind {
+	if err := c.lookAtLatest(ctx, atLeast); err != nil || c.hasOutcome() || c.Forced {
 		return err
 	}
 	if c.dateArrival(); c.view.Changed <= c.span.From() && !c.forgettable() {
@@ -54,6 +54,7 @@ func (c *commit) adoptView(ctx context.Context) error {
 	if err := c.awaitHangUp(ctx); err != nil || c.reset {
 		return err
 	}
+	c.setAsideRepeats()
 	if c.inDoubt() {
 		for i := range c.view.Reads {
 			r := &c.view.Reads[i]

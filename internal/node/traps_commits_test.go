@@ -233,13 +233,13 @@ func TestAppendSentAgainAfterA410AddsToWhatIsThere(t *testing.T) {
 			agent get excess               => v0 absent
 			agent append gone LONG key=a   => session_pruned
 			agent append kept LONG key=b   => session_pruned
-			agent append unread LONG key=c => session_pruned
+			agent append unread LONG key=c scope=commit => session_pruned
 			owner delete gone              => accepted v2
 			agent reset                    => done
 			agent get kept                 => v1 old
 			agent append gone LONG key=a   => accepted v3
 			agent append kept LONG key=b   => accepted v4
-			agent append unread LONG key=c => unread_target unread
+			agent append unread LONG key=c scope=commit => unread_target unread
 			auditor get gone               => v3 LONG
 			auditor get kept               => v4 oldLONG
 			auditor get unread             => v1 old`)

@@ -126,7 +126,7 @@ func TestALateBatchOfARestoreIsRefusedThoughItsNodeThinksTheClusterClosed(t *tes
 		late := (leader + 1) % 3
 		restore := func() error {
 			_, err := c.Nodes[late].Gateway().Commit(t.Context(), gateway.CommitRequest{
-				Session: readgate.SystemSession("restore"), Scope: readgate.ScopeCommit, Blind: true, Writes: []readgate.Write{{Shard: "budget", Content: []byte("old")}},
+				Session: readgate.SystemSession("restore"), Scope: readgate.ScopeCommit, Forced: true, Writes: []readgate.Write{{Shard: "budget", Content: []byte("old")}},
 			})
 			return err
 		}

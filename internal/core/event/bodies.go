@@ -99,6 +99,9 @@ type Read struct {
 	Fetch bool
 	// Call is set if the client can cancel the read.
 	Call Call
+	// Fact is set if the session is about to be told the outcome at position Outcome, and not the present.
+	Fact    *Fact
+	Outcome readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -107,6 +110,12 @@ func (r *Read) Fields(c *wire.Codec) {
 	c.Bool(&r.Fetch)
 	r.Call.added(c, 1)
 	r.reachFields(c)
+	if c.Added(3, r.Fact != nil) {
+		wire.Optional(c, &r.Fact)
+		wire.Int(c, &r.Outcome)
+	} else if c.Reading() {
+		r.Fact = nil
+	}
 }
 
 // An Effect is what a decision does to its session's reads.
@@ -142,6 +151,7 @@ type Decision struct {
 	Refetched ShardFilter
 	// Advanced has the parts that an accepted commit has changed, of shards that are not in Written.
 	Advanced []Advance
+	Blind    *Blind
 }
 
 // Fields implements wire.Message.
@@ -172,6 +182,11 @@ func (d *Decision) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		d.Advanced = nil
 	}
+	if c.Added(10, d.Blind != nil) {
+		wire.Optional(c, &d.Blind)
+	} else if c.Reading() {
+		d.Blind = nil
+	}
 }
 
 // An Outcome is what a key is remembered by.
@@ -192,6 +207,9 @@ type Outcome struct {
 	Attached *BlobID
 	// Undelivered is as in readgate.Outcome.
 	Undelivered bool
+	// Taken is as in readgate.Outcome. Fact is what OutOfBounds or NothingToTake tells.
+	Taken string
+	Fact  *Fact
 }
 
 // Fields implements wire.Message.
@@ -230,6 +248,13 @@ func (o *Outcome) Fields(c *wire.Codec) {
 	}
 	if undelivered := c.Added(5, o.Undelivered); c.Reading() {
 		o.Undelivered = undelivered
+	}
+	if c.Reading() {
+		o.Taken, o.Fact = "", nil
+	}
+	if c.Added(6, o.Taken != "" || o.Fact != nil) {
+		c.String(&o.Taken)
+		wire.Optional(c, &o.Fact)
 	}
 }
 

@@ -56,7 +56,7 @@ func (s *Sequencer) reject(op *Op, moved []int) []byte {
 		}
 	}
 	//sim:probe commit rejected by the leader
-	outcome.Verdict, outcome.Shards = readgate.StaleRead, nil
+	outcome.Verdict, outcome.Shards, outcome.Taken, outcome.Fact = readgate.StaleRead, nil, "", nil
 	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome)}
 	e.Body, c.Retires = wire.Marshal(&decision), false
 	op.Events[0], op.Events = *e, op.Events[:1]

@@ -139,6 +139,11 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	//sim:plant skipped-read-record insert if at%16 == 0 { return }
 	s.advance(h, at)
 	s.changed = at
+	if read.Fact != nil {
+		s.learn(at, read.Outcome, read.Fact)
+		s.enforceLimit(h.MaxReads)
+		return
+	}
 	r := record{
 		Subject: read.Subject, version: version, first: at, last: at,
 		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
@@ -233,13 +238,18 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 		s.retire(at, validated)
 		s.disown(max(d.View, d.Doubted))
 	default:
-		for p := range s.pages.all() {
-			p.decide(at, validated)
+		if d.Decides() {
+			for p := range s.pages.all() {
+				p.decide(at, validated)
+			}
 		}
 		if d.Effect == event.Accepted {
 			s.accepted = at
 			s.wrote(at, d, validated)
 			s.advanceParts(at, d.Advanced, validated)
+			if d.Blind != nil {
+				s.wroteBlind(at, d.Blind, validated)
+			}
 		}
 	}
 	if d.Effect == event.Accepted || d.Effect == event.AcceptedOnly {
@@ -306,10 +316,10 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 	for _, shard := range d.Written {
 		superseded := func(r *record) bool { return validated(r) || r.written() && !slices.Contains(d.Interrupted, shard) }
 		subject := readgate.Subject{Name: shard}
-		crowd, refetched := s.crowdAfterWrite(subject), s.isRefetched(subject)
+		crowd, refetched, decided := s.crowdAfterWrite(subject), s.isRefetched(subject), s.decisionOfWrite(at, d, subject, superseded)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
 		s.endParts(subject, at, superseded)
-		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: at, fetched: true, refetched: refetched, crowd: crowd})
+		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd})
 	}
 }
 

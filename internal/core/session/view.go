@@ -59,6 +59,7 @@ type Counted struct {
 	RequestID event.RequestID
 	Fetched   bool // it entitles the session to write the shard
 	Refetched bool // the session has fetched some version of the shard twice
+	Fact      bool // it is the answer to an add or a take, which repeating that replaces
 	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
@@ -129,7 +130,7 @@ func merge(many, few []Counted) []Counted {
 
 func (s *State) counted(r *record, arrival readgate.Position) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, RequestID: r.requestID, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: r.isFact(), RequestID: r.requestID, Crowd: r.crowd.size()}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {
 			r.id = r.ID()
@@ -185,6 +186,7 @@ func (v *View) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Until)
 		c.Bool(&r.Fetched)
 		c.Bool(&r.Refetched)
+		c.Bool(&r.Fact)
 		c.Bool(&r.Retired)
 		wire.Int(c, &r.Crowd)
 		r.RequestID.Fields(c)

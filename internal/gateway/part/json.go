@@ -52,16 +52,27 @@ func (t *Text) value(pointer jsontext.Pointer) Answer {
 	if d == nil {
 		return Answer{Status: NotJSON}
 	}
-tokens:
 	for token := range pointer.Tokens() {
-		for key := range keys(d) {
-			if key == token {
-				continue tokens
-			}
+		if !enter(d, token) {
+			return t.show()
 		}
-		return t.show()
 	}
+	return t.show(t.next(d))
+}
+
+// enter moves the decoder to a member of its next value, and reports whether there is one.
+func enter(d *jsontext.Decoder, token string) bool {
+	for key := range keys(d) {
+		if key == token {
+			return true
+		}
+	}
+	return false
+}
+
+// next returns the span of the decoder's next value.
+func (t *Text) next(d *jsontext.Decoder) span {
 	value, _ := d.ReadValue()
 	end := t.start + int(d.InputOffset())
-	return t.show(span{end - len(value), end})
+	return span{end - len(value), end}
 }

@@ -68,6 +68,7 @@ const (
 	NotText
 	NotJSON
 	TooManyLines // to be parsed as Markdown
+	OutOfBounds
 )
 
 // A span is the bytes of a text from one offset up to another.
@@ -125,6 +126,8 @@ func (t *Text) Ask(question readgate.Question) Answer {
 	switch kind, text := question.Split(); kind {
 	case readgate.Section:
 		return t.section(text)
+	case readgate.Bounds:
+		return t.bounds(AdditionOf(text))
 	case readgate.Pointer:
 		return t.value(jsontext.Pointer(text))
 	case readgate.Lines, readgate.Line:

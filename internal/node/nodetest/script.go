@@ -29,7 +29,8 @@ import (
 // A part is named as in plan?outline or plan?section:Risks.
 //
 // The requests are get, head, list, reads, reset, and a commit of writes joined
-// by "+": put, append, edit SHARD OLD NEW and delete. Between them may stand
+// by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT and delete.
+// "take FROM TO" is a commit too, and its answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
 //
 //	node=I           the gateway; without it the nodes that are up take turns
@@ -43,6 +44,7 @@ import (
 //	sent=NAME        of a commit or a reset whose first byte came at "SESSION send NAME",
 //	                 and that its node has not looked at until now
 //	version=V        that a commit's writes rest on; mcp=yes if it can be asked for that
+//	min=N max=N      of an add
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -313,16 +315,32 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	if r.options["scope"] == "commit" {
 		commit.Scope = readgate.ScopeCommit
 	}
-	for write := range strings.SplitSeq(strings.Join(r.words, " "), " + ") {
-		commit.Writes = append(commit.Writes, r.write(strings.Fields(write)))
+	if r.words[0] == "take" {
+		commit.Take = &readgate.Take{From: r.words[1], To: r.words[2]}
+	} else {
+		for write := range strings.SplitSeq(strings.Join(r.words, " "), " + ") {
+			commit.Writes = append(commit.Writes, r.write(strings.Fields(write)))
+		}
 	}
-	outcome, err := r.gateway.Commit(ctx, commit)
+	var round gateway.Round
+	begun := r.gateway.BeginCommit(ctx, &round, commit)
+	round.Submit(ctx, false)
+	outcome, err := r.gateway.FinishCommit(ctx, begun)
 	if err != nil {
 		return nil, err
 	}
 	answer = []string{string(outcome.Verdict.Code())}
 	if outcome.Verdict == readgate.Accepted {
 		answer = append(answer, r.label(outcome.Position))
+	}
+	if outcome.Taken != "" {
+		doc, receipt, err := r.gateway.FetchTaken(ctx, begun, &outcome)
+		if answer = append(answer, outcome.Taken); doc.Exists {
+			answer, err = append(answer, shortened.Replace(string(doc.Content))), r.deliver(ctx, receipt)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	if outcome.Observed != 0 {
 		answer = append(answer, "would_be="+string(outcome.Observed.Code()))
@@ -358,6 +376,8 @@ func (r *request) write(words []string) readgate.Write {
 		w.Content = []byte(spelledOut.Replace(words[2]))
 	case "edit":
 		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: spelledOut.Replace(words[2]), New: spelledOut.Replace(words[3])}}
+	case "add":
+		w.Kind, w.Add = readgate.Add, &readgate.Addition{Pointer: words[2], Amount: *number(words[3]), Min: number(r.options["min"]), Max: number(r.options["max"])}
 	case "delete":
 		w.Kind = readgate.Delete
 	default:
@@ -385,6 +405,13 @@ func (r *request) tags(option string) *readgate.Versions {
 	default:
 		return &readgate.Versions{List: []readgate.Position{r.versions[must(strconv.Atoi(tag[1:]))-1]}}
 	}
+}
+
+func number(digits string) *int64 {
+	if digits == "" {
+		return nil
+	}
+	return new(must(strconv.ParseInt(digits, 10, 64)))
 }
 
 func orNone(words []string) []string {

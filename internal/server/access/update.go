@@ -155,7 +155,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	}
 	by := firstToExpire(all, refusals)
 	outcome, err := s.shards.Commit(ctx, gateway.CommitRequest{
-		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Blind: true, Revokes: revoked, Right: by,
+		Session: readgate.SystemSession("tokens"), Scope: readgate.ScopeCommit, Forced: true, Revokes: revoked, Right: by,
 		Writes: []readgate.Write{{
 			Shard: tableShard, ContentType: "application/json", Content: content, Condition: readgate.Unchanged(base.version, base.content != nil),
 		}},

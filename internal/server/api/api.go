@@ -31,6 +31,7 @@ type Gateway interface {
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
+	FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error)
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
 	Restoring() error

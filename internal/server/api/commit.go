@@ -15,12 +15,16 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	if p := c.checkCommit(key, writes); p != nil {
 		return gateway.Committing{}, p
 	}
+	return c.begin(ctx, round, key, writes, nil), nil
+}
+
+func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write, take *readgate.Take) gateway.Committing {
 	c.writes = writes
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
-		AskForVersions: c.AskForVersions,
-	}), nil
+		AskForVersions: c.AskForVersions, Take: take,
+	})
 }
 
 // FinishCommit returns the position of an accepted commit. A rejection is a Problem, like a refusal.
@@ -60,6 +64,9 @@ func (c *Caller) checkCommit(key string, writes []readgate.Write) *Problem {
 	for i := range writes {
 		w := &writes[i]
 		if p := c.checkWrite(w); p != nil {
+			return p
+		}
+		if p := checkAdd(key, w); p != nil {
 			return p
 		}
 		if seen[w.Shard] {

@@ -10,16 +10,17 @@ import (
 // The codes of answers that are reads of a part, though they show none.
 const (
 	AmbiguousPart readgate.Code = "ambiguous_part"
-	WrongFormat   readgate.Code = "wrong_format"
+	WrongFormat                 = readgate.WrongFormat
 )
 
 // A Part names a question as a request does. Exactly one field is set.
 type Part struct {
-	Outline bool   `json:"outline,omitzero"`
-	Section string `json:"section,omitzero"`
-	Pointer string `json:"pointer,omitzero"`
-	Lines   string `json:"lines,omitzero"`
-	Line    string `json:"line,omitzero"`
+	Outline bool               `json:"outline,omitzero"`
+	Section string             `json:"section,omitzero"`
+	Pointer string             `json:"pointer,omitzero"`
+	Lines   string             `json:"lines,omitzero"`
+	Line    string             `json:"line,omitzero"`
+	Add     *readgate.Addition `json:"add,omitzero"` // that broke a bound
 }
 
 // PartOf returns nil for the whole shard.
@@ -27,6 +28,8 @@ func PartOf(question readgate.Question) *Part {
 	switch kind, text := question.Split(); kind {
 	case readgate.Outline:
 		return &Part{Outline: true}
+	case readgate.Bounds:
+		return &Part{Add: part.AdditionOf(text)}
 	case readgate.Section:
 		return &Part{Section: text}
 	case readgate.Pointer:

@@ -11,9 +11,11 @@ import (
 
 // The codes of rejections.
 const (
-	StaleRead    readgate.Code = "stale_read"
-	UnreadTarget readgate.Code = "unread_target"
-	NotYourTurn  readgate.Code = "not_your_turn"
+	StaleRead     readgate.Code = "stale_read"
+	UnreadTarget  readgate.Code = "unread_target"
+	NotYourTurn   readgate.Code = "not_your_turn"
+	OutOfBounds   readgate.Code = "out_of_bounds"
+	NothingToTake readgate.Code = "nothing_to_take"
 )
 
 // The codes of refusals that are not the gateway's own.
@@ -21,7 +23,7 @@ const (
 	NoSession           readgate.Code = "no_session"
 	AmbiguousSession    readgate.Code = "ambiguous_session"
 	BadName             readgate.Code = "bad_name"
-	BadRequest          readgate.Code = "bad_request"
+	BadRequest                        = readgate.BadRequest
 	HTTPProxy           readgate.Code = "http_proxy"
 	Unauthorized                      = access.Unauthorized
 	Forbidden           readgate.Code = "forbidden"
@@ -48,7 +50,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusMethodNotAllowed
 	case TooSlow:
 		return http.StatusRequestTimeout
-	case StaleRead, UnreadTarget, NotYourTurn:
+	case StaleRead, UnreadTarget, NotYourTurn, OutOfBounds, NothingToTake:
 		return http.StatusConflict
 	case readgate.SessionPruned, readgate.KeyExpired:
 		return http.StatusGone
@@ -58,7 +60,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case UnsupportedEncoding, UnsupportedType:
 		return http.StatusUnsupportedMediaType
-	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite, AmbiguousPart, WrongFormat:
+	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite, readgate.NameInUse, AmbiguousPart, WrongFormat:
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests

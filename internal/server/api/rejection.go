@@ -33,6 +33,10 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	}
 	var p *Problem
 	switch {
+	case o.Verdict == readgate.OutOfBounds:
+		p = Problemf(OutOfBounds, `Nothing was written, because the sum in %s would break its "min" or "max": plan with another amount, or repeat this add later, with a new idempotency key.`, some(o.Shards))
+	case o.Verdict == readgate.NothingToTake:
+		return Problemf(NothingToTake, "There is nothing to take: stop, or repeat this take later, with a new idempotency key.")
 	case o.Undelivered:
 		p = Problemf(UnreadTarget, undeliveredDetail, some(o.Shards))
 	case o.Verdict == readgate.UnreadTarget:
@@ -56,6 +60,8 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		switch {
 		case r.Listing:
 			names = append(names, r.Name+"*")
+		case s.Part != nil && s.Part.Add != nil:
+			names = append(names, r.Name)
 		case s.Part != nil:
 			if !c.hasTokenInURL() {
 				s.Link = c.partLink(r.Subject)
@@ -77,6 +83,8 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
 	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
+	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil && s.Part.Add != nil }):
+		p = Problemf(StaleRead, `Nothing was written, because %s changed, and an "add" under "stale" that broke its bounds may now fit: read again all else that is named there, revise your plan, then send a new commit with a new idempotency key, and either repeat exactly that add in it or first read its whole shard.`, some(names))
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: read again all that is under "stale", and exactly the "part" where one is named, even if it is gone, revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	default:

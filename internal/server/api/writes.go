@@ -111,6 +111,7 @@ type JSONWrite struct {
 	Append      *text     `json:"append"`
 	Edits       *editList `json:"edits"`
 	Delete      Flag      `json:"delete"`
+	Add         *JSONAdd  `json:"add"`
 }
 
 // Kind returns the write's kind, and reports whether it has exactly one.
@@ -118,6 +119,7 @@ func (j JSONWrite) Kind() (kind readgate.WriteKind, ok bool) {
 	kinds := 0
 	for k, given := range [...]bool{
 		readgate.Put: j.Content != nil, readgate.Append: j.Append != nil, readgate.Edit: j.Edits != nil, readgate.Delete: bool(j.Delete),
+		readgate.Add: j.Add != nil,
 	} {
 		if given {
 			kind = readgate.WriteKind(k)
@@ -140,11 +142,14 @@ func (j JSONWrite) WithoutPlaceholders() JSONWrite {
 	if j.Edits != nil && len(*j.Edits) == 0 {
 		bare.Edits = nil
 	}
+	if j.Add != nil && j.Add.Pointer == "" {
+		bare.Add = nil
+	}
 	kind, ok := bare.Kind()
 	if !ok {
 		return j
 	}
-	if (kind == readgate.Append || kind == readgate.Edit) && j.Version.Position == 0 {
+	if kind != readgate.Put && kind != readgate.Delete && j.Version.Position == 0 {
 		bare.Version = Version{}
 	}
 	return bare
@@ -156,13 +161,18 @@ func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	w := readgate.Write{Shard: j.Shard, Kind: kind, ContentType: j.ContentType}
 	switch {
 	case !ok:
-		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits" and "delete": true.`, j.Shard)
+		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits", "add" and "delete": true.`, j.Shard)
 	case kind == readgate.Put:
 		w.Content, w.Text = *j.Content, true
 	case kind == readgate.Append:
 		w.Content = *j.Append
 	case kind == readgate.Edit:
 		w.Edits = *j.Edits
+	case kind == readgate.Add:
+		var p *Problem
+		if w.Add, p = j.Add.Addition(); p != nil {
+			return w, p
+		}
 	}
 	if j.Version.Given {
 		w.RestsOn = new(j.Version.Position)
@@ -178,7 +188,7 @@ func decodeContent(w *readgate.Write, encoding string) *Problem {
 	case "literal":
 		w.Literal = true
 	case "base64":
-		if w.Kind == readgate.Append || w.Kind == readgate.Edit {
+		if w.Kind != readgate.Put && w.Kind != readgate.Delete {
 			return Problemf(BadRequest, `Nothing was written, because only "content" can be in base64: write the whole of %.80q.`, w.Shard)
 		}
 		decoded, err := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(bytes.TrimSpace(w.Content), "="))

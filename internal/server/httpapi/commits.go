@@ -16,6 +16,7 @@ type change struct {
 	key         string
 	writes      []readgate.Write
 	write       [1]readgate.Write // room for the writes of a PUT or DELETE
+	take        *api.JSONTake     // in place of the writes
 	committing  gateway.Committing
 	mayBeRepeat bool // see warnOfRepeat
 }
@@ -86,16 +87,21 @@ func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *
 
 func (x *exchange) stream() stream { return stream{x.caller.Session, x.target.path} }
 
-// commitMany serves /v1/commits. The body is JSON whatever its Content-Type says.
-func (x *exchange) commitMany() *api.Problem {
+// readJSON returns the body of a commit, which is JSON whatever its Content-Type says.
+func (x *exchange) readJSON(limit int) ([]byte, *api.Problem) {
 	if p := x.caller.HasSession(); p != nil {
-		return p
+		return nil, p
 	}
 	request := meaning.Request{Header: x.req.Header}
 	if p := x.checkHead(&request); p != nil {
-		return p
+		return nil, p
 	}
-	body, p := x.readChecked(&request, readgate.MaxCommitBytes)
+	return x.readChecked(&request, limit)
+}
+
+// commitMany serves /v1/commits.
+func (x *exchange) commitMany() *api.Problem {
+	body, p := x.readJSON(readgate.MaxCommitBytes)
 	if p != nil {
 		return p
 	}
@@ -123,6 +129,9 @@ func (x *exchange) commit(writes []readgate.Write) *api.Problem {
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {
+	if x.change.take != nil {
+		return x.beginTake()
+	}
 	x.change.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.change.key, x.change.writes)
 	if p == nil {
 		x.next.then((*exchange).answerCommit)
@@ -132,10 +141,7 @@ func (x *exchange) beginCommit() (p *api.Problem) {
 
 func (x *exchange) answerCommit() *api.Problem {
 	position, p := x.caller.FinishCommit(x.ctx, x.change.committing)
-	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
-		x.server.spent.remove(x.stream())
-	}
-	if p != nil {
+	if x.forgetStream(p); p != nil {
 		return x.warnOfRepeat(p)
 	}
 	x.begin(http.StatusOK)
@@ -149,6 +155,13 @@ func (x *exchange) answerCommit() *api.Problem {
 	}
 	x.send(jsonType, x.answer.accepted(position))
 	return nil
+}
+
+// forgetStream notes that a streamed body will not be sent again, if its client is about to get a final answer.
+func (x *exchange) forgetStream(p *api.Problem) {
+	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
+		x.server.spent.remove(x.stream())
+	}
 }
 
 func (x *exchange) reset() *api.Problem {

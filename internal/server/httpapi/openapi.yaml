@@ -82,6 +82,47 @@ paths:
               properties:
                 writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
       responses: *committed
+  /v1/takes:
+    post:
+      operationId: take
+      summary: Move any one shard from a folder to another. It needs an Idempotency-Key, and the answer is a fetch of the new name.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [from, to]
+              properties:
+                from: {type: string, description: A folder ending in a slash.}
+                to: {type: string, description: A folder that is not within from.}
+      responses:
+        "200":
+          description: The shard is taken.
+          headers:
+            Shard-Version: {$ref: "#/components/headers/Shard-Version"}
+            Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, shard]
+                additionalProperties: false
+                properties:
+                  position: {$ref: "#/components/schemas/Position"}
+                  shard: {type: string, description: The new name.}
+                  content: {type: string, description: Left out if the shard has changed since it was taken.}
+                  content_type: {type: string}
+                  encoding: {type: string, enum: [base64], description: Given if the content is not text.}
+                  detail: {type: string, description: What to do if the content is left out.}
+                  observed: {type: object, description: As for any commit.}
+        "409": {$ref: "#/components/responses/Rejected"}
+        "407": *proxyRefusal
+        default: *refusal
   /v1/parts/{name}:
     get:
       operationId: readPart
@@ -568,7 +609,7 @@ components:
                   stale: {type: array, items: {type: object}, description: "The first 20 stale reads, as in a rejection."}
                   shards: {type: array, items: {type: string}, description: The shards that were written unread.}
     Rejected:
-      description: The commit is rejected as stale_read, unread_target or not_your_turn. Read again, then send a new one.
+      description: The commit is rejected as stale_read, unread_target or not_your_turn, which ask for a new read. Or it gets out_of_bounds or nothing_to_take, each of which is a read.
       headers:
         Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
       content: *problem
@@ -589,7 +630,7 @@ components:
     Position: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Write:
       type: object
-      description: A shard, and exactly one of content, append, edits and delete.
+      description: A shard, and exactly one of content, append, edits, add and delete.
       required: [shard]
       additionalProperties: false
       properties:
@@ -609,8 +650,19 @@ components:
             properties:
               old: {type: string, minLength: 1, description: A passage that occurs exactly once.}
               new: {type: string}
+        add: {$ref: "#/components/schemas/Add"}
         delete: {type: boolean}
         content_type: {type: string, description: Left out to keep the shard's own.}
+    Add:
+      type: object
+      description: Adds to the integer at a JSON pointer, unless the sum would break a bound. It needs an Idempotency-Key.
+      required: [pointer, amount]
+      additionalProperties: false
+      properties:
+        pointer: {type: string, description: Through object keys only.}
+        amount: {type: integer, format: int64}
+        min: {type: integer, format: int64}
+        max: {type: integer, format: int64}
     Read:
       type: object
       required: [version]
@@ -650,6 +702,7 @@ components:
         pointer: {type: string}
         lines: {type: string}
         line: {type: string}
+        add: {$ref: "#/components/schemas/Add"}
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -662,7 +715,7 @@ components:
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
             edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
-            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format]
+            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use]
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names

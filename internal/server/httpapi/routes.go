@@ -80,6 +80,11 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 			return KindRead, (*exchange).readPart
 		}
 		return KindOther, allow("GET, HEAD")
+	case path == "/v1/takes":
+		if h.IsPost() {
+			return KindCommit, (*exchange).take
+		}
+		return KindOther, allow("POST")
 	case strings.HasPrefix(path, diffsPath):
 		if fetch {
 			return KindDiff, (*exchange).diff

@@ -287,3 +287,7 @@ func (*stub) LostBefore() readgate.Position { return 0 }
 
 func (*stub) InParts(string) bool { return false }
 func (*stub) HasParts() bool      { return false }
+
+func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error) {
+	panic("takes are tested on a real node")
+}

@@ -2,6 +2,7 @@ package mcpapi
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"readgate"
 	"readgate/internal/base/charset"
@@ -68,11 +69,25 @@ var tools = []tool{{
 	Description: "Delete a shard that you have read. Give the version that you read.",
 	InputSchema: objectOf(properties{shardProperty, versionProperty, keyProperty}, "shard"),
 }, {
-	Name: "commit", Annotations: writing, action: Commit, run: writeMany,
-	Description: "Change several shards together: either all the writes are made, or none. You must have read each one that exists.",
+	Name: "append", Annotations: writing, action: Commit, run: writeOne(readgate.Append, `"append"`),
+	Description: "Add text to the end of a shard, such as a log. Do not read it first: appends then never conflict.",
+	InputSchema: objectOf(properties{shardProperty, text("append", "the text, with its own line break"), keyProperty}, "shard", "append"),
+}, {
+	Name: "add", Annotations: writing, action: Commit, run: add,
+	Description: "Add to an integer in a JSON shard, such as a budget. Do not read it first: give bounds, and the call fails if the sum would break one.",
+	InputSchema: objectOf(slices.Concat(properties{shardProperty}, addProperties, properties{keyProperty}), "shard", "pointer", "amount", "idempotency_key"),
+}, {
+	Name: "take", Annotations: writing, action: Commit, run: take,
+	Description: "Claim a task: move one shard from a folder to yours, and read it. No two agents get the same one. Do not list the folder first.",
 	InputSchema: objectOf(properties{
-		array("writes", "the writes, each of a different shard and with exactly one of content, append, edits and delete", objectOf(properties{
-			shardProperty, versionProperty, contentProperty, text("append", "text to add to the end"), editsProperty,
+		text("from", "the folder of open tasks, such as open/"), text("to", "your own folder, such as doing/ann/"), keyProperty,
+	}, "from", "to", "idempotency_key"),
+}, {
+	Name: "commit", Annotations: writing, action: Commit, run: writeMany,
+	Description: "Change several shards together: either all the writes are made, or none. You must have read each one that exists, except to append or add.",
+	InputSchema: objectOf(properties{
+		array("writes", "the writes, each of a different shard and with exactly one of content, append, edits, add and delete", objectOf(properties{
+			shardProperty, versionProperty, contentProperty, text("append", "text to add to the end"), editsProperty, addProperty,
 			flag("delete", "true to delete the shard"), encodingProperty, typeProperty,
 		}, "shard")),
 		keyProperty,

@@ -70,12 +70,21 @@ func writeMany(in *invocation) (output, *api.Problem) {
 	return in.commit(args.Key, args.Writes)
 }
 
-func (in *invocation) commit(key word, writes []readgate.Write) (_ output, p *api.Problem) {
+// key returns the key of a commit, given the one among its arguments.
+func (in *invocation) key(given word) (string, *api.Problem) {
+	if given == "" && in.Key != "" && in.severalCommits {
+		return "", api.Problemf(api.BadRequest, `Nothing was written, because one Idempotency-Key header cannot name several commits: give each call its own "idempotency_key".`)
+	}
+	return cmp.Or(string(given), in.Key), nil
+}
+
+func (in *invocation) commit(given word, writes []readgate.Write) (output, *api.Problem) {
 	if len(writes) > 0 {
 		in.call.Shard = writes[0].Shard
 	}
-	if key == "" && in.Key != "" && in.severalCommits {
-		return output{}, api.Problemf(api.BadRequest, `Nothing was written, because one Idempotency-Key header cannot name several commits: give each call its own "idempotency_key".`)
+	key, p := in.key(given)
+	if p != nil {
+		return output{}, p
 	}
 	for i := range writes {
 		if p := in.refuseHeading(&writes[i]); p != nil {
@@ -83,7 +92,7 @@ func (in *invocation) commit(key word, writes []readgate.Write) (_ output, p *ap
 		}
 	}
 	in.Caller.AskForVersions = true
-	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, cmp.Or(string(key), in.Key), writes); p == nil {
+	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, key, writes); p == nil {
 		in.rest = (*invocation).finishCommit
 	}
 	return output{}, p
@@ -92,21 +101,24 @@ func (in *invocation) commit(key word, writes []readgate.Write) (_ output, p *ap
 func (in *invocation) finishCommit() (output, *api.Problem) {
 	_, p := in.Caller.FinishCommit(in.ctx, *in.Committing)
 	if p != nil {
-		// A model with only these tools cannot follow a link, and must not be
-		// shown the token in it.
-		for i, stale := range p.Stale {
-			switch {
-			case stale.Part != nil:
-				p.Stale[i].Link = ""
-			case stale.Shard != "" && in.Caller.Gateway.InParts(stale.Shard):
-				p.Stale[i].Diff = fmt.Sprintf("call read with whole=true and since=%d", stale.Read)
-			case stale.Shard != "":
-				p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
-			}
-		}
-		return output{}, p
+		return in.withoutLinks(p)
 	}
 	return output{about: in.Caller.Accepted()}, nil
+}
+
+// withoutLinks fails with a rejection. A model with only these tools cannot follow a link, and must not be shown the token in it.
+func (in *invocation) withoutLinks(p *api.Problem) (output, *api.Problem) {
+	for i, stale := range p.Stale {
+		switch {
+		case stale.Part != nil:
+			p.Stale[i].Link = ""
+		case stale.Shard != "" && in.Caller.Gateway.InParts(stale.Shard):
+			p.Stale[i].Diff = fmt.Sprintf("call read with whole=true and since=%d", stale.Read)
+		case stale.Shard != "":
+			p.Stale[i].Diff = fmt.Sprintf("call read with since=%d", stale.Read)
+		}
+	}
+	return output{}, p
 }
 
 // refuseHeading refuses text that starts with the heading of its own shard, or with that of a read which the

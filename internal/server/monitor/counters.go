@@ -49,7 +49,7 @@ type counters struct {
 
 type stripe struct {
 	byKind   [len(kinds)]kindCounters
-	verdicts [readgate.NotYourTurn + 1]atomic.Int64
+	verdicts [readgate.NothingToTake + 1]atomic.Int64
 	observed [readgate.ReadsLost + 1]atomic.Int64 // by Outcome.Observed
 	replays  atomic.Int64
 	_        cpu.CacheLinePad
@@ -156,7 +156,9 @@ func (s *stripe) addTo(t *Totals) {
 	for i, kind := range kinds {
 		s.byKind[i].addTo(t.Kinds[kind])
 	}
-	for verdict := readgate.Accepted; verdict <= readgate.NotYourTurn; verdict++ {
+	for _, verdict := range []readgate.Verdict{
+		readgate.Accepted, readgate.StaleRead, readgate.UnreadTarget, readgate.NotYourTurn, readgate.OutOfBounds, readgate.NothingToTake,
+	} {
 		t.Verdicts[verdict.Code()] += s.verdicts[verdict].Load()
 	}
 	for _, verdict := range []readgate.Verdict{readgate.Accepted, readgate.StaleRead, readgate.UnreadTarget, readgate.ReadsLost} {

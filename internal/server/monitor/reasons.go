@@ -61,9 +61,14 @@ func (r Reason) Remedy() string {
 // session did. A 429 or a 503 is the cluster's failure, and is counted as such.
 func failed(e *httpapi.Event) bool {
 	if e.Outcome.Verdict != 0 {
-		return e.Outcome.Verdict != readgate.Accepted
+		return wasted(e.Outcome.Verdict.Code())
 	}
 	return e.Code != "" && e.Kind == httpapi.KindCommit && e.Session != "" && e.Code != readgate.Unavailable && e.Code != readgate.Overloaded
+}
+
+// wasted reports whether a verdict throws a plan away. A broken bound or an empty folder only answers what was asked.
+func wasted(verdict readgate.Code) bool {
+	return verdict != readgate.Accepted.Code() && verdict != api.OutOfBounds && verdict != api.NothingToTake
 }
 
 // reasonFor explains a streak by the failure that it has just been extended with.

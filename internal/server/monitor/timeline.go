@@ -39,7 +39,7 @@ func (t Totals) sample() sample {
 	for verdict, n := range t.Verdicts {
 		if verdict == readgate.Accepted.Code() {
 			s.Accepted = n
-		} else {
+		} else if wasted(verdict) {
 			s.Rejected += n
 		}
 	}

@@ -107,10 +107,10 @@ func codeOf(err error) readgate.Code {
 func (o *routes) overwrite(ctx context.Context, by author, writes []readgate.Write) (readgate.Position, error) {
 	outcome, err := o.Commit(ctx, gateway.CommitRequest{
 		Session: by.session, Key: by.key, CommandKey: by.commandKey, HungUp: httpapi.HungUp(ctx), Right: access.GrantOf(ctx),
-		Scope: readgate.ScopeCommit, Blind: true, Writes: writes,
+		Scope: readgate.ScopeCommit, Forced: true, Writes: writes,
 	})
 	if err == nil && outcome.Verdict != readgate.Accepted {
-		err = fmt.Errorf("a blind commit got verdict %d", outcome.Verdict)
+		err = fmt.Errorf("a forced commit got verdict %d", outcome.Verdict)
 	}
 	return outcome.Position, err
 }

@@ -1,0 +1,190 @@
+package gateway
+
+// A take is a commit whose writes the gateway chooses: the delete of one shard, and its creation under a new name.
+// The sequencer checks those two like any others, so of the takes that choose one shard only one is placed, and the
+// rest choose again. Any shard will do, so only the verdict that there is none rests on the whole folder.
+//
+// The commit itself shows nothing. Its answer is an ordinary fetch that follows it, and so is a replay's.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/gateway/content"
+	"readgate/internal/replica"
+)
+
+// A take first tries the folder's first names in order. Once it has lost a race, it draws from many.
+const (
+	firstCandidates = 16
+	laterCandidates = 512
+)
+
+// taking is how far a take has come in its search.
+type taking struct {
+	// candidates are the names still to try, of a page that was listed at a position.
+	candidates []string
+	listed     readgate.Position
+	// next is the name that the next page follows, or empty if there is none.
+	next string
+	// lost is set once a candidate has gone to another commit, and blocked if one of this listing has no free name.
+	lost    bool
+	blocked string
+	// answered is the position of the sequencer's last answer.
+	answered readgate.Position
+	// carried is the version whose content the creation has.
+	carried readgate.Position
+}
+
+var errTakeInScopeCommit = &readgate.Refusal{
+	Code:   readgate.BadRequest,
+	Detail: `Nothing was taken, because a take needs the read scope "session": read the shard, then delete it and write it under its new name in one commit.`,
+}
+
+// choose gives a take its writes, unless it has them. If there is nothing to take it has none, and rests on its folder.
+func (c *commit) choose(ctx context.Context) (*readgate.Refusal, error) {
+	if c.scope() != readgate.ScopeSession {
+		return errTakeInScopeCommit, nil
+	} else if len(c.targets) > 0 {
+		return nil, nil
+	}
+	c.beforeWaiting()
+	wait.Before(ctx)
+	c.bill.search = listingWork
+	if err := c.pay(ctx); err != nil {
+		return nil, err
+	}
+	k := c.taking
+	name, err := c.search(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.Writes, c.targets, k.carried = nil, nil, 0; name != "" {
+		c.Writes = []readgate.Write{{Shard: name, Kind: readgate.Delete}, {Shard: c.newName(name)}}
+	}
+	if err := c.gatherAsOf(ctx, k.listed); name != "" || err != nil {
+		return nil, err
+	}
+	if c.restOn(c.Take.From); k.blocked == "" {
+		return nil, nil
+	}
+	c.restOn(c.Take.To)
+	return &readgate.Refusal{Code: readgate.NameInUse, Detail: fmt.Sprintf(
+		`Nothing was taken, because each new name, such as %q, exists already or is too long: finish and delete that shard, or give another folder as "to".`, k.blocked)}, nil
+}
+
+func (c *commit) newName(name string) string { return c.Take.To + name[len(c.Take.From):] }
+
+// restOn has the sequencer check that nobody has changed a folder's names since the take listed them.
+func (c *commit) restOn(prefix string) {
+	s := folder(prefix)
+	c.subjects = append(c.subjects, subject{Read: readgate.Read{Subject: s}, id: s.ID(), head: replica.Head{AsOf: c.taking.listed}, known: true})
+}
+
+// search returns a shard that can be taken, or "" if a whole listing that it has just made has none.
+func (c *commit) search(ctx context.Context) (string, error) {
+	k := c.taking
+	for fresh := false; ; {
+		for len(k.candidates) > 0 {
+			name := k.candidates[0]
+			k.candidates = k.candidates[1:]
+			if free, err := c.isFree(ctx, c.newName(name)); free || err != nil {
+				return name, err
+			}
+			k.blocked = c.newName(name)
+		}
+		if fresh && k.next == "" {
+			return "", nil
+		} else if !fresh {
+			k.listed, k.next, k.blocked = max(k.answered, c.Directory.Stamp().Position), "", ""
+		}
+		err := c.listCandidates(ctx)
+		if fresh = err == nil; errors.Is(err, replica.ErrGone) {
+			err = pause(ctx)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+func (c *commit) listCandidates(ctx context.Context) error {
+	k, limit := c.taking, firstCandidates
+	if k.lost || k.next != "" {
+		limit = laterCandidates
+	}
+	names, more, err := c.Partitions.Names(ctx, c.Take.From, k.next, limit, k.listed)
+	if k.candidates, k.next = slices.Clone(names), ""; more {
+		k.next = names[len(names)-1]
+	}
+	if k.lost {
+		rand.Shuffle(len(names), func(i, j int) { k.candidates[i], k.candidates[j] = k.candidates[j], k.candidates[i] })
+	}
+	return err
+}
+
+// isFree reports whether a shard could be created under a name.
+func (c *commit) isFree(ctx context.Context, name string) (bool, error) {
+	if !readgate.ValidShard(name) {
+		return false, nil
+	}
+	head, err := c.Partitions.Head(ctx, readgate.Subject{Name: name}, stranger, c.taking.listed)
+	if err != nil || head.Version == 0 {
+		return err == nil, err
+	}
+	doc, err := c.cache.Version(ctx, readgate.ShardID(name), head.Version, content.NoContent)
+	if errors.Is(err, replica.ErrGone) {
+		return true, nil // carry looks again
+	}
+	return err == nil && !doc.Exists, err
+}
+
+// carry gives the take's creation the content of the shard that it deletes. The bases must have been described.
+// If the choice no longer stands, it fails with errOvertaken.
+func (c *commit) carry(ctx context.Context) error {
+	k, from, to := c.taking, c.targets[0], c.targets[1]
+	if !from.base.Exists || to.base.Exists {
+		//sim:probe take chose again
+		if !k.lost {
+			k.lost, k.candidates = true, nil
+		}
+		k.answered = max(k.answered, from.base.Version, to.base.Version)
+		c.Writes, c.targets = nil, nil
+		return errOvertaken
+	}
+	if k.carried == from.base.Version {
+		return nil
+	}
+	c.bill.search = listingWork + 2*from.base.Bytes()
+	if err := c.pay(ctx); err != nil {
+		return err
+	}
+	if err := c.loadBase(ctx, from, content.AnySize); err != nil {
+		return err
+	}
+	to.Content, to.ContentType, k.carried = from.base.Body.AppendTo(nil), from.base.ContentType, from.base.Version
+	to.revision, to.incarnations = nil, nil
+	return nil
+}
+
+// FetchTaken makes the read that answers an accepted take. If the shard has changed since, the document
+// does not exist and there is no receipt: the session has then read the take's version, like a HEAD.
+func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.Document, Receipt, error) {
+	c := begun.commit
+	wait.Before(ctx)
+	doc, receipt, err := g.Read(ctx, ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: outcome.Taken, Call: c.Call, Arrived: c.Arrived})
+	if err != nil {
+		return readgate.Document{}, Receipt{}, errUnavailable // any other refusal would say that nothing was done
+	}
+	if receipt.again.Version == outcome.Position {
+		return doc, receipt, nil
+	}
+	g.retract(receipt, event.KindWithdrawn)
+	return readgate.Document{}, Receipt{}, c.tell(ctx, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}}, outcome.Position)
+}

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"strings"
+
+	"readgate"
+	"readgate/internal/base/charset"
+	"readgate/internal/gateway"
+)
+
+// A JSONTake is the request of a take.
+type JSONTake struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// DecodeTake reads the JSON form of a take.
+func DecodeTake(body []byte) (*JSONTake, *Problem) {
+	take := new(JSONTake)
+	return take, DecodeJSON(WithoutBOM(body), take, `The body is not a take (%s): send UTF-8 JSON such as {"from": "open/", "to": "doing/ann/"}.`)
+}
+
+// Taken is the answer to an accepted take.
+type Taken struct {
+	Accepted
+	Shard string `json:"shard"`
+	// Content is left out if the shard has changed since, and Detail then says so.
+	Content     *string `json:"content,omitzero"`
+	ContentType string  `json:"content_type,omitzero"`
+	Encoding    string  `json:"encoding,omitzero"`
+	Detail      string  `json:"detail,omitzero"`
+}
+
+// BeginTake is BeginCommit for a take. Unless it fails, call FinishTake.
+func (c *Caller) BeginTake(ctx context.Context, round *gateway.Round, key string, take *JSONTake) (gateway.Committing, *Problem) {
+	if p := cmp.Or(c.HasSession(), checkKey(key), c.checkFolder("from", take.From), c.checkFolder("to", take.To), needKey(key, "a take")); p != nil {
+		return gateway.Committing{}, p
+	}
+	if strings.HasPrefix(take.To, take.From) {
+		return gateway.Committing{}, Problemf(BadRequest, `Nothing was taken, because %q lies within %q, where it could be taken again: give "to" a folder outside it.`, take.To, take.From)
+	}
+	return c.begin(ctx, round, key, nil, &readgate.Take{From: take.From, To: take.To}), nil
+}
+
+func (c *Caller) checkFolder(member, prefix string) *Problem {
+	switch {
+	case prefix == "" || !readgate.ValidPrefix(prefix):
+		return Problemf(BadName, `Nothing was taken, because %.80q is not a folder: give %q one that ends in a slash, such as "open/".`, prefix, member)
+	case !c.Grant.MayWrite(prefix):
+		return Problemf(Forbidden, "Your token may not write all of %q: keep to the folders %q.", prefix, c.Grant.Write)
+	}
+	return nil
+}
+
+// FinishTake returns what a take has taken. The answer is a fetch, and must be delivered like one.
+func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) (Taken, *Problem) {
+	if _, p := c.FinishCommit(ctx, committing); p != nil {
+		return Taken{}, p
+	}
+	taken := Taken{Accepted: c.Accepted(), Shard: c.Outcome.Taken}
+	doc, receipt, err := c.Gateway.FetchTaken(ctx, committing, &c.Outcome)
+	if err == nil && !doc.Exists {
+		taken.Detail = "This shard has changed since you took it: read it before you go on."
+		return taken, nil
+	}
+	if p := c.took(ctx, receipt, err); p != nil {
+		return Taken{}, p
+	}
+	content, isText := charset.Decode(doc.ContentType, doc.Content)
+	if !isText {
+		taken.Encoding, content = "base64", base64.StdEncoding.AppendEncode(nil, doc.Content)
+	}
+	taken.Content, taken.ContentType = new(string(content)), strings.ToValidUTF8(doc.ContentType, "?")
+	return taken, nil
+}
