@@ -21,7 +21,7 @@ const (
 type heading struct {
 	level int
 	title string
-	from  int // the start of its first line
+	from  int // the start of its first line, not counting a byte-order mark
 }
 
 // String returns the heading as an outline shows it.
@@ -55,7 +55,11 @@ func (t *Text) parse() bool {
 	if t.parsed || bytes.Count(t.content, []byte("\n")) > MaxMarkdownLines {
 		return t.parsed
 	}
-	source := t.content[t.start:len(t.content):len(t.content)]
+	t.headings, t.parsed = headingsOf(slices.Clip(t.content[t.start:])), true
+	return true
+}
+
+func parseHeadings(source []byte) (headings []heading) {
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {
 		h, ok := n.(*ast.Heading)
 		if !ok {
@@ -66,10 +70,9 @@ func (t *Text) parse() bool {
 			line := h.Lines().At(i)
 			at, lines[i] = min(at, line.Start), strings.TrimSpace(string(source[line.Start:line.Stop]))
 		}
-		t.headings = append(t.headings, heading{h.Level, strings.Join(lines, " "), t.lineAround(t.start + at).from})
+		headings = append(headings, heading{h.Level, strings.Join(lines, " "), bytes.LastIndexByte(source[:at], '\n') + 1})
 	}
-	t.parsed = true
-	return true
+	return headings
 }
 
 func (t *Text) outline() (a Answer) {
@@ -97,12 +100,12 @@ func (t *Text) section(name string) Answer {
 		return Answer{Status: Ambiguous}
 	}
 	if next := slices.IndexFunc(later, func(h heading) bool { return h.level <= this.level }); next >= 0 {
-		return t.show(span{this.from, later[next].from})
+		return t.show(span{t.start + this.from, t.start + later[next].from})
 	}
-	return t.show(span{this.from, len(t.content)})
+	return t.show(span{t.start + this.from, len(t.content)})
 }
 
 // endsSection reports whether the text ends at an offset, or a heading starts there.
 func (t *Text) endsSection(at int) bool {
-	return at == len(t.content) || t.parse() && slices.ContainsFunc(t.headings, func(h heading) bool { return h.from == at })
+	return at == len(t.content) || t.parse() && slices.ContainsFunc(t.headings, func(h heading) bool { return t.start+h.from == at })
 }

@@ -118,6 +118,7 @@ func BenchmarkAsk(b *testing.B) {
 		fill := func(unit string) string { return strings.Repeat(unit, size/len(unit)) }
 		markdown := fill("## Other\n"+strings.Repeat(line, 15)) + "## Mine\ntext\n"
 		for _, c := range [][3]string{
+			{"kept", "section=Mine", markdown},
 			{"lists", "section=Mine", markdown},
 			{"prose", "section=Mine", strings.ReplaceAll(markdown, "- [ ]", "Then,")},
 			{"lines", "lines=Mine", markdown},
@@ -129,6 +130,9 @@ func BenchmarkAsk(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%dKiB", c[0], size>>10), func(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
+					if c[0] != "kept" {
+						clear(recentlyParsed[:])
+					}
 					answer := Of(doc).Ask(readgate.Question(c[1]))
 					answer.Digest()
 				}

@@ -1,0 +1,90 @@
+package httpapi_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+const (
+	board     = "# Open\n- [ ] T1\n- [ ] T2\n# Q&A é\nsecret\n"
+	bobsParts = "/s/bob/v1/parts/team/board?"
+)
+
+func serveBoard(t *testing.T) *site {
+	n := nodetest.Start(t, nodetest.Options{Found: func(s *cluster.Settings) { s.Rules.Parts = "team/" }}).Nodes[0]
+	s := serve(t, httpapi.Config{Gateway: n.Gateway(), Timeout: time.Minute})
+	s.check = conformTo(s.openAPI())
+	s.do("PUT", annsShards+"team/board", board).ok()
+	return s
+}
+
+func TestAQuestionThatCannotBeAnsweredSaysWhy(t *testing.T) {
+	s := serveBoard(t)
+	for _, query := range []string{"", "pointer=a", "pointer=/~2", "pointer=", "lines=", "lines=a%0Ab", "lines=%FF", "outline&lines=a", "lines=a&lines=b", "lines=" + strings.Repeat("a", 1025)} {
+		s.do("GET", bobsParts+query, "").want(400, api.BadRequest)
+	}
+	s.do("GET", "/s/bob/v1/parts/other?outline", "").want(400, api.BadRequest)
+	equal(t, "the reads that those left", len(decode[api.Memory](s.do("GET", "/s/bob/v1/session", "")).Reads), 0)
+
+	s.do("PUT", annsShards+"team/board", "# A\n# A\n").ok()
+	s.do("GET", bobsParts+"section=A", "").want(422, api.AmbiguousPart)
+	s.do("GET", bobsParts+"pointer=/a", "").want(422, api.WrongFormat)
+	s.do("GET", bobsParts+"lines=a", "").want(404, api.NotFound)
+	s.do("PUT", annsShards+"team/board", `{"a": 1}`).ok()
+	rejection := decode[api.Problem](s.do("PUT", "/s/bob/v1/shards/plan", "x").want(409, api.StaleRead))
+	equal(t, "the errors that have gone stale", len(rejection.Stale), 3)
+}
+
+func TestARejectionLinksToThePartThatChanged(t *testing.T) {
+	s := serveBoard(t)
+	equal(t, "the section", s.do("GET", bobsParts+"section=Q%26A+%C3%A9", "").ok().body, "# Q&A é\nsecret\n")
+	doomed := func() bool { return decode[api.Memory](s.do("GET", "/s/bob/v1/session", "")).Stale }
+	s.do("PUT", annsShards+"team/board", "intro\n"+board).ok()
+	equal(t, "stale after a change elsewhere", doomed(), false)
+	s.do("PUT", annsShards+"team/board", board+"more\n").ok()
+	equal(t, "stale after a change within", doomed(), true)
+
+	const edit = `{"writes": [{"shard": "team/board", "edits": [{"old": "secret", "new": "public"}]}]}`
+	rejection := decode[api.Problem](s.do("POST", "/s/bob/v1/commits", edit).want(409, api.StaleRead))
+	s.do("GET", rejection.Stale[0].Link, "").ok()
+	s.do("POST", "/s/bob/v1/commits", edit).ok()
+}
+
+func TestABareReadOverMCPGivesTheOutline(t *testing.T) {
+	s := serveBoard(t)
+	tools := s.postMCP(`{"jsonrpc": "2.0", "id": 1, "method": "tools/list"}`).body
+	equal(t, "read offers sections", strings.Contains(tools, `"section"`), true)
+	heading, outline, _ := strings.Cut(s.call(2, "read", `{"shard": "team/board", "section": "", "whole": false}`, ""), "\n")
+	equal(t, heading+" has a hint", strings.Contains(heading, `"hint"`), true)
+	equal(t, "the outline", outline, "# Open\n# Q&A é\n")
+	s.call(3, "write", `{"shard": "team/board", "content": "# Open\n"}`, api.UnreadTarget)
+
+	s.call(4, "read", `{"shard": "team/board", "section": "# Open"}`, "")
+	s.do("PUT", annsShards+"team/board", board+"more\n").ok()
+	refusal := s.call(5, "edit", `{"shard": "team/board", "edits": [{"old": "SECRET\nmore", "new": ""}]}`, readgate.EditMismatch)
+	equal(t, refusal+" quotes unread text", strings.Contains(refusal, "secret"), false)
+	s.call(6, "edit", `{"shard": "team/board", "edits": [{"old": "[ ] T1", "new": "[x] T1"}]}`, "")
+	equal(t, "the whole is shown", strings.HasSuffix(s.call(7, "read", `{"shard": "team/board", "whole": true}`, ""), "secret\nmore\n"), true)
+}
+
+func TestACancelledReadReplacesNoPart(t *testing.T) {
+	for _, again := range []string{`"lines": "T1"`, `"whole": true`} {
+		s := serveBoard(t)
+		s.call(1, "read", `{"shard": "team/board", "lines": "T1"}`, "")
+		s.do("PUT", annsShards+"team/board", "- [x] T1\n").ok()
+		s.call(2, "write", writePlan, api.StaleRead)
+		s.call(3, "read", `{"shard": "team/board", `+again+`}`, "")
+		equal(t, "stale after "+again, decode[api.Memory](s.do("GET", "/s/bob/v1/session", "")).Stale, false)
+		s.cancel(3)
+		s.call(4, "write", writePlan, api.StaleRead)
+		s.call(5, "read", `{"shard": "team/board", `+again+`}`, "")
+		s.call(6, "write", writePlan, "")
+	}
+}
