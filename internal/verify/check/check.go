@@ -123,12 +123,15 @@ func (c *checker) load(ctx context.Context, path string) error {
 // run first learns what happened to each shard, and then holds each session's
 // answers against that. Each step only reads what the ones before it built.
 func (c *checker) run() *Report {
+	c.spellOutTakes()
 	c.splitSessions()
 	inParallel(c.sessions, c.gatherCommits)
+	inParallel(c.sessions, c.gatherParts)
 	c.buildOrder()
 	c.placeAccepted()
 	c.placeSightings()
 	c.explainVersions()
+	inParallel(c.shards, c.replay)
 	c.buildFolders()
 	inParallel(c.sessions, c.checkSession)
 	return c.report()

@@ -61,6 +61,9 @@ func (c *checker) explain(o orphan) bool {
 		}
 	case len(candidates) == 1:
 		cm := candidates[0]
+		if cm.takesShard() && !cm.settleMove(o) {
+			return false
+		}
 		cm.verdict, cm.position, cm.end = accepted, o.position, c.order.settled(o.position, cm.session.clock).nanos
 		c.place(cm)
 	default:

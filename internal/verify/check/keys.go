@@ -18,13 +18,18 @@ const (
 	staleRead
 	unreadTarget
 	notYourTurn
+	outOfBounds
+	nothingToTake
 	unfit   // a 412 or an edit's 422: no outcome, but no rejection outranked it
 	pruned  // a 410 session_pruned
 	refused // any other answer that applied nothing
 )
 
 func (v verdict) rejection() bool { return staleRead <= v && v <= notYourTurn }
-func (v verdict) outcome() bool   { return v == accepted || v.rejection() }
+func (v verdict) outcome() bool   { return v == accepted || v.rejection() || v.finding() }
+
+// finding reports whether the verdict tells of the shards, and finds no fault with the session's reads.
+func (v verdict) finding() bool { return v == outOfBounds || v == nothingToTake }
 
 const maxPosition = 1<<53 - 1
 
@@ -46,6 +51,8 @@ type commit struct {
 	bounded bool
 	// firstSent is the start of the first copy that may have dated it.
 	firstSent int64
+	// These are set for a blind commit that rule 4 surely, or possibly, does not take for a decision.
+	noDecision, mayBeNoDecision bool
 }
 
 // A reset is one request too. It arrived between earliest and arrivedBy, as far as the server can tell.
@@ -79,6 +86,10 @@ func (c *checker) verdictOf(id opID) verdict {
 		return unreadTarget
 	case code == "not_your_turn":
 		return notYourTurn
+	case code == "out_of_bounds":
+		return outOfBounds
+	case code == "nothing_to_take":
+		return nothingToTake
 	case r.status == http.StatusPreconditionFailed, code == string(readgate.EditMismatch):
 		return unfit
 	case code == string(readgate.SessionPruned):
@@ -212,10 +223,16 @@ func (c *checker) checkOneOutcome(attempts []*commit) (decided *commit) {
 	return decided
 }
 
-func (cm *commit) sameRequest(o *commit) bool { return slices.Equal(cm.writes, o.writes) }
+func (cm *commit) sameRequest(o *commit) bool {
+	if cm.take != nil || o.take != nil {
+		return cm.take != nil && o.take != nil && cm.take.Take == o.take.Take
+	}
+	return slices.EqualFunc(cm.writes, o.writes, write.equal)
+}
 
 func (cm *commit) sameOutcome(o *commit) bool {
-	return cm.verdict == o.verdict && cm.position == o.position && sameSet(cm.stale, o.stale) && sameSet(cm.shards, o.shards)
+	return cm.verdict == o.verdict && cm.position == o.position && sameSet(cm.stale, o.stale) && sameSet(cm.shards, o.shards) &&
+		sameSet(cm.staleParts, o.staleParts) && (cm.take == nil || cm.take.sameAnswer(o.take))
 }
 
 func sameSet[T comparable](a, b []T) bool {
@@ -230,7 +247,7 @@ func (c *checker) checkForm(id opID) {
 	r := c.row(id)
 	var fault string
 	switch r.kind {
-	case history.Get, history.Head, history.List:
+	case history.Get, history.Head, history.List, partFetch:
 		switch {
 		case r.status == http.StatusGone || r.status == http.StatusConflict:
 			fault = "a read was rejected"
@@ -241,9 +258,9 @@ func (c *checker) checkForm(id opID) {
 		switch v, d := c.verdictOf(id), c.detail(id); {
 		case v == accepted && (r.version == 0 || r.version > maxPosition):
 			fault = "a position is out of range"
-		case v.rejection() != (r.status == http.StatusConflict):
+		case (v.rejection() || v.finding()) != (r.status == http.StatusConflict):
 			fault = "the status does not go with the code"
-		case v == staleRead && len(d.stale) == 0, v.rejection() && v != staleRead && len(d.shards) == 0:
+		case v == staleRead && len(d.stale)+len(d.staleParts) == 0, v.rejection() && v != staleRead && len(d.shards) == 0:
 			fault = "a rejection names nothing"
 		}
 	}

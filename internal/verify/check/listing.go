@@ -16,7 +16,7 @@ import (
 // beyond is above every position.
 const beyond readgate.Position = math.MaxUint64
 
-// A folder is a prefix that some session listed.
+// A folder is a prefix that some session listed, or took from.
 type folder struct {
 	shards []*shard // those beneath it, by name
 	// sure has the commits that created or deleted a shard beneath it, by
@@ -35,18 +35,25 @@ func (c *checker) buildFolders() {
 	c.folders = map[nameID]*folder{}
 	var byName []*shard
 	var pages []opID
+	open := func(prefix nameID) {
+		if byName == nil {
+			byName = c.shardsByName()
+		}
+		if c.folders[prefix] == nil {
+			c.folders[prefix] = &folder{shards: c.beneath(byName, c.name(prefix))}
+		}
+	}
 	for id, r := range c.rows() {
 		if r.kind != history.List {
 			continue
 		}
-		if byName == nil {
-			byName = c.shardsByName()
-		}
-		if c.folders[r.shard] == nil {
-			c.folders[r.shard] = &folder{shards: c.beneath(byName, c.name(r.shard))}
-		}
-		if r.status == http.StatusOK {
+		if open(r.shard); r.status == http.StatusOK {
 			pages = append(pages, id)
+		}
+	}
+	for _, id := range c.takes {
+		if d := c.detail(id); d.takesShard() {
+			open(c.names.ids[d.take.From])
 		}
 	}
 	for _, id := range pages {
@@ -186,7 +193,12 @@ func (m *memory) checkPage(r *read) *change {
 	if shownCount != len(m.detail(r.op).shards) {
 		m.violation(WrongListing, ops(r.op), "a page has a name twice, or one outside its range")
 	}
+	return m.firstChangeAfter(r, missed)
+}
 
+// firstChangeAfter returns the first create or delete by another session that came after a read of a folder,
+// or is at or above a position that the read surely missed.
+func (m *memory) firstChangeAfter(r *read, missed readgate.Position) *change {
 	sure := m.folders[r.subject.name()].sure
 	first := sort.Search(len(sure), func(i int) bool {
 		return sure[i].by.position >= missed || sure[i].start > r.end+m.clock.uncertaintyNanos
@@ -221,6 +233,9 @@ func lastGap(gaps []gap) (last *gap) {
 // commit may have been accepted since the listing.
 func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	between := span{listing.start, cm.end}.widen(m.clock.uncertaintyNanos)
+	if m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
+		between.start = dawn // a replay records the read that the first answer made
+	}
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
 		return ch.by.session != m.session || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
 			m.deciding.has(span{listing.start, cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })

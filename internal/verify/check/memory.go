@@ -44,6 +44,8 @@ type read struct {
 	// Only these replace other reads (rule 4).
 	whole bool
 	write *commit
+	// advanced marks the read of a narrow write, which permits no more than the session's reads before it did.
+	advanced, permitsNothing bool
 }
 
 func (c *checker) buildMemory(s *session) *memory {
@@ -52,6 +54,8 @@ func (c *checker) buildMemory(s *session) *memory {
 	for _, id := range s.ops {
 		if r, ok := m.fetch(id); ok {
 			reads = append(reads, r)
+		} else if m.row(id).kind == history.Commit && m.detail(id).takesShard() {
+			reads = append(reads, m.takeReads(id)...)
 		}
 	}
 	var deciding, retiring []*commit
@@ -68,17 +72,30 @@ func (c *checker) buildMemory(s *session) *memory {
 			retiring = append(retiring, cm)
 		default:
 			for _, w := range cm.writes {
-				_, made := c.shards[w.shard].search(cm.position)
-				reads = append(reads, read{
-					span: cm.span, subject: subjectOf(w.shard, false), op: cm.op,
-					version: cm.position, sure: made && cm.verdict == accepted, write: cm,
-				})
+				if !m.narrow(w) {
+					reads = append(reads, m.readOfWrite(cm, w))
+				}
 			}
 		}
 	}
 	m.deciding, m.retiring, m.subjects = newTimeline(deciding), newTimeline(retiring), bySubject(reads)
 	slices.SortFunc(m.judged, func(a, b *commit) int { return cmp.Compare(a.end, b.end) })
+	plain := len(reads)
+	for _, cm := range deciding {
+		if m.weigh(cm); s.scope != readgate.ScopeCommit && (cm.verdict == accepted || cm.verdict == unknown) {
+			reads = append(reads, m.advancedReads(cm)...)
+		}
+	}
+	if len(reads) > plain {
+		m.subjects = bySubject(reads)
+	}
 	return m
+}
+
+// readOfWrite returns the read that rule 5 makes of a write.
+func (m *memory) readOfWrite(cm *commit, w write) read {
+	_, made := m.shards[w.shard].search(cm.position)
+	return read{span: cm.span, subject: subjectOf(w.shard, false), op: cm.op, version: cm.position, sure: made && cm.verdict == accepted, write: cm}
 }
 
 // fetch returns the read that an op made or may have made (rule 1).
@@ -139,11 +156,12 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 	}
 	replaces := func(g *read) bool {
 		return g != r && g.whole && !m.tooLate(g, cm) && m.mayReach(sub, g, r, between.end) &&
-			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool { return d != cm })
+			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool { return d != cm && (!d.noDecision || d == r.write) })
 	}
 	return !m.retiring.has(between, validated) && // rule 8
 		!sub.writes.has(between, func(w *read) bool { return validated(w.write) }) && // rule 5
 		!sub.reads.has(between, replaces) && // rule 4
+		!m.mayBeRetaken(r, span{r.start, cm.end}) &&
 		!m.resets.has(span{r.start, cm.end}, func(x reset) bool { return r.write != nil || r.start <= x.arrivedBy }) // rule 7
 }
 
@@ -178,9 +196,9 @@ func (m *memory) mayCount(sub *subject, cm *commit, test func(*read) bool) bool 
 	if !ok {
 		return sub.reads.has(s, test)
 	}
-	if d, ok := m.deciding.lastBefore(g.start, anything); ok {
+	if d, ok := m.deciding.lastBefore(g.start, func(d *commit) bool { return !d.mayBeNoDecision }); ok {
 		s.start = max(s.start, d.firstSent)
 	}
 	// A write's read belongs to the commit that made it, so it needs no other.
-	return sub.reads.has(s, func(r *read) bool { return (r.write == nil || r.end >= g.start) && test(r) })
+	return sub.reads.has(s, func(r *read) bool { return (r.write == nil || r.write.mayBeNoDecision || r.end >= g.start) && test(r) })
 }

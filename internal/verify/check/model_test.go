@@ -268,6 +268,19 @@ func (m *model) apply(op *history.Op, reads []*record) {
 	}
 }
 
+// A server is a model, with the requests that suit it.
+type server interface {
+	plan() []history.Op
+	read(op *history.Op, whenSent map[string]document) (written func())
+	reset(op *history.Op)
+	arrive(op *history.Op) (decide func())
+}
+
+func (m *model) arrive(op *history.Op) (decide func()) {
+	arrived := m.collect(op)
+	return func() { m.decide(op, arrived) }
+}
+
 // A world sends a model random requests over a bad network.
 type world struct {
 	scope           readgate.Scope
@@ -277,8 +290,10 @@ type world struct {
 	threads         int // concurrent clients in each session
 	requests        int
 	faultPercent    int
+	newServer       func(*world) server // nil for the model
 
 	*model
+	server server
 	record func(*history.Op)
 	now    int64
 	agenda agenda
@@ -322,6 +337,9 @@ func (w *world) run(record func(*history.Op)) {
 		scope: w.scope, bug: w.bug, rand: rand.New(rand.NewPCG(w.seed, 0)),
 		shards: map[string]document{}, previous: map[string]document{}, memories: map[string]*memory{},
 	}
+	if w.server = w; w.newServer != nil {
+		w.server = w.newServer(w)
+	}
 	for i := range w.names { // the past that the history does not show
 		if w.rand.IntN(3) > 0 {
 			w.position++
@@ -344,7 +362,7 @@ func (w *world) act(session int, plan []history.Op) {
 		return
 	}
 	if len(plan) == 0 || w.rand.IntN(10) == 0 {
-		plan = append(w.plan(), plan...)
+		plan = append(w.server.plan(), plan...)
 	}
 	request := plan[0]
 	request.Session = fmt.Sprint("agent", session)
@@ -357,7 +375,10 @@ func (w *world) act(session int, plan []history.Op) {
 			next = append(next, history.Op{Kind: history.List, Shard: answer.Shard, Cursor: answer.Shards[len(answer.Shards)-1]})
 		case w.rand.IntN(5) > 0:
 			for _, s := range answer.Stale {
-				next = append(next, history.Op{Kind: map[bool]history.Kind{true: history.List}[s.Listing], Shard: s.Shard})
+				if s.Part.Kind == history.Bound {
+					s.Part = history.Question{}
+				}
+				next = append(next, history.Op{Kind: map[bool]history.Kind{true: history.List}[s.Listing], Shard: s.Shard, Part: s.Part})
 			}
 		}
 		w.soon(func() { w.act(session, append(next, plan[1:]...)) })
@@ -444,16 +465,16 @@ func (w *world) send(request history.Op, then func(*history.Op)) {
 		}
 		switch request.Kind {
 		case history.Commit:
-			arrived := w.collect(&answer)
+			decide := w.server.arrive(&answer)
 			if answer.PendingNanos != 0 {
 				answer.PendingNanos++ // other events of this instant came before it
 			}
-			w.soon(func() { w.decide(&answer, arrived); reply() })
+			w.soon(func() { decide(); reply() })
 		case history.Reset:
-			w.reset(&answer)
+			w.server.reset(&answer)
 			reply()
 		default:
-			if written := w.read(&answer, whenSent); !unavailable && !w.fault() {
+			if written := w.server.read(&answer, whenSent); !unavailable && !w.fault() {
 				written()
 			}
 			reply()

@@ -117,7 +117,7 @@ func (c *checker) highestPosition(id opID) (p readgate.Position) {
 		return r.version
 	}
 	if r.kind == history.Commit {
-		for _, entry := range c.detail(id).stale {
+		for entry := range c.detail(id).allStale {
 			if !entry.subject.listing() { // the contract gives a listing's numbers no meaning
 				p = max(p, entry.current)
 			}

@@ -4,11 +4,13 @@ package check
 // that has more after it settles nothing by itself, in either direction.
 
 // unfinished reports whether a read is a page that was answered, and said that more would follow.
-func (m *memory) unfinished(r *read) bool { return r.subject.listing() && r.sure && m.row(r.op).flag }
+func (m *memory) unfinished(r *read) bool {
+	return r.subject.listing() && r.sure && m.row(r.op).flag && !m.byTake(r)
+}
 
 // mayReach reports whether the listing that begins with the read g may have come as far as the read r did, by a time.
 func (m *memory) mayReach(sub *subject, g, r *read, byNanos int64) bool {
-	if !m.unfinished(g) {
+	if !m.unfinished(g) || m.byTake(r) {
 		return true
 	}
 	return sub.reads.has(span{g.start, byNanos}, func(page *read) bool {

@@ -71,7 +71,7 @@ func (m *memory) beforeParallel(cm *commit, sh *shard) *version {
 // the arrival, rule 12 applies. If before, and it had validated the reads that it moved, then
 // rule 5 or 8 had taken them away.
 func (m *memory) spared(sub *subject, cm *commit, e staleEntry) bool {
-	if e.subject.listing() || e.read >= e.current || cm.replacesWhole(e.subject.name()) {
+	if e.subject.listing() || e.read >= e.current || cm.takesShard() || cm.replacesWhole(e.subject.name()) {
 		return false
 	}
 	sh := &m.shards[e.subject.name()]

@@ -12,6 +12,7 @@ type session struct {
 	commits []*commit
 	resets  timeline[reset]
 	pruned  timeline[*commit] // attempts refused with session_pruned
+	parts   map[nameID]partReads
 	counts  Counts
 }
 
@@ -76,6 +77,13 @@ func (c *checker) checkSession(s *session) {
 	for i := range m.subjects {
 		for _, r := range m.subjects[i].reads.closed {
 			m.checkRead(&m.subjects[i], r)
+		}
+	}
+	for _, questions := range s.parts {
+		for _, reads := range questions {
+			for _, r := range reads.closed {
+				m.checkPartRead(r)
+			}
 		}
 	}
 	for _, cm := range s.commits {

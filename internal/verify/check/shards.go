@@ -23,10 +23,11 @@ type shard struct {
 type version struct {
 	position readgate.Position
 	state
-	by      *commit // nil if older than the history or in doubt
-	start   int64   // by the reference clock, it did not exist before this
-	witness opID    // an op that shows its state
-	seen    bool    // an answer to a read or a rejection showed it
+	by      *commit   // nil if older than the history or in doubt
+	start   int64     // by the reference clock, it did not exist before this
+	witness opID      // an op that shows its state
+	seen    bool      // an answer to a read or a rejection showed it
+	text    *revision // nil if unknown
 }
 
 // search returns the index of the first version at or after p.
@@ -150,7 +151,7 @@ func (c *checker) placeSightings() {
 		sh.reads = nil
 	})
 	for cm := range c.allCommits(staleRead) {
-		for _, entry := range cm.stale {
+		for entry := range cm.allStale {
 			if !entry.subject.listing() {
 				v := c.shards[entry.subject.name()].at(entry.current)
 				v.seen = true

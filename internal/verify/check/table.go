@@ -3,6 +3,7 @@ package check
 import (
 	"iter"
 	"net/http"
+	"reflect"
 	"sync"
 
 	"readgate"
@@ -25,8 +26,18 @@ type table struct {
 	details  []*detail
 	sources  []history.Header
 	pending  map[opID]int64 // PendingNanos, of the few ops that have it
+	asked    map[opID]asked // of each partFetch
+	takes    []opID
 
 	names, sessionNames, codes dictionary
+}
+
+// partFetch is the kind of a row that asked for a part, by GET or by HEAD.
+const partFetch = history.Reset + 1
+
+type asked struct {
+	history.Question
+	method history.Kind
 }
 
 const chunkRows = 1 << 12
@@ -52,15 +63,26 @@ type detail struct {
 	stale  []staleEntry
 	shards []nameID
 
+	staleParts []stalePart
+	take       *take
+
 	notBeforeNanos int64
 }
 
 type write struct {
 	shard   nameID
 	partial bool
+	blind   bool // an append, an add, or the work of a take
 	state
 	named   bool
 	restsOn readgate.Position
+	change  *history.Change // nil if the history does not spell it out
+}
+
+func (w write) equal(o write) bool {
+	sameChange := reflect.DeepEqual(w.change, o.change)
+	w.change, o.change = nil, nil
+	return sameChange && w == o
 }
 
 // A state is what a shard holds at some version, as far as it is known.
@@ -100,6 +122,25 @@ func (s subjectID) listing() bool { return s&1 != 0 }
 type staleEntry struct {
 	subject       subjectID
 	read, current readgate.Position
+}
+
+type stalePart struct {
+	staleEntry
+	history.Question
+}
+
+// allStale yields every entry of a stale_read, those for parts too.
+func (d *detail) allStale(yield func(staleEntry) bool) {
+	for _, e := range d.stale {
+		if !yield(e) {
+			return
+		}
+	}
+	for _, e := range d.staleParts {
+		if !yield(e.staleEntry) {
+			return
+		}
+	}
 }
 
 // A dictionary numbers strings.
@@ -143,7 +184,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}}
+	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -178,6 +219,9 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	switch op.Kind {
 	case history.Get, history.Head:
 		r.version, r.hash, r.extra, r.flag = op.Version, op.Content.Hash, uint32(op.Content.Bytes), op.Unseen
+		if op.Part.Kind != "" {
+			r.kind, t.asked[opID(t.rowCount)] = partFetch, asked{op.Part, op.Kind}
+		}
 	case history.List:
 		r.flag, r.extra = op.More, t.addDetail(op.Cursor, op)
 	default:
@@ -194,20 +238,28 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 }
 
 func (t *table) addDetail(key string, op *history.Op) uint32 {
-	t.details = append(t.details, &detail{
-		key: key, notBeforeNanos: op.NotBeforeNanos,
-		shards: convert(op.Shards, t.names.id),
-		writes: convert(op.Writes, func(w history.Write) write {
-			if w.Delete {
-				return write{t.names.id(w.Shard), false, state{presence: absent}, w.Named, w.RestsOn}
-			}
-			return write{t.names.id(w.Shard), w.Partial, state{present, w.After}, w.Named, w.RestsOn}
-		}),
-		stale: convert(op.Stale, func(s history.Stale) staleEntry {
-			return staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}
-		}),
-	})
+	d := &detail{key: key, notBeforeNanos: op.NotBeforeNanos, shards: convert(op.Shards, t.names.id), writes: convert(op.Writes, t.writeOf)}
+	for _, s := range op.Stale {
+		if entry := (staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}); s.Part.Kind == "" {
+			d.stale = append(d.stale, entry)
+		} else {
+			d.staleParts = append(d.staleParts, stalePart{entry, s.Part})
+		}
+	}
+	if op.Take != nil {
+		d.take, t.takes = &take{*op.Take, op.Taken, op.Content}, append(t.takes, opID(t.rowCount))
+	}
+	t.details = append(t.details, d)
 	return uint32(len(t.details) - 1)
+}
+
+func (t *table) writeOf(recorded history.Write) write {
+	w := write{shard: t.names.id(recorded.Shard), state: state{presence: absent}, named: recorded.Named, restsOn: recorded.RestsOn}
+	if !recorded.Delete {
+		w.partial, w.state, w.change = recorded.Partial, state{present, recorded.After}, recorded.Change
+		w.blind = w.partial && w.change != nil && len(w.change.Edits) == 0
+	}
+	return w
 }
 
 // op undoes add, for a report.
@@ -218,7 +270,10 @@ func (t *table) op(id opID) history.Op {
 		Status: int(r.status), Code: t.codes.text[r.code], Shard: t.name(r.shard), PendingNanos: t.pending[id],
 	}
 	switch r.kind {
-	case history.Get, history.Head:
+	case history.Get, history.Head, partFetch:
+		if r.kind == partFetch {
+			op.Kind, op.Part = t.asked[id].method, t.asked[id].Question
+		}
 		op.Version, op.Content, op.Unseen = r.version, r.digest(), r.flag
 		return op
 	case history.List:
@@ -229,11 +284,17 @@ func (t *table) op(id opID) history.Op {
 	d := t.detail(id)
 	op.NotBeforeNanos, op.Shards = d.notBeforeNanos, convert(d.shards, t.name)
 	op.Writes = convert(d.writes, func(w write) history.Write {
-		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content, Named: w.named, RestsOn: w.restsOn}
+		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content, Named: w.named, RestsOn: w.restsOn, Change: w.change}
 	})
 	op.Stale = convert(d.stale, func(s staleEntry) history.Stale {
 		return history.Stale{Shard: t.name(s.subject.name()), Listing: s.subject.listing(), Read: s.read, Current: s.current}
 	})
+	for _, s := range d.staleParts {
+		op.Stale = append(op.Stale, history.Stale{Shard: t.name(s.subject.name()), Part: s.Question, Read: s.read, Current: s.current})
+	}
+	if tk := d.take; tk != nil {
+		op.Writes, op.Take, op.Taken, op.Content = nil, &tk.Take, tk.taken, tk.content
+	}
 	return op
 }
 
@@ -274,8 +335,11 @@ func (r *row) digest() history.Digest { return history.Digest{Hash: r.hash, Byte
 // unknown reports whether the answer leaves open if the request took effect.
 func (r *row) unknown() bool { return (&history.Op{Status: int(r.status)}).Unknown() }
 
-// showsVersion reports whether the row is a Get or a Head that revealed its shard.
+// showsVersion reports whether the row is a fetch that revealed its shard.
 func (r *row) showsVersion() bool {
+	if r.kind == partFetch {
+		return r.status == http.StatusOK || r.status == http.StatusNotFound || r.status == http.StatusUnprocessableEntity
+	}
 	return (r.kind == history.Get || r.kind == history.Head) &&
 		(r.status == http.StatusOK || r.status == http.StatusNotModified || r.status == http.StatusNotFound)
 }
@@ -283,6 +347,8 @@ func (r *row) showsVersion() bool {
 // shown returns what a row that shows a version says of it.
 func (r *row) shown() state {
 	switch {
+	case r.status == http.StatusNotFound && r.kind == partFetch:
+		return state{presence: either}
 	case r.status == http.StatusNotFound:
 		return state{presence: absent}
 	case r.kind == history.Get && r.status == http.StatusOK:

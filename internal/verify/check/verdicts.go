@@ -12,12 +12,18 @@ func (m *memory) checkRead(sub *subject, r *read) {
 		return
 	}
 	if sub.id.listing() {
-		if missed := m.checkPage(r); missed != nil {
+		var missed *change
+		if m.byTake(r) {
+			missed = m.firstChangeAfter(r, beyond)
+		} else {
+			missed = m.checkPage(r)
+		}
+		if missed != nil {
 			m.checkStaleRead(sub, r, []version{{position: missed.by.position, by: missed.by, start: missed.start, witness: missed.by.op}})
 		}
 		return
 	}
-	if r.write == nil {
+	if r.write == nil && !m.byTake(r) {
 		m.checkCurrent(sub, r.version, r.span, r.op)
 	}
 	if moves := m.shards[sub.id.name()].since(r.version); len(moves) > 0 {
@@ -69,9 +75,14 @@ func (m *memory) checkVerdict(cm *commit) {
 	case accepted:
 		m.counts.Accepted++
 		m.checkTargetsRead(cm)
-		m.checkNamedVersions(cm)
+		if m.checkNamedVersions(cm); cm.takesShard() {
+			m.checkMove(cm)
+		}
 	case staleRead:
-		needless = !m.checkStaleList(cm)
+		wholes, parts := m.checkStaleList(cm), m.checkStaleParts(cm)
+		needless = !wholes && !parts
+	case outOfBounds, nothingToTake:
+		m.checkFinding(cm)
 	case unreadTarget:
 		needless = !m.checkUnreadList(cm)
 		m.checkUnreadNamed(cm)
@@ -82,7 +93,7 @@ func (m *memory) checkVerdict(cm *commit) {
 	case unfit:
 		m.checkUnreadNamed(cm)
 	}
-	if cm.verdict.rejection() {
+	if cm.verdict.rejection() || cm.verdict.finding() {
 		m.counts.Rejected++
 	}
 	if needless {
@@ -94,7 +105,7 @@ func (m *memory) checkVerdict(cm *commit) {
 }
 
 // entitles reports whether a read may satisfy rule 6.
-func entitles(r *read) bool { return r.whole || r.write != nil }
+func entitles(r *read) bool { return r.whole || r.write != nil && !r.permitsNothing }
 
 // checkTargetsRead checks rule 6 on an accepted commit.
 func (m *memory) checkTargetsRead(cm *commit) {
@@ -103,7 +114,7 @@ func (m *memory) checkTargetsRead(cm *commit) {
 		if w.partial {
 			old = m.beforeParallel(cm, &m.shards[w.shard])
 		}
-		if was != present || old.presence != present {
+		if was != present || old.presence != present || m.needsNoRead(w) || m.permittedByPart(cm, w) {
 			continue
 		}
 		permits := func(r *read) bool {
@@ -213,7 +224,13 @@ func lastRead(sub *subject, cm *commit) opID {
 func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 	unproved := m.mayBeUnproved(cm)
 	for _, name := range cm.shards {
-		_, writes := cm.write(name)
+		w, writes := cm.write(name)
+		if cm.takesShard() || m.needsNoRead(w) {
+			if m.Strict && !m.mayBePartial(cm) {
+				m.violation(UnjustifiedRejection, ops(cm.op), "the write to %q needs no read", m.name(name))
+			}
+			continue
+		}
 		if !writes || !unproved && m.presenceDuring(&m.shards[name], cm.span, m.clock) == absent {
 			m.violation(UnjustifiedRejection, ops(cm.op), "%q is no existing shard that the commit writes", m.name(name))
 			continue
@@ -226,7 +243,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 		case m.resets.has(span{r.start, cm.end}, anything), r.write != nil && m.straddlesReset(r.write):
 			needed = true // it counts, but may be the earlier agent's
 		case unproved, m.mayBeDisowned(r, cm):
-		case r.end < cm.earliest && (m.Strict || r.write != nil): // word of a GET can be lost at any time
+		case r.end < cm.earliest && (m.Strict || r.write != nil && !r.advanced): // word of a GET can be lost at any time
 			m.violation(UnjustifiedRejection, ops(r.op, cm.op), "%q had been read", m.name(name))
 		}
 	}
@@ -237,7 +254,7 @@ func (m *memory) checkUnreadList(cm *commit) (needed bool) {
 // hides no target that was surely unread.
 func (m *memory) checkUnreadNamed(cm *commit) {
 	for _, w := range cm.writes {
-		if cm.verdict == unreadTarget && slices.Contains(cm.shards, w.shard) {
+		if m.narrow(w) || cm.verdict == unreadTarget && slices.Contains(cm.shards, w.shard) {
 			continue
 		}
 		sub := m.subject(subjectOf(w.shard, false))

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"readgate/internal/net/wire"
@@ -49,7 +50,21 @@ const (
 	Pointer QuestionKind = "pointer"
 	Lines   QuestionKind = "lines"
 	Line    QuestionKind = "line"
+	// Bound asks whether an add would break a bound. An out_of_bounds is a read of it. See Add.Question.
+	Bound QuestionKind = "add"
 )
+
+// Question returns the part that a stale entry names for the add's out_of_bounds.
+func (a Add) Question() Question {
+	text, _ := json.Marshal(a) // strings and numbers always encode
+	return Question{Bound, string(text)}
+}
+
+// Add undoes Add.Question.
+func (q Question) Add() (a Add) {
+	_ = json.Unmarshal([]byte(q.Text), &a) // any other question gives the zero Add
+	return a
+}
 
 // Fields implements wire.Message.
 func (ch *Change) Fields(c *wire.Codec) {
