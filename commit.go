@@ -9,7 +9,8 @@ const (
 	Append                  // add to its end
 	Edit                    // replace passages of it
 	Delete
-	Add // change an integer in it
+	Add      // change an integer in it
+	TakeLine // make its one edit in some line that has the old text; it must be alone in its commit
 )
 
 // A Write is one shard's part of a commit.
@@ -103,7 +104,7 @@ type Outcome struct {
 	Position Position
 	Stale    []Stale  // for StaleRead
 	Shards   []string // for UnreadTarget, NotYourTurn and OutOfBounds
-	Taken    string   // for an accepted Take: the shard's new name
+	Taken    string   // for an accepted take: the shard's new name, or the new line
 	Replayed bool
 	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
 	Undelivered bool

@@ -36,3 +36,6 @@ func (q Question) Split() (QuestionKind, string) {
 
 // A Digest is the SHA-256 of the answer to a question. It is empty if that is not known.
 type Digest string
+
+// NoLineToTake is the answer to a question for lines that a take gives if it finds none. It holds while there are none.
+const NoLineToTake Digest = "no line"

@@ -76,6 +76,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Incarnations: t.incarnations})
 		}
 	}
+	if c.takesLine() {
+		j.outcome.Fact = c.targets[0].line
+	}
 	for prefix := range folders {
 		touch.Owner = readgate.Subject{Name: prefix, Listing: true}.ID()
 		j.events = append(j.events, touch)

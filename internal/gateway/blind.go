@@ -25,7 +25,7 @@ import (
 
 // needsNoRead reports whether rule 6 is waived for a write.
 func (c *commit) needsNoRead(t *target) bool {
-	return (t.Kind == readgate.Append || t.Kind == readgate.Add || c.Take != nil) && c.scope() == readgate.ScopeSession && !c.Forced
+	return (t.Kind == readgate.Append || t.Kind == readgate.Add || t.Kind == readgate.TakeLine || c.Take != nil) && c.scope() == readgate.ScopeSession && !c.Forced
 }
 
 // errOutOfBounds is the failure of an add that fits its shard, and not its bounds.
@@ -59,6 +59,9 @@ func (c *commit) rejectForFact() *judgement {
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NothingToTake, Fact: &event.Fact{Subject: folder(c.Take.From)}}}
 	}
 	for _, t := range c.targets {
+		if errors.Is(t.failure, errNoLine) {
+			return &judgement{outcome: t.noLine()}
+		}
 		if t.failure != nil { // compose has returned every other
 			fact := &event.Fact{Subject: boundsOf(t.Write), Version: t.base.Version, Answer: (&part.Answer{Status: part.OutOfBounds}).Digest()}
 			return &judgement{outcome: event.Outcome{Verdict: readgate.OutOfBounds, Shards: []string{t.Shard}, Fact: fact}}
@@ -86,6 +89,8 @@ func (c *commit) setAsideRepeats() {
 	for i := range c.Writes {
 		if w := &c.Writes[i]; w.Add != nil {
 			asked[boundsOf(w)] = true
+		} else if w.Kind == readgate.TakeLine {
+			asked[freeLines(w)] = true
 		}
 	}
 	c.view.Reads = slices.DeleteFunc(slices.Clone(c.view.Reads), func(r session.Counted) bool {

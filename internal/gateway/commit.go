@@ -98,7 +98,8 @@ type commit struct {
 	targets  []*target
 	// repeated are the facts that it asks for again, which its view lacks.
 	repeated []readgate.Subject
-	taking   *taking // set for a take
+	taking   *taking     // set for a take from a folder
+	line     *event.Fact // set once it has taken a line
 	// readSet stands for the rest of the subjects, if there are many.
 	readSet *sequencer.ReadSet
 	// checked is set once the sequencer has looked at every subject.

@@ -28,8 +28,9 @@ type target struct {
 	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
 
-	content      []byte // the shard's content after it
-	failure      error  // in place of content
+	content      []byte      // the shard's content after it
+	failure      error       // in place of content
+	line         *event.Fact // that it takes
 	revision     *event.Revision
 	incarnations []uint64 // of the nodes that have its blob
 }
@@ -62,7 +63,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		if refusal, ok := errors.AsType[*readgate.Refusal](t.failure); ok {
 			return refusal, nil
 		}
-		if errors.Is(t.failure, errOutOfBounds) {
+		if errors.Is(t.failure, errOutOfBounds) || errors.Is(t.failure, errNoLine) {
 			continue // a refusal of a later write outranks it
 		} else if t.failure != nil {
 			return nil, t.failure
@@ -113,6 +114,10 @@ func (t *target) compose(ctx context.Context) {
 	}
 	if t.Kind == readgate.Add {
 		t.add()
+		return
+	}
+	if t.Kind == readgate.TakeLine {
+		t.takeLine()
 		return
 	}
 	text, refusal := t.baseText()

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -33,6 +34,7 @@ func TestContract(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						c := nodetest.Start(t, nodetest.Options{
 							Nodes: nodes, MaxReads: 5, Configure: func(cfg *node.Config) { cfg.WindowSize = window },
+							Found: func(s *cluster.Settings) { s.Rules.Parts = "*" },
 						})
 						c.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond, Jitter: 2 * time.Millisecond})
 						c.Script().Run(string(lines))

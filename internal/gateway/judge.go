@@ -111,6 +111,9 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	case c.view.Pruned && !c.Forced && !c.isObserved():
 		return &judgement{refusal: errPruned}, nil
 	}
+	if refusal := c.refuseLineTake(); refusal != nil {
+		return &judgement{refusal: refusal}, nil
+	}
 	if c.Take != nil && !c.onlyRejects {
 		if refusal, err := c.choose(ctx); refusal != nil || err != nil {
 			return &judgement{refusal: refusal}, err

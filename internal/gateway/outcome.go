@@ -20,7 +20,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 			}
 		}
 	}
-	if c.isNews(j.outcome.Fact) {
+	if j.outcome.Verdict != readgate.Accepted && c.isNews(j.outcome.Fact) {
 		if err := c.tell(ctx, j.outcome.Fact, at); err != nil {
 			return readgate.Outcome{}, err
 		}
@@ -65,7 +65,7 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 		if err := c.fetchAttached(ctx, held); err != nil {
 			return readgate.Outcome{}, err
 		}
-		if held.Fact != nil && !c.onlyRejects {
+		if held.Verdict != readgate.Accepted && held.Fact != nil && !c.onlyRejects {
 			if err := c.tell(ctx, held.Fact, c.view.Decided); err != nil {
 				return readgate.Outcome{}, err
 			}
@@ -80,8 +80,13 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcom
 			o.Stale[i].Version = c.shown(o.Stale[i].Version)
 		}
 	}
+	taken := o.Taken
+	if o.Verdict == readgate.Accepted && o.Fact != nil {
+		c.line = o.Fact
+		_, taken = o.Fact.Subject.Question.Split()
+	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Taken: o.Taken,
+		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Taken: taken,
 		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
 	}
 }

@@ -112,7 +112,7 @@ func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, ve
 				return nil, err
 			}
 		}
-		if shown != answer || answer == "" {
+		if !part.Holds(shown, answer) {
 			return r, nil
 		}
 	}

@@ -7,6 +7,7 @@ package gateway
 // The commit itself shows nothing. Its answer is an ordinary fetch that follows it, and so is a replay's.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
 )
 
@@ -173,18 +175,21 @@ func (c *commit) carry(ctx context.Context) error {
 	return nil
 }
 
-// FetchTaken makes the read that answers an accepted take. If the shard has changed since, the document
+// FetchTaken makes the read that answers an accepted take. If the shard or line has changed since, the document
 // does not exist and there is no receipt: the session has then read the take's version, like a HEAD.
 func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.Document, Receipt, error) {
 	c := begun.commit
 	wait.Before(ctx)
-	doc, receipt, err := g.Read(ctx, ReadRequest{Session: c.CommitRequest.Session, Named: c.Named, Shard: outcome.Taken, Call: c.Call, Arrived: c.Arrived})
+	taken := cmp.Or(c.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
+	doc, receipt, err := g.Read(ctx, ReadRequest{
+		Session: c.CommitRequest.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived,
+	})
 	if err != nil {
 		return readgate.Document{}, Receipt{}, errUnavailable // any other refusal would say that nothing was done
 	}
-	if receipt.again.Version == outcome.Position {
+	if receipt.again.Version == outcome.Position || part.Holds(taken.Answer, receipt.read.Answer) {
 		return doc, receipt, nil
 	}
 	g.retract(receipt, event.KindWithdrawn)
-	return readgate.Document{}, Receipt{}, c.tell(ctx, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}}, outcome.Position)
+	return readgate.Document{}, Receipt{}, c.tell(ctx, taken, outcome.Position)
 }

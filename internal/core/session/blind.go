@@ -3,7 +3,7 @@ package session
 // An append, an add and a take need no read, but their outcomes can tell a session something.
 // Each such fact is an ordinary record that permits no write:
 //
-//   - "This add breaks a bound" is a part of its shard.
+//   - "This add breaks a bound" and "no line has this text" are parts of their shard.
 //   - "This folder is empty" is a listing that reaches no name, so the first page of any other replaces it.
 //   - "You have taken this shard", when its content can no longer be shown, is like a HEAD.
 
@@ -24,7 +24,7 @@ func (r *record) isFact() bool {
 		return r.reach != nil && r.Name != "" && *r.reach == noNames(r.Name)
 	}
 	kind, _ := r.Question.Split()
-	return kind == readgate.Bounds
+	return kind == readgate.Bounds || r.answer == readgate.NoLineToTake
 }
 
 // learn records the fact of the outcome at a position. It replaces the same fact, if that was told no later.

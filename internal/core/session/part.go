@@ -9,7 +9,6 @@ package session
 //   - An accepted write of a shard that the session has not seen whole advances the parts that it changes.
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -29,10 +28,10 @@ func (r *record) agrees(other *record) bool {
 func (r *record) mergeAnswer(other *record) {
 	switch {
 	case r.Question == "":
-	case r.agrees(other) && other.answer != Mixed:
-		r.answer = cmp.Or(r.answer, other.answer)
-	default:
+	case !r.agrees(other) || other.answer == Mixed:
 		r.answer = Mixed
+	case r.answer == readgate.NoLineToTake, r.answer == "" && other.answer != readgate.NoLineToTake: // a take replaces only its own answer
+		r.answer = other.answer
 	}
 }
 

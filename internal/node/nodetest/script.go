@@ -30,7 +30,7 @@ import (
 //
 // The requests are get, head, list, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT and delete.
-// "take FROM TO" is a commit too, and its answer is a read. Between them may stand
+// "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
 //
 //	node=I           the gateway; without it the nodes that are up take turns
@@ -335,7 +335,9 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	}
 	if outcome.Taken != "" {
 		doc, receipt, err := r.gateway.FetchTaken(ctx, begun, &outcome)
-		if answer = append(answer, outcome.Taken); doc.Exists {
+		if answer = append(answer, outcome.Taken); doc.Exists && commit.Take == nil {
+			err = r.deliver(ctx, receipt)
+		} else if doc.Exists {
 			answer, err = append(answer, shortened.Replace(string(doc.Content))), r.deliver(ctx, receipt)
 		}
 		if err != nil {
@@ -376,6 +378,8 @@ func (r *request) write(words []string) readgate.Write {
 		w.Content = []byte(spelledOut.Replace(words[2]))
 	case "edit":
 		w.Kind, w.Edits = readgate.Edit, []readgate.Replacement{{Old: spelledOut.Replace(words[2]), New: spelledOut.Replace(words[3])}}
+	case "takeline":
+		w.Kind, w.Edits = readgate.TakeLine, []readgate.Replacement{{Old: words[2], New: words[3]}}
 	case "add":
 		w.Kind, w.Add = readgate.Add, &readgate.Addition{Pointer: words[2], Amount: *number(words[3]), Min: number(r.options["min"]), Max: number(r.options["max"])}
 	case "delete":

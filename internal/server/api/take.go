@@ -9,12 +9,17 @@ import (
 	"readgate"
 	"readgate/internal/base/charset"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/part"
 )
 
-// A JSONTake is the request of a take.
+// A JSONTake is the request of a take: from a folder, or of a line.
 type JSONTake struct {
 	From string `json:"from"`
 	To   string `json:"to"`
+
+	Shard string  `json:"shard"`
+	Old   string  `json:"old"`
+	New   *string `json:"new"`
 }
 
 // DecodeTake reads the JSON form of a take.
@@ -26,7 +31,9 @@ func DecodeTake(body []byte) (*JSONTake, *Problem) {
 // Taken is the answer to an accepted take.
 type Taken struct {
 	Accepted
-	Shard string `json:"shard"`
+	// Line is set for the take of a line, in place of the shard and its content.
+	Line  string `json:"line,omitzero"`
+	Shard string `json:"shard,omitzero"`
 	// Content is left out if the shard has changed since, and Detail then says so.
 	Content     *string `json:"content,omitzero"`
 	ContentType string  `json:"content_type,omitzero"`
@@ -36,6 +43,9 @@ type Taken struct {
 
 // BeginTake is BeginCommit for a take. Unless it fails, call FinishTake.
 func (c *Caller) BeginTake(ctx context.Context, round *gateway.Round, key string, take *JSONTake) (gateway.Committing, *Problem) {
+	if take.Shard != "" || take.Old != "" {
+		return c.beginLineTake(ctx, round, key, take)
+	}
 	if p := cmp.Or(c.HasSession(), checkKey(key), c.checkFolder("from", take.From), c.checkFolder("to", take.To), needKey(key, "a take")); p != nil {
 		return gateway.Committing{}, p
 	}
@@ -43,6 +53,22 @@ func (c *Caller) BeginTake(ctx context.Context, round *gateway.Round, key string
 		return gateway.Committing{}, Problemf(BadRequest, `Nothing was taken, because %q lies within %q, where it could be taken again: give "to" a folder outside it.`, take.To, take.From)
 	}
 	return c.begin(ctx, round, key, nil, &readgate.Take{From: take.From, To: take.To}), nil
+}
+
+func (c *Caller) beginLineTake(ctx context.Context, round *gateway.Round, key string, take *JSONTake) (gateway.Committing, *Problem) {
+	p := cmp.Or(c.HasSession(), needKey(key, "a take"))
+	switch {
+	case p != nil:
+	case take.From != "" || take.To != "" || take.Old == "" || take.New == nil:
+		p = Problemf(BadRequest, `Nothing was taken: give either "from" and "to", or "shard", "old" and "new".`)
+	case strings.ContainsAny(take.Old+*take.New, "\r\n") || max(len(take.Old), len(*take.New)) > part.MaxQuestionBytes:
+		p = Problemf(BadRequest, `Nothing was taken: give "old" and "new" at most %d bytes each, without a line break.`, part.MaxQuestionBytes)
+	case strings.Contains(*take.New, take.Old):
+		p = Problemf(BadRequest, `Nothing was taken, because the line could be taken again: give a "new" that does not contain "old", and that names you.`)
+	default:
+		return c.BeginCommit(ctx, round, key, []readgate.Write{{Shard: take.Shard, Kind: readgate.TakeLine, Edits: []readgate.Replacement{{Old: take.Old, New: *take.New}}}})
+	}
+	return gateway.Committing{}, p
 }
 
 func (c *Caller) checkFolder(member, prefix string) *Problem {
@@ -61,13 +87,19 @@ func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) 
 		return Taken{}, p
 	}
 	taken := Taken{Accepted: c.Accepted(), Shard: c.Outcome.Taken}
+	if len(c.writes) > 0 { // a take from a folder brings none
+		taken.Shard, taken.Line = "", c.Outcome.Taken
+	}
 	doc, receipt, err := c.Gateway.FetchTaken(ctx, committing, &c.Outcome)
 	if err == nil && !doc.Exists {
-		taken.Detail = "This shard has changed since you took it: read it before you go on."
+		taken.Detail = "This has changed since you took it: read it before you go on."
 		return taken, nil
 	}
 	if p := c.took(ctx, receipt, err); p != nil {
 		return Taken{}, p
+	}
+	if taken.Line != "" {
+		return taken, nil
 	}
 	content, isText := charset.Decode(doc.ContentType, doc.Content)
 	if !isText {

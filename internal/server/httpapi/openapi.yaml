@@ -85,7 +85,7 @@ paths:
   /v1/takes:
     post:
       operationId: take
-      summary: Move any one shard from a folder to another. It needs an Idempotency-Key, and the answer is a fetch of the new name.
+      summary: Move any one shard from a folder to another, or edit one line of a shard under --parts. It needs an Idempotency-Key, and the answer is a fetch of what was taken.
       parameters:
         - $ref: "#/components/parameters/session"
         - $ref: "#/components/parameters/key"
@@ -96,10 +96,13 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [from, to]
+              description: Either from and to, or shard, old and new.
               properties:
                 from: {type: string, description: A folder ending in a slash.}
                 to: {type: string, description: A folder that is not within from.}
+                shard: {type: string}
+                old: {type: string, description: Text that marks a free line.}
+                new: {type: string, description: What replaces it. The line must then no longer have old.}
       responses:
         "200":
           description: The shard is taken.
@@ -110,11 +113,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [position, shard]
+                required: [position]
                 additionalProperties: false
                 properties:
                   position: {$ref: "#/components/schemas/Position"}
                   shard: {type: string, description: The new name.}
+                  line: {type: string, description: "The new line, without its line break."}
                   content: {type: string, description: Left out if the shard has changed since it was taken.}
                   content_type: {type: string}
                   encoding: {type: string, enum: [base64], description: Given if the content is not text.}

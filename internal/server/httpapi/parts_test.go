@@ -88,3 +88,17 @@ func TestACancelledReadReplacesNoPart(t *testing.T) {
 		s.call(6, "write", writePlan, "")
 	}
 }
+
+func TestNoTwoAgentsTakeOneLine(t *testing.T) {
+	s := serveBoard(t)
+	take := func(body, key string) answer { return s.do("POST", "/s/cat/v1/takes", body, "Idempotency-Key: "+key) }
+	take(`{"shard": "other", "old": "[ ]", "new": "[cat]"}`, "1").want(400, api.BadRequest)
+	take(`{"shard": "team/board", "old": "[ ]", "new": "[ ] cat"}`, "1").want(400, api.BadRequest)
+	take(`{"shard": "team/board", "old": "[ ]"}`, "1").want(400, api.BadRequest)
+	const open = `{"shard": "team/board", "old": "[ ]", "new": "[cat]"}`
+	equal(t, "the first line", decode[api.Taken](take(open, "1").ok()).Line, "- [cat] T1")
+	result := s.call(1, "take", `{"shard": "team/board", "old": "[ ]", "new": "[bob]", "idempotency_key": "1"}`, "")
+	equal(t, result+" has the second", strings.Contains(result, `"line":"- [bob] T2"`), true)
+	take(open, "2").want(409, api.NothingToTake)
+	s.call(2, "edit", `{"shard": "team/board", "edits": [{"old": "[bob]", "new": "[x]"}]}`, "")
+}

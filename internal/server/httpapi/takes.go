@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 
 	"readgate/internal/server/api"
@@ -34,7 +35,7 @@ func (x *exchange) answerTake() *api.Problem {
 	if x.forgetStream(p); p != nil {
 		return p
 	}
-	x.event.Shard = taken.Shard
+	x.event.Shard = cmp.Or(taken.Shard, x.change.take.Shard)
 	x.begin(http.StatusOK)
 	x.answer.setVersion(taken.Position)
 	x.answer.setReplayed(x.caller.Outcome.Replayed)

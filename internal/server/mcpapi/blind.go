@@ -1,6 +1,8 @@
 package mcpapi
 
 import (
+	"cmp"
+
 	"readgate"
 	"readgate/internal/server/api"
 )
@@ -41,6 +43,7 @@ func take(in *invocation) (output, *api.Problem) {
 	if p := in.decode(&args); p != nil {
 		return output{}, p
 	}
+	in.call.Shard = args.Shard
 	key, p := in.key(args.Key)
 	if p != nil {
 		return output{}, p
@@ -56,6 +59,6 @@ func (in *invocation) finishTake() (output, *api.Problem) {
 	if p != nil {
 		return in.withoutLinks(p)
 	}
-	in.call.Shard = taken.Shard
+	in.call.Shard = cmp.Or(taken.Shard, in.call.Shard)
 	return output{about: taken}, nil
 }

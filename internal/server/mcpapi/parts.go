@@ -22,11 +22,21 @@ var partProperties = properties{
 	flag("whole", "true to get all of a shard that would give its outline; any change to it then rejects your next write"),
 }
 
+var lineTakeProperties = properties{
+	text("shard", "to take a line: the shard that has it"),
+	text("old", "text that marks a free line, such as [ ]"),
+	text("new", "what replaces that text in the one line; it should name you"),
+}
+
 // withParts returns the tools as a cluster that allows parts describes them.
 func withParts(tools []tool) []tool {
 	tools = slices.Clone(tools)
 	for i := range tools {
-		if t := &tools[i]; t.action == Read {
+		switch t := &tools[i]; t.Name {
+		case "take":
+			t.Description += " Or give shard, old and new, to claim one line of a shard without reading it. You get the new line, and may then edit it."
+			t.InputSchema = objectOf(slices.Concat(lineTakeProperties, t.InputSchema.Properties), keyProperty.name)
+		case "read":
 			t.Description += " A shard that others change often gives its outline: then read just the part that you need, so that changes to the rest do not reject your writes."
 			t.InputSchema = objectOf(slices.Concat(t.InputSchema.Properties, partProperties), t.InputSchema.Required...)
 		}

@@ -1,0 +1,50 @@
+package part
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"readgate"
+)
+
+// Take makes an edit in the first line that has its old text, and returns the result and the new line. It returns nothing if no line has that text.
+//
+// It passes over a line that could be taken again afterwards, or that no question could name. A refusal quotes nothing, since it is no read.
+func (t *Text) Take(shard string, e readgate.Replacement) (after *Text, line string, _ *readgate.Refusal) {
+	refuse := func(code readgate.Code, why string) (*Text, string, *readgate.Refusal) {
+		return nil, "", &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
+	}
+	old, matches := []byte(e.Old), t.Ask(readgate.Lines.Of(e.Old))
+	for _, s := range matches.spans {
+		at := s.from
+		for whole := range bytes.Lines(t.content[s.from:s.to]) {
+			before := withoutEnding(whole)
+			taken := bytes.Replace(before, old, []byte(e.New), 1)
+			if len(taken) == 0 || len(taken) > MaxQuestionBytes || bytes.Contains(taken, old) || bytes.ContainsRune(taken, '\r') {
+				at += len(whole)
+				continue
+			}
+			if after = newText(slices.Concat(t.content[:at], taken, t.content[at+len(before):])); t.decoder() != nil && after.decoder() == nil {
+				return refuse(readgate.EditMismatch, `it would no longer be JSON: give an "old" and a "new" that keep it valid`)
+			}
+			return after, string(taken), nil
+		}
+	}
+	switch matches.Status {
+	case NotText:
+		return refuse(readgate.WrongFormat, "it is not text: read the whole shard")
+	case Found:
+		return refuse(readgate.EditMismatch, fmt.Sprintf(
+			`each line that has "old" would still have it, be empty, or be over %d bytes: read those lines, and give an "old" that occurs once in each`, MaxQuestionBytes))
+	default:
+		return nil, "", nil
+	}
+}
+
+var absences = []readgate.Digest{(&Answer{Status: NoShard}).Digest(), (&Answer{Status: Absent}).Digest()}
+
+// Holds reports whether what a read showed is true of the current answer.
+func Holds(shown, current readgate.Digest) bool {
+	return shown == current && current != "" || shown == readgate.NoLineToTake && slices.Contains(absences, current)
+}
