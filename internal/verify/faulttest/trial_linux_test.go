@@ -16,7 +16,7 @@ import (
 )
 
 // The workloads in testdata.
-const calm, rough = "calm.toml", "rough.toml"
+const calm, rough, teams = "calm.toml", "rough.toml", "teams.toml"
 
 // A trial is a cluster under load.
 type trial struct {
@@ -64,7 +64,13 @@ func (c *trial) run(workload string, faults func(*trial)) {
 	faults(c)
 	c.recovers()
 
-	lost := finish().Total.Errors["lost"]
+	report := finish()
+	for name, g := range report.Groups {
+		if g.Team != nil && (g.Team.Tasks == 0 || g.Team.Unsound > 0) {
+			t.Errorf("team %s: %+v", name, *g.Team)
+		}
+	}
+	lost := report.Total.Errors["lost"]
 	must(t, agents.ReadBack())
 	must(t, agents.Close())
 	if c.impatient {

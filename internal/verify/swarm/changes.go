@@ -21,12 +21,14 @@ func changing(shard string, change history.Change) history.Write {
 	return history.Write{Shard: shard, Partial: true, Change: &change}
 }
 
-// changesRequest is a commit of writes that all have a Change.
+// changesRequest is a commit of deletes, and of writes that have a Change.
 func changesRequest(session, key string, writes []history.Write, mcp bool) request {
 	list := make([]object, len(writes))
 	for i, w := range writes {
 		list[i] = object{"shard": w.Shard}
 		switch change := w.Change; {
+		case w.Delete:
+			list[i]["delete"] = true
 		case !w.Partial:
 			list[i]["content"] = change.Content
 		case change.Add != nil:
@@ -46,9 +48,13 @@ func changesRequest(session, key string, writes []history.Write, mcp bool) reque
 	return r
 }
 
-func takeLineRequest(session, key string, take history.Take, mcp bool) request {
+func takeRequest(session, key string, take history.Take, mcp bool) request {
 	r := request{op: history.Op{Kind: history.Commit, Session: session, Key: key, Take: &take}}
-	r.post("/v1/takes", "take", object{"shard": take.Shard, "old": take.Old, "new": take.New}, mcp)
+	body := object{"from": take.From, "to": take.To}
+	if take.Shard != "" {
+		body = object{"shard": take.Shard, "old": take.Old, "new": take.New}
+	}
+	r.post("/v1/takes", "take", body, mcp)
 	return r
 }
 

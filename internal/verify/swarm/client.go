@@ -29,7 +29,7 @@ type request struct {
 	doubtful    bool                 // an earlier try may have been decided
 	hangUp      bool                 // close the connection in place of reading the first answer
 	drop        bool                 // reset the connection after the answer, and make no use of it
-	onContent   func(content []byte) // sees the body of a GET's 200, and must not keep it
+	onContent   func(content []byte) // sees the body of a GET's 200 or the content that a take got, and must not keep it
 }
 
 // A client sends one request at a time, and records every try.
@@ -316,13 +316,20 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 			Part          namedPart
 			Read, Current readgate.Position
 		}
-		Line   string
-		Shards []string
-		Next   string
+		Content     *string
+		Shard, Line string
+		Shards      []string
+		Next        string
 	}
 	_ = json.Unmarshal(text, &body)
 	op.More = body.Next != ""
-	op.Position, op.Code, op.Shards, op.Taken = body.Position, body.Code, body.Shards, body.Line
+	op.Position, op.Code, op.Shards = body.Position, body.Code, body.Shards
+	if op.Take != nil && op.Status == http.StatusOK {
+		if op.Taken = cmp.Or(body.Line, body.Shard); body.Content != nil {
+			op.Content = history.Sum([]byte(*body.Content))
+			r.onContent([]byte(*body.Content))
+		}
+	}
 	for _, entry := range body.Stale {
 		stale := history.Stale{Shard: entry.Shard, Part: entry.Part.question(), Read: entry.Read, Current: entry.Current}
 		if entry.Prefix != nil {

@@ -26,7 +26,7 @@ func (a *agent) meddle(o *office) {
 		}
 		w := decide(subject, text, fmt.Sprint("person", n))
 		if filing {
-			w = changing(o.board, history.Change{Append: o.newTask() + " from a person\n"})
+			w = o.file("from a person")
 		}
 		r = changesRequest(a.session, a.newKey(), []history.Write{w}, false)
 		if a.send(&r); r.op.Status == http.StatusOK {

@@ -53,13 +53,16 @@ func (p *planner) run() {
 // claim signs an open line of the board, and returns that line.
 func (p *planner) claim() (line string, ok bool) {
 	o := p.office
+	if o.Queue {
+		return p.take(history.Take{From: o.waiting, To: o.doing})
+	}
 	board := topic{shard: o.board}
 	knows := o.Take || o.Parts
 	if !p.picks(knows) && (!p.choose() || !p.open(board)) {
 		return "", false
 	}
 	if !p.has(board) && o.Take {
-		return p.take()
+		return p.take(history.Take{Shard: o.board, Old: openMark, New: p.signed})
 	}
 	if !p.has(board) && o.Parts {
 		board.part = history.Question{Kind: history.Lines, Text: openMark}
@@ -77,17 +80,20 @@ func (p *planner) claim() (line string, ok bool) {
 	return line, ok
 }
 
-func (p *planner) take() (line string, ok bool) {
-	board := p.office.board
-	r := takeLineRequest(p.session, p.newKey(), history.Take{Shard: board, Old: openMark, New: p.signed}, p.habits.MCP)
+// take has the server choose a task, and returns its line.
+func (p *planner) take(request history.Take) (line string, ok bool) {
+	r := takeRequest(p.session, p.newKey(), request, p.habits.MCP)
+	r.onContent = func(content []byte) { line = string(content) }
 	if !p.choose() || !p.propose(&r) {
 		return "", false
 	}
-	line = r.op.Taken
-	p.views[lineTopic(board, line)] = view{line, r.op.Position}
-	task := passage{board, taskOf(line)}
+	if request.Shard != "" {
+		line = r.op.Taken
+		p.views[lineTopic(request.Shard, line)] = view{line, r.op.Position}
+	}
+	task := passage{p.office.board, taskOf(line)}
 	p.office.noteAccept(r.op.Position, []premise{{passage: task}}, []passage{task}) // it rests on nobody's having claimed the task
-	return line, true
+	return line, line != ""
 }
 
 func taskOf(line string) string {
@@ -185,7 +191,7 @@ func (p *planner) gather(j job, needs []need) bool {
 	default:
 		needs = append(needs, p.need(o.budget, o.Parts, balanceTopic(j.account)))
 	}
-	if own := lineTopic(o.board, j.line); !p.has(topic{shard: o.board}) {
+	if own := lineTopic(o.board, j.line); !o.Queue && !p.has(topic{shard: o.board}) {
 		needs = append(needs, need{own, own})
 	}
 	var first, then []topic
@@ -220,9 +226,12 @@ func (p *planner) draft(j job) (pl plan) {
 	if j.account != (passage{}) {
 		p.pay(&pl, j.account)
 	}
-	pl.writes = append(pl.writes,
-		changing(o.log, history.Change{Append: task + " done by" + p.signed + "\n"}),
-		editing(o.board, "- "+task+p.signed, o.newTask()))
+	pl.writes = append(pl.writes, changing(o.log, history.Change{Append: task + " done by" + p.signed + "\n"}))
+	if o.Queue {
+		pl.writes = append(pl.writes, history.Write{Shard: o.doing + task, Delete: true}, o.file("revise a spec"))
+	} else {
+		pl.writes = append(pl.writes, editing(o.board, "- "+task+p.signed, o.newTask()))
+	}
 	return pl
 }
 

@@ -26,6 +26,8 @@ type Team struct {
 	Add    bool `toml:"add"`
 	Take   bool `toml:"take"`
 	Parts  bool `toml:"parts"`
+	// Queue replaces the board by a folder with a shard for each task, from which the agents take.
+	Queue bool `toml:"queue"`
 	// Slips is the chance that a step reads a whole shard in place of using one of them.
 	Slips float64 `toml:"slips"`
 }
@@ -41,8 +43,9 @@ const (
 // An office is one run's documents of a team, and a record of what the accepted commits did with them.
 type office struct {
 	Team
-	board, log, budget, specs string // three shards and a folder
-	filed                     atomic.Int64
+	board, log, budget    string
+	specs, waiting, doing string // folders
+	filed                 atomic.Int64
 
 	mu       sync.Mutex
 	changed  map[passage][]readgate.Position
@@ -58,13 +61,17 @@ type premise struct {
 	version readgate.Position
 }
 
-// openOffice creates a team's documents. Each run has its own, since the checker must know their text.
-func (s *Swarm) openOffice(name string, team Team) (*office, error) {
-	root := s.Workload.Prefix + name + "/" + s.id + "/"
-	o := &office{
-		Team: team, board: root + "board.md", log: root + "log.md", budget: root + "budget.json", specs: root + "specs/",
+func newOffice(root string, team Team) *office {
+	return &office{
+		Team: team, board: root + "board.md", log: root + "log.md", budget: root + "budget.json",
+		specs: root + "specs/", waiting: root + "open/", doing: root + "doing/",
 		changed: map[passage][]readgate.Position{}, accepted: map[readgate.Position][]premise{},
 	}
+}
+
+// openOffice creates a team's documents. Each run has its own, since the checker must know their text.
+func (s *Swarm) openOffice(name string, team Team) (*office, error) {
+	o := newOffice(s.Workload.Prefix+name+"/"+s.id+"/", team)
 	c := s.choreClient(0, choreGiveUp)
 	defer c.close()
 	batch := 0
@@ -80,16 +87,20 @@ func (s *Swarm) openOffice(name string, team Team) (*office, error) {
 
 func (o *office) firstTexts() []history.Write {
 	var board, budget strings.Builder
+	var writes []history.Write
 	for range o.Tasks {
-		board.WriteString(o.newTask() + " revise a spec\n")
+		if o.Queue {
+			writes = append(writes, o.file("revise a spec"))
+		} else {
+			board.WriteString(o.newTask() + " revise a spec\n")
+		}
 	}
 	for i := range accounts {
 		fmt.Fprintf(&budget, " \"c%d\": 1000000,\n", i)
 	}
-	writes := []history.Write{
+	writes = append(writes,
 		replacing(o.board, board.String()), replacing(o.log, "# Log\n"),
-		replacing(o.budget, "{\n"+budget.String()+" \"unit\": \"EUR\"\n}"),
-	}
+		replacing(o.budget, "{\n"+budget.String()+" \"unit\": \"EUR\"\n}"))
 	prose := strings.Repeat("Some prose about this part of the design. ", 12)
 	for i := range o.Specs {
 		text := fmt.Appendf(nil, "# Spec %d\n", i)
@@ -127,6 +138,15 @@ func (o *office) pickDecision(rng *rand.Rand) passage {
 
 // newTask returns the start of an open task's line. No two have the same number.
 func (o *office) newTask() string { return fmt.Sprintf("- T%d%s", o.filed.Add(1), openMark) }
+
+// file returns the write that adds an open task.
+func (o *office) file(what string) history.Write {
+	line := o.newTask() + " " + what + "\n"
+	if o.Queue {
+		return replacing(o.waiting+taskOf(line), line)
+	}
+	return changing(o.board, history.Change{Append: line})
+}
 
 func (o *office) noteAccept(at readgate.Position, premises []premise, changed []passage) {
 	o.mu.Lock()
