@@ -129,3 +129,23 @@ func TestCancellingNeverForgivesMoreThanTheRule(t *testing.T) {
 		})
 	})
 }
+
+func TestFetchNeedsProofIfACancellationWouldLeaveItAStaleReadToReplace(t *testing.T) {
+	for _, decided := range []bool{false, true} {
+		a := newAgent()
+		a.deliver(a.call(1, 10))
+		a.decide(event.Rejected, a.now)
+		a.deliver(a.call(2, 20))
+		if decided {
+			a.decide(event.Rejected, a.now)
+		}
+		fetch := a.call(0, 20)
+		stake := a.StakeOf(fetch, a.now)
+		a.cancel(2)
+		before, _ := a.standing()
+		a.deliver(fetch)
+		if after, _ := a.standing(); before != 10 || after != 20 || !stake.Replaces || stake.Oldest != 10 || stake.Untried {
+			t.Errorf("the fetch moved the oldest read from %d to %d, and its stake was %+v", before, after, stake)
+		}
+	}
+}
