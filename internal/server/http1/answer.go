@@ -56,15 +56,7 @@ func (a *Answer) SetAll(headers http.Header, excluded map[string]bool) {
 // AskToClose comes before EndHead, for an answer that will be watched. The answer says "Connection: close", so that
 // the way in which the client closes shows its Fate. The node sends nothing more that could turn that close into a
 // reset. If the client keeps the connection all the same, its later requests are served.
-func (a *Answer) AskToClose() {
-	r, c := a.request, a.request.conn
-	c.watch.asked = true
-	// HAProxy passes on no reset once the node has ended its side. So behind a
-	// balancer the client must close first, even if it has said "Connection: close".
-	if c.client != nil && r.IsHTTP11 && !r.unread {
-		r.last = c.surplus
-	}
-}
+func (a *Answer) AskToClose() { a.request.conn.watch.asked = true }
 
 // EndHead decides whether the connection ends with this answer, and tells the client.
 // It returns the head, which is to be sent ahead of the body.

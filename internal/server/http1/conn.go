@@ -134,10 +134,13 @@ func (c *Conn) skipBlankLines(p *Parser) error {
 // request, or ends it. The caller may not use the connection again until its owner is ready.
 func (c *Conn) Next(keep bool) {
 	assert.That(c.serving, "a request ends once")
-	if c.serving = false; keep {
-		c.park()
-	} else {
+	switch c.serving = false; {
+	case !keep:
 		c.endAfterAnswer()
+	case c.mayLeavePipeline():
+		go c.awaitLeaving()
+	default:
+		c.park()
 	}
 }
 

@@ -41,15 +41,19 @@ const (
 	// closedFirstWithin is how long such a connection's stream is left open, if its client owes proof. Once both streams
 	// have ended, a close with bytes unread sends no reset. But some clients read until the stream ends.
 	closedFirstWithin = 100 * time.Millisecond
+	// closedFirstBehindBalancer takes its place behind a balancer. HAProxy turns a reset into a close once the
+	// node has ended its stream, so a later close proves nothing, and the node ends the whole connection.
+	closedFirstBehindBalancer = 3 * time.Second
 	// resetWithin is how long after the end of its stream a client's reset is waited for. Some shut down, and then close.
 	resetWithin = 10 * time.Millisecond
 )
 
 // A watch lasts from a watched answer until its fate is reported.
 type watch struct {
-	// Only whoever serves the connection uses these two.
-	asked   bool // the client has been asked to close
-	endOwed bool // the last answer has been written, and this side's stream is still open
+	// Only whoever serves the connection uses these three.
+	asked    bool // the client has been asked to close
+	endOwed  bool // the last answer has been written, and this side's stream is still open
+	keptOpen bool // it has been given time to leave a pipeline, and has not
 
 	mu     sync.Mutex
 	on     bool
@@ -159,9 +163,12 @@ func (c *Conn) endAfterAnswer() {
 		return
 	}
 	c.ended = false // what counts is an end that follows the answer
-	if c.watch.endOwed = c.watch.asked && c.paced != nil; c.watch.endOwed {
+	switch c.watch.endOwed = c.watch.asked && c.paced != nil; {
+	case c.watch.asked && c.client != nil:
+		c.setReadDeadline(time.Now().Add(closedFirstBehindBalancer))
+	case c.watch.endOwed:
 		c.setReadDeadline(time.Now().Add(closedFirstWithin))
-	} else {
+	default:
 		_ = half.CloseWrite() // it fails if the connection is over
 		c.setReadDeadline(time.Now().Add(closedWithin))
 	}
@@ -185,7 +192,7 @@ func (c *Conn) awaitEnd() {
 	}
 	switch err := c.paced.ParkUntilOver(c.owner); {
 	case err == nil:
-	case c.watch.endOwed && errors.Is(err, os.ErrDeadlineExceeded):
+	case c.watch.endOwed && c.client == nil && errors.Is(err, os.ErrDeadlineExceeded):
 		c.watch.endOwed = false
 		_ = c.paced.CloseWrite() // it fails if the connection is over
 		c.setReadDeadline(time.Now().Add(closedWithin))
