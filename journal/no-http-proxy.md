@@ -41,6 +41,7 @@ After `Connection: close` the node ends its side first. `strace` showed that HAP
 | The node delays its close | Not built. Any delay is a guess, and that client would pay it. |
 | **The node lets the client close first, only behind a listed balancer** | 0 of 30. `urllib`, `requests`, `httpx` and curl had no rejection in 100 updates each. |
 
+That wait was later [bounded, and given to HTTP/1.0 too](bugs/balancer-and-end-of-stream.md).
 The third row of the variants stays: its two figures come from the same race, in which HAProxy passes on the shutdown before it sees the reset.
 We had also taken the small socket buffers out of the file, and put them back. They keep a download of 1 MiB at the node, which sees it dropped even if the balancer is not listed.
 

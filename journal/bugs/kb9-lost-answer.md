@@ -23,6 +23,7 @@ These permit a write after a fetch that needs no proof, and end no stale read:
 - The answer lies unread in an open socket, or is dropped after more than 1 s, or 25 s for a download.
 - The client asked for `Connection: close` under TLS.
 - A commit at another node overtakes the take-back. That node cannot wait for it, since a client that keeps its connection sends no news.
+  So can a conditional GET, whose 304 then counts as a fetch. One that followed the drop at once did so in 1 of 600 tries.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 
