@@ -46,6 +46,7 @@ func (t *target) takeLine() {
 	default:
 		question := readgate.Line.Of(line)
 		answer := after.Ask(question)
+		//sim:plant line-left-open insert after = part.Of(readgate.Document{Exists: true, Content: t.base.Body.AppendTo(nil)})
 		t.content, t.line = after.Content(), &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer.Digest()}
 	}
 }

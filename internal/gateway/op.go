@@ -67,6 +67,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 			seen = append(seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
 		} else if s.parts != nil { // only a gateway can tell whether a write has changed them
 			seen = append(seen, sequencer.Seen{Version: math.MaxInt64})
+			//sim:plant leader-rejects-parts insert seen[i].Version = s.parts.oldest
 		}
 	}
 	return seen
@@ -90,6 +91,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
 		for _, t := range c.targets {
+			//sim:plant part-edit-widens false 2
 			if slices.Contains(j.unseen, t) || t.within != nil || t.blind || t.Shard == j.outcome.Taken {
 				decision.Advanced = append(decision.Advanced, c.advances(t)...)
 				continue

@@ -132,6 +132,7 @@ func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p 
 // confine has a write that no whole fetch permits keep within the parts that the session has been sent.
 // It reports whether there are any.
 func (c *commit) confine(t *target) bool {
+	//sim:plant part-permits-whole insert if t.subject.parts != nil && t.subject.replaced { return true }
 	var within []readgate.Question
 	for _, p := range t.subject.checkedParts() {
 		if t.Kind == readgate.Edit && p.editable && c.claimFetch(p.reads) {

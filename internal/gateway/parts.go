@@ -100,6 +100,7 @@ func (in *inquiry) answerAt(ctx context.Context, of readgate.Subject, version re
 // firstChanged returns the oldest of one part's reads that may differ from its answer in a version, or nil.
 // Every read is checked, since an answer can change back. The answer is empty if it is not known.
 func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, version readgate.Position, answer readgate.Digest) (*session.Counted, error) {
+	//sim:plant oldest-part-trusted insert reads = reads[:1]
 	for i := range reads {
 		r := &reads[i]
 		if r.Version >= version && r.Answer != session.Mixed {
@@ -107,11 +108,13 @@ func (in *inquiry) firstChanged(ctx context.Context, reads []session.Counted, ve
 		}
 		shown := r.Answer
 		if shown == "" && answer != "" { // its receipt is on its way, or lost
+			//sim:probe part asked of an old version
 			var err error
 			if shown, err = in.answerAt(ctx, r.Subject, r.Version); err != nil {
 				return nil, err
 			}
 		}
+		//sim:plant unchecked-part false
 		if !part.Holds(shown, answer) {
 			return r, nil
 		}

@@ -47,6 +47,7 @@ func (s *Sequencer) giveWay(op *Op, r *Result) {
 	own := p.byKey[c.Key.Subject]
 	if r.Status == Placed {
 		if reserved := p.reserved(op, own); reserved != nil {
+			//sim:probe commit gave way to a ticket
 			*r = Result{Status: Moved, Moved: reserved}
 		}
 	}

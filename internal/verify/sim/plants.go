@@ -50,6 +50,14 @@ var plants = map[string]int{
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 	"forgotten-span-hides-stale-reads":    1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
 
+	// Reads of parts.
+	"unchecked-part":       1, // a part is current whatever its answer has become
+	"oldest-part-trusted":  1, // only the oldest answer to a question is checked
+	"part-permits-whole":   1, // a part lets its session replace the whole shard
+	"part-edit-widens":     1, // an edit inside a part leaves a read of the whole
+	"leader-rejects-parts": 1, // the leader rejects a commit when a partly read shard has moved
+	"line-left-open":       1, // the take of a line does not change it
+
 	// Sub-agents that share a session.
 	"ignored-version": 1, // a write is accepted whatever version it names
 	"unasked-version": 1, // it need name none after two fetches of one version

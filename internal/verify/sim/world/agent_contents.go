@@ -58,7 +58,7 @@ func (c *contents) predict(ops []history.Op) (n int) {
 			sightings = append(sightings, sighting{op, op.Version, nil})
 		}
 		for j := range op.Writes {
-			if op.Status == http.StatusOK {
+			if op.Status == http.StatusOK && op.Writes[j].Change == nil { // the checker works out the others
 				sightings = append(sightings, sighting{op, op.Position, &op.Writes[j]})
 			}
 			decided[&op.Writes[j]] = decided[&op.Writes[j]] || op.Status == http.StatusOK || op.Status == http.StatusConflict

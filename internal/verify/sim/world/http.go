@@ -80,7 +80,7 @@ type answer struct {
 // expectedCodes are all that a well-formed request may get.
 var expectedCodes = []string{
 	"", "not_found", "stale_read", "unread_target", "not_your_turn", "session_pruned", "key_expired", "key_reused",
-	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed",
+	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed", "ambiguous_part", "wrong_format", "nothing_to_take",
 }
 
 // decode copies an answer into an op. What is missing stays zero, for the checker to object to.
@@ -104,10 +104,12 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 	var fields struct {
 		Position   readgate.Position
 		Code, Next string
+		Line       string
 		Shards     []string
 		Stale      []struct {
 			Shard         string
 			Prefix        *string
+			Part          map[history.QuestionKind]any
 			Read, Current readgate.Position
 		}
 	}
@@ -115,18 +117,27 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 		w.failf("an unexpected answer to %v: %s", *op, body)
 	}
 	op.Position, op.Code, op.Shards, op.More, a.next = fields.Position, fields.Code, fields.Shards, fields.Next != "", fields.Next
+	if fields.Line != "" {
+		op.Taken = fields.Line
+	}
 	for _, s := range fields.Stale {
 		if s.Prefix != nil {
 			s.Shard = *s.Prefix
 		}
-		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
+		var part history.Question
+		for kind, value := range s.Part { // there is one at most
+			part.Kind = kind
+			part.Text, _ = value.(string)
+		}
+		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Part: part, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
 	}
 	return a
 }
 
 // shows reports whether the answer to a read reveals anything.
 func shows(op *history.Op) bool {
-	return op.Status == http.StatusOK || op.Status == http.StatusNotModified || op.Status == http.StatusNotFound
+	return op.Status == http.StatusOK || op.Status == http.StatusNotModified || op.Status == http.StatusNotFound ||
+		op.Status == http.StatusUnprocessableEntity && op.Part.Kind != ""
 }
 
 const shardsPath = "/v1/shards/"

@@ -47,7 +47,7 @@ func unwrapResult(op *history.Op, answer []byte) (body []byte) {
 	case op.Kind == history.Get && op.Status == http.StatusOK:
 		op.Version = about.Version
 		return content
-	case op.Kind == history.Get && op.Status == http.StatusNotFound:
+	case op.Kind == history.Get && (op.Status == http.StatusNotFound || op.Status == http.StatusUnprocessableEntity):
 		op.Status = history.NoAnswer // MCP does not say at which version the shard is absent
 		return nil
 	}

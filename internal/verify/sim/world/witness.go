@@ -118,7 +118,7 @@ func (w *world) witness(conn *connection) {
 			if almost, _ := trace.Writes.Of(end - len("}\r\n\r\n")); x.Kind == history.Get && len(body) > kernel.MaxUnsentBytes {
 				x.PendingNanos = max(x.PendingNanos, w.nanosOf(almost.At)) // a large answer is recorded again before its last byte
 			}
-			if sent := (history.Op{Kind: x.Kind}); !x.taken {
+			if sent := (history.Op{Kind: x.Kind, Part: x.Part}); !x.taken {
 				hungUp := !trace.HungUp.IsZero() && x.written.Sub(trace.HungUp) > w.blindFor(x)
 				if x.undelivered = hungUp || x.breaksOff; !x.undelivered {
 					w.decode(&sent, x.mcp, response, body)

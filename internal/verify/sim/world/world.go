@@ -89,6 +89,9 @@ func run(seed uint64, trace bool) {
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}
+	for range pick(0, 2, 3) {
+		w.background.Go(w.runPlanner)
+	}
 	w.torment()
 	w.heal()
 	if w.endsInDisaster {
@@ -115,6 +118,7 @@ func run(seed uint64, trace bool) {
 }
 
 func (w *world) found() {
+	w.config.Rules[cluster.Parts] = partsPrefix
 	w.net.SetConditions(w.network)
 	var founders []cluster.Node
 	for range w.nodes {
