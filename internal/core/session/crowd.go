@@ -22,7 +22,7 @@ type crowd struct {
 // merge is for a record that comes to stand for another as well.
 func (r *record) merge(other *record) {
 	r.mergeAnswer(other)
-	r.refetched = r.refetched || other.refetched
+	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
 	if other.fetched {
 		r.crowd.spare = uint8(min(int(r.crowd.spare)+int(other.crowd.spare)+1, math.MaxUint8))
 	}

@@ -24,6 +24,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.refetchedFields(c)
 	takenBack := c.Added(7, s.takenBack)
 	s.pruningFields(c)
+	s.doubtedFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed

@@ -27,7 +27,15 @@ func (r *record) refetches(others []record) bool {
 }
 
 // isFetch reports whether the record is that of an answer with a shard's content, or its absence.
-func (r *record) isFetch() bool { return r.fetched && r.Whole() && !r.written() }
+func (r *record) isFetch() bool { return (r.fetched || r.doubted) && r.Whole() && !r.written() }
+
+// doubt ends a fetch's help, if its agent may not have the answer. The agent may have it all
+// the same, since a lost answer can come late. So it goes on counting as one of two fetches.
+func (r *record) doubt(mayLack bool) {
+	if mayLack && r.fetched {
+		r.fetched, r.doubted = false, true
+	}
+}
 
 // isRefetched reports whether any record of a subject has the mark.
 func (s *State) isRefetched(subject readgate.Subject) bool {
@@ -63,6 +71,23 @@ func (s *State) refetchedFields(c *wire.Codec) {
 		for p := range s.pages.all() {
 			for i := range p.records {
 				c.Bool(&p.records[i].refetched)
+			}
+		}
+	}
+}
+
+// doubtedFields codes which fetches are in doubt. They are left out if there are none.
+func (s *State) doubtedFields(c *wire.Codec) {
+	present := false
+	for p := range s.pages.all() {
+		for i := range p.records {
+			present = present || p.records[i].doubted
+		}
+	}
+	if c.Added(13, present) {
+		for p := range s.pages.all() {
+			for i := range p.records {
+				c.Bool(&p.records[i].doubted)
 			}
 		}
 	}

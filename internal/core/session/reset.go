@@ -38,7 +38,7 @@ func (s *State) disown(upTo readgate.Position) {
 	}
 }
 
-func (r *record) disown(upTo readgate.Position) { r.fetched = r.fetched && r.last > upTo }
+func (r *record) disown(upTo readgate.Position) { r.doubt(r.last <= upTo) }
 
 // decideLate applies a decision that may have been meant for a memory which a reset has since ended.
 func (s *State) decideLate(at readgate.Position, d *event.Decision) {

@@ -34,6 +34,7 @@ type record struct {
 	// fetched is set if the session was sent the content, which lets it write.
 	fetched   bool
 	refetched bool // see refetch.go
+	doubted   bool // see doubt
 	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
@@ -178,7 +179,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 			return records
 		}
 		//sim:plant broken-fetch-replaces skip
-		read.fetched = read.fetched && kind == event.KindDelivered
+		read.doubt(kind != event.KindDelivered)
 		if receipt.Overtaken {
 			read.began = min(read.began, receipt.Began)
 		}

@@ -23,7 +23,7 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	}
 	s.takenBack = true
 	if fetch := &records[i]; fetch.requestID == 0 {
-		fetch.fetched = false
+		fetch.doubt(true)
 		standIn := record{Subject: fetch.Subject, last: fetch.first, decided: fetch.first, reach: fetch.reach}
 		standIn.mergeAnswer(fetch)
 		s.insert(standIn)
