@@ -59,7 +59,11 @@ func (c *commit) pursue() {
 	}
 	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Arrived: c.firstByte(&c.span)}
 	for _, w := range c.Writes {
-		request.Writes = append(request.Writes, readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add})
+		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add}
+		if w.Kind == readgate.TakeLine { // its text says which read it repeats
+			kept.Edits = []readgate.Replacement{{Old: strings.Clone(w.Edits[0].Old)}}
+		}
+		request.Writes = append(request.Writes, kept)
 	}
 	if c.Take != nil {
 		request.Writes, request.Take = nil, c.Take
