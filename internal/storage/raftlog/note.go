@@ -19,6 +19,8 @@ const (
 	// noteGrants is how many fit. Before one drops out, so many other nodes have become voters
 	// that the process which it refused has too short a log for any vote.
 	noteGrants = 16
+	// adoptedGroup follows every group of fields that a rejoin.Note may gain.
+	adoptedGroup = 255
 )
 
 // A note is a rejoin.Note in memory that outlives the process. Writing it costs no system call.
@@ -30,6 +32,7 @@ type note struct {
 	serial     uint64     // of this write
 	record     uint64     // the number of the log's last record
 	generation Generation // the furthest that the disk has been
+	adopted    bool       // it was kept elsewhere, and no process has used it since
 
 	memory []byte
 }
@@ -44,6 +47,7 @@ func (n *note) Fields(c *wire.Codec) {
 	wire.Int(c, &n.record)
 	n.generation.Fields(c)
 	n.Note.Fields(c)
+	n.adopted = c.Added(adoptedGroup, n.adopted)
 }
 
 func (n *note) write() {
@@ -102,7 +106,9 @@ func (l *Log) KeepNote(memory []byte) *rejoin.Note {
 	// note was last kept for another disk. The note then grants nothing, but still shows a disk to be old.
 	// The same holds if the right disk is back: it has all that the one before it was known to lack.
 	isBack := found.Forgot && found.Written.Last.Before(found.Bound.Last) && !l.durable.Last.Before(found.Bound.Last)
-	if record > found.record+1 || isBack {
+	// A note that was kept elsewhere may have been put back, so it is no bound for a disk that lacks what it saw.
+	mayBeOld := found.adopted && (record < found.record || l.durable.Lacks(found.Written))
+	if record > found.record+1 || isBack || mayBeOld {
 		found.Covered, found.Tenure = nil, 0
 		found.Forgot = l.synced.Epoch < found.generation.Epoch || l.durable.Last.Before(found.Bound.Last)
 	}
@@ -125,7 +131,7 @@ func RevokeNote(memory []byte) {
 func AdoptNote(memory, kept []byte) {
 	if n := readNote(kept); n.serial != 0 && !n.generation.Before(readNote(memory).generation) {
 		clear(memory) // or a kill could leave one half of each
-		n.memory = memory
+		n.memory, n.adopted = memory, true
 		n.write()
 	}
 }

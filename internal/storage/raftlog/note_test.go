@@ -102,3 +102,28 @@ func TestALogContradictsOnlyWhatCannotBeInItsHistory(t *testing.T) {
 		}
 	}
 }
+
+// The note may have been put back, and would then bound too little.
+func TestANoteThatWasKeptElsewhereCountsOnlyWithItsOwnDisk(t *testing.T) {
+	disk, kept := vfs.NewCrashableMem(), make([]byte, NoteBytes)
+	l := mustOpen(t, disk)
+	defer l.Close()
+	l.KeepNote(kept)
+	l.Claim(rejoin.Claim{Covered: []cluster.MemberID{7}, Tenure: 5})
+	appendDurably(l, []*pb.Entry{entry(1, 1, 0)}, nil)
+	older := disk.CrashClone(vfs.CrashCloneCfg{})
+	appendDurably(l, []*pb.Entry{entry(2, 1, 0)}, nil)
+	memory := make([]byte, NoteBytes)
+	AdoptNote(memory, kept)
+	if note := noteOn(t, disk, memory); len(note.Covered) == 0 || note.Tenure != 5 {
+		t.Errorf("with its own disk it says %+v", note)
+	}
+	for name, other := range map[string]*vfs.MemFS{"older": older, "empty": vfs.NewCrashableMem()} {
+		if note := noteOn(t, other, memory); len(note.Covered) > 0 || note.Tenure != 0 || note.Written.Last.Index != 2 {
+			t.Errorf("with an %s disk it says %+v", name, note)
+		}
+		if note := noteOn(t, other, kept); len(note.Covered) == 0 {
+			t.Errorf("with an %s disk, a note that never left its host says %+v", name, note)
+		}
+	}
+}
