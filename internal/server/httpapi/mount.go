@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"readgate"
 	"readgate/internal/server/access"
@@ -169,12 +170,15 @@ func (w *responseWriter) begin() (contentType string) {
 
 // checkToken refuses to show anything more once the request's token has ended. The
 // answer to a change is given all the same, since the change has been made.
-func (w *responseWriter) checkToken() error {
+func (w *responseWriter) checkToken(within time.Duration) error {
+	if w.status == http.StatusServiceUnavailable { // which shows nothing, and may have used up the request's time
+		return nil
+	}
 	isProfile := strings.HasPrefix(w.x.target.path, "/debug/pprof/") // wanted most of a node that has no quorum
 	if !w.x.req.Header.IsGet() && !w.x.req.IsHead || showsHealth(w.x.target.path) || isProfile && w.x.caller.Grant.IsFirst() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(w.request.Context(), http1.SendTimeout)
+	ctx, cancel := context.WithTimeout(w.request.Context(), within)
 	defer cancel()
 	return w.x.caller.Grant.Check(ctx)
 }
@@ -182,7 +186,7 @@ func (w *responseWriter) checkToken() error {
 // Flush sends what has been written so far.
 func (w *responseWriter) Flush() {
 	x := w.x
-	if w.checkToken() != nil {
+	if w.checkToken(http1.SendTimeout) != nil {
 		w.streaming = true
 		x.answer.Break() // which cuts the answer short, so that the client can tell
 		w.onBroken()
@@ -204,7 +208,7 @@ func (w *responseWriter) Flush() {
 
 func (w *responseWriter) close() {
 	if !w.streaming {
-		if err := w.checkToken(); err != nil {
+		if err := w.checkToken(w.x.server.clock.Timeout); err != nil {
 			w.x.refuse(api.ProblemOf(err))
 			return
 		}
