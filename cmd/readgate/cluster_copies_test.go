@@ -53,6 +53,7 @@ func expectSpread(t *testing.T, base string) {
 func TestAClusterThatBeganOnOneHostLosesNoShardWithADisk(t *testing.T) {
 	s := newSite(t)
 	stops := s.startAll(3)
+	s.awaitStatus(0, "with 3 replicas and 0 partitions moving") // or the disk that is lost might hold nothing yet
 	writeSpread(t, s.url(1))
 	_ = stops[1](syscall.SIGKILL)
 	must(t, os.RemoveAll(s.home(1, "data")))

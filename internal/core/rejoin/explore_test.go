@@ -143,14 +143,21 @@ var (
 )
 
 func TestEverySmallHistoryIsSafeAndHeals(t *testing.T) {
-	for name, s := range map[string]scope{
+	scopes := map[string]scope{
 		"two nodes":             {nodes: 2, elections: 2, restarts: 2, appended: 1},
 		"two nodes on one host": {nodes: 2, elections: 2, restarts: 2, appended: 1, oneHost: true},
 		"three nodes":           threeNodes,
 		"two elections":         {nodes: 3, elections: 2, restarts: 1},
 		"three become a pair":   shrinks,
 		"a pair become three":   grows,
-	} {
+	}
+	if *allStops { // one host's scopes show that these are safe, but not that they heal
+		for name, s := range map[string]scope{"three hosts become a pair": shrinks, "a pair of hosts become three": grows} {
+			s.oneHost = false
+			scopes[name] = s
+		}
+	}
+	for name, s := range scopes {
 		t.Run(name, func(t *testing.T) {
 			if testing.Short() && s.nodes == 3 && s.appended > 0 {
 				t.Skip("it has half a million worlds")

@@ -582,11 +582,15 @@ func (w world) healsWithout(off int) bool {
 		w.node[i].leads = false
 	}
 	w.elections = 1
-	for round := range 8 {
+	const unaided = 6
+	for round, rounds := 0, unaided; round <= rounds; round++ {
 		for _, i := range left {
-			if s := w.node[i].state; round == 6 && !w.oneHost && s.Forgetful() && s.voters.hasPair() {
-				w.edit(i).Vouch()
+			if s := w.node[i].state; round == unaided && !w.oneHost && s.Forgetful() && s.voters.hasPair() && w.edit(i).Vouch() {
+				rounds = unaided + 2
 			}
+		}
+		if round == rounds {
+			break
 		}
 		pairs(func(i, j int) bool { w.supersede(i, j); w.ask(i, j); w.resume(i); return false })
 		if pairs(w.elect) {
