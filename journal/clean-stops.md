@@ -59,8 +59,9 @@ This rests on counting disks, and not on a proof: the empty disk is the one that
 
 1. All stop together, and A's volume is copied.
 2. A and C start in the same boot, so on their notes, and commit. B hears of neither.
-3. A reboots on the copy. C's address is given to an empty host, and B starts.
+3. A reboots on the copy. C's address is given to an empty host, and B reboots.
 
+A B that still has its note [confirms nothing](bugs/kept-note-confirms-old-copy.md), since the others may have kept theirs too.
 With pods step 2 cannot happen, as they have no notes. We could close it for hosts too, by revoking the notes when all stop. But then a cluster that is stopped for an upgrade would need all three to start, where today it needs two.
 
 ### All stop, and one stays away
@@ -68,7 +69,7 @@ With pods step 2 cannot happen, as they have no notes. We could close it for hos
 No rule for volumes serves event 1. At the stop nobody knows who will stay away, so B would have to be able to come back with A alone and with C alone.
 
 `--note-file` names a place off the volume. A clean stop moves the note from memory to that file, and the next start moves it back and deletes the file before it does anything else.
-That is the note that a kill leaves, which the exploration has always covered: it bounds the node's promises whatever disk it finds. A node with such a file names no deputy.
+That is the note that a kill leaves, which the exploration has always covered: it bounds the node's promises. But a file can be put back, so it [counts only with the disk that it was left with](bugs/old-note-file-proves-empty-disk.md). A node with such a file names no deputy.
 The note must be moved, and not copied. If it stayed in the first host's memory too, the node could run on a second host, and later come back to the first on an old copy.
 
 The file is one line of text, so that something beside the node can carry it to a ConfigMap and back. A command that the node runs, or a Kubernetes client in the node, would have done the same with more ways to fail; neither was built.
@@ -115,9 +116,16 @@ At first 150 ordinary seeds missed the planted "take any peer's word", since oth
 "Keep the note in memory too" was not found in 300 seeds, so it is no plant; the exploration and a test of whole nodes each catch it.
 The simulation has no `--note-file` and no second host at one address. Tests of whole nodes and of real processes cover those.
 
+## Real processes
+
+A model that had not written this stopped random sets of nodes under load: with SIGKILL, with SIGTERM up to 1.2 s apart, and with a kill during the stop. It copied, put back and emptied their directories, and started a random majority.
+Twelve clusters of `up`, of hosts and of pods went through 411 such episodes and 77,919 increments of one counter. None was lost, no version went back, and no node crashed.
+Hosts and pods had one bad disk at a time, and `up` as many as three. A cluster waited, with every node running, only if most members' disks were bad, or if a member had come back with a new key.
+
 ## What it costs
 
 - **A node that has a deputy does not run without it.** Say that C is down, B is restarted on a running host, and A fails just then. B and C used to serve on their notes, and now wait for A or a vouch. The first history shows that this cannot be had together with event 2.
+  Likewise, if three hosts are stopped a second apart, the last two name each other, and neither goes on with the first.
   The nodes of `up` share one host, so their notes last as long as any peer does, and they name no deputy.
 - **A pair is dissolved by a clean stop**, and forms again after a minute. If either of the two loses power in between, it needs the third or a vouch.
 - **A vouch goes around the deputy.** Until the deputy has heard of it, a copy that is put back could get the deputy's word. The status says so before the vouch.

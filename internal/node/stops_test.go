@@ -247,3 +247,20 @@ func TestAMemberWhoseStopNoteWasSpentCanBeADeputyLater(t *testing.T) {
 		s.servesSoon(c)
 	})
 }
+
+// Node b still has its note, and so knows that a and c may have run on theirs.
+func TestAHostThatKeptItsNoteConfirmsNoStopNoteBesideAnEmptyHost(t *testing.T) {
+	playEachRole(t, keyed, func(s *stage, a, b, c int) {
+		s.shutDown(a, b, c)
+		old := s.copyOfDisk(a)
+		s.Restart(a)
+		s.Restart(c)
+		s.on(c, "sleep 5s", "owner put plan 2 => accepted v2")
+		s.Crash(a, c)
+		s.Disks[a] = old
+		s.startHost(c, c, vfs.NewMem(), withKey(8))
+		s.Restart(a)
+		s.Restart(b)
+		s.refuse(a, b, c)
+	})
+}

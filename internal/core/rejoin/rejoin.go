@@ -102,7 +102,8 @@ type State struct {
 // Start returns the state of a node that has just started. The note is nil if its last process left none.
 func Start(self cluster.NodeID, disk Disk, note *Note) *State {
 	s := &State{self: self, voters: disk.Voters, onDisk: disk.Members, round: 1, stop: disk.Stop}
-	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 {
+	// If this node's note has outlived the stop, its peers' may have too, and they may have run on those without it.
+	if disk.Stop.Tenure != 0 && disk.Stop.Deputy == 0 && (note == nil || len(note.Covered) == 0) {
 		s.restsAt = disk.Last
 	}
 	if note != nil {

@@ -27,7 +27,7 @@ import (
 //     voter needs a reply from every other.
 //
 // A node that stops together with both peers names no deputy, and keeps its Note. Its stop note counts
-// in one case: an empty host has taken one peer's address, and the other peer has not run since either.
+// in one case: an empty host has taken one peer's address, and the other peer has lost its Note and has not run since either.
 // The empty host's disk is then the one that may be lost, so this one is sound.
 //
 // journal/clean-stops.md has the histories that defeat each simpler rule.
@@ -71,7 +71,7 @@ type Testimony struct {
 	Follows cluster.Tenure
 	// Absentee is the voter whose deputy the peer is.
 	Absentee Absentee
-	// Rested is set if the peer stopped with no deputy, and its log has not changed since.
+	// Rested is set if the peer stopped with no deputy and lost its Note, and its log has not changed since.
 	Rested bool
 	// Farewell is set in the last reply of a process that has stopped, with the asker as its deputy.
 	Farewell bool
