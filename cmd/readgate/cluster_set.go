@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/cli/admin"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/operator"
@@ -29,6 +30,7 @@ func newRuleFlags() ruleFlags {
 	f.Var(new(choiceOf("session", "commit")), cluster.ReadScope, "the cluster's scope: a read counts for its whole session, or until an accepted commit")
 	f.Bool(cluster.Observe, false, "whether the cluster applies the commits that it would reject for their reads, and only counts them; see readgate observed")
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
+	f.Duration(cluster.Patience, timing.AnswerWithin, "how long the cluster's clients wait for an answer, and so can be held for a turn")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
 	f.Bool(cluster.BehindHTTPProxy, false, "whether the cluster serves agents through an HTTP proxy or sidecar, behind which a dropped answer can let a stale commit through")

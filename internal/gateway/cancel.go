@@ -24,6 +24,7 @@ func (g *Gateway) Cancel(ctx context.Context, session string, call event.CallID)
 	if err != nil {
 		g.Sequencer.Post(op) // no client sends a notice twice, so keep trying
 	}
+	g.Turns.Cancelled(session, uint64(call))
 	return refusal(err)
 }
 

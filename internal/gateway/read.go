@@ -83,7 +83,9 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if request.Conditional { // before this read is recorded, or it would count itself
 		r.held, _ = g.newestHeld(ctx, readgate.SessionID(request.Session), request.Shard, math.MaxInt64) // in doubt the content is sent
 	}
-	g.awaitTurnToRead(ctx, request)
+	if err := g.awaitTurnToRead(ctx, &r.Receipt, &request); err != nil {
+		return err
+	}
 	if err := charge(ctx, admission.ReadWork); err != nil {
 		return refusal(err)
 	}

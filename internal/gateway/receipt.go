@@ -26,6 +26,7 @@ type Receipt struct {
 	// The request came no earlier than arrived, and was recorded no earlier than submitted. Its last round took round.
 	arrived, submitted time.Time
 	round              time.Duration
+	reached            readgate.Position // by the time that it came; set only if it was held for long
 }
 
 // Overdue reports whether the answer can no longer count as given when the read was recorded.
@@ -90,7 +91,7 @@ func (g *Gateway) Settle(receipt Receipt, delivered bool) {
 		g.retract(receipt, event.KindBroken)
 	case receipt.read.Reach != nil, receipt.read.Answer != "", !receipt.alone:
 		// It replaces only what was decided before the request came (rule 4), however long that then waited.
-		if began := g.Sequencer.ReachedBy(receipt.arrived); began < receipt.decided {
+		if began := max(receipt.reached, g.Sequencer.ReachedBy(receipt.arrived)); began < receipt.decided {
 			receipt.read.Overtaken, receipt.read.Began = true, began
 		}
 		g.Sequencer.Post(receipt.op(event.KindDelivered))

@@ -3,18 +3,22 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/timing"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/turns"
 )
 
-// dateHeldFetchAfter is how long a fetch is held before its node asks the leader how far the order has come.
-const dateHeldFetchAfter = 5 * time.Millisecond
+const (
+	// dateHeldFetchAfter is how long a fetch is held before its node asks the leader how far the order has come.
+	dateHeldFetchAfter = 5 * time.Millisecond
+	// keepDateAfter is how long it is held before it takes note of that, since the node's timeline forgets detail with age.
+	keepDateAfter = time.Second
+)
 
 // HotShards returns the cluster's contended shards and their queues, longest first.
 func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
@@ -22,39 +26,48 @@ func (g *Gateway) HotShards(ctx context.Context) ([]turns.HotShard, error) {
 	return hot, refusal(err)
 }
 
-// awaitTurnToRead holds a fetch by a session that keeps losing on the shard.
-func (g *Gateway) awaitTurnToRead(ctx context.Context, request ReadRequest) {
-	if !g.rules().NoTurns && !request.Head && request.Question == "" && g.Turns.MayHold(request.Shard) {
-		admission.From(ctx).Rest()
-		// Settle needs to know where the order stood when the fetch came. An idle node that
-		// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.
-		dating := time.AfterFunc(dateHeldFetchAfter, func() { g.Sequencer.Post(&sequencer.Op{}) })
-		defer dating.Stop()
-		g.Turns.AwaitRead(ctx, request.Session, request.Shard)
+// awaitTurnToRead holds a fetch by a session that keeps losing on the shard. It fails if the
+// client leaves meanwhile: a read that nobody takes would count, and spoil the session's turn.
+func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *ReadRequest) error {
+	if g.rules().NoTurns || request.Head || request.Question != "" || !g.Turns.MayHold(request.Shard) {
+		return nil
 	}
+	admission.From(ctx).Rest()
+	// Settle needs to know where the order stood when the fetch came. An idle node that
+	// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.
+	dating := time.AfterFunc(dateHeldFetchAfter, func() { g.Sequencer.Post(&sequencer.Op{}) })
+	defer dating.Stop()
+	arrived, reached := r.arrived, make(chan readgate.Position, 1)
+	keeping := time.AfterFunc(keepDateAfter, func() { reached <- g.Sequencer.ReachedBy(arrived) })
+	answer := g.Turns.AwaitRead(ctx, request.Session, request.Shard, uint64(request.Call))
+	if !keeping.Stop() {
+		r.reached = <-reached
+	}
+	if answer.Abandoned {
+		return errUnavailable
+	}
+	return nil
 }
 
 // acceptInTurn accepts the commit, once no other session has a turn on its shards.
 //
 // Waiting wastes less than rejecting at once. If the other session commits, the
-// sequencer finds this one stale; if it walks away, this one is still good.
+// sequencer finds this one stale; if it walks away, this one is still good. A light write
+// goes ahead when it can wait no longer, since to read the shard again would not help its session.
 func (c *commit) acceptInTurn(ctx context.Context) (*judgement, error) {
-	if !c.takesTurns() {
+	if !c.takesTurns() || !slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
 		return c.accept(ctx)
 	}
+	c.beforeAsking()
+	c.bill.pass.Rest()
 	// A commit is judged by the reads at its arrival, so it waits only once those are fixed.
-	var limit time.Duration
-	if c.span.Closed() {
-		limit = timing.MaxCommitHold - (c.Directory.Stamp().Time - c.born)
-	}
-	if slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return c.Turns.MayHold(w.Shard) }) {
-		c.beforeAsking()
-		c.bill.pass.Rest()
-	}
-	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, limit); {
+	age, mayWait := c.Directory.Stamp().Time-c.born, c.span.Closed()
+	switch answer := c.Turns.AwaitCommit(ctx, c.CommitRequest.Session, c.Writes, c, age, mayWait); {
+	case answer.Abandoned:
+		return nil, errUnavailable
 	case !c.span.Closed() && !answer.Clear():
 		return &judgement{deferred: true}, nil
-	case len(answer.Reserved) > 0:
+	case slices.ContainsFunc(answer.Reserved, c.RestsOn):
 		return &judgement{outcome: event.Outcome{Verdict: readgate.NotYourTurn, Shards: answer.Reserved}}, nil
 	}
 	return c.accept(ctx)
@@ -67,6 +80,26 @@ func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err erro
 	case err != nil, outcome.Verdict == readgate.OutOfBounds, outcome.Verdict == readgate.NothingToTake:
 		c.Turns.Failed(c.CommitRequest.Session, c.Writes)
 	default:
-		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome)
+		c.Turns.Decided(ctx, c.session, c.CommitRequest.Session, c.Writes, outcome, c)
 	}
+}
+
+// RestsOn implements turns.Attempt.
+func (c *commit) RestsOn(shard string) bool {
+	return slices.ContainsFunc(c.targets, func(t *target) bool {
+		return t.Shard == shard && t.subject != nil && (t.subject.counted || t.subject.replaced)
+	})
+}
+
+// Thought implements turns.Attempt. The log has no times, so it searches the node's timeline for the latest read.
+func (c *commit) Thought() time.Duration {
+	const step, steps = 100 * time.Millisecond, 1024
+	var latest readgate.Position
+	for i := range c.view.Reads {
+		latest = max(latest, c.view.Reads[i].AsOf)
+	}
+	arrived := c.firstByte(&c.span)
+	return step * time.Duration(sort.Search(steps, func(i int) bool {
+		return latest == 0 || c.Sequencer.ReachedBy(arrived.Add(-step*time.Duration(i+1))) < latest
+	}))
 }

@@ -11,7 +11,7 @@ import "time"
 
 // What the documentation promises.
 const (
-	// AnswerWithin is how soon every request is answered. Common HTTP clients give up after 5 s.
+	// AnswerWithin is how soon every request is answered, unless its client is declared patient. Common HTTP clients give up after 5 s.
 	AnswerWithin = 4 * time.Second
 	// FailoverWithin is the longest that accepts stop when the leader is lost.
 	FailoverWithin = 700 * time.Millisecond
@@ -25,6 +25,12 @@ const (
 	WorkMargin = time.Second
 	// MaxCommitHold is how long a commit waits for another session's turn to end.
 	MaxCommitHold = 3 * time.Second
+	// MaxLightHold is the same for a patient client's commit that rests on no whole read of the shard.
+	MaxLightHold = 20 * time.Second
+	// MaxCallHold is how long a read is held for its turn if its client can cancel it, however patient that is.
+	MaxCallHold = 90 * time.Second
+	// PatienceMargin is kept back from a client's patience, for connecting and for the answer's way.
+	PatienceMargin = 500 * time.Millisecond
 	// HoldReadsAfter is how long an upload lasts before its gateway takes a view of the session, and keeps it.
 	HoldReadsAfter = KeepEnded / 4
 	// SettleWait is how long a commit waits to hear whether a fetch was delivered. It

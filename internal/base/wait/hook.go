@@ -30,10 +30,16 @@ func (s *Shared) Value(key any) any {
 	return s.Context.Value(key)
 }
 
+// SharerOf returns the request that ctx belongs to, or nil.
+func SharerOf(ctx context.Context) Sharer {
+	sharer, _ := ctx.Value(sharerKey{}).(Sharer)
+	return sharer
+}
+
 // Before frees the calling goroutine to block for ctx's request. Call it also before
 // giving ctx to other goroutines.
 func Before(ctx context.Context) {
-	if sharer, ok := ctx.Value(sharerKey{}).(Sharer); ok {
+	if sharer := SharerOf(ctx); sharer != nil {
 		sharer.GoAlone()
 	}
 }

@@ -259,6 +259,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(12, m.Settings.Rules.Parts != "") {
 		c.String((*string)(&m.Settings.Rules.Parts))
 	}
+	if c.Added(13, m.Settings.Rules.Patience != 0) {
+		wire.Int(c, &m.Settings.Rules.Patience)
+	}
 }
 
 // Fields implements wire.Message.

@@ -36,6 +36,8 @@ type Rules struct {
 	BehindHTTPProxy bool
 	// Parts are the shards that may be read in parts. The same holds for it.
 	Parts Prefixes
+	// Patience is how long clients wait for an answer, unless their token says otherwise. The same holds for it.
+	Patience time.Duration
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -144,6 +146,7 @@ var choosable = []rule{
 	}},
 	sessionNetworksRule,
 	partsRule,
+	patienceRule,
 }
 
 func parseSwitch(text string) (bool, error) {

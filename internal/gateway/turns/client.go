@@ -2,6 +2,7 @@ package turns
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	// defaultWait stands in for a missing deadline.
 	defaultWait = 4 * time.Second
 
+	unlimited = time.Duration(math.MaxInt64)
+
 	hotListLife = 3 * announceEvery
 	// readerStreak is the loss in a row from which the keeper hears of a session that
 	// loses only on what it reads. Most such losses are bad luck, and there are many.
@@ -37,6 +40,15 @@ type Client struct {
 	streaks   streaks
 	release   func()
 	released  chan struct{}
+}
+
+// An Attempt is what a gateway can tell of a commit. It is asked only if the commit loses, or writes a hot shard.
+type Attempt interface {
+	// RestsOn reports whether the commit needs all of a shard that it writes to stand still. Any
+	// other write is light: an append or add with no read, or an edit of a part.
+	RestsOn(shard string) bool
+	// Thought returns about how long after its session's last read the commit arrived.
+	Thought() time.Duration
 }
 
 type hotList struct {
@@ -82,26 +94,46 @@ func (c *Client) hotAmong(writes []readgate.Write) (hot []string) {
 // MayHold reports whether AwaitRead would do anything about a shard.
 func (c *Client) MayHold(shard string) bool { return c.isHot(shard) }
 
-// AwaitRead returns when a session should read a shard.
-func (c *Client) AwaitRead(ctx context.Context, session, shard string) {
-	if c.isHot(shard) {
-		c.ask(ctx, Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, timing.WorkMargin)})
+// AwaitRead returns when a session should read a shard. call is the ID by which its client can cancel that, or 0.
+func (c *Client) AwaitRead(ctx context.Context, session, shard string, call uint64) Answer {
+	if !c.isHot(shard) {
+		return Answer{}
 	}
+	r := Request{Step: Reading, Session: session, Reads: []string{shard}, Timeout: timeout(ctx, timing.WorkMargin), ID: call}
+	if call != 0 {
+		return c.ask(ctx, r, max(0, timing.MaxCallHold-r.Timeout))
+	}
+	return c.ask(ctx, r, unlimited)
 }
 
-// AwaitCommit waits until no other session has a turn on the shards written, for
-// limit at most.
-func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readgate.Write, limit time.Duration) Answer {
+// AwaitCommit waits until no other session has a turn on the shards written. age is how long
+// the commit has been under way. One that may not wait yet only learns what is in its way.
+func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readgate.Write, attempt Attempt, age time.Duration, mayWait bool) Answer {
 	hot := c.hotAmong(writes)
 	if hot == nil {
 		return Answer{}
 	}
-	return c.ask(ctx, Request{Step: Committing, Session: session, Writes: hot, Timeout: min(limit, timeout(ctx, timing.WorkMargin))})
+	r := Request{Step: Committing, Session: session, Writes: hot, Light: !slices.ContainsFunc(hot, attempt.RestsOn)}
+	var mostExtra time.Duration
+	if mayWait {
+		r.Timeout = max(0, min(timing.MaxCommitHold-age, timeout(ctx, timing.WorkMargin)))
+		if r.Light { // it will still be good when the turn is over
+			mostExtra = max(0, timing.MaxLightHold-age-r.Timeout)
+		}
+	}
+	return c.ask(ctx, r, mostExtra)
+}
+
+// Cancelled ends any hold of a call that its client has cancelled.
+func (c *Client) Cancelled(session string, call uint64) {
+	if c.hot.Load() != nil && call != 0 {
+		c.tell(Request{Step: Left, Session: session, ID: call})
+	}
 }
 
 // Decided takes note of a commit's outcome, and returns when its session should
 // be told. For an accept that is at once.
-func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, writes []readgate.Write, outcome *readgate.Outcome) {
+func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, writes []readgate.Write, outcome *readgate.Outcome, attempt Attempt) {
 	hot := c.hotAmong(writes)
 	if outcome.Verdict == readgate.Accepted {
 		if reported := c.streaks.end(id); reported || hot != nil {
@@ -109,7 +141,7 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 		}
 		return
 	}
-	r := Request{Step: Lost, Session: session, Writes: written(writes)}
+	r := Request{Step: Lost, Session: session, Writes: written(writes), Position: uint64(outcome.Position)}
 	contested := outcome.Verdict == readgate.NotYourTurn || staleFirst(r.Writes, outcome.Stale)
 	streak := c.streaks.extend(id, outcome, contested || hot != nil)
 	if streak.repeats > 0 || outcome.Verdict == readgate.UnreadTarget {
@@ -117,14 +149,32 @@ func (c *Client) Decided(ctx context.Context, id readgate.ID, session string, wr
 		c.sleep(ctx, min(streak.backoff(), timeout(ctx, answerMargin)))
 		return
 	}
-	r.Writes = r.Writes[:min(len(r.Writes), maxClaims)]
+	r.Writes = slices.DeleteFunc(r.Writes[:min(len(r.Writes), maxClaims)], func(shard string) bool { return !attempt.RestsOn(shard) })
 	r.Reads = staleInputs(outcome.Stale, r.Writes)
-	switch {
-	case hot != nil:
-		r.Timeout = timeout(ctx, answerMargin)
-		c.ask(ctx, r)
-	case contested || r.Reads != nil && streak.losses >= readerStreak:
+	queues := slices.ContainsFunc(hot, attempt.RestsOn)
+	if !queues && !contested {
+		if r.Reads != nil && streak.losses >= readerStreak {
+			c.tell(r)
+		}
+		return
+	}
+	if thought := attempt.Thought(); thought >= costlyThink {
+		r.Thought = thought
+	}
+	if !queues && r.Thought == 0 {
 		c.tell(r)
+		return
+	}
+	c.holdRejection(ctx, r, streak)
+}
+
+// holdRejection reports a loss and waits. It keeps the session's place, for the case that the keeper changes.
+func (c *Client) holdRejection(ctx context.Context, r Request, s *streak) {
+	if r.Timeout = timeout(ctx, answerMargin); s.keeper != c.keeper() {
+		r.Ticket.Place = s.place
+	}
+	if answer := c.ask(ctx, r, unlimited); answer.Ticket.Place != 0 {
+		c.streaks.notePlace(s, c.keeper(), answer.Ticket.Place)
 	}
 }
 
@@ -149,37 +199,6 @@ func (c *Client) HotShards(ctx context.Context) ([]HotShard, error) {
 func (c *Client) tell(r Request) {
 	if leader, alive := c.directory.Leader(); alive {
 		c.rpc.Notify(leader.Address, rpc.TurnNews, &r)
-	}
-}
-
-// ask waits for the keeper's answer, for as long as its node leads.
-func (c *Client) ask(ctx context.Context, r Request) (answer Answer) {
-	wait.Before(ctx)
-	changed := c.directory.Changed()
-	leader, alive := c.directory.Leader()
-	if !alive {
-		return Answer{}
-	}
-	replies := make(chan rpc.Reply, 1)
-	defer c.rpc.Forget(c.rpc.Go(leader.Address, rpc.Turn, &r, replies))
-	timer := time.NewTimer(r.Timeout + overdue)
-	defer timer.Stop()
-	for {
-		select {
-		case reply := <-replies:
-			if reply.Into(&answer) == nil {
-				return answer
-			}
-		case <-changed:
-			changed = c.directory.Changed()
-			if now, _ := c.directory.Leader(); now.Node == leader.Node {
-				continue
-			}
-		case <-timer.C:
-		case <-c.released:
-		case <-ctx.Done():
-		}
-		return Answer{}
 	}
 }
 

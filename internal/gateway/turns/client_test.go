@@ -15,9 +15,9 @@ func coldAttempt(tb testing.TB) func() {
 	ctx, id := tb.Context(), readgate.SessionID("agent")
 	writes, outcome := []readgate.Write{{Shard: "notes"}}, readgate.Outcome{Verdict: readgate.Accepted}
 	return func() {
-		c.AwaitRead(ctx, "agent", "notes")
-		c.AwaitCommit(ctx, "agent", writes, 0)
-		c.Decided(ctx, id, "agent", writes, &outcome)
+		c.AwaitRead(ctx, "agent", "notes", 0)
+		c.AwaitCommit(ctx, "agent", writes, nil, 0, true)
+		c.Decided(ctx, id, "agent", writes, &outcome, nil)
 	}
 }
 

@@ -3,6 +3,8 @@ package turns
 import (
 	"slices"
 	"time"
+
+	"readgate/internal/base/timing"
 )
 
 // dispatch answers every hold that need not or cannot wait any longer. Commits come
@@ -18,10 +20,10 @@ func (q *Queues) dispatch(now time.Time) {
 		}
 	}
 	q.release(func(h *hold) (answer Answer, free bool) {
-		late := !now.Before(h.deadline)
+		late := !now.Before(h.deadline())
 		w := h.waiter
 		if w == nil {
-			answer = q.obstacles(h.Writes)
+			answer = q.obstacles(h)
 			return answer, late || answer.Clear()
 		}
 		if w.phase != rejected {
@@ -30,18 +32,26 @@ func (q *Queues) dispatch(now time.Time) {
 		if h.Step == Reading {
 			if free = h.admit(now) || late; free && w.phase == rejected {
 				w.phase = thinking
+				for _, s := range w.writes {
+					s.noteLate(now)
+				}
 			}
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that
 			// follows it can be held for the rest of the wait. That may be much longer
 			// than expected, as the oldest do not win every heat.
-			free = late || w.expectedWait() < h.Timeout/4
+			free = late || w.expectedWait() < min(h.Timeout+h.Extra, timing.MaxCallHold)/4 && !w.unannounced(now.Sub(h.began))
+			w.away = free
 		}
 		for _, s := range w.writes {
-			s.ahead++
+			if s.frugal && free && w.away {
+				s.due++
+			} else {
+				s.ahead++
+			}
 		}
 		if free {
-			w.seen, w.answered = now, now
+			w.seen, w.answered, answer.Ticket.Place = now, now, w.place
 		}
 		return answer, free
 	})
@@ -62,11 +72,11 @@ func (q *Queues) release(decide func(*hold) (answer Answer, free bool)) {
 }
 
 // obstacles returns the turns that stand in a commit's way.
-func (q *Queues) obstacles(writes []string) (a Answer) {
-	for _, name := range writes {
+func (q *Queues) obstacles(commit *hold) (a Answer) {
+	for _, name := range commit.Writes {
 		if s := q.shards[name]; s != nil {
 			if a.Guarded = a.Guarded || s.guards > 0; s.reserved() {
-				a.Reserved = append(a.Reserved, name)
+				a.Reserved, s.disturbed = append(a.Reserved, name), s.disturbed || commit.Light
 			}
 		}
 	}
@@ -77,9 +87,9 @@ func (q *Queues) obstacles(writes []string) (a Answer) {
 // deserves one.
 func (h *hold) admit(now time.Time) bool {
 	w := h.waiter
-	races := w.races(h.Timeout)
-	if races && w.writes[0].joins(h.deadline.Sub(now)) {
-		w.writes[0].lanes--
+	races := w.races(now, h.Timeout)
+	if races && w.joins(h.deadline().Sub(now)) {
+		w.busiest().lanes--
 		w.begin(now, nil, true)
 		return true
 	}
@@ -90,9 +100,9 @@ func (h *hold) admit(now time.Time) bool {
 	blocked := slices.ContainsFunc(w.writes, func(s *shard) bool { return s.taken() || s.keptFrom(w) }) ||
 		slices.ContainsFunc(guards, func(s *shard) bool { return len(s.writers) > 0 || s.spared && s.guards == 0 })
 	if !blocked {
-		if w.deserves(now) {
+		if w.deserves(now) && (races || !w.recovering(now)) {
 			if w.begin(now, guards, races); races {
-				s := w.writes[0]
+				s := w.busiest()
 				s.filling, s.lanes = true, s.width(h.Timeout)-1
 			}
 		}
@@ -118,9 +128,20 @@ func (s *shard) keptFrom(w *waiter) bool {
 // expectedWait is how long the turns of the older waiters on hold will take.
 func (w *waiter) expectedWait() (wait time.Duration) {
 	for _, s := range w.writes {
-		if s.crowded {
-			wait = max(wait, time.Duration(s.ahead)*s.pace())
+		ahead := s.ahead
+		if s.frugal && s.taken() { // or those who are due back may be gone, and the shard idle for them
+			ahead += s.due
+		}
+		if s.queued() {
+			wait = max(wait, time.Duration(ahead)*s.pace())
 		}
 	}
 	return wait
+}
+
+// unannounced reports whether the waiter's next read would miss the queue, since the gateways
+// are yet to hear of its shard. Its rejection, which has been held for some time, then waits for that.
+func (w *waiter) unannounced(held time.Duration) bool {
+	s := w.busiest()
+	return held < 2*reviewEvery && s != nil && !s.announced && (w.patient || s.pace() >= costlyThink)
 }

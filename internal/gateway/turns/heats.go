@@ -1,6 +1,11 @@
 package turns
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"readgate/internal/base/timing"
+)
 
 // A heat is a turn that several waiters share, and the quickest wins. It reserves
 // nothing, and only gives them all a fresh version at the same moment.
@@ -8,40 +13,88 @@ import "time"
 // Its lanes go to the oldest waiters, at the price of an attempt each. It also takes
 // every read whose hold is about to run out. Those attempts would be made anyway,
 // and begun in the middle of a turn they would be sure to lose.
+//
+// Only holding saves attempts. A reservation saves none, and makes the shard wait for its holder
+// though others are ready. So a writer goes alone only if it would otherwise starve.
 const (
 	maxLanes = 7
 	// Heats have maxLanes while a round of the queue fits in freeHolds of a read.
 	freeHolds = 2
-	// Whoever lets reads be held for longer than patient cares most about attempts.
-	patient = 5 * time.Second
+	// Whoever gives every request longer than longTimeout gets turns in strict order.
+	longTimeout = 5 * time.Second
+
+	// An attempt that takes costlyThink is taken to be a model's call.
+	costlyThink = time.Second
+	// A shard stays frugal for frugalTurns after its queue has gone, so that the next loser's read can be held.
+	frugalTurns = 20
+
+	// A turn alone that others could not wait out is followed by recoveryFactor times as long with heats only.
+	recoveryFactor = 4
 )
 
-// races reports whether the waiter's turn is a heat, given how long reads can be held.
-func (w *waiter) races(timeout time.Duration) bool {
-	return len(w.writes) == 1 && !w.outpaced() && timeout <= patient && w.writes[0].crowded && !w.slow() && !w.overdue()
+// races reports whether the waiter's turn is a heat, given how long reads are usually held.
+func (w *waiter) races(now time.Time, timeout time.Duration) bool {
+	s := w.busiest()
+	switch {
+	case s == nil || w.outpaced() || !s.queued():
+		return false
+	case w.recovering(now):
+		return true
+	case s.frugal:
+		return !w.overdue()
+	}
+	return len(w.writes) == 1 && timeout <= longTimeout && !w.slow() && !w.overdue()
+}
+
+// busiest returns the shard with the longest queue among those that the waiter writes, or nil.
+func (w *waiter) busiest() *shard {
+	if len(w.writes) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(w.writes, func(a, b *shard) int { return a.queue - b.queue })
 }
 
 // slow reports whether the writer of one shard takes too long ever to win a heat.
 func (w *waiter) slow() bool { return w.think > 2*w.writes[0].pace() }
 
-// overdue reports whether the writer of one shard has seen nearly two rounds of
-// others win. It then leaves nothing more to chance.
+// overdue reports whether the waiter has seen nearly two rounds of others win. It then leaves nothing more to chance.
 func (w *waiter) overdue() bool {
-	s := w.writes[0]
-	return s.accepts-w.joinedAt > s.queue*7/4
+	s := w.busiest()
+	return w.passed() > max(s.queue*7/4, minPassed)
+}
+
+// recovering reports whether one of the waiter's shards has no turns alone for now.
+func (w *waiter) recovering(now time.Time) bool {
+	return slices.ContainsFunc(w.writes, func(s *shard) bool { return now.Before(s.recoversTil) })
+}
+
+// noteLate takes note of a read that had to be served during another's turn.
+func (s *shard) noteLate(now time.Time) {
+	s.disturbed = s.disturbed || s.reserved() && now.Sub(s.writers[0].began) > timing.MaxCommitHold
 }
 
 // width returns the number of lanes. The longer a round takes, the more attempts
 // come from holds that run out, and the fewer can be spared.
 func (s *shard) width(timeout time.Duration) int {
+	if s.frugal {
+		return 1
+	}
 	holds := int(time.Duration(s.queue) * s.pace() / max(timeout, reviewEvery))
 	return max(1, maxLanes-max(0, holds-freeHolds))
 }
 
-// joins reports whether a heat that is being filled takes a read with so long left to wait.
-func (s *shard) joins(left time.Duration) bool {
-	return s.filling && (s.lanes > 0 || left < s.pace())
+// joins reports whether a heat that is being filled takes the waiter's read, which has so long left to wait.
+func (w *waiter) joins(left time.Duration) bool {
+	s := w.busiest()
+	return s.filling && (s.lanes > 0 || left < s.pace()) &&
+		!slices.ContainsFunc(w.writes, func(s *shard) bool { return s.reserved() || s.guards > 0 })
 }
+
+// queued reports whether all of the shard's losers take turns.
+func (s *shard) queued() bool { return s.crowded || s.frugal }
+
+// costly reports whether the shard's queue, however short, is worth holding.
+func (s *shard) costly() bool { return s.patient || s.queue > 1 && s.pace() >= costlyThink }
 
 // reserved reports whether a writer has the shard to itself.
 func (s *shard) reserved() bool { return len(s.writers) > 0 && !s.writers[0].shared }

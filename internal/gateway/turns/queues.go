@@ -13,6 +13,7 @@ const (
 	maxHolds   = 1 << 14
 	maxClaims  = 16 // of each kind, for one waiter
 	maxHot     = 1 << 10
+	maxFrugal  = maxHot / 4
 	// maxShown is the most waiters of one shard in a snapshot.
 	maxShown = 50
 
@@ -27,19 +28,22 @@ const (
 // A turn covers all of a session's claims or none, and a session that has a turn
 // is never held. So nobody waits while holding, and there is no deadlock.
 type Queues struct {
-	waiters map[string]*waiter
-	shards  map[string]*shard
-	holds   []*hold // commits first, and then by their waiters' places
-	places  uint64
+	waiters   map[string]*waiter
+	shards    map[string]*shard
+	holds     []*hold // commits first, and then by their waiters' places
+	places    uint64
+	shortened map[impatient]shortening
 }
 
 // A hold is a request that has not been answered.
 type hold struct {
 	Request
-	waiter   *waiter // nil for a commit
-	deadline time.Time
-	answer   func(Answer)
+	waiter *waiter // nil for a commit
+	began  time.Time
+	answer func(Answer)
 }
+
+func (h *hold) deadline() time.Time { return h.began.Add(h.Timeout + h.Extra) }
 
 func (h *hold) place() uint64 {
 	if h.waiter == nil {
@@ -50,13 +54,17 @@ func (h *hold) place() uint64 {
 
 // NewQueues returns queues in which nobody waits.
 func NewQueues() *Queues {
-	return &Queues{waiters: map[string]*waiter{}, shards: map[string]*shard{}}
+	return &Queues{waiters: map[string]*waiter{}, shards: map[string]*shard{}, shortened: map[impatient]shortening{}}
 }
 
 // Handle takes one step of a session. It calls answer once, when the session may
 // go on: now, or at the latest in the first Review after its timeout has run out.
 func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
-	h := &hold{Request: r, waiter: q.waiters[r.Session], deadline: now.Add(r.Timeout), answer: answer}
+	h := &hold{Request: r, waiter: q.waiters[r.Session], began: now.Add(-r.Waited), answer: answer}
+	q.shorten(h)
+	if r.Resumed && r.Step != Committing && h.waiter == nil {
+		h.waiter = q.restore(now, r)
+	}
 	var waits bool
 	switch r.Step {
 	case Reading:
@@ -67,10 +75,14 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 	case Committing:
 		waits, h.waiter = q.committing(now, h.waiter), nil
 	case Lost:
-		h.waiter = q.lost(now, h.waiter, r)
+		if !r.Resumed {
+			h.waiter = q.lost(now, h.waiter, r)
+		}
 		waits = h.waiter != nil
 	case Won:
 		q.won(now, h.waiter, r.Writes)
+	case Left:
+		q.left(now, r)
 	case Failed:
 		if w := h.waiter; w != nil && w.phase == holding {
 			q.waste(now, w)
@@ -83,6 +95,21 @@ func (q *Queues) Handle(now time.Time, r Request, answer func(Answer)) {
 		answer(Answer{})
 	}
 	q.dispatch(now)
+	if h.Extra > 0 && !h.Resumed {
+		pending := Answer{Pending: true, Ticket: h.waiter.ticket()}
+		q.release(func(other *hold) (Answer, bool) { return pending, other == h })
+	}
+}
+
+// restore puts back a waiter whose request an earlier keeper was holding.
+func (q *Queues) restore(now time.Time, r Request) *waiter {
+	w := q.lost(now, nil, Request{Session: r.Session, Writes: r.Ticket.Writes, Extra: r.Extra, Ticket: r.Ticket})
+	if w != nil {
+		for _, s := range w.writes {
+			s.think, s.timed = r.Ticket.Pace, paceWeight
+		}
+	}
+	return w
 }
 
 // reading reports whether a read may have to wait. Only an attempt's first read of
@@ -91,7 +118,7 @@ func (q *Queues) reading(w *waiter, reads []string) bool {
 	if w == nil || w.phase != rejected || !slices.ContainsFunc(w.claims(), func(s *shard) bool { return slices.Contains(reads, s.name) }) {
 		return false
 	}
-	w.returned = true
+	w.returned, w.away = true, false
 	return true
 }
 
@@ -109,6 +136,7 @@ func (q *Queues) committing(now time.Time, w *waiter) bool {
 
 // lost puts a session in the queue, or leaves it its place, and returns its waiter.
 func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
+	timed := w != nil && (w.timed || !w.answered.IsZero())
 	if w != nil {
 		w.committed(now)
 		// A turn is not wasted if it promised nothing about what the commit lost on.
@@ -122,8 +150,8 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 		if len(q.waiters) == maxWaiters {
 			return nil
 		}
-		q.places++
-		w = &waiter{session: r.Session, place: q.places, joined: now}
+		q.places = max(q.places+1, r.Position, r.Ticket.Place)
+		w = &waiter{session: r.Session, place: cmp.Or(r.Ticket.Place, q.places), joined: now}
 		q.waiters[r.Session] = w
 	}
 	// Reads go stale by turns, so those that did before stay claimed.
@@ -131,15 +159,19 @@ func (q *Queues) lost(now time.Time, w *waiter, r Request) *waiter {
 	for _, s := range w.reads {
 		reads = append(reads, s.name)
 	}
+	passed := w.passed()
 	q.unclaim(w)
 	w.writes = q.claim(r.Writes, nil)
 	w.reads = q.claim(reads, w.writes)
 	if w.inputLosses++; len(r.Reads) == 0 {
 		w.inputLosses = 0
 	}
-	if w.losses++; w.losses == 1 && len(w.writes) > 0 {
-		w.joinedAt = w.writes[0].accepts
+	w.losses++
+	w.countFrom(passed)
+	if !timed && r.Thought > 0 {
+		w.learn(r.Thought)
 	}
+	w.timed, w.away, w.patient = false, false, r.Extra > 0
 	w.phase, w.seen, w.returned = rejected, now, w.returned || w.losses > 1
 	return w
 }
@@ -222,8 +254,10 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 		}
 	}
 	for _, s := range q.shards {
-		s.queue, s.crowd, s.hot, s.awaited, s.nextGuarded = 0, 0, false, nil, nil
+		s.announced, s.patient = s.hot, false
+		s.queue, s.crowd, s.due, s.hot, s.awaited, s.nextGuarded = 0, 0, 0, false, nil, nil
 	}
+	q.forgetHangUps(now)
 	// Sessions that gave up, or won unnoticed, must not fill the queues.
 	memory := forgetAfter * time.Duration(maxWaiters-len(q.waiters)) / maxWaiters
 	for _, w := range q.waiters {
@@ -239,23 +273,43 @@ func (q *Queues) Review(now time.Time) (hot []string) {
 			q.remove(now, w)
 		}
 	}
+	q.reviewFrugal(now)
 	for name, s := range q.shards {
 		s.crowded = s.crowd >= crowdOn || s.crowded && s.crowd >= crowdOff
-		if s.awaited != nil && (!s.crowded || !s.awaited.overdue()) {
+		if s.awaited != nil && (!s.queued() || !s.awaited.overdue() || s.awaited.recovering(now)) {
 			s.awaited = nil
 		}
-		if s.hot = s.hot || s.crowded || s.taken(); s.hot {
+		if s.hot = s.hot || s.queued() || s.taken(); s.hot {
 			hot = append(hot, name)
-		} else if s.claims == 0 && !now.Before(s.restsTil) {
+		} else if s.claims == 0 && !now.Before(s.restsTil) && !now.Before(s.recoversTil) {
 			delete(q.shards, name)
 		}
 	}
 	q.dispatch(now)
-	slices.Sort(hot)
+	slices.SortFunc(hot, func(a, b string) int { return cmp.Or(q.shards[b].queue-q.shards[a].queue, cmp.Compare(a, b)) })
 	hot = append(hot, q.hotInputs(now)...)
 	hot = hot[:min(len(hot), maxHot)]
 	slices.Sort(hot)
 	return hot
+}
+
+// reviewFrugal decides on which shards attempts count for more than accepts. Every node
+// is told of those, so only maxFrugal of them may have less than a crowd.
+func (q *Queues) reviewFrugal(now time.Time) {
+	room := maxFrugal
+	for _, s := range q.shards {
+		if s.frugal = now.Before(s.frugalTil); s.frugal {
+			room--
+		}
+	}
+	for _, s := range q.shards {
+		if s.costly() && (s.frugal || room > 0 || s.queue >= crowdOn) {
+			if !s.frugal {
+				room--
+			}
+			s.frugal, s.frugalTil = true, now.Add(min(max(frugalTurns*s.pace(), minActive), forgetAfter))
+		}
+	}
 }
 
 // hotInputs returns, in order, the inputs on which writers of hot shards have just lost, leaving
@@ -280,6 +334,10 @@ func (q *Queues) hotInputs(now time.Time) (inputs []string) {
 func (w *waiter) count(now time.Time) {
 	for _, s := range w.writes {
 		s.queue++
+		s.patient = s.patient || w.patient
+		if w.phase == rejected && w.away {
+			s.due++
+		}
 	}
 	if !w.returned {
 		return
@@ -307,7 +365,7 @@ func (w *waiter) count(now time.Time) {
 }
 
 // Idle reports whether the queues remember nothing.
-func (q *Queues) Idle() bool { return len(q.waiters)+len(q.shards)+len(q.holds) == 0 }
+func (q *Queues) Idle() bool { return len(q.waiters)+len(q.shards)+len(q.holds)+len(q.shortened) == 0 }
 
 // Describe returns the queues of the given shards, longest first.
 func (q *Queues) Describe(now time.Time, shards []string) []HotShard {

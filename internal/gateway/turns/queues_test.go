@@ -32,7 +32,7 @@ type reply struct {
 
 func (s *script) send(step Step, session string, writes, reads []string) *reply {
 	r := new(reply)
-	s.Handle(s.now, Request{step, session, writes, reads, s.timeout}, func(a Answer) { r.Answer, r.times = a, r.times+1 })
+	s.Handle(s.now, Request{Step: step, Session: session, Writes: writes, Reads: reads, Timeout: s.timeout}, func(a Answer) { r.Answer, r.times = a, r.times+1 })
 	return r
 }
 
@@ -358,7 +358,7 @@ func FuzzQueues(f *testing.F) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(wire.Marshal(&Request{Lost, "session", []string{"a"}, []string{"b"}, time.Second}))
+	f.Add(wire.Marshal(&Request{Step: Lost, Session: "session", Writes: []string{"a"}, Reads: []string{"b"}, Timeout: time.Second}))
 	f.Add(wire.Marshal(&Answer{Reserved: []string{"a"}}))
 	f.Add(wire.Marshal(&snapshot{{Shard: "a", Queue: []Waiter{{Session: "b"}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

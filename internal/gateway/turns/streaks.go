@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 )
 
 const (
@@ -29,6 +30,9 @@ type streak struct {
 	cause   cause
 	// reported is set if the keeper may have the session in a queue.
 	reported bool
+	// place is the one that the keeper on a node has given the session, or 0.
+	place  uint64
+	keeper cluster.NodeID
 }
 
 // A cause is the first reason that a rejection gives.
@@ -69,6 +73,13 @@ func (t *streaks) extend(session readgate.ID, outcome *readgate.Outcome, reporte
 	s.reported = s.reported || reported || s.losses >= readerStreak
 	t.slot(session).Store(&s)
 	return &s
+}
+
+// notePlace adds a session's place to its streak, unless that has changed.
+func (t *streaks) notePlace(old *streak, keeper cluster.NodeID, place uint64) {
+	s := *old
+	s.keeper, s.place = keeper, place
+	t.slot(s.session).CompareAndSwap(old, &s)
 }
 
 func (s *streak) backoff() time.Duration {

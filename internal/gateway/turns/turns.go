@@ -3,9 +3,9 @@
 //
 // Agents cannot be changed, so its only lever is when they are answered. A
 // session that loses joins a queue. Its rejection and its next read are held for
-// as long as their deadlines allow, and when its turn comes the read is served and
-// the shard is reserved for it: other commits wait until that turn is over. Quick
-// writers of one shard first share their turns, in heats.
+// as long as its client waits, and when its turn comes the read is served. Most turns are heats,
+// which reserve nothing. A writer that would starve in those gets the shard to itself: other
+// commits wait until that turn is over.
 //
 // All of this is soft state, which can delay or reject a commit but never let one through. Every
 // commit is validated as if turns did not exist, and whatever fails here lets the request go ahead.
@@ -32,6 +32,7 @@ const (
 	Lost                   // its commit of Writes was rejected; Reads are the other shards that were stale
 	Won                    // its commit of Writes was accepted
 	Failed                 // its commit came to nothing, for a reason that no turn would help
+	Left                   // its client has hung up on the request that has ID, or cancelled it
 )
 
 // A Request tells the queues of a step, and asks when the session may go on.
@@ -39,8 +40,37 @@ type Request struct {
 	Step          Step
 	Session       string
 	Writes, Reads []string
-	// Timeout is the longest that the answer may take.
-	Timeout time.Duration
+	// Timeout is the longest that the answer may take, and Extra how much longer a patient client waits.
+	Timeout, Extra time.Duration
+	// Token names the token of a patient client, if it has one.
+	Token string
+	// ID tells the request from the session's others. It is set if its client can leave.
+	ID uint64
+	// Light is set for a commit that rests on no whole read of Writes.
+	Light bool
+	// Thought is how long the attempt took that has been Lost, if that was costlyThink or more.
+	Thought time.Duration
+	// Position is that of the rejection. It makes places comparable from one keeper to the next.
+	Position uint64
+	// Resumed is set if the request has had a Pending answer, and has Waited since.
+	Resumed bool
+	Waited  time.Duration
+	// Ticket is what an earlier answer said of the session, for a keeper that does not know it.
+	Ticket Ticket
+}
+
+// A Ticket is what a new keeper needs to put a waiter back in its place.
+type Ticket struct {
+	Place  uint64 // 0 if there is none
+	Writes []string
+	Pace   time.Duration
+}
+
+// Fields implements wire.Message.
+func (t *Ticket) Fields(c *wire.Codec) {
+	wire.Int(c, &t.Place)
+	c.Strings(&t.Writes)
+	wire.Int(c, &t.Pace)
 }
 
 // Fields implements wire.Message.
@@ -50,6 +80,15 @@ func (r *Request) Fields(c *wire.Codec) {
 	c.Strings(&r.Writes)
 	c.Strings(&r.Reads)
 	wire.Int(c, &r.Timeout)
+	wire.Int(c, &r.Extra)
+	c.String(&r.Token)
+	wire.Int(c, &r.ID)
+	c.Bool(&r.Light)
+	wire.Int(c, &r.Thought)
+	wire.Int(c, &r.Position)
+	c.Bool(&r.Resumed)
+	wire.Int(c, &r.Waited)
+	r.Ticket.Fields(c)
 }
 
 // An Answer lets a session go on. For a commit whose timeout ran out, it says what
@@ -59,6 +98,11 @@ type Answer struct {
 	Reserved []string
 	// Guarded is set if a turn guards a read of one. That is no ground for a rejection.
 	Guarded bool
+	// Pending is the first answer to a request with Extra that has to wait. Its gateway asks again, with Resumed.
+	Pending bool
+	// Abandoned is set if the request's client has Left.
+	Abandoned bool
+	Ticket    Ticket
 }
 
 // Clear reports whether nothing was in the way.
@@ -68,6 +112,9 @@ func (a Answer) Clear() bool { return len(a.Reserved) == 0 && !a.Guarded }
 func (a *Answer) Fields(c *wire.Codec) {
 	c.Strings(&a.Reserved)
 	c.Bool(&a.Guarded)
+	c.Bool(&a.Pending)
+	c.Bool(&a.Abandoned)
+	a.Ticket.Fields(c)
 }
 
 // names is a list of shards on the wire.

@@ -19,6 +19,13 @@ const (
 	// A turn lasts for a multiple of the think time, and leaseSlack for the requests.
 	leaseSlack = 100 * time.Millisecond
 	maxLease   = 2 * time.Minute
+	// A writer that will commit late looks like one that never will. So a shard is reserved
+	// for longer than maxUnprovenLease only for a writer that has overrun a turn alone, and then committed.
+	maxUnprovenLease = 50 * time.Second
+	// A shard's think time is an average over about paceWeight attempts.
+	paceWeight = 8
+	// A waiter is not overdue until more than minPassed others have won.
+	minPassed = 4
 	// unknownThink stands in for a shard's think time until one has been seen.
 	unknownThink = 250 * time.Millisecond
 	// A single long attempt may have been a wait for a silent node. Until a second bears
@@ -55,7 +62,12 @@ type waiter struct {
 	phase          phase
 	losses, wasted int
 	inputLosses    int              // its latest losses in a row in which an input was stale
-	joinedAt       int              // the accepts of its first shard when it joined
+	gauge          *shard           // whose accepts are those that have passed it
+	joinedAt       int              // the accepts that the gauge would have had when it joined
+	patient        bool             // its client waits for longer than usual
+	away           bool             // its rejection has been answered, and it has not read since
+	timed          bool             // its latest attempt has been
+	overran        bool             // a turn alone, and committed afterwards
 	returned       bool             // it has tried again, so it is no passer-by
 	think          time.Duration    // the longest seen, as far as it is believed
 	longest        [2]time.Duration // of its attempts, in that order
@@ -63,9 +75,10 @@ type waiter struct {
 	answered       time.Time // when it could start to think; zero once it has committed
 
 	// Of its latest turn.
-	until  time.Time
-	shared bool
-	guards []*shard
+	began, until time.Time
+	shared       bool
+	lapsed       bool // it had the turn alone, and that ran out
+	guards       []*shard
 }
 
 // A shard is kept while a waiter claims it, and while it rests.
@@ -75,6 +88,19 @@ type shard struct {
 	queue   int // the waiters that write it and were seen lately, as of the last review
 	crowded bool
 	think   time.Duration // a moving average
+	timed   int           // the attempts in it, up to paceWeight
+	first   time.Duration // the first of those
+
+	// A frugal shard has turns however few its losers are, and spends no attempt on a quicker accept.
+	frugal    bool
+	frugalTil time.Time
+	patient   bool // one of its waiters is, as of the last review
+	due       int  // the waiters that have had their rejections, and are yet to read
+	announced bool // the gateways have had time to hear that it is hot
+
+	// disturbed is set if others cannot wait out the present turn alone. It then has no such turn until recoversTil.
+	disturbed   bool
+	recoversTil time.Time
 
 	// It has writers, or guards, or neither. Several writers are a heat.
 	writers           []*waiter
@@ -105,16 +131,55 @@ func (w *waiter) committed(now time.Time) {
 	if w.answered.IsZero() {
 		return
 	}
-	took := now.Sub(w.answered)
+	w.learn(now.Sub(w.answered))
+	w.answered, w.timed, w.overran = time.Time{}, true, w.overran || w.lapsed
+}
+
+// learn takes the time of one attempt.
+func (w *waiter) learn(took time.Duration) {
 	w.longest = [2]time.Duration{max(w.longest[0], took), max(w.longest[1], min(w.longest[0], took))}
 	w.think = min(w.longest[0], max(unprovenThink, unprovenFactor*w.longest[1], unprovenFactor*w.pace()))
-	w.answered = time.Time{}
 	for _, s := range w.writes {
-		if s.think == 0 {
-			s.think = min(took, unknownThink)
-		}
-		s.think += (min(took, 4*s.think) - s.think) / 8 // one idler must not make all turns long
+		s.learn(took)
 	}
+}
+
+// learn takes the time of one attempt. One idler must not make all turns long.
+func (s *shard) learn(took time.Duration) {
+	switch s.timed = min(s.timed+1, paceWeight); s.timed {
+	case 1:
+		s.first, s.think = took, min(took, unknownThink)
+	case 2:
+		s.think = min(took, s.first)
+	default:
+		s.think += (min(took, 4*s.pace()) - s.think) / time.Duration(s.timed)
+	}
+}
+
+// passed returns how many others have won since the waiter joined.
+func (w *waiter) passed() int {
+	if w.gauge == nil {
+		return 0
+	}
+	return w.gauge.accepts - w.joinedAt
+}
+
+// countFrom carries that number over to the waiter's new claims.
+func (w *waiter) countFrom(passed int) {
+	if w.gauge = w.busiest(); w.gauge != nil {
+		w.joinedAt = w.gauge.accepts - passed
+	}
+}
+
+// ticket may be called on nil.
+func (w *waiter) ticket() (t Ticket) {
+	if w != nil {
+		t.Place, t.Pace = w.place, w.pace()
+		for _, s := range w.writes {
+			t.Writes = append(t.Writes, s.name)
+		}
+	}
+	return t
 }
 
 // pace is how long a turn usually takes on the slowest of the waiter's shards.
@@ -126,7 +191,13 @@ func (w *waiter) pace() (pace time.Duration) {
 }
 
 // lease is how long a turn lasts if the waiter does not commit.
-func (w *waiter) lease() time.Duration { return min(max(w.think*3/2, 2*w.pace())+leaseSlack, maxLease) }
+func (w *waiter) lease() time.Duration {
+	lease := max(w.think*3/2, 2*w.pace())
+	if w.patient || w.pace() >= costlyThink { // a model's calls vary widely
+		lease = max(w.longest[0]*2, 3*w.pace())
+	}
+	return min(lease+leaseSlack, maxLease)
+}
 
 // present reports whether the waiter was seen lately.
 func (w *waiter) present(now time.Time) bool {
@@ -138,7 +209,7 @@ func (w *waiter) active(now time.Time) bool { return w.returned && w.present(now
 
 // deserves reports whether the waiter should be given a turn, rather than left to race.
 func (w *waiter) deserves(now time.Time) bool {
-	return w.starving(now) || !w.outpaced() && slices.ContainsFunc(w.writes, func(s *shard) bool { return s.crowded })
+	return w.starving(now) || !w.outpaced() && slices.ContainsFunc(w.writes, (*shard).queued)
 }
 
 // outpaced reports whether the waiter's inputs change so often that a turn is of no use
@@ -177,7 +248,11 @@ func (w *waiter) guardable(now time.Time) bool {
 
 // begin gives the waiter its turn on all of its shards.
 func (w *waiter) begin(now time.Time, guards []*shard, shared bool) {
-	w.phase, w.until, w.guards, w.shared = holding, now.Add(w.lease()), guards, shared
+	lease := w.lease()
+	if !shared && !w.overran {
+		lease = min(lease, maxUnprovenLease)
+	}
+	w.phase, w.began, w.until, w.guards, w.shared, w.lapsed = holding, now, now.Add(lease), guards, shared, false
 	for _, s := range w.writes {
 		s.writers = append(s.writers, w)
 		s.turns++
@@ -197,7 +272,11 @@ func (w *waiter) end(now time.Time) {
 	}
 	for _, s := range w.writes {
 		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
+		if s.disturbed {
+			s.disturbed, s.recoversTil = false, now.Add(recoveryFactor*now.Sub(w.began))
+		}
 	}
+	w.lapsed = !w.shared && !now.Before(w.until)
 	for _, s := range w.guards {
 		if s.guards--; s.guards == 0 {
 			s.restsTil = now.Add(restFactor * now.Sub(s.guarded))

@@ -17,6 +17,7 @@ import (
 type descriptor struct {
 	poller      *poller
 	hungUp      atomic.Bool
+	onHangUp    atomic.Pointer[func()]
 	reset       atomic.Bool // the kernel says so only once, and afterwards that the stream has ended
 	nonBlocking bool
 	onWait      func() // or nil
@@ -48,11 +49,25 @@ const (
 	parked          // nothing waits, and the poller's handler is to be told
 )
 
+func (d *descriptor) noteHangUp() {
+	d.hungUp.Store(true)
+	if f := d.onHangUp.Load(); f != nil {
+		(*f)()
+	}
+}
+
+func (d *descriptor) afterHangUp(f func()) (stop func()) {
+	if d.onHangUp.Store(&f); d.hungUp.Load() {
+		f()
+	}
+	return func() { d.onHangUp.Store(nil) }
+}
+
 // notify passes on events, and reports whether that has ended the descriptor's parking.
 // They are from after the start of the last poll.
 func (d *descriptor) notify(events uint32, lastPoll int64) (unparked bool) {
 	if events&kernel.Ended != 0 {
-		d.hungUp.Store(true)
+		d.noteHangUp()
 	}
 	if events&kernel.Input != 0 {
 		d.unread.notified.CompareAndSwap(0, lastPoll)
@@ -213,7 +228,7 @@ func (d *descriptor) Close() error {
 	}
 	err := d.poller.forget(d.fd)
 	d.fd = -1
-	d.hungUp.Store(true)
+	d.noteHangUp()
 	d.alert(&d.in)
 	d.alert(&d.out)
 	for _, timer := range []*time.Timer{d.in.timer, d.out.timer} {

@@ -19,6 +19,15 @@ func HangUpProbe(c net.Conn) (hungUp func() bool) {
 	return func() bool { return pending(c, kernel.HungUp) }
 }
 
+// AfterHangUp has the poller call f, perhaps more than once, when the other side closes its end of c.
+// f must not block, and may be running when stop returns. It is never called unless c is a Conn.
+func AfterHangUp(c net.Conn, f func()) (stop func()) {
+	if paced, ok := c.(interface{ afterHangUp(func()) func() }); ok {
+		return paced.afterHangUp(f)
+	}
+	return func() {}
+}
+
 // Readable reports whether a read of c would return at once. It may be called from any goroutine.
 func Readable(c net.Conn) bool { return pending(c, kernel.Readable) }
 

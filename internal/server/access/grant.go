@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"readgate"
+	"readgate/internal/core/cluster"
 )
 
 // A Grant is what a token allows. Once issued it never changes.
@@ -32,6 +33,8 @@ type Grant struct {
 	Session string `json:"session,omitempty"`
 	// Scope is "session", "commit", or empty for the cluster's.
 	Scope string `json:"scope,omitempty"`
+	// Patience is how long its clients wait for an answer, as in "30s", or empty for the cluster's.
+	Patience string `json:"patience,omitempty"`
 	// Observe has its commits applied though they would be rejected for their reads.
 	Observe bool `json:"observe,omitempty"`
 	Reset   bool `json:"reset,omitempty"`
@@ -73,6 +76,23 @@ func (g *Grant) ScopeOr(fallback readgate.Scope) readgate.Scope {
 		return readgate.ScopeCommit
 	}
 	return fallback
+}
+
+// PatienceOr returns the grant's patience, or fallback if it names none.
+func (g *Grant) PatienceOr(fallback time.Duration) time.Duration {
+	if g.Patience == "" {
+		return fallback
+	}
+	patience, _ := cluster.ParsePatience(g.Patience) // Validate has seen to it
+	return patience
+}
+
+// Fingerprint tells the grant's token from others. It is empty for the tokenless caller.
+func (g *Grant) Fingerprint() string {
+	if g.source.store == nil {
+		return ""
+	}
+	return string(g.source.sum[:8])
 }
 
 // Qualify returns the cluster's name for one of the holder's sessions. A
@@ -128,6 +148,9 @@ func (g *Grant) Validate() error {
 		return fmt.Errorf("the token for %q would allow nothing: give it read, write, reset, metrics or admin", g.Holder)
 	case g.Expired(time.Now()):
 		return fmt.Errorf("the token would have expired already, at %s", g.Expires.Format(time.RFC3339))
+	}
+	if _, err := cluster.ParsePatience(g.Patience); err != nil && g.Patience != "" {
+		return fmt.Errorf("the patience %.40q cannot be used: %w", g.Patience, err)
 	}
 	for _, folder := range folders {
 		if !readgate.ValidPrefix(folder) {

@@ -72,6 +72,9 @@ func (c *Conn) LookAhead() {
 // HungUp reports whether the kernel has seen the client close its end. It may be called from any goroutine.
 func (c *Conn) HungUp() bool { return c.hungUp() }
 
+// AfterHangUp is socket.AfterHangUp.
+func (c *Conn) AfterHangUp(f func()) (stop func()) { return socket.AfterHangUp(c.socket, f) }
+
 // HasLeft is HungUp, and also sees a client that ends TLS and keeps the socket open for a farewell.
 // So it reads, and is for whoever serves the request or is being waited for by that.
 func (c *Conn) HasLeft() bool {

@@ -43,6 +43,11 @@ func (b *budget) exclude(f func()) {
 	b.endWith(b.clock.Before(used).Deadline)
 }
 
+// extend sets a later deadline, after a hold for a turn.
+func (b *budget) extend(deadline time.Time) {
+	b.set(b.clock.Before(b.clock.Timeout - time.Until(deadline)))
+}
+
 // endWith replaces the deadline by that of ctx.
 func (b *budget) endWith(ctx context.Context) { b.shared.Context = ctx }
 

@@ -1,0 +1,30 @@
+package httpapi
+
+import (
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/gateway/turns"
+)
+
+var _ turns.Requester = (*exchange)(nil)
+
+// Patience implements turns.Requester. A request has none while it keeps others waiting: for
+// a large buffer, for the delivery of an earlier call of its post, or behind it on its connection.
+func (x *exchange) Patience(ofCluster time.Duration) (latest time.Time, token string) {
+	grant := x.caller.Grant
+	if grant == nil || x.pass.Held() > 0 || x.caller.Delivery.Pending() || x.conn.hidden != nil || x.conn.Followed() {
+		return time.Time{}, ""
+	}
+	patience := grant.PatienceOr(ofCluster)
+	if patience <= timing.AnswerWithin {
+		return time.Time{}, ""
+	}
+	return x.caller.Arrived.Add(patience - timing.PatienceMargin), grant.Fingerprint()
+}
+
+// Extend implements turns.Requester.
+func (x *exchange) Extend(deadline time.Time) { x.budget.extend(deadline) }
+
+// AfterHangUp implements turns.Requester.
+func (x *exchange) AfterHangUp(f func()) (stop func()) { return x.conn.AfterHangUp(f) }
