@@ -107,6 +107,7 @@ func (q *Queues) restore(now time.Time, r Request) *waiter {
 	if w != nil {
 		for _, s := range w.writes {
 			s.think, s.timed = r.Ticket.Pace, paceWeight
+			s.frugal, s.frugalTil = true, now.Add(minActive)
 		}
 	}
 	return w
