@@ -3,8 +3,6 @@ package turns
 import (
 	"slices"
 	"time"
-
-	"readgate/internal/base/timing"
 )
 
 // A heat is a turn that several waiters share, and the quickest wins. It reserves
@@ -28,7 +26,7 @@ const (
 	// A shard stays frugal for frugalTurns after its queue has gone, so that the next loser's read can be held.
 	frugalTurns = 20
 
-	// A turn alone that others could not wait out is followed by recoveryFactor times as long with heats only.
+	// A turn alone that ran out, or held up a light write, is followed by recoveryFactor times as long with heats only.
 	recoveryFactor = 4
 )
 
@@ -66,11 +64,6 @@ func (w *waiter) overdue() bool {
 // recovering reports whether one of the waiter's shards has no turns alone for now.
 func (w *waiter) recovering(now time.Time) bool {
 	return slices.ContainsFunc(w.writes, func(s *shard) bool { return now.Before(s.recoversTil) })
-}
-
-// noteLate takes note of a read that had to be served during another's turn.
-func (s *shard) noteLate(now time.Time) {
-	s.disturbed = s.disturbed || s.reserved() && now.Sub(s.writers[0].began) > timing.MaxCommitHold
 }
 
 // width returns the number of lanes. The longer a round takes, the more attempts

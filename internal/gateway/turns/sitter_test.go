@@ -3,8 +3,6 @@ package turns
 import (
 	"testing"
 	"time"
-
-	"readgate/internal/verify/knownbug"
 )
 
 func TestAWriterCannotSitOnItsTurn(t *testing.T) {
@@ -21,6 +19,7 @@ func TestAWriterCannotSitOnItsTurn(t *testing.T) {
 			t.Fatal("the turn has outlasted the longest lease")
 		}
 	}
-	refused := s.now.Sub(began)
-	knownbug.Open(t, "KB22", refused < time.Minute, "the other writer was refused for %v", refused)
+	if refused := s.now.Sub(began); refused == 0 || refused >= time.Minute {
+		t.Errorf("the other writer was refused for %v", refused)
+	}
 }

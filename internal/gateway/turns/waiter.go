@@ -3,6 +3,8 @@ package turns
 import (
 	"slices"
 	"time"
+
+	"readgate/internal/base/timing"
 )
 
 const (
@@ -98,7 +100,7 @@ type shard struct {
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
-	// disturbed is set if others cannot wait out the present turn alone. It then has no such turn until recoversTil.
+	// disturbed is set if the present turn alone has held up a light write. See recoveryFactor.
 	disturbed   bool
 	recoversTil time.Time
 
@@ -270,13 +272,14 @@ func (w *waiter) end(now time.Time) {
 	if w.phase != holding {
 		return
 	}
+	w.lapsed = !w.shared && !now.Before(w.until)
+	satOn := w.lapsed && now.Sub(w.began) > timing.MaxCommitHold
 	for _, s := range w.writes {
 		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
-		if s.disturbed {
+		if s.disturbed || satOn {
 			s.disturbed, s.recoversTil = false, now.Add(recoveryFactor*now.Sub(w.began))
 		}
 	}
-	w.lapsed = !w.shared && !now.Before(w.until)
 	for _, s := range w.guards {
 		if s.guards--; s.guards == 0 {
 			s.restsTil = now.Add(restFactor * now.Sub(s.guarded))
