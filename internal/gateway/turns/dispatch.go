@@ -32,6 +32,9 @@ func (q *Queues) dispatch(now time.Time) {
 		if h.Step == Reading {
 			if free = h.admit(now) || late; free && w.phase == rejected {
 				w.phase = thinking
+				for _, s := range w.writes {
+					s.noteLate(now)
+				}
 			}
 		} else {
 			// A turn is given to a read. So the rejection goes out once the read that

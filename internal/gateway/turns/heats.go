@@ -3,6 +3,8 @@ package turns
 import (
 	"slices"
 	"time"
+
+	"readgate/internal/base/timing"
 )
 
 // A heat is a turn that several waiters share, and the quickest wins. It reserves
@@ -26,8 +28,9 @@ const (
 	// A shard stays frugal for frugalTurns after its queue has gone, so that the next loser's read can be held.
 	frugalTurns = 20
 
-	// A turn alone that ran out, or held up a light write, is followed by recoveryFactor times as long with heats only.
-	recoveryFactor = 4
+	// A turn alone that others could not wait out, or that held up a light write,
+	// is followed by recoveryFactor times as long with heats only.
+	recoveryFactor = 2
 )
 
 // races reports whether the waiter's turn is a heat, given how long reads are usually held.
@@ -65,6 +68,14 @@ func (w *waiter) overdue() bool {
 func (w *waiter) recovering(now time.Time) bool {
 	return slices.ContainsFunc(w.writes, func(s *shard) bool { return now.Before(s.recoversTil) })
 }
+
+// noteLate takes note of a read that had to be served during another's turn.
+func (s *shard) noteLate(now time.Time) {
+	s.disturbed = s.disturbed || s.reserved() && s.writers[0].outlastsHolds(now)
+}
+
+// outlastsHolds reports whether the waiter's turn has lasted longer than a commit can wait for it.
+func (w *waiter) outlastsHolds(now time.Time) bool { return now.Sub(w.began) > timing.MaxCommitHold }
 
 // width returns the number of lanes. The longer a round takes, the more attempts
 // come from holds that run out, and the fewer can be spared.

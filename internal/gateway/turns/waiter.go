@@ -3,8 +3,6 @@ package turns
 import (
 	"slices"
 	"time"
-
-	"readgate/internal/base/timing"
 )
 
 const (
@@ -100,7 +98,7 @@ type shard struct {
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
-	// disturbed is set if the present turn alone has held up a light write. See recoveryFactor.
+	// disturbed is set if the present turn alone has cost others more than a wait. See recoveryFactor.
 	disturbed   bool
 	recoversTil time.Time
 
@@ -273,7 +271,7 @@ func (w *waiter) end(now time.Time) {
 		return
 	}
 	w.lapsed = !w.shared && !now.Before(w.until)
-	satOn := w.lapsed && now.Sub(w.began) > timing.MaxCommitHold
+	satOn := w.lapsed && w.outlastsHolds(now)
 	for _, s := range w.writes {
 		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
 		if s.disturbed || satOn {
