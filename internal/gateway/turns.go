@@ -86,10 +86,13 @@ func (c *commit) report(ctx context.Context, outcome *readgate.Outcome, err erro
 
 // RestsOn implements turns.Attempt.
 func (c *commit) RestsOn(shard string) bool {
-	return slices.ContainsFunc(c.targets, func(t *target) bool {
+	return c.Take == nil && slices.ContainsFunc(c.targets, func(t *target) bool {
 		return t.Shard == shard && t.subject != nil && (t.subject.counted || t.subject.replaced)
 	})
 }
+
+// Blocks implements turns.Attempt.
+func (c *commit) Blocks() bool { return c.leaveQueue != nil }
 
 // Thought implements turns.Attempt. The log has no times, so it searches the node's timeline for the latest read.
 func (c *commit) Thought() time.Duration {

@@ -45,8 +45,10 @@ type Client struct {
 // An Attempt is what a gateway can tell of a commit. It is asked only if the commit loses, or writes a hot shard.
 type Attempt interface {
 	// RestsOn reports whether the commit needs all of a shard that it writes to stand still. Any
-	// other write is light: an append or add with no read, or an edit of a part.
+	// other write is light: a take, an append or add with no read, or an edit of a part.
 	RestsOn(shard string) bool
+	// Blocks reports whether other commits may be waiting for this one.
+	Blocks() bool
 	// Thought returns about how long after its session's last read the commit arrived.
 	Thought() time.Duration
 }
@@ -117,7 +119,7 @@ func (c *Client) AwaitCommit(ctx context.Context, session string, writes []readg
 	var mostExtra time.Duration
 	if mayWait {
 		r.Timeout = max(0, min(timing.MaxCommitHold-age, timeout(ctx, timing.WorkMargin)))
-		if r.Light { // it will still be good when the turn is over
+		if r.Light && !attempt.Blocks() { // it will still be good when the turn is over
 			mostExtra = max(0, timing.MaxLightHold-age-r.Timeout)
 		}
 	}

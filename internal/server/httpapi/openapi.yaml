@@ -734,6 +734,7 @@ components:
         write: {type: array, items: {type: string}, description: Folders that it may read and write.}
         session: {type: string, description: The one session that the token is for.}
         scope: {type: string, enum: [session, commit]}
+        patience: {type: string, description: "How long its clients wait for an answer, from 4s to 24h. Holds for a turn grow with it."}
         observe: {type: boolean, description: Its commits are applied though they would be rejected for their reads.}
         reset: {type: boolean}
         metrics: {type: boolean}
