@@ -71,6 +71,9 @@ func newScenario() scenario {
 	if s.scope == readgate.ScopeCommit {
 		s.config.Rules[cluster.ReadScope] = "commit"
 	}
+	if chance(0.25) { // so that even a few quick agents take turns
+		s.config.Rules[cluster.Patience] = clientTimeout.String()
+	}
 	if s.lingers = chance(0.15); s.lingers {
 		s.duration, s.pace, s.faultEvery = 80*time.Second, 3*s.pace, 2*s.faultEvery // long enough for keys to expire
 	}
