@@ -1,23 +1,20 @@
 # KB22
 
-Status: open.
+Status: fixed.
 
 **Found by** the project's own measurements of [hot shards](../hot-shards.md).
 
-**How it shows.** Turns save little when writers think for long: 300 writers who think for 20 s made 123 attempts an accept, where the target is 8. In the test, 30 such writers make about 11.
-And a writer that has lost eight times with long pauses gets a turn of up to two minutes. If it never commits, the shard's other writers get `not_your_turn` for all that time.
+**How it showed.** Turns saved little when writers thought for long: 300 writers who think for 20 s made 123 attempts an accept, where the target is 8. In the test, 30 such writers made about 11.
+And a writer that had lost eight times with long pauses got a turn of up to two minutes. If it never committed, the shard's other writers got `not_your_turn` for all that time.
 
-**Cause of the storm.** A node's only lever is when it answers, and every answer is due within 4 s. So a writer is held for at most 6.4 s between two attempts, however long the queue.
-One attempt can win in each think time. With N writers who think for T, that leaves about N × T / (T + 6.4 s) attempts for each accept at the usual pace of turns, whatever their order.
+**Cause of the storm.** A node's only lever is when it answers, and every answer was due within 4 s. So a writer was held for at most 6.4 s between two attempts, however long the queue.
 
-**Cause of the sitting.** A turn must last as long as its writer thinks, or a slow thinker among quick ones would never win. A writer that will commit after 80 s and one that never will
-have sent the same requests at the same times.
+**Cause of the sitting.** A turn must last as long as its writer thinks. A writer that will commit after 80 s and one that never will have sent the same requests at the same times.
+A plain limit of 50 s had been tried, and starved an honest writer that thinks for 80 s.
 
-**Tried, and taken out.** With turns of 50 s at most, the test of the sitter passes. But an honest writer that thinks for 80 s beside a quick one then won none of ten attempts, and it does win with two minutes.
+**Fix.** With [`--patience`](../patience.md), holds last as long as clients wait. At 30 s the test's writers make 5.3 attempts an accept.
+A writer's first turn alone lasts 50 s at most, and only one that overran it and then committed gets longer. After a turn that ran out, the shard is not reserved for twice as long.
 
-**What was only considered.** Refusing a waiting writer's GET would end the storm, but agents take a failed GET as fatal, and a held read is promised to be served.
-So no fix is left to try for either case. Neither gives a wrong answer or loses data, and every writer gets through in the end.
+**What remains** is a limit in [the manual](../../docs/hot-shards.md#limits): with no patience declared, the same 30 writers make 10.2 attempts an accept.
 
-**What an operator can do.** Raise `--timeout` if all clients wait that long. Against a sitter, revoke its token or run `readgate cluster set --turns=false`.
-
-**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` and `TestAWriterCannotSitOnItsTurn` in `internal/gateway/turns`, both expected to fail.
+**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` and those in `sitter_test.go`, in `internal/gateway/turns`.
