@@ -18,17 +18,19 @@ import (
 
 const (
 	// ticketLease is how long a ticket lasts if its commit is not submitted again. A gateway
-	// that dies holds up the writers of those shards for so long.
-	ticketLease = 100 * time.Millisecond
+	// that dies holds up the writers of those shards for so long. A commit that has taken longer to
+	// come back, as it does if it parses a large shard, gets twice that time, up to maxTicketLease.
+	ticketLease    = 100 * time.Millisecond
+	maxTicketLease = time.Second
 
 	maxTickets         = 4096
 	maxShardsPerTicket = 16
 )
 
 type ticket struct {
-	number uint64
-	until  time.Duration // in log time
-	shards []readgate.ID
+	number         uint64
+	renewed, until time.Duration // in log time
+	shards         []readgate.ID
 }
 
 // precedence has the tickets. The zero value has none.
@@ -53,12 +55,13 @@ func (s *Sequencer) giveWay(op *Op, r *Result) {
 	}
 	switch {
 	case r.Status == Placed && own != nil:
-		p.end(c.Key.Subject, own)
+		p.release(own)
+		delete(p.byKey, c.Key.Subject)
 	case r.Status == Moved && c.Insists:
 		for _, i := range r.Moved {
 			check := c.Checks[i]
 			if written, _ := s.writes.last(check.Subject); written > check.AsOf || p.byShard[check.Subject] != nil {
-				p.reserve(c.Key.Subject, check.Subject, s.header.Time+ticketLease)
+				p.reserve(c.Key.Subject, check.Subject, s.header.Time)
 			}
 		}
 	}
@@ -78,7 +81,7 @@ func (p *precedence) reserved(op *Op, own *ticket) (checks []int) {
 }
 
 // reserve adds a shard to a commit's ticket, as far as there is room.
-func (p *precedence) reserve(key, shard readgate.ID, until time.Duration) {
+func (p *precedence) reserve(key, shard readgate.ID, now time.Duration) {
 	t := p.byKey[key]
 	if t == nil {
 		if len(p.byKey) >= maxTickets {
@@ -88,28 +91,32 @@ func (p *precedence) reserve(key, shard readgate.ID, until time.Duration) {
 			p.byKey, p.byShard = map[readgate.ID]*ticket{}, map[readgate.ID][]*ticket{}
 		}
 		p.issued++
-		t = &ticket{number: p.issued}
+		t = &ticket{number: p.issued, renewed: now}
 		p.byKey[key] = t
 	}
-	if t.until = until; len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
+	t.renewed, t.until = now, max(t.until, now+min(max(ticketLease, 2*(now-t.renewed)), maxTicketLease))
+	if len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
 		t.shards, p.byShard[shard] = append(t.shards, shard), append(p.byShard[shard], t)
 	}
 }
 
-func (p *precedence) end(key readgate.ID, t *ticket) {
-	delete(p.byKey, key)
+func (p *precedence) release(t *ticket) {
 	for _, shard := range t.shards {
 		if p.byShard[shard] = slices.DeleteFunc(p.byShard[shard], func(other *ticket) bool { return other == t }); len(p.byShard[shard]) == 0 {
 			delete(p.byShard, shard)
 		}
 	}
+	t.shards = nil
 }
 
-// expire ends the tickets whose leases have run out.
+// expire releases the shards of tickets whose leases have run out. Each keeps its number for a while, in case its commit is only slow.
 func (p *precedence) expire(now time.Duration) {
 	for key, t := range p.byKey {
 		if t.until < now {
-			p.end(key, t)
+			p.release(t)
+		}
+		if t.renewed+maxTicketLease < now {
+			delete(p.byKey, key)
 		}
 	}
 }
