@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -49,19 +50,15 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	room := maxLoggedBytes
 	for _, t := range c.targets {
 		if t.revision == nil {
-			t.revision = c.revise(t, room)
+			t.revision = t.revise(author{c.CommitRequest.Session, c.born, c.Forced}, room)
 		}
-		if room -= len(t.revision.Data); t.revision.Form == event.Staged && t.incarnations == nil {
+		if room -= len(t.revision.Data); t.unstaged() {
 			unstaged = append(unstaged, t)
 		}
 	}
 	if unstaged != nil {
 		c.beforeWaiting()
-		err := forEach(ctx, unstaged, func(t *target) (err error) {
-			t.incarnations, err = c.Partitions.Stage(ctx, t.revision.Blob, t.content)
-			return err
-		})
-		if err != nil {
+		if err := c.stage(ctx, unstaged); err != nil {
 			return nil, err
 		}
 	}
@@ -72,9 +69,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	}
 	for _, t := range c.targets {
 		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
-		if t.revision.Form == event.Staged {
-			j.staged = append(j.staged, sequencer.Staged{Shard: t.subject.id, Incarnations: t.incarnations})
-		}
+		j.staged = t.appendStaged(j.staged)
 	}
 	if c.takesLine() {
 		j.outcome.Fact = c.targets[0].line
@@ -86,15 +81,40 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	return j, nil
 }
 
+func (t *target) unstaged() bool { return t.revision.Form == event.Staged && t.incarnations == nil }
+
+// stage stores some writes' blobs on their replicas.
+func (g *Gateway) stage(ctx context.Context, unstaged []*target) error {
+	return forEach(ctx, unstaged, func(t *target) (err error) {
+		t.incarnations, err = g.Partitions.Stage(ctx, t.revision.Blob, t.content)
+		return err
+	})
+}
+
+// appendStaged adds the claim that the write's blob is stored, if it has one.
+func (t *target) appendStaged(claims []sequencer.Staged) []sequencer.Staged {
+	if t.revision.Form != event.Staged {
+		return claims
+	}
+	return append(claims, sequencer.Staged{Shard: t.subject.id, Incarnations: t.incarnations})
+}
+
+// An author is what a revision needs of its commit.
+type author struct {
+	session string
+	born    time.Duration
+	forced  bool
+}
+
 // revise chooses the cheapest form for a write that puts at most room bytes in the log.
-func (c *commit) revise(t *target, room int) *event.Revision {
-	rev := &event.Revision{Shard: t.Shard, Session: c.CommitRequest.Session}
+func (t *target) revise(by author, room int) *event.Revision {
+	rev := &event.Revision{Shard: t.Shard, Session: by.session}
 	if t.Kind == readgate.Delete {
 		return rev
 	}
 	size, base := len(t.content), t.base
 	rev.Bytes, rev.Checksum = size, xxh3.Hash(t.content)
-	rev.ContentType = c.contentType(t)
+	rev.ContentType = t.contentType(by.forced)
 	if size <= min(maxInlineBytes, room) {
 		rev.Form, rev.Data = event.Inline, t.content
 		return rev
@@ -109,7 +129,7 @@ func (c *commit) revise(t *target, room int) *event.Revision {
 			return rev
 		}
 	}
-	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: c.born, Nonce: rand.Uint64()}
+	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: by.born, Nonce: rand.Uint64()}
 	return rev
 }
 

@@ -44,8 +44,8 @@ func (t *target) add() {
 }
 
 // spoilsJSON refuses a blind append, which has been composed, to a JSON document.
-func (c *commit) spoilsJSON(t *target) *readgate.Refusal {
-	if !t.blind || t.Kind != readgate.Append || c.isObserved() ||
+func (t *target) spoilsJSON() *readgate.Refusal {
+	if !t.blind || t.Kind != readgate.Append ||
 		!part.BreaksJSON(mediaType(t.base.ContentType), t.content[:len(t.content)-len(t.Content)], t.Content) {
 		return nil
 	}
@@ -112,7 +112,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	someBlind, allCouldBe := j.outcome.Verdict == readgate.NothingToTake, true
 	for _, t := range c.targets {
 		someBlind, allCouldBe = someBlind || t.blind, allCouldBe && c.needsNoRead(t)
-		if accepted && t.blind && t.changesBase() && t.subject.head.Own {
+		if accepted && !j.rides && t.blind && t.changesBase() && t.subject.head.Own {
 			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.Shard, Base: t.base.Version})
 		}
 	}

@@ -38,7 +38,7 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 		c.err = c.prepare(ctx)
 	}
 	switch {
-	case c.err != nil || c.attempt == nil:
+	case c.err != nil || c.attempt == nil || c.attempt.rides:
 	case !c.retractable():
 		c.addAttempt(round)
 	case c.barrier == nil:
@@ -106,6 +106,8 @@ type commit struct {
 	checked bool
 	// insists is set once it asks for a ticket. It then enters no queue, where it might wait for a later ticket.
 	insists bool
+	// walks is set once a convoy has sent it back unanswered.
+	walks bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.
@@ -194,7 +196,7 @@ func (c *commit) prepare(ctx context.Context) error {
 		err = c.attachIfLong(ctx, j)
 	}
 	if err == nil {
-		c.insists = c.checked
+		c.insists = c.checked && !j.rides
 		c.attempt = &attempt{judgement: j, op: c.op(j)}
 	}
 	return err

@@ -68,14 +68,14 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		} else if t.failure != nil {
 			return nil, t.failure
 		}
-		if refusal := c.spoilsJSON(t); refusal != nil {
+		if refusal := t.spoilsJSON(); refusal != nil && !c.isObserved() {
 			return refusal, nil
 		}
 		total += len(t.content)
 		switch {
 		case len(t.content) > readgate.MaxShardBytes:
 			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes), nil
-		case c.labelOverflows(t):
+		case t.labelOverflows(c.Forced):
 			return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes), nil
 		case total > readgate.MaxCommitBytes:
 			return commitTooLarge(), nil

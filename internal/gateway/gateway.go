@@ -56,6 +56,7 @@ type Gateway struct {
 	holding        *holding
 	held           atomic.Bool // see HoldCommits
 	observedQueues queues.ByShard
+	convoys        convoys
 }
 
 // New returns a gateway. Call it before the node's endpoint starts.

@@ -68,6 +68,7 @@ type judgement struct {
 	outcome  event.Outcome
 	refusal  *readgate.Refusal // in place of an outcome
 	deferred bool              // in place of either: fix the fence, and judge again
+	rides    bool              // a convoy is to make the event of its write
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
 	attached event.Attachment // if the lists of the outcome are too long for the log
@@ -122,7 +123,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if c.isObserved() {
 		return c.judgeObserved(ctx)
 	}
-	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) {
+	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) && !c.mayRide() {
 		if err := c.queueIfOvertaken(ctx); err != nil {
 			return nil, err
 		}
@@ -189,6 +190,11 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	}
 	if c.onlyRejects {
 		return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
+	}
+	if c.mayRide() {
+		c.beforeWaiting()
+		c.bill.bases = c.targets[0].base.Size()
+		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}, rides: true}, c.pay(ctx)
 	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err

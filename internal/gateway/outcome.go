@@ -13,7 +13,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.refusal != nil {
 		return readgate.Outcome{}, j.refusal
 	}
-	if j.outcome.Verdict == readgate.Accepted {
+	if j.outcome.Verdict == readgate.Accepted && !j.rides {
 		for _, t := range c.targets {
 			if c.cache.WantsSuccessor(t.subject.id, t.base) {
 				c.cache.Keep(t.subject.id, t.written(at))

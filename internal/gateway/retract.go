@@ -36,7 +36,7 @@ func (b *roundBarrier) hear(answer submit.Answer, err error, _ time.Time) {
 // be added to another with Continue. Otherwise FinishCommit gives it a round of its own.
 func (begun Committing) NeedsRound() bool {
 	c := begun.commit
-	return c != nil && c.err == nil && c.attempt != nil && !c.attempt.inRound && !c.attempt.submitted && c.barrier.known()
+	return c != nil && c.err == nil && c.attempt != nil && !c.attempt.rides && !c.attempt.inRound && !c.attempt.submitted && c.barrier.known()
 }
 
 // Continue adds a commit that NeedsRound to a round of such commits, which must not be moved afterwards.
@@ -61,7 +61,9 @@ func (c *commit) submit(ctx context.Context) {
 	if c.retractable() {
 		c.err = c.barrier.Await(ctx)
 	}
-	if c.err == nil {
+	if c.err == nil && c.attempt.rides {
+		c.ride(ctx)
+	} else if c.err == nil {
 		answer, err := c.Sequencer.Submit(ctx, c.attempt.op, c.HungUp)
 		c.take(answer, err)
 	}

@@ -36,17 +36,17 @@ func (t *target) baseText() ([]byte, *readgate.Refusal) {
 }
 
 // labelOverflows reports whether the write would lengthen its type to more than a client may send.
-func (c *commit) labelOverflows(t *target) bool {
+func (t *target) labelOverflows(forced bool) bool {
 	const shortBytes = 32 // no label makes so few too many, and most types are spared a look at the content
 	given := cmp.Or(t.ContentType, t.base.ContentType)
-	return t.Kind != readgate.Delete && len(given) > shortBytes && len(c.contentType(t)) > max(len(given), readgate.MaxContentTypeBytes)
+	return t.Kind != readgate.Delete && len(given) > shortBytes && len(t.contentType(forced)) > max(len(given), readgate.MaxContentTypeBytes)
 }
 
 // contentType returns the type of the version that the write makes.
-func (c *commit) contentType(t *target) string {
+func (t *target) contentType(forced bool) string {
 	contentType := cmp.Or(t.ContentType, t.base.ContentType, defaultContentType)
 	if t.Kind == readgate.Put && !t.Text || t.Kind == readgate.Add {
-		if c.Forced && t.ContentType == "" { // an operator's file, of which only the bytes tell
+		if forced && t.ContentType == "" { // an operator's file, of which only the bytes tell
 			return charset.Refit(contentType, t.content)
 		}
 		return contentType

@@ -60,6 +60,8 @@ type Commit struct {
 	Divides bool
 	// Insists is set if the commit has been sent back before; see precedence.go.
 	Insists bool
+	// Seat, unless it is 0, names this attempt within a convoy, and Follows the one that it was composed on; see convoy.go.
+	Seat, Follows uint64
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
@@ -151,6 +153,8 @@ func (m *Commit) Fields(c *wire.Codec) {
 	c.Bool(&m.Retires)
 	c.Bool(&m.Divides)
 	c.Bool(&m.Insists)
+	wire.Int(c, &m.Seat)
+	wire.Int(c, &m.Follows)
 	wire.Int(c, &m.Rules)
 	m.Right.Fields(c)
 	wire.Slice(c, &m.Revokes)

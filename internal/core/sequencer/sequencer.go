@@ -37,6 +37,7 @@ type Sequencer struct {
 	// news is what sentSets has that the log does not.
 	sentSets, news event.SentSets
 	precedence     precedence
+	lastSeat       seat
 
 	// The open batch.
 	header  event.Header
@@ -113,13 +114,19 @@ func (s *Sequencer) Order(op *Op) Result {
 	case op.Read != nil:
 		r = s.read(op.Read)
 	case op.Commit != nil:
+		s.advanceClaim(op.Commit)
 		r = s.check(op.Commit)
 		if len(r.Moved) > 0 && r.Status == Moved {
 			if rejection := s.reject(op, r.Moved); rejection != nil {
 				r = Result{Rejection: rejection}
 			}
 		}
-		s.giveWay(op, &r)
+		if op.Commit.Follows == 0 {
+			s.giveWay(op, &r)
+		}
+		if op.Commit.Seat != 0 {
+			s.admitToConvoy(op, &r)
+		}
 	}
 	if r.Status == Placed && len(op.Events) > 0 {
 		s.place(op, &r)

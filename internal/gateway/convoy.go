@@ -1,0 +1,268 @@
+package gateway
+
+// A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit
+// that is one blind write has the same judgement on any version that the write fits. Once its shard is contended, it
+// is judged without its revision, and waits as a rider. One goroutine for each such shard composes the waiting riders
+// on one another, and submits them as a convoy; see the sequencer's convoy.go.
+//
+// That goroutine only ever repeats a lost race for its shard. Any other answer, and any write that does
+// not fit, goes back to the rider's own commit, which carries on as if it had submitted the attempt itself.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/consensus/submit"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/content"
+	"readgate/internal/storage/delta"
+)
+
+const (
+	// maxRiders and maxConvoyBytes, of all the versions that it makes, bound how long other gateways wait for a convoy.
+	maxRiders      = 64
+	maxConvoyBytes = 32 << 20
+	// convoyTimeout is when the riders of a convoy that has had no answer go on by themselves.
+	convoyTimeout = time.Second
+)
+
+// mayRide reports whether the commit, which no read rejects, should leave its one write to a convoy.
+func (c *commit) mayRide() bool {
+	if len(c.targets) != 1 || !c.targets[0].blind || c.walks || c.insists || c.leaveQueue != nil {
+		return false
+	}
+	t, s := c.targets[0], c.targets[0].subject
+	// Anything that the session knows of the shard would tie its decision to one version.
+	anyVersion := !s.counted && s.parts == nil && !s.createdInParallel() && t.Condition == nil && t.RestsOn == nil
+	return anyVersion && t.base != nil && t.base.Exists && len(t.Content) <= maxDeltaBytes && !(c.takesTurns() && c.Turns.MayHold(t.Shard)) &&
+		(c.checked || c.convoys.running(s.id))
+}
+
+// ride submits the commit's attempt in a convoy.
+func (c *commit) ride(ctx context.Context) {
+	t := c.targets[0]
+	r := &rider{
+		write: readgate.Write{
+			Shard: strings.Clone(t.Shard), Kind: t.Kind, ContentType: strings.Clone(t.ContentType), Content: bytes.Clone(t.Content), Add: t.Add, Doubts: t.Doubts,
+		},
+		author: author{session: strings.Clone(c.CommitRequest.Session), born: c.born},
+		op:     c.attempt.op, hungUp: c.HungUp, done: make(chan struct{}),
+	}
+	wait.Before(ctx)
+	c.bill.pass.Rest()
+	if c.convoys.join(t.subject.id, r) {
+		go (&convoy{g: c.Gateway, shard: readgate.Subject{Name: r.write.Shard}, id: t.subject.id, atLeast: t.subject.head.AsOf}).run()
+	}
+	select {
+	case <-ctx.Done():
+		r.leave()
+		c.err = errUnavailable
+	case <-r.done:
+		if c.bill.resent = c.bill.resent || r.resent; r.answer != nil {
+			c.take(*r.answer, nil)
+		} else {
+			c.attempt, c.walks = nil, true
+		}
+	}
+}
+
+// A rider is an attempt that lacks its revision. It shares no memory with its request, which may end at any time.
+type rider struct {
+	write  readgate.Write
+	author author
+	op     *sequencer.Op
+
+	mu     sync.Mutex
+	left   bool
+	hungUp func() bool
+
+	// These are final once done is closed. Without an answer, the commit is to be judged again.
+	answer *submit.Answer
+	resent bool
+	done   chan struct{}
+}
+
+func (r *rider) leave() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.left = true
+}
+
+func (r *rider) unwanted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.left || r.hungUp != nil && r.hungUp()
+}
+
+// convoys has the waiting riders of each shard whose goroutine is running. The zero value is ready.
+type convoys struct {
+	mu      sync.Mutex
+	waiting map[readgate.ID][]*rider
+}
+
+func (cs *convoys) running(shard readgate.ID) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	_, running := cs.waiting[shard]
+	return running
+}
+
+// join adds a rider, and reports whether the caller must start the shard's goroutine.
+func (cs *convoys) join(shard readgate.ID, r *rider) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.waiting == nil {
+		cs.waiting = map[readgate.ID][]*rider{}
+	}
+	riders, running := cs.waiting[shard]
+	cs.waiting[shard] = append(riders, r)
+	return !running
+}
+
+// board adds a shard's waiting riders to some others. If there are then none, the shard's goroutine must end.
+func (cs *convoys) board(shard readgate.ID, riders []*rider) []*rider {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if riders, cs.waiting[shard] = append(riders, cs.waiting[shard]...), nil; len(riders) == 0 {
+		delete(cs.waiting, shard)
+	}
+	return riders
+}
+
+// A convoy is the state of one shard's goroutine.
+type convoy struct {
+	g      *Gateway
+	shard  readgate.Subject
+	id     readgate.ID
+	riders []*rider // oldest first
+	// writes are those of the first few riders, composed on base.
+	writes []*target
+	base   *content.Document
+	// base was current at asOf, and is looked up again if that is before atLeast.
+	asOf, atLeast readgate.Position
+}
+
+func (v *convoy) run() {
+	for {
+		if v.riders = v.g.convoys.board(v.id, v.riders); len(v.riders) == 0 {
+			return
+		}
+		if v.round() != nil {
+			for _, r := range v.riders {
+				close(r.done)
+			}
+			v.riders, v.writes = nil, nil
+		}
+	}
+}
+
+func (v *convoy) round() error {
+	ctx, cancel := context.WithTimeout(v.g.Sequencer.Running(), convoyTimeout)
+	defer cancel()
+	if err := v.refresh(ctx); err != nil {
+		return err
+	}
+	if v.compose(ctx); len(v.writes) == 0 {
+		return nil
+	}
+	if err := v.g.stage(ctx, slices.DeleteFunc(slices.Clone(v.writes), func(t *target) bool { return !t.unstaged() })); err != nil {
+		return err
+	}
+	return v.submit(ctx)
+}
+
+// refresh finds the version to begin on, and forgets what was composed on any other.
+func (v *convoy) refresh(ctx context.Context) error {
+	if v.base != nil && v.asOf >= v.atLeast {
+		return nil
+	}
+	head, err := v.g.Partitions.Head(ctx, v.shard, stranger, v.atLeast)
+	if err != nil {
+		return err
+	}
+	if v.asOf = head.AsOf; v.base == nil || v.base.Version != head.Version {
+		v.writes = nil
+		v.base, err = v.g.cache.Version(ctx, v.id, head.Version, content.AnySize)
+	}
+	return err
+}
+
+// compose adds riders' writes while there is room, and sends back the riders whose writes do not fit.
+func (v *convoy) compose(ctx context.Context) {
+	room := min(maxRiders, 1+maxConvoyBytes/(1+v.base.Size()))
+	for n := len(v.writes); n < min(len(v.riders), room); n = len(v.writes) {
+		r := v.riders[n]
+		t := &target{Write: &r.write, subject: &subject{id: v.id}, base: v.base, blind: true}
+		if n > 0 {
+			t.base = content.NewDocument(0, 0, v.writes[n-1].revision, delta.Whole(v.writes[n-1].content))
+		}
+		if r.unwanted() || !t.fits(ctx) {
+			close(r.done)
+			v.riders = slices.Delete(v.riders, n, n+1)
+			continue
+		}
+		t.revision = t.revise(r.author, maxLoggedBytes)
+		v.writes = append(v.writes, t)
+	}
+}
+
+// fits composes a blind write, and reports whether it changes a shard that exists and would get no refusal.
+func (t *target) fits(ctx context.Context) bool {
+	if !t.base.Exists || t.settleDoubts() != nil {
+		return false
+	}
+	t.compose(ctx)
+	return t.failure == nil && len(t.content) <= readgate.MaxShardBytes && t.spoilsJSON() == nil && !t.labelOverflows(false)
+}
+
+// submit has the writes ordered. The riders that have only lost the race stay.
+func (v *convoy) submit(ctx context.Context) error {
+	aboard := slices.Clone(v.riders[:len(v.writes)])
+	var ops submit.Ops
+	ops.Unless(func() bool { return slices.ContainsFunc(aboard, (*rider).unwanted) })
+	var follows uint64
+	for i, r := range aboard {
+		t, evidence := v.writes[i], r.op.Commit
+		evidence.Seat, evidence.Follows, evidence.Insists, evidence.Staged = rand.Uint64()|1, follows, i == 0, t.appendStaged(nil)
+		evidence.Checks[len(evidence.Checks)-1].AsOf, follows = v.asOf, evidence.Seat
+		ops.Add(&sequencer.Op{Commit: evidence, Events: append([]event.Event{event.New(event.KindRevision, v.id, t.revision)}, r.op.Events...)})
+	}
+	if err := v.g.Sequencer.SubmitAll(ctx, &ops, true); err != nil {
+		for _, r := range aboard {
+			r.resent = true
+		}
+		if v.writes = nil; errors.Is(err, submit.ErrUnwanted) {
+			return nil
+		}
+		return err
+	}
+	var kept []*rider
+	for i, r := range aboard {
+		answer := ops.Answer(i)
+		r.resent = r.resent || answer.Resent
+		switch {
+		case answer.Status == sequencer.Moved && !answer.ReadSetMoved && slices.Equal(answer.Moved, []int{len(r.op.Commit.Checks) - 1}):
+			kept, v.atLeast = append(kept, r), answer.Position
+			continue
+		case answer.Status == sequencer.Placed && len(answer.Rejection) == 0:
+			t := v.writes[i]
+			v.base, v.asOf = content.NewDocument(answer.Position, answer.Position, t.revision, delta.Whole(t.content)), answer.Position
+			v.g.cache.Keep(v.id, v.base)
+		}
+		r.answer = &answer
+		close(r.done)
+	}
+	if len(kept) < len(aboard) {
+		v.riders, v.writes = append(kept, v.riders[len(aboard):]...), nil
+	}
+	return nil
+}
