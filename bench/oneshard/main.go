@@ -20,6 +20,7 @@ var (
 	writers  = flag.Int("writers", 300, "sessions, each with one request in flight")
 	size     = flag.Int("bytes", 20_000, "the shard's size at the start")
 	add      = flag.Bool("add", false, "add 1 to an integer, in place of appending a line")
+	note     = flag.Bool("note", false, "also write a shard of its own in each commit")
 	line     = flag.Int("line", 20, "the bytes of a line")
 	duration = flag.Duration("duration", 4*time.Second, "how long to run")
 )
@@ -67,6 +68,9 @@ func (w *writer) run(number int, url, shard string, until time.Time) {
 		key, change := fmt.Sprint(number, ".", n), `"add": {"pointer": "/n", "amount": 1}`
 		if !*add {
 			change = fmt.Sprintf(`"append": "%-*s\n"`, *line-1, key)
+		}
+		if *note {
+			change += fmt.Sprintf(`}, {"shard": "%s-%d", "content": %q`, shard, number, key)
 		}
 		began, status := time.Now(), 0
 		for status != http.StatusOK && time.Since(began) < time.Minute {
