@@ -49,7 +49,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	var unstaged []*target
 	room := maxLoggedBytes
 	for _, t := range c.targets {
-		if t.revision == nil {
+		if t == c.riding {
+			continue
+		} else if t.revision == nil {
 			t.revision = t.revise(author{c.CommitRequest.Session, c.born, c.Forced}, room)
 		}
 		if room -= len(t.revision.Data); t.unstaged() {
@@ -68,6 +70,10 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		j.outcome.Taken = c.Writes[1].Shard
 	}
 	for _, t := range c.targets {
+		if t == c.riding {
+			j.rides = true
+			continue
+		}
 		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
 		j.staged = t.appendStaged(j.staged)
 	}

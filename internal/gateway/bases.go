@@ -79,7 +79,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		if !t.needsBase() {
 			continue
 		}
-		if t.base.Withheld() {
+		if t.base.Withheld() && t != c.riding {
 			withheld = append(withheld, t)
 		}
 		size := t.base.Size()

@@ -51,9 +51,6 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
 	c := begun.commit
 	outcome, err := c.run(ctx)
-	if c.leaveQueue != nil {
-		c.leaveQueue()
-	}
 	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
 	err = refusal(err)
@@ -106,8 +103,9 @@ type commit struct {
 	checked bool
 	// insists is set once it asks for a ticket. It then enters no queue, where it might wait for a later ticket.
 	insists bool
-	// walks is set once a convoy has sent it back unanswered.
-	walks bool
+	// riding is the write that the last judgement leaves to a convoy, or nil. walks is set once a convoy has been of no use.
+	riding *target
+	walks  bool
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.
@@ -157,6 +155,9 @@ func (c *commit) givenKey() string { return cmp.Or(c.Key, c.CommandKey) }
 // knowledge and order the judgement in one step. Mostly that takes one round.
 func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 	defer func() {
+		if c.leaveQueue != nil {
+			c.leaveQueue()
+		}
 		c.dropBarrier()
 		for _, t := range c.targets {
 			t.base.Release()
@@ -280,6 +281,7 @@ func (c *commit) catchUp(ctx context.Context, answer submit.Answer) error {
 		moved := make([]*subject, len(answer.Moved))
 		for i, index := range answer.Moved {
 			moved[i] = &c.subjects[index]
+			moved[i].sentBack = true
 		}
 		return c.refresh(ctx, moved, answer.Position)
 	case sequencer.Unheard:

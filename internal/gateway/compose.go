@@ -56,6 +56,9 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	c.composeSlowest(ctx)
 	total := 0
 	for _, t := range c.targets {
+		if t == c.riding {
+			continue
+		}
 		if refusal := t.settleDoubts(); refusal != nil {
 			return refusal, nil
 		}

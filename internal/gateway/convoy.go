@@ -1,7 +1,7 @@
 package gateway
 
 // A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit
-// that is one blind write has the same judgement on any version that the write fits. Once its shard is contended, it
+// with one blind write has the same judgement on any version that the write fits. Once its shard is contended, it
 // is judged without its revision, and waits as a rider. One goroutine for each such shard composes the waiting riders
 // on one another, and submits them as a convoy; see the sequencer's convoy.go.
 //
@@ -35,27 +35,37 @@ const (
 	convoyTimeout = time.Second
 )
 
-// mayRide reports whether the commit, which no read rejects, should leave its one write to a convoy.
-func (c *commit) mayRide() bool {
-	if len(c.targets) != 1 || !c.targets[0].blind || c.walks || c.insists || c.leaveQueue != nil {
-		return false
+// rideable returns the write that the commit should leave to a convoy, or nil. A commit that
+// could lose races on several shards has none, since each loss would send back the riders behind it.
+func (c *commit) rideable() *target {
+	isBlind := func(t *target) bool { return t.blind }
+	i := slices.IndexFunc(c.targets, isBlind)
+	if i < 0 || c.Take != nil || c.walks || c.insists || c.leaveQueue != nil ||
+		slices.ContainsFunc(c.targets[i+1:], isBlind) || slices.ContainsFunc(c.subjects, func(s subject) bool { return s.parts != nil }) {
+		return nil
 	}
-	t, s := c.targets[0], c.targets[0].subject
+	t, s := c.targets[i], c.targets[i].subject
+	if t.Kind != readgate.Append && t.Kind != readgate.Add || t.base == nil || !t.base.Exists || len(t.Content) > maxDeltaBytes {
+		return nil
+	}
 	// Anything that the session knows of the shard would tie its decision to one version.
-	anyVersion := !s.counted && s.parts == nil && !s.createdInParallel() && t.Condition == nil && t.RestsOn == nil
-	return anyVersion && t.base != nil && t.base.Exists && len(t.Content) <= maxDeltaBytes && !(c.takesTurns() && c.Turns.MayHold(t.Shard)) &&
-		(c.checked || c.convoys.running(s.id))
+	if s.counted || s.createdInParallel() || t.Condition != nil || t.RestsOn != nil || !s.sentBack && !c.convoys.running(s.id) {
+		return nil
+	}
+	return t
 }
 
 // ride submits the commit's attempt in a convoy.
 func (c *commit) ride(ctx context.Context) {
-	t := c.targets[0]
+	t := c.riding
 	r := &rider{
 		write: readgate.Write{
 			Shard: strings.Clone(t.Shard), Kind: t.Kind, ContentType: strings.Clone(t.ContentType), Content: bytes.Clone(t.Content), Add: t.Add, Doubts: t.Doubts,
 		},
 		author: author{session: strings.Clone(c.CommitRequest.Session), born: c.born},
-		op:     c.attempt.op, hungUp: c.HungUp, done: make(chan struct{}),
+		op:     c.attempt.op, hungUp: c.HungUp,
+		check: slices.IndexFunc(c.subjects, func(s subject) bool { return s.id == t.subject.id }),
+		done:  make(chan struct{}),
 	}
 	wait.Before(ctx)
 	c.bill.pass.Rest()
@@ -67,7 +77,9 @@ func (c *commit) ride(ctx context.Context) {
 		r.leave()
 		c.err = errUnavailable
 	case <-r.done:
-		if c.bill.resent = c.bill.resent || r.resent; r.answer != nil {
+		c.bill.resent, c.insists = c.bill.resent || r.resent, r.ticketed
+		if r.answer != nil {
+			c.walks = r.answer.Status == sequencer.Moved
 			c.take(*r.answer, nil)
 		} else {
 			c.attempt, c.walks = nil, true
@@ -80,15 +92,17 @@ type rider struct {
 	write  readgate.Write
 	author author
 	op     *sequencer.Op
+	check  int // the index of its shard's
 
 	mu     sync.Mutex
 	left   bool
 	hungUp func() bool
 
 	// These are final once done is closed. Without an answer, the commit is to be judged again.
-	answer *submit.Answer
-	resent bool
-	done   chan struct{}
+	answer   *submit.Answer
+	resent   bool
+	ticketed bool // it may hold a ticket, having been sent back at the head of a convoy
+	done     chan struct{}
 }
 
 func (r *rider) leave() {
@@ -231,9 +245,10 @@ func (v *convoy) submit(ctx context.Context) error {
 	ops.Unless(func() bool { return slices.ContainsFunc(aboard, (*rider).unwanted) })
 	var follows uint64
 	for i, r := range aboard {
-		t, evidence := v.writes[i], r.op.Commit
-		evidence.Seat, evidence.Follows, evidence.Insists, evidence.Staged = rand.Uint64()|1, follows, i == 0, t.appendStaged(nil)
-		evidence.Checks[len(evidence.Checks)-1].AsOf, follows = v.asOf, evidence.Seat
+		t, evidence := v.writes[i], new(*r.op.Commit)
+		evidence.Seat, evidence.Follows, evidence.Convoyed = rand.Uint64()|1, follows, r.check
+		evidence.Insists, evidence.Staged = i == 0, t.appendStaged(slices.Clip(evidence.Staged))
+		evidence.Checks[r.check].AsOf, follows = v.asOf, evidence.Seat
 		ops.Add(&sequencer.Op{Commit: evidence, Events: append([]event.Event{event.New(event.KindRevision, v.id, t.revision)}, r.op.Events...)})
 	}
 	if err := v.g.Sequencer.SubmitAll(ctx, &ops, true); err != nil {
@@ -248,9 +263,9 @@ func (v *convoy) submit(ctx context.Context) error {
 	var kept []*rider
 	for i, r := range aboard {
 		answer := ops.Answer(i)
-		r.resent = r.resent || answer.Resent
+		r.resent, r.ticketed = r.resent || answer.Resent, r.ticketed || i == 0 && answer.Status == sequencer.Moved
 		switch {
-		case answer.Status == sequencer.Moved && !answer.ReadSetMoved && slices.Equal(answer.Moved, []int{len(r.op.Commit.Checks) - 1}):
+		case answer.Status == sequencer.Moved && !answer.ReadSetMoved && slices.Equal(answer.Moved, []int{r.check}):
 			kept, v.atLeast = append(kept, r), answer.Position
 			continue
 		case answer.Status == sequencer.Placed && len(answer.Rejection) == 0:

@@ -25,6 +25,7 @@ type subject struct {
 	parts         *partReads   // nil if no part of it has been read
 	head          replica.Head // the latest that the gateway knows
 	known         bool         // head has been set
+	sentBack      bool         // the sequencer has refused its check
 	overtaken     bool         // see overtaken
 }
 
@@ -68,7 +69,7 @@ type judgement struct {
 	outcome  event.Outcome
 	refusal  *readgate.Refusal // in place of an outcome
 	deferred bool              // in place of either: fix the fence, and judge again
-	rides    bool              // a convoy is to make the event of its write
+	rides    bool              // a convoy is to make the event of one write
 	events   []event.Event     // the writes
 	staged   []sequencer.Staged
 	attached event.Attachment // if the lists of the outcome are too long for the log
@@ -102,7 +103,7 @@ var errPruned = &readgate.Refusal{
 
 // judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
-	switch {
+	switch c.riding = nil; {
 	case c.reset:
 		return c.judgeReset(), nil
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
@@ -123,7 +124,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	if c.isObserved() {
 		return c.judgeObserved(ctx)
 	}
-	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) && !c.mayRide() {
+	if slices.ContainsFunc(c.targets, func(t *target) bool { return t.within != nil || t.blind && c.Take == nil }) && c.rideable() == nil {
 		if err := c.queueIfOvertaken(ctx); err != nil {
 			return nil, err
 		}
@@ -191,10 +192,8 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if c.onlyRejects {
 		return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
 	}
-	if c.mayRide() {
+	if c.riding = c.rideable(); c.riding != nil {
 		c.beforeWaiting()
-		c.bill.bases = c.targets[0].base.Size()
-		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}, rides: true}, c.pay(ctx)
 	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err

@@ -132,7 +132,7 @@ func (c *commit) straying(ctx context.Context) (shards []string) {
 // queueIfOvertaken has a commit whose write has lost a race wait for those that lost before it.
 // It enters one queue at most, so no two commits wait for each other.
 func (c *commit) queueIfOvertaken(ctx context.Context) error {
-	i := slices.IndexFunc(c.targets, func(t *target) bool { return t.base != nil && t.base.Version != t.subject.head.Version })
+	i := slices.IndexFunc(c.targets, func(t *target) bool { return t.subject.sentBack })
 	if i < 0 || !c.span.Closed() || c.leaveQueue != nil || c.insists {
 		return nil
 	}

@@ -13,9 +13,9 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	if j.refusal != nil {
 		return readgate.Outcome{}, j.refusal
 	}
-	if j.outcome.Verdict == readgate.Accepted && !j.rides {
+	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			if c.cache.WantsSuccessor(t.subject.id, t.base) {
+			if t != c.riding && c.cache.WantsSuccessor(t.subject.id, t.base) {
 				c.cache.Keep(t.subject.id, t.written(at))
 			}
 		}

@@ -4,7 +4,7 @@ package sequencer
 // message, so only the first can name the version that it follows. Each of the others names a seat instead, which
 // is a number that stands for one attempt with one content. It is placed only if that seat made the shard's last write.
 //
-// The shard is the subject of a member's last check, and its revision is the first event. The log never
+// The shard's revision is each member's first event. The log never
 // shows a convoy, since the sequencer fills in each delta's base. Only the first member waits for tickets.
 
 import (
@@ -22,13 +22,13 @@ type seat struct {
 // follows reports whether a commit was composed on the last seat.
 func (s *Sequencer) follows(c *Commit) bool {
 	//sim:plant convoy-skips-a-seat insert return c.Follows != 0
-	return c.Follows != 0 && c.Follows == s.lastSeat.number && len(c.Checks) > 0
+	return c.Follows != 0 && c.Follows == s.lastSeat.number && uint(c.Convoyed) < uint(len(c.Checks))
 }
 
 // advanceClaim has a member claim that its shard is unchanged since the seat before it.
 func (s *Sequencer) advanceClaim(c *Commit) {
 	if s.follows(c) {
-		c.Checks[len(c.Checks)-1].AsOf = s.lastSeat.position
+		c.Checks[c.Convoyed].AsOf = s.lastSeat.position
 	}
 }
 
@@ -41,7 +41,7 @@ func (s *Sequencer) admitToConvoy(op *Op, r *Result) {
 	if c.Follows != 0 {
 		var revision event.Revision
 		if !s.follows(c) || len(op.Events) == 0 || wire.Unmarshal(op.Events[0].Body, &revision) != nil {
-			*r = Result{Status: Moved, Moved: []int{len(c.Checks) - 1}}
+			*r = Result{Status: Moved, Moved: []int{c.Convoyed}}
 			return
 		}
 		//sim:probe commit placed behind another of its convoy

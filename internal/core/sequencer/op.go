@@ -62,6 +62,7 @@ type Commit struct {
 	Insists bool
 	// Seat, unless it is 0, names this attempt within a convoy, and Follows the one that it was composed on; see convoy.go.
 	Seat, Follows uint64
+	Convoyed      int // the index of the check of the convoy's shard
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
@@ -153,8 +154,12 @@ func (m *Commit) Fields(c *wire.Codec) {
 	c.Bool(&m.Retires)
 	c.Bool(&m.Divides)
 	c.Bool(&m.Insists)
-	wire.Int(c, &m.Seat)
-	wire.Int(c, &m.Follows)
+	if wire.Int(c, &m.Seat); m.Seat != 0 {
+		wire.Int(c, &m.Follows)
+		wire.Int(c, &m.Convoyed)
+	} else if c.Reading() {
+		m.Follows, m.Convoyed = 0, 0
+	}
 	wire.Int(c, &m.Rules)
 	m.Right.Fields(c)
 	wire.Slice(c, &m.Revokes)
