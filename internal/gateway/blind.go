@@ -116,6 +116,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.Shard, Base: t.base.Version})
 		}
 	}
+	//sim:plant blind-commit-decides false
 	b.Undecided = someBlind && allCouldBe
 	if d.Effect == event.Accepted {
 		b.Ends = slices.Clip(c.repeated)
@@ -137,6 +138,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 // tell records that the session is about to learn a fact of the outcome at a position.
 // It fails with a 503, whose retry is a replay and comes here again.
 func (c *commit) tell(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
+	//sim:plant unrecorded-fact insert return nil
 	wait.Before(ctx)
 	read := event.Read{Receipt: event.Receipt{Subject: fact.Subject, RequestID: newRequestID()}, Fact: fact, Outcome: outcome}
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, c.session, &read)}}, nil)

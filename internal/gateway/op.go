@@ -91,6 +91,7 @@ func (c *commit) decision(j *judgement) event.Decision {
 	default:
 		decision.Effect, decision.Straddles = event.Accepted, c.precedesReset() && c.view.ResetFrom <= c.view.At
 		for _, t := range c.targets {
+			//sim:plant blind-write-widens false 3
 			//sim:plant part-edit-widens false 2
 			if slices.Contains(j.unseen, t) || t.within != nil || t.blind || t.Shard == j.outcome.Taken {
 				decision.Advanced = append(decision.Advanced, c.advances(t)...)

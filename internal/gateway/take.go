@@ -86,6 +86,7 @@ func (c *commit) newName(name string) string { return c.Take.To + name[len(c.Tak
 // restOn has the sequencer check that nobody has changed a folder's names since the take listed them.
 func (c *commit) restOn(prefix string) {
 	s := folder(prefix)
+	//sim:plant unchecked-emptiness skip
 	c.subjects = append(c.subjects, subject{Read: readgate.Read{Subject: s}, id: s.ID(), head: replica.Head{AsOf: c.taking.listed}, known: true})
 }
 
@@ -151,6 +152,7 @@ func (c *commit) isFree(ctx context.Context, name string) (bool, error) {
 // If the choice no longer stands, it fails with errOvertaken.
 func (c *commit) carry(ctx context.Context) error {
 	k, from, to := c.taking, c.targets[0], c.targets[1]
+	//sim:plant taken-twice false 1
 	if !from.base.Exists || to.base.Exists {
 		//sim:probe take chose again
 		if !k.lost {

@@ -34,6 +34,7 @@ func Add(shard string, doc readgate.Document, a *readgate.Addition) ([]byte, *re
 	}
 	t := newText(doc.Content)
 	digits, sum, refusal := t.sum(shard, a)
+	//sim:plant ignored-bound false 2
 	if refusal != nil || breaks(a, sum) {
 		return nil, refusal
 	}

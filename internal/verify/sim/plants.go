@@ -50,6 +50,15 @@ var plants = map[string]int{
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 	"forgotten-span-hides-stale-reads":    1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
 
+	// Appends, adds and takes.
+	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
+	"blind-commit-decides": 1, // a fetch after it replaces older reads
+	"ignored-bound":        1, // an add is applied whatever its sum
+	"unrecorded-fact":      1, // a broken bound or an empty folder is no read
+	"taken-twice":          1, // a take that has lost its shard moves it all the same
+	"unchecked-emptiness":  1, // a folder counts as empty on a lagging replica's word
+	"convoy-skips-a-seat":  1, // a commit is placed though the one that it was composed on was not
+
 	// Reads of parts.
 	"unchecked-part":       1, // a part is current whatever its answer has become
 	"oldest-part-trusted":  1, // only the oldest answer to a question is checked

@@ -41,6 +41,7 @@ var probes = []string{
 	"session pruned",
 	"records merged",
 	"take chose again",
+	"commit placed behind another of its convoy",
 	"part asked of an old version",
 	"commit gave way to a ticket",
 	"log cut",

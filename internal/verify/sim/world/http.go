@@ -2,6 +2,7 @@ package world
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -80,7 +81,7 @@ type answer struct {
 // expectedCodes are all that a well-formed request may get.
 var expectedCodes = []string{
 	"", "not_found", "stale_read", "unread_target", "not_your_turn", "session_pruned", "key_expired", "key_reused",
-	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed", "ambiguous_part", "wrong_format", "nothing_to_take",
+	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed", "ambiguous_part", "wrong_format", "nothing_to_take", "out_of_bounds",
 }
 
 // decode copies an answer into an op. What is missing stays zero, for the checker to object to.
@@ -102,11 +103,12 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 		return a
 	}
 	var fields struct {
-		Position   readgate.Position
-		Code, Next string
-		Line       string
-		Shards     []string
-		Stale      []struct {
+		Position    readgate.Position
+		Code, Next  string
+		Line, Shard string
+		Content     *string
+		Shards      []string
+		Stale       []struct {
 			Shard         string
 			Prefix        *string
 			Part          map[history.QuestionKind]any
@@ -117,8 +119,8 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 		w.failf("an unexpected answer to %v: %s", *op, body)
 	}
 	op.Position, op.Code, op.Shards, op.More, a.next = fields.Position, fields.Code, fields.Shards, fields.Next != "", fields.Next
-	if fields.Line != "" {
-		op.Taken = fields.Line
+	if op.Taken = cmp.Or(fields.Line, fields.Shard); fields.Content != nil {
+		op.Content = history.Sum([]byte(*fields.Content))
 	}
 	for _, s := range fields.Stale {
 		if s.Prefix != nil {
@@ -128,6 +130,11 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 		for kind, value := range s.Part { // there is one at most
 			part.Kind = kind
 			part.Text, _ = value.(string)
+			if kind == history.Bound {
+				var add readgate.Addition
+				must(0, json.Unmarshal(marshal(value.(object)), &add))
+				part = history.Add(add).Question()
+			}
 		}
 		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Part: part, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
 	}
@@ -187,6 +194,8 @@ func jsonWrites(writes []readgate.Write) (list []object) {
 			o["append"] = string(w.Content)
 		case readgate.Edit:
 			o["edits"] = []object{{"old": w.Edits[0].Old, "new": w.Edits[0].New}}
+		case readgate.Add:
+			o["add"] = w.Add
 		case readgate.Delete:
 			o["delete"] = true
 		}

@@ -92,6 +92,9 @@ func run(seed uint64, trace bool) {
 	for range pick(0, 2, 3) {
 		w.background.Go(w.runPlanner)
 	}
+	for range pick(0, 2, 3) {
+		w.background.Go(w.runWorker)
+	}
 	w.torment()
 	w.heal()
 	if w.endsInDisaster {
