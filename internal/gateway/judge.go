@@ -172,6 +172,9 @@ func (c *commit) rejectUnproved() *judgement {
 	for _, t := range c.targets {
 		j.outcome.Shards = append(j.outcome.Shards, t.Shard)
 	}
+	if c.Take != nil {
+		j.outcome.Shards = []string{c.Take.From} // which shard it chose is nothing that the session has read
+	}
 	return j
 }
 

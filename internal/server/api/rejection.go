@@ -37,6 +37,8 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 		p = Problemf(OutOfBounds, `Nothing was written, because the sum in %s would break its "min" or "max": plan with another amount, or repeat this add later, with a new idempotency key.`, some(o.Shards))
 	case o.Verdict == readgate.NothingToTake:
 		return Problemf(NothingToTake, "There is nothing to take: stop, or repeat this take later, with a new idempotency key.")
+	case o.Verdict == readgate.UnreadTarget && len(o.Shards) == 1 && strings.HasSuffix(o.Shards[0], "/"):
+		p = Problemf(UnreadTarget, "Nothing was taken, because the request was delayed too long to be checked against your reads: send it again with a new idempotency key.")
 	case o.Undelivered:
 		p = Problemf(UnreadTarget, undeliveredDetail, some(o.Shards))
 	case o.Verdict == readgate.UnreadTarget:

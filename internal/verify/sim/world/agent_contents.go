@@ -58,7 +58,7 @@ func (c *contents) predict(ops []history.Op) (n int) {
 			sightings = append(sightings, sighting{op, op.Version, nil})
 		}
 		for j := range op.Writes {
-			if op.Status == http.StatusOK && op.Writes[j].Change == nil { // the checker works out the others
+			if _, noted := c.writes[&op.Writes[j]]; op.Status == http.StatusOK && (noted || op.Writes[j].Change == nil) { // the checker works out the others
 				sightings = append(sightings, sighting{op, op.Position, &op.Writes[j]})
 			}
 			decided[&op.Writes[j]] = decided[&op.Writes[j]] || op.Status == http.StatusOK || op.Status == http.StatusConflict
@@ -98,12 +98,12 @@ func (c *contents) predict(ops []history.Op) (n int) {
 }
 
 // mayHideBase reports whether a write can have followed a version that no answer
-// shows. By rule 6 its session fetched or wrote that version, unless it is a delete.
+// shows. By rule 6 its session fetched or wrote that version, unless it is a delete, or the write is an append.
 func mayHideBase(lost []history.Op, s sighting) bool {
 	return slices.ContainsFunc(lost, func(op history.Op) bool {
 		own := op.Session == s.Session
 		return op.StartNanos < s.EndNanos && (own && op.Kind == history.Get && op.Shard == s.write.Shard ||
-			slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == s.write.Shard && (own || w.Delete) }))
+			slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == s.write.Shard && (own || w.Delete || s.write.Change != nil) }))
 	})
 }
 

@@ -167,6 +167,11 @@ func (p *plan) isPlain() bool { return p.call == "" && len(p.writes) == 1 && !p.
 // request returns the same form for every copy of a commit.
 func (p *plan) request() request {
 	r := request{op: history.Op{Kind: history.Commit, Key: p.key, Writes: p.expected}, upload: p.upload}
+	for i, w := range p.writes {
+		if w.Kind == readgate.Append && p.expected[i].Change == nil { // by which the checker knows that it needs no read
+			p.expected[i].Change = &history.Change{Append: string(w.Content)}
+		}
+	}
 	w := p.writes[0]
 	switch {
 	case p.call != "":

@@ -141,6 +141,9 @@ func (w *world) witnessArrival(x *exchange, trace kernel.Trace) {
 		joined := min(look.LastPacket.Sub(x.arrived), timing.MaxBlindSpell)
 		x.PendingNanos = w.nanosOf(x.arrived.Add(joined + timing.MaxDatingError))
 	}
+	if x.Take != nil && x.taken { // its answer is a read too, which counts from its end at the latest
+		x.PendingNanos = min(x.PendingNanos, x.EndNanos)
+	}
 	abandoned := x.Key == "" && !trace.HungUp.IsZero() && x.begun.Sub(trace.HungUp) > time.Millisecond
 	if !x.taken && (x.begun.IsZero() || abandoned) && (x.Kind == history.Commit || x.Key == "") {
 		x.Status = http.StatusRequestTimeout // which applies nothing, though it may date a retry
