@@ -1,0 +1,43 @@
+# How one shard takes thousands of blind writes a second
+
+## The problem
+
+A write is composed on the version before it, and that version is known only after its round of Raft. So one shard took one write in a round: about 370 a second
+from 300 writers. The aim was 1,000.
+
+## The options
+
+| option | verdict |
+|---|---|
+| A queue for each shard in each gateway, and tickets between gateways | Built first (`c5a8e39`). It is fair, but still one write in a round. It stays, for the commits that cannot join a convoy. |
+| Replicas apply "append" as an operation | Not built. The leader has no content, so it could check neither a bound nor a size, and a version would have no checksum. |
+| Merge waiting commits into one | Not built. Each needs its own position, key and verdict. |
+| Send all of a shard's commits to one gateway, which submits chains | Not built. It needs routing, and a new owner when that node dies. |
+| **Each gateway submits chains, and the chains take turns by ticket** | Chosen. |
+
+A chain is called a convoy. Each member says "the shard's last write is the member before me". That is named by a random number for one attempt, and not by its key,
+since another copy of the same request may have been placed on other content. The leader fills in each delta's base, so neither the log nor the replicas changed.
+
+A rider is judged once, without its write, and one goroutine composes all the writes. That goroutine decides nothing: a write that would break a bound or
+a limit goes back to its own commit. So every verdict still comes from the one judge.
+
+## Figures
+
+`bench/oneshard`, with 300 writers over three nodes, all on 8 cores of a machine whose disk was busy with other work. Each run lasts 3 s, and checks the shard's content afterwards.
+
+| accepts a second | queue only | convoys |
+|---|---|---|
+| adds, 100 bytes | | 10,669 |
+| appends of 100 bytes, from 20 KB | 369 | 2,136 |
+| appends of 20 bytes, from 300 KB | 361 | 2,022 |
+| appends of 20 bytes, from 3 MB | 140 | 213 |
+
+At first only a commit of one write could ride. With a PUT of another shard beside it, the queue gave 150 to 160 a second on crowded cores, and some commits
+ran out of time. Such commits now ride too: 7,611 adds or 3,263 appends a second, in one run each.
+
+## What is left
+
+A shard of 3 MB misses the aim. Each write copies, hashes and compares all of it, and every 25th stores it again on three disks. We did not profile which costs most.
+The next steps would be to extend the buffer and the hash in place, and to cut a chain of deltas by its bytes and not by its length.
+
+Commits with two blind writes, or whose session has read a part, still go one in a round. A team's commits are of that kind, at about 13 a second.
