@@ -103,7 +103,9 @@ func mayHideBase(lost []history.Op, s sighting) bool {
 	return slices.ContainsFunc(lost, func(op history.Op) bool {
 		own := op.Session == s.Session
 		return op.StartNanos < s.EndNanos && (own && op.Kind == history.Get && op.Shard == s.write.Shard ||
-			slices.ContainsFunc(op.Writes, func(w history.Write) bool { return w.Shard == s.write.Shard && (own || w.Delete || s.write.Change != nil) }))
+			slices.ContainsFunc(op.Writes, func(w history.Write) bool {
+				return w.Shard == s.write.Shard && (own || w.Delete || s.write.Change != nil)
+			}))
 	})
 }
 
