@@ -58,6 +58,9 @@ On real processes in real time, one run each on shared cores, with every finishe
 The swarm counts an attempt when it is answered, and in the 10 s after the kill it counted 160: a third of the writers had been held on that node.
 With 30 s the real run is worse than the simulated one. It was short, and writers who start together come back in waves, between which a heat has one runner.
 
+Other agents kept their rate. In one pair of 50 s, side by side on crowded cores, 300 agents of `closed` made 285.8 accepts a second alone, and 287.2 beside `hot-board` with 30 s.
+That board made 26 attempts an accept, since every writer's first attempt fell into so short a run.
+
 ## The hold itself
 - A hold is silent. Interim answers, redirects and 429 each break some common client.
 - The request keeps its usual deadline until the keeper says that it is held. Otherwise a lost message would keep a watcher waiting for an hour. The deadline then moves by the time held.

@@ -92,6 +92,9 @@ type agent struct {
 }
 
 func (s scene) run(t *testing.T) *score {
+	if testing.Short() && !s.failover {
+		t.Skip("minutes of fake time take long under the race detector")
+	}
 	total := new(score)
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3, Found: func(settings *cluster.Settings) {

@@ -33,7 +33,8 @@ func TestPatientSlowThinkers(t *testing.T) {
 			t.Parallel()
 			c.warmup, c.length = 30*time.Second, 5*time.Minute
 			got, longest := c.run(t), time.Duration(c.agents)*round*5/2
-			if got.attempts > c.attempts*got.accepts || got.longest > longest || got.accepts < float64(c.length/round)*3/4 {
+			starved := got.longest > longest && c.givesUp == 0 // one who hangs up is seldom on hold when its turn comes
+			if got.attempts > c.attempts*got.accepts || starved || got.accepts < float64(c.length/round)*3/4 {
 				t.Errorf("want at most %v attempts an accept, no task over %v, and no idle shard", c.attempts, longest)
 			}
 		})
@@ -45,8 +46,8 @@ func TestByDefaultTurnsSaveTheTeamCalls(t *testing.T) {
 	s := scene{agents: 20, task: team, length: 6 * time.Minute}
 	inTurns := s.run(t)
 	s.race = true
-	if racing := s.run(t); inTurns.calls/inTurns.tasks >= racing.calls/racing.tasks {
-		t.Error("a race takes no more calls for each task")
+	if racing := s.run(t); inTurns.calls > racing.calls*0.95 || inTurns.accepts < racing.accepts*2/3 {
+		t.Errorf("%v calls for %v accepts, and in a race %v for %v", inTurns.calls, inTurns.accepts, racing.calls, racing.accepts)
 	}
 }
 
