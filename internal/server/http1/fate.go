@@ -76,9 +76,6 @@ func (c *Conn) Watch(keep func()) {
 	} else {
 		w.timer.Reset(acknowledgedWithin)
 	}
-	if w.asked { // its client's close will tell, however late
-		w.timer.Stop()
-	}
 }
 
 func (w *watch) isOn() bool {

@@ -163,6 +163,22 @@ func TestAnswerThatTheNetworkLosesIsTakenBack(t *testing.T) {
 	s.wantBlindWriteRejected(shards + "/budget")
 }
 
+// Its client may commit while it waits. A close after the answer has come at last must not prove it for that commit.
+func TestAnswerThatNeedsProofIsTakenBackWhileTheNetworkLosesIt(t *testing.T) {
+	s, g := serveWatched(t)
+	w := s.dial("")
+	w.deafen()
+	w.say(head("GET " + bobsBudget))
+	select {
+	case <-g.takenBack:
+	case delivered := <-g.settled: // the node stalled as it answered
+		equal(t, "the answer counts as delivered", delivered, false)
+	case <-time.After(20 * time.Second):
+		t.Fatal("the answer can still be proved")
+	}
+	equal(t, "a stale write's status", s.do("PUT", bobsBudget, "unseen").status, http.StatusConflict)
+}
+
 func TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing(t *testing.T) {
 	s, g := serveWatched(t)
 	s.dial(head("GET /s/eve/v1/shards/budget"))
