@@ -51,10 +51,10 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
 	c := begun.commit
 	outcome, err := c.run(ctx)
-	c.bill.pass.Rest() // a rejection may now be held
-	c.report(ctx, &outcome, err)
 	err = refusal(err)
 	c.noteEnd(err)
+	c.bill.pass.Rest() // a rejection may now be held
+	c.report(ctx, &outcome, err)
 	return outcome, err
 }
 
