@@ -27,10 +27,13 @@ a limit goes back to its own commit. So every verdict still comes from the one j
 
 | accepts a second | queue only | convoys |
 |---|---|---|
-| adds, 100 bytes | | 10,669 |
-| appends of 100 bytes, from 20 KB | 369 | 2,136 |
-| appends of 20 bytes, from 300 KB | 361 | 2,022 |
-| appends of 20 bytes, from 3 MB | 140 | 213 |
+| adds, 100 bytes | 181, 277, 318 | 13,460, 6,121, 14,842 |
+| appends of 100 bytes, from 20 KB | 183, 437, 279 | 2,382, 1,824, 2,429 |
+| appends of 20 bytes, from 300 KB | 183, 374, 389 | 2,339, 1,733, 2,374 |
+| appends of 20 bytes, from 3 MB | 121, 71, 119 | 314, 148, 254 |
+
+The two builds ran alternately, and differ only in whether a commit may ride. With the queue alone, some commits got 503 in 5 of the 12 runs.
+With convoys none did, and the p99 was 45 to 690 ms, or up to 2.7 s at 3 MB.
 
 At first only a commit of one write could ride. With a PUT of another shard beside it, the queue gave 150 to 160 a second on crowded cores, and some commits
 ran out of time. Such commits now ride too: 7,611 adds or 3,263 appends a second, in one run each.
