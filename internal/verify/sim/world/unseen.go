@@ -78,7 +78,7 @@ func (u *unseeing) putBehindFetch() {
 
 // dropFetch never reads the answer, or loses it, and commits once the node has had time to learn of that.
 func (u *unseeing) dropFetch() {
-	u.slow = chance(0.3)
+	u.slow, u.pool = chance(0.3), pick(nil, &pool{delay: u.sharedPool.delay, saysClose: chance(0.7)})
 	conn := u.connect()
 	if u.slow = false; conn == nil {
 		return
@@ -101,7 +101,7 @@ func (u *unseeing) dropFetch() {
 		u.put(u.target)
 	}
 	// Once both sides have ended their streams, no kernel sends a reset. A node that has been told to close waits with its end only if it needs proof.
-	if chance(0.2) && (!u.connections().saysClose || u.stale && !fetch.followed) {
+	if chance(0.4) && (!u.connections().saysClose || u.stale && !fetch.followed) {
 		conn.CloseWrite()
 		time.Sleep(spread(time.Microsecond, time.Millisecond))
 	}
