@@ -139,7 +139,6 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 func (c *commit) judgeReads(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
-	//sim:plant forgotten-span-hides-stale-reads insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
 	if err != nil || stale != nil {
 		return rejectStale(stale), err

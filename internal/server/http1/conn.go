@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"container/list"
 	"errors"
 	"io"
 	"net"
@@ -52,6 +53,7 @@ const (
 // It holds nothing large: the buffers are in a Parser and an Answer.
 type Conn struct {
 	server   *Server
+	listed   *list.Element // in the server's conns
 	owner    Owner
 	socket   net.Conn
 	stream   net.Conn    // the socket, or TLS over it

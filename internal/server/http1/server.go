@@ -23,6 +23,7 @@
 package http1
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,7 +74,7 @@ type Server struct {
 
 	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
 	listeners []net.Listener
-	conns     map[*Conn]struct{}
+	conns     list.List // of *Conn. A map would order them by address, and a seed of the simulation would not repeat
 }
 
 // New returns a server that is ready for Serve.
@@ -83,7 +84,7 @@ func New(cfg Config) *Server {
 		cfg.TLS.NextProtos = []string{"http/1.1"}
 		cfg.TLS.DynamicRecordSizingDisabled = true // a client has no use for part of an answer
 	}
-	s := &Server{cfg: cfg, conns: make(map[*Conn]struct{})}
+	s := &Server{cfg: cfg}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -135,12 +136,12 @@ func (s *Server) admit(c *Conn) bool {
 	scarcity := socket.ScarcityAt(c.socket)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closing.Load() || len(s.conns) >= s.cfg.MaxConnections+maxSurplusConnections || scarcity >= socket.OnlyForPeers {
+	if s.closing.Load() || s.conns.Len() >= s.cfg.MaxConnections+maxSurplusConnections || scarcity >= socket.OnlyForPeers {
 		_ = c.socket.Close()
 		return false
 	}
-	c.surplus = len(s.conns) >= s.cfg.MaxConnections || scarcity == socket.Scarce
-	s.conns[c] = struct{}{}
+	c.surplus = s.conns.Len() >= s.cfg.MaxConnections || scarcity == socket.Scarce
+	c.listed = s.conns.PushBack(c)
 	s.serving.Add(1)
 	return true
 }
@@ -148,7 +149,7 @@ func (s *Server) admit(c *Conn) bool {
 func (s *Server) forget(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.conns, c)
+	s.conns.Remove(c.listed)
 	s.serving.Done()
 }
 
@@ -175,7 +176,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	stop := context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		for c := range s.conns {
+		for e := s.conns.Front(); e != nil; e = e.Next() {
+			c := e.Value.(*Conn)
 			_ = c.socket.Close()
 		}
 	})
@@ -190,7 +192,8 @@ func (s *Server) closeIdle() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closing.Store(true)
-	for c := range s.conns {
+	for e := s.conns.Front(); e != nil; e = e.Next() {
+		c := e.Value.(*Conn)
 		c.closeIfIdle()
 	}
 }

@@ -46,9 +46,8 @@ var plants = map[string]int{
 	"warm-connection-hides-abandoned-download": 1, // and a reset itself
 	"lost-last-answer-stands":                  1, // a lost answer is not taken back if it ended its connection
 
-	// Answers that mislead.
+	// Resets.
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
-	"forgotten-span-hides-stale-reads":    1, // a commit whose reads are partly forgotten gets unread_target, though one is known to be stale
 
 	// Appends, adds and takes.
 	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
