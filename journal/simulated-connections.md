@@ -52,7 +52,9 @@ Each is put back by one or two markers, and the figure is the seed that failed f
 | [pipelined-during-download](bugs/pipelined-during-download.md) | 19 |
 | [shutdown-hides-unread-answer](bugs/shutdown-hides-unread-answer.md) | 28 |
 | [blank-line-hides-pipelining](bugs/blank-line-hides-pipelining.md) | 48 |
-@@MORE@@
+| [lost-last-answer-stands](bugs/lost-last-answer-stands.md) | 114 |
+
+[late-retry-overtakes-first-copy](bugs/late-retry-overtakes-first-copy.md) was not found in 60 seeds, and is no plant. Simulated code takes no time, so a first copy is probably always filed before its retry's round ends.
 
 ## What it found
 
@@ -69,7 +71,8 @@ It also met stalled-answer-outlives-accept while that was open, in 3 seeds of 18
 
 - **A commit that was pipelined behind its fetch was accepted, on clusters of one node.** We took that for a hole in dating, but the real program accepted 0 of 9,500. Simulated code takes no time,
   so the fetch had its place in the order at the very instant at which both requests came. A thread of the model now takes 1 to 512 µs to wake.
-- **One failing seed did not repeat.** `socket.Reserve` made a slow real system call, during which the runtime may run another goroutine. It has moved into `socket/kernel`, and no failure has been lost since.
+- **One failing seed did not repeat.** `socket.Reserve` made a slow real system call, during which the runtime may run another goroutine. It has moved into `socket/kernel` since.
+- **That was not the only cause.** Seed 504 later gave four different logs in six runs. A stopping server closed its connections in the order of a map of pointers, and addresses differ between runs. With a list, six runs gave one log.
 - **A timer's function ran outside its process**, so it would have run in a node that was paused or dead. With a poller that could start a whole batch. It now belongs to the process that set it.
 - **Allowing every answer the stated 100 ms of a stall hid the plants of pipelining.** Five minutes of seeds found none of three. The allowance now holds only if a stall ended at the instant of the write.
-- **The model's first record took its times from each host's wall clock**, which jumps. That failed 13 of the first 48 seeds.
+- **The model's first record took its times from each host's wall clock**, which jumps. Most of the 17 failures in the first 48 seeds went when it used the monotonic clock.
