@@ -105,3 +105,30 @@ These are single runs of `GOGC=25 readgate check`, on an AMD EPYC whose cores ot
 |---|---|---|---|---|---|---|
 | a [soak](../bench/README.md#the-soak) of 7 minutes, with fixed names | 11.5 million | 121,000 | 0.46 GB | 38 s | not taken | 2.1 GB |
 | the benchmark's `task`, as long as 30 minutes of the peak | 123 million | 14 million | 5.4 GB | 388 s | 1,105 s | 24.6 GB |
+
+## Parts, adds and takes: 033afed
+
+A history held only a digest of what each write should leave. The sender of an add, a take or a blind append cannot know that, and
+whether a part's read is stale depends on the text. Only the last option was built.
+
+| option | why not, or what it gives |
+|---|---|
+| Compare the digests of a part's answers | It says nothing of a version in which nobody read that part, and the version that a commit meets is usually one |
+| Fetch every version afterwards | That trusts the server, and old versions are dropped |
+| Spell out each write, and replay them by position | Chosen. A commit of unknown outcome hides its shards' text from then on, except where a read's digest confirms it |
+
+A board of 18 KB has 19,000 versions in one run, so a version keeps only its splices, and every 33rd the whole text.
+The checker finds sections and pointers with its own code. A second CommonMark parser would have had its own bugs, so it knows only
+plain headings, and of any other text it says that it cannot tell.
+
+Rule 5 was the hard part. An accepted write used to give its session a whole read; now it does so only if there was one before, which from outside is
+again "must" or "may". A take's own answer had to be left out of that, or it looked like an earlier read of the shard that it made.
+
+A second model server, with real text, had 19 bugs planted. Each ran 20 histories of 1,000 requests, half of them with 1% faults.
+Fifteen showed in 12 runs or more. The rare ones need a particular order of four requests or so: a blind commit taken for a decision 6, and a forgotten read of a take 4, of
+`nothing_to_take` 2, and of `out_of_bounds` 1. The first alarms on correct histories were both the model's bugs: it did not serve listings, and it let a
+part that was not found permit edits. After that there was none in 6,000.
+
+Two bugs were then put into the real server at once, under `team-parts` for 20 s. Not checking the parts of shards that a commit does not write gave 55 violations, where
+the team itself counted 10 unsound accepts: it knows which sections its plans used, and the checker holds it to all that it read. Doubling each add gave 1, at the read-back.
+A history of 60,781 requests that `42a5c23` had recorded gave the same report with both checkers.
