@@ -116,15 +116,25 @@ func (c *commit) checkPartsOf(ctx context.Context, in *inquiry, s *subject, t *t
 
 // excuseParallel applies rule 12 to a part that has changed. It is not stale if it had the answer that was read until the
 // session's parallel commits came, unless this commit replaces all of it.
+// It permits no edit if those commits have made it take in other text, which the session may never have seen.
 func (c *commit) excuseParallel(ctx context.Context, in *inquiry, s *subject, p *checkedPart, t *target) error {
-	before, err := in.answerAt(ctx, p.stale.Subject, s.head.Before)
-	replacesAll := func(e readgate.Replacement) bool { return (&part.Answer{Text: []byte(e.Old)}).Digest() == before }
-	if before == "" || t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
+	question := p.stale.Question
+	earlier, err := in.text(ctx, s.id, s.head.Before, question)
+	if errors.Is(err, replica.ErrGone) {
+		return nil
+	} else if earlier == nil || err != nil {
 		return err
+	}
+	answer := earlier.Ask(question)
+	before := answer.Digest()
+	replacesAll := func(e readgate.Replacement) bool { return (&part.Answer{Text: []byte(e.Old)}).Digest() == before }
+	if t != nil && slices.ContainsFunc(t.Edits, replacesAll) || overtaken(p.reads, &s.head, c.view.At) {
+		return nil
 	}
 	stale, err := in.firstChanged(ctx, p.reads, s.head.Before, before)
 	if err == nil && stale == nil {
 		p.stale = nil
+		p.editable = p.editable && t != nil && t.Kind == readgate.Edit && !s.parts.text.TookIn(earlier, question)
 	}
 	return err
 }
@@ -175,12 +185,16 @@ func (c *commit) advances(t *target) (advances []event.Advance) {
 		advances = append(advances, event.Advance{Subject: t.subject.Subject})
 	}
 	after := t.edited
+	var questions []readgate.Question
+	for _, p := range t.subject.checkedParts() {
+		questions = append(questions, p.reads[0].Question)
+	}
 	for _, p := range t.subject.checkedParts() {
 		if p.stale != nil || p.answer == "" {
 			continue
 		}
 		if after == nil {
-			after = &part.Edited{Text: part.Of(readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content})}
+			after = &part.Edited{Text: part.Of(readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content}).Expect(questions)}
 		}
 		subject := p.reads[0].Subject
 		answer := after.Ask(subject.Question)

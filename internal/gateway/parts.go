@@ -82,7 +82,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if err != nil {
 		return nil, err
 	}
-	return part.Of(in.g.cache.Whole(shard, doc)), ctx.Err()
+	return part.Of(in.g.cache.Whole(shard, doc)).Expect(questions), ctx.Err()
 }
 
 // answerAt returns the digest of a part in some version, or none if that version is out of reach.

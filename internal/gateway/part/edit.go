@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -103,7 +104,7 @@ func (t *Text) Edit(ctx context.Context, shard string, within []readgate.Questio
 	if err := edit.ApplyTo(ctx, fmt.Sprintf("any one stretch of %q that you have read", shard), d, edits); err != nil {
 		return nil, err
 	}
-	result, expected := &Edited{Text: newText(d.content)}, make([][]byte, len(within))
+	result, expected := &Edited{Text: newText(d.content).Expect(t.expected)}, make([][]byte, len(within))
 	for _, r := range d.regions {
 		if r.outermost {
 			if advice := result.breach(within[r.part], r.span); advice != "" {
@@ -134,4 +135,46 @@ func (t *Text) breach(question readgate.Question, s span) (advice string) {
 		return "close any code fence or HTML that you open, and end with a blank line, so that the next heading stays one"
 	}
 	return ""
+}
+
+// TookIn reports whether a part may have text that stood outside it in an earlier version,
+// as a section has once its heading is given a higher rank.
+func (t *Text) TookIn(earlier *Text, question readgate.Question) bool {
+	was, is := earlier.Ask(question), t.Ask(question)
+	if !was.Editable() {
+		return true
+	}
+	lost := surplus(earlier.without(was.spans), t.without(is.spans))
+	for line := range surplus(is.Text, was.Text) {
+		if lost[line] > 0 && strings.TrimSpace(line) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// surplus counts the lines that one text has more often than another.
+func surplus(text, other []byte) map[string]int {
+	lines := map[string]int{}
+	if bytes.Equal(text, other) {
+		return lines
+	}
+	for line := range strings.Lines(string(text)) {
+		lines[line]++
+	}
+	for line := range strings.Lines(string(other)) {
+		if lines[line]--; lines[line] <= 0 {
+			delete(lines, line)
+		}
+	}
+	return lines
+}
+
+// without returns the text outside some spans, which are in order.
+func (t *Text) without(spans []span) (rest []byte) {
+	at := t.start
+	for _, s := range spans {
+		rest, at = append(rest, t.content[at:s.from]...), s.to
+	}
+	return append(rest, t.content[at:]...)
 }

@@ -2,6 +2,7 @@ package part
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ const (
 	MaxMarkdownLines = 100_000
 	// maxNesting bounds its time, which grows with the square of the depth. What lies deeper is taken for a paragraph.
 	maxNesting = 8
+
+	maxFrontMatterBytes = 16 << 10
 )
 
 // A heading is one at the top level: not in a code fence, a quotation or a list.
@@ -59,7 +62,12 @@ func (t *Text) parse() bool {
 	return true
 }
 
+// frontMatter matches YAML at the start of a text. CommonMark would take its comments and its last lines for headings.
+var frontMatter = regexp.MustCompile(`\A---[ \t]*\r?\n[\w-]+:(?s:.*?)\n---[ \t]*(\r?\n|\z)`)
+
 func parseHeadings(source []byte) (headings []heading) {
+	skipped := len(frontMatter.Find(source[:min(len(source), maxFrontMatterBytes)]))
+	source = source[skipped:]
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {
 		h, ok := n.(*ast.Heading)
 		if !ok {
@@ -70,7 +78,7 @@ func parseHeadings(source []byte) (headings []heading) {
 			line := h.Lines().At(i)
 			at, lines[i] = min(at, line.Start), strings.TrimSpace(string(source[line.Start:line.Stop]))
 		}
-		headings = append(headings, heading{h.Level, strings.Join(lines, " "), bytes.LastIndexByte(source[:at], '\n') + 1})
+		headings = append(headings, heading{h.Level, strings.Join(lines, " "), skipped + bytes.LastIndexByte(source[:at], '\n') + 1})
 	}
 	return headings
 }

@@ -42,18 +42,23 @@ func Parse(kind readgate.QuestionKind, text string) (readgate.Question, error) {
 
 // Work returns about how many passes over a text it takes to answer some questions, at 2 ns for each byte and pass.
 func Work(questions ...readgate.Question) int {
-	parse, passes := 0, 0
+	const walkPasses = 7
+	var parse, walk, passes int
 	for _, question := range questions {
-		switch kind, _ := question.Split(); kind {
+		switch kind, text := question.Split(); kind {
 		case readgate.Outline, readgate.Section:
 			parse = 16 // which they share
 		case readgate.Pointer:
-			passes += 3
+			// They share one walk, and the values at one depth do not overlap.
+			walk = max(walk, walkPasses+strings.Count(text, "/"))
+			continue
+		case readgate.Bounds:
+			passes += walkPasses
 		default:
 		}
 		passes++
 	}
-	return parse + passes
+	return parse + walk + passes
 }
 
 // A Status says whether a question found its part. It belongs to the answer, like the text.
@@ -69,6 +74,7 @@ const (
 	NotJSON
 	TooManyLines // to be parsed as Markdown
 	OutOfBounds
+	TooManyMembers // for an outline
 )
 
 // A span is the bytes of a text from one offset up to another.
@@ -100,6 +106,16 @@ type Text struct {
 
 	parsed   bool
 	headings []heading
+
+	notJSON  bool // once that is known
+	expected []readgate.Question
+	values   map[jsontext.Pointer]span // that have been looked for; an absent one's is empty
+}
+
+// Expect names the questions that will be asked, so that one walk can find all their JSON values.
+func (t *Text) Expect(questions []readgate.Question) *Text {
+	t.expected = questions
+	return t
 }
 
 // Of returns the text of a version. It keeps the content, and never changes it.
@@ -134,7 +150,7 @@ func (t *Text) Ask(question readgate.Question) Answer {
 		return t.lines([]byte(text), kind == readgate.Line)
 	default:
 		if members, ok := t.members(); ok {
-			return Answer{Text: members}
+			return members
 		}
 		return t.outline()
 	}

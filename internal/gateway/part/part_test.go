@@ -3,6 +3,7 @@ package part
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -45,10 +46,29 @@ func TestAnswers(t *testing.T) {
 		{`{"a":1,"a":2}`, "pointer=/a", NotJSON, ""},
 		{"\xff", "lines=a", NotText, ""},
 		{"", "outline", Found, ""},
+		{"---\r\ntitle: x\r\n# a comment\r\nday: 1\r\n---\r\n# A\r\n", "outline", Found, "# A\n"},
+		{"\ufeff---\ntitle: x\n---\n# A\none\n# B\n", "section=A", Found, "# A\none\n"},
+		{"---\n# A\n\n---\n# B\n", "outline", Found, "# A\n# B\n"},
+		{"[" + strings.Repeat("0,", MaxMembers) + "0]", "outline", TooManyMembers, ""},
 		{strings.Repeat("\n", MaxMarkdownLines+1), "outline", TooManyLines, ""},
 	} {
 		if got := textOf(c.content).Ask(c.question); got.Status != c.status || string(got.Text) != c.text {
 			t.Errorf("%s of %.20q: status %d and %q, want %d and %q", c.question, c.content, got.Status, got.Text, c.status, c.text)
+		}
+	}
+}
+
+func TestOneWalkFindsEveryExpectedValue(t *testing.T) {
+	want := map[readgate.Question]string{
+		"pointer=/a": `[ [] ,{"~/" : -1}]`, "pointer=/a/0": "[]", "pointer=/a/0/0": "", "pointer=/a/1/~0~1": "-1",
+		"pointer=/a/1/~0~1/x": "", "pointer=/ab": `": ,"`, "pointer=//": "2", "pointer=/c": "",
+	}
+	text := textOf(`{"a": [ [] ,{"~/" : -1}], "\u0061b":": ,", "": {"": 2}}`).Expect(slices.Collect(maps.Keys(want)))
+	text.Ask("pointer=/c")
+	text.notJSON = true // so that a second walk would fail
+	for question, value := range want {
+		if got := text.Ask(question); string(got.Text) != value || (got.Status == Absent) != (value == "") {
+			t.Errorf("%s: status %d and %q, want %q", question, got.Status, got.Text, value)
 		}
 	}
 }

@@ -78,6 +78,8 @@ func Unanswered(shard string, question readgate.Question, status part.Status) *P
 		return Problemf(WrongFormat, "%q is not one valid JSON value without repeated keys: ask for a section or for lines, or read the whole shard.", shard)
 	case status == part.TooManyLines:
 		return Problemf(WrongFormat, "%q has more than %d lines, too many to find its headings: ask for lines, or read the whole shard.", shard, part.MaxMarkdownLines)
+	case status == part.TooManyMembers:
+		return Problemf(WrongFormat, "%q has more than %d members, too many for an outline: ask for a pointer, or read the whole shard.", shard, part.MaxMembers)
 	case kind == readgate.Section:
 		return Problemf(NotFound, "%q has no heading %.200q: read its outline, and copy a line of that.", shard, text)
 	case kind == readgate.Pointer:

@@ -27,6 +27,9 @@ type Stale struct {
 const undeliveredDetail = `Nothing was written, because a fetch that you need did not count: its connection was reset, lost or left open, so fetch %s again, ` +
 	`with a client that reads the whole answer and obeys "Connection: close" without a TCP reset (SO_LINGER 0), revise your plan, then send a new commit with a new idempotency key, if you use one.`
 
+// wholeOverMCP is for a shard under --parts, where MCP's bare read gives an outline, which would not help.
+const wholeOverMCP = ` (with the tool "read", set "whole" to true)`
+
 func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	if o.Verdict == readgate.StaleRead {
 		return c.staleRead(o.Stale, o.Undelivered)
@@ -41,6 +44,9 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 		p = Problemf(UnreadTarget, "Nothing was taken, because the request was delayed too long to be checked against your reads: send it again with a new idempotency key.")
 	case o.Undelivered:
 		p = Problemf(UnreadTarget, undeliveredDetail, some(o.Shards))
+	case o.Verdict == readgate.UnreadTarget && slices.ContainsFunc(o.Shards, c.Gateway.InParts):
+		p = Problemf(UnreadTarget, `Nothing was written, because you have not read what you would change in %s: for edits, read the section, pointer or lines that you would edit, as they are now; `+
+			`for any other write, or if that did not help, read the whole shard`+wholeOverMCP+`; then send a new commit with a new idempotency key, if you use one.`, some(o.Shards))
 	case o.Verdict == readgate.UnreadTarget:
 		p = Problemf(UnreadTarget, "Nothing was written, because you have not read what you would change: read %s, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
 	default:
@@ -87,6 +93,9 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil && s.Part.Add != nil }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed, and an "add" under "stale" that broke its bounds may now fit: read again all else that is named there, revise your plan, then send a new commit with a new idempotency key, and either repeat exactly that add in it or first read its whole shard.`, some(names))
+	case slices.ContainsFunc(reads, func(r readgate.Stale) bool { return r.Whole() && c.Gateway.InParts(r.Name) }):
+		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: read again all that is under "stale", exactly the "part" where one is named and otherwise the whole`+
+			wholeOverMCP+`, revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed after you read it: read again all that is under "stale", and exactly the "part" where one is named, even if it is gone, revise your plan, then send a new commit with a new idempotency key, if you use one.`, some(names))
 	default:

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +102,28 @@ func TestNoTwoAgentsTakeOneLine(t *testing.T) {
 	equal(t, result+" has the second", strings.Contains(result, `"line":"- [bob] T2"`), true)
 	take(open, "2").want(409, api.NothingToTake)
 	s.call(2, "edit", `{"shard": "team/board", "edits": [{"old": "[bob]", "new": "[x]"}]}`, "")
+}
+
+func TestASessionMayEditAfterManyPointersIntoOneShard(t *testing.T) {
+	const pointers = 140
+	s := serveBoard(t)
+	s.do("PUT", annsShards+"team/board", `["mine",`+strings.Repeat("0,", pointers)+`"`+strings.Repeat("x", 1<<20)+`"]`).ok()
+	for i := range pointers {
+		s.do("GET", fmt.Sprint(bobsParts, "pointer=/", i), "").ok()
+	}
+	s.do("POST", "/s/bob/v1/commits", `{"writes": [{"shard": "team/board", "edits": [{"old": "mine", "new": "done"}]}]}`).ok()
+}
+
+// A model that follows a rejection with a bare read gets the outline, and then the same rejection.
+func TestARejectionUnderPartsSaysWhichReadHelps(t *testing.T) {
+	s := serveBoard(t)
+	const edit = `{"shard": "team/board", "edits": [{"old": "T1", "new": "T3"}]}`
+	s.call(1, "read", `{"shard": "team/board"}`, "")
+	unread := s.call(2, "edit", edit, api.UnreadTarget)
+	equal(t, unread+" names both ways", strings.Contains(unread, "section") && strings.Contains(unread, "whole"), true)
+
+	s.call(3, "read", `{"shard": "team/board", "whole": true}`, "")
+	s.do("PUT", annsShards+"team/board", board+"more\n").ok()
+	stale := s.call(4, "edit", edit, api.StaleRead)
+	equal(t, stale+" asks for the whole", strings.Contains(stale, "whole"), true)
 }
