@@ -47,6 +47,10 @@ We did not measure other numbers.
 - [A commit that had got 503 kept its shard's queue for ever](bugs/pursued-commit-keeps-queue.md).
 - The simulation found a take that got `unread_target` with no name, in 4 of 100 seeds. Its reads at arrival were partly forgotten, and it had chosen no shard. It now names its folder.
 
+## In the simulation
+
+It finds six planted bugs in these operations, each within 50 seeds. A seventh, which leaves out the check that a folder is still empty, was not found in 89 seeds, and is not on its list.
+
 ## Not done
 
 A taken shard has no lease. An agent whose `out_of_bounds` has gone stale, and that no longer wants that add, can clear the read only by fetching the whole shard.

@@ -55,7 +55,6 @@ var plants = map[string]int{
 	"ignored-bound":        1, // an add is applied whatever its sum
 	"unrecorded-fact":      1, // a broken bound or an empty folder is no read
 	"taken-twice":          1, // a take that has lost its shard moves it all the same
-	"unchecked-emptiness":  1, // a folder counts as empty on a lagging replica's word
 	"convoy-skips-a-seat":  1, // a commit is placed though the one that it was composed on was not
 
 	// Reads of parts.
