@@ -50,6 +50,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |
 | Testing | [swarm](swarm.md), [closed-loop](closed-loop.md) | How is load made? |
+| | [team](team.md) | How much work does a planning team get done, and what does each operation gain it? |
 | | [checker](checker.md) | How is a history checked without a search? |
 | | [race-detector](race-detector.md) | Why do most tests run with one CPU under the race detector? |
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |
