@@ -39,7 +39,6 @@ func Reserve(n int) { kernel.Reserve(n) }
 type pacedListener struct {
 	descriptor
 	addr net.Addr
-	busy bool // it has accepted a connection since it last waited
 
 	// taken counts the connections that have left the kernel's queue, and seenTo those
 	// of them that the caller of Accept has dealt with, since it has called again.
@@ -51,6 +50,9 @@ type pacedListener struct {
 
 func (l *pacedListener) Addr() net.Addr { return l.addr }
 
+// waits reports whether Accept is waiting for a connection.
+func (l *pacedListener) waits() bool { return l.in.state.Load() == waiting }
+
 func (l *pacedListener) Accept() (net.Conn, error) {
 	l.closing.Lock()
 	l.seenTo.Store(l.taken.Load() - uint64(len(l.last)))
@@ -59,12 +61,10 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	accept := func(fd int) syscall.Errno { return l.accept(fd, c) }
 	err := l.try(&l.in, accept)
 	if errors.Is(err, ErrWouldWait) {
-		if l.busy { // those connections have waited for one poll already, and mostly have a request by now
-			l.poller.hurry()
-		}
+		l.poller.finishBeat()
 		err = l.do(&l.in, accept)
 	}
-	if l.busy = err == nil; err == nil {
+	if err == nil {
 		return c, nil
 	}
 	l.closing.Lock()
@@ -107,7 +107,7 @@ func (l *pacedListener) come() (n uint64) {
 func (l *pacedListener) flush() { l.flushTo(l.come()) }
 
 func (l *pacedListener) flushTo(come uint64) {
-	for l.seenTo.Load() < come && l.in.state.Load() != waiting {
+	for l.seenTo.Load() < come && !l.waits() {
 		time.Sleep(time.Millisecond)
 		if l.hungUp.Load() { // it is closed, and the kernel has dropped any that were left
 			come = min(come, l.taken.Load())

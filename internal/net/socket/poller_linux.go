@@ -30,6 +30,7 @@ type poller struct {
 	watching int
 	unparked []any
 	pausing  bool // the alarm is set, so the next beat will hand those over
+	holding  bool // the last beat has left them to finishBeat
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
@@ -58,12 +59,29 @@ func (p *poller) run() {
 }
 
 // beat polls, hands over what is ready, and reports whether to pause before the next.
+//
+// If the poll wakes Accept, the beat holds back what is ready until the new connections have been parked. Their
+// requests then share its batch, and need no round of their own. If Accept is slow, the next beat hands all over.
 func (p *poller) beat(mayPause bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	mayHold := !p.holding && p.listener.waits()
 	p.pausing = p.poll()+len(p.unparked) > 0 && mayPause
-	p.handOver()
+	if p.holding = mayHold && p.pausing && !p.listener.waits(); !p.holding {
+		p.handOver()
+	}
 	return p.pausing
+}
+
+// finishBeat is called when the listener's queue is empty. It hands over what the last beat has held back.
+func (p *poller) finishBeat() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.holding {
+		p.holding = false
+		p.poll()
+		p.handOver()
+	}
 }
 
 // hurry polls, and hands over what is ready without waiting for the next beat.

@@ -1,0 +1,88 @@
+package socket
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"readgate/internal/net/socket/kernel"
+)
+
+// A beatRig has a listener whose poller beats only when the test says so.
+type beatRig struct {
+	*pacedListener
+	batches  chan []any
+	accepted chan Conn
+}
+
+// newBeatRig returns once Accept waits, and requests have come on an old connection and on one that is yet to be accepted.
+func newBeatRig(t *testing.T) *beatRig {
+	t.Helper()
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	check(err)
+	r := &beatRig{&pacedListener{addr: plain.Addr()}, make(chan []any, 4), make(chan Conn, 1)}
+	fd, err := kernel.Adopt(plain)
+	check(err)
+	p := &poller{listener: r.pacedListener, began: time.Now()}
+	p.Ready = func(owners []any) { r.batches <- slices.Clone(owners) }
+	p.sockets, err = kernel.NewEpoll()
+	check(err)
+	check(p.watch(&r.descriptor, fd))
+	t.Cleanup(func() { _, _ = r.Close(), p.sockets.Close() })
+	dial := func() net.Conn {
+		c, err := net.Dial("tcp", r.addr.String())
+		check(err)
+		t.Cleanup(func() { _ = c.Close() })
+		until(func() bool { return kernel.Readable(fd) })
+		return c
+	}
+	client := dial()
+	old := acceptPaced(t, r)
+	old.Park("old")
+	go r.acceptOne()
+	until(r.waits)
+	say(t, client)
+	say(t, dial())
+	until(func() bool { return Readable(old) })
+	return r
+}
+
+func (r *beatRig) acceptOne() {
+	if c, err := r.Accept(); err == nil {
+		r.accepted <- c.(Conn)
+	}
+}
+
+func until(done func() bool) {
+	for !done() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestNewConnectionSharesTheBatchOfItsBeat(t *testing.T) {
+	r := newBeatRig(t)
+	r.poller.beat(true)
+	c := <-r.accepted
+	defer c.Close()
+	until(func() bool { return Readable(c) })
+	c.Park("new")
+	go r.acceptOne()
+	if batch := <-r.batches; !slices.Equal(batch, []any{"old", "new"}) {
+		t.Errorf("the first batch is %v", batch)
+	}
+}
+
+func TestSlowAcceptHoldsRequestsBackForOneBeatAtMost(t *testing.T) {
+	r := newBeatRig(t)
+	r.poller.beat(true)
+	defer (<-r.accepted).Close()
+	if r.poller.beat(true); len(r.batches) != 1 {
+		t.Errorf("two beats have handed over %d batches", len(r.batches))
+	}
+}
