@@ -73,12 +73,7 @@ func wallClockSet(from, to time.Time) bool {
 
 // tookOnePacket follows each read that took some bytes, and reports whether they are known to have come in one packet.
 // The kernel counts only a connection's packets, so the count is noted whenever all of them have been read.
-func (c *pacedConn) tookOnePacket(fd, bytes int) bool {
-	c.takenBytes += uint64(bytes)
-	info, ok := kernel.InfoOf(fd)
-	if !ok {
-		return false
-	}
+func (c *pacedConn) tookOnePacket(info kernel.Info) bool {
 	one := info.PacketsIn == c.takenPackets+1 && info.Established // the end of a stream is stamped too
 	if info.BytesIn == c.takenBytes {
 		c.takenPackets = info.PacketsIn

@@ -136,7 +136,7 @@ type pacedConn struct {
 	descriptor
 	local net.Addr
 	peer  netip.AddrPort
-	// unsentAtMost spares most answers a question to the kernel. The writer owns it.
+	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each read makes it exact.
 	unsentAtMost     int
 	watched, arrived time.Time
 	takenBytes       uint64
@@ -151,7 +151,12 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		var stamp time.Time
 		c.beforeTaking()
 		if n, stamp, errno = kernel.ReceiveStamped(fd, p); n > 0 {
-			c.arrived = c.dateOf(stamp, c.tookOnePacket(fd, n))
+			c.takenBytes += uint64(n)
+			info, ok := kernel.InfoOf(fd)
+			c.arrived = c.dateOf(stamp, ok && c.tookOnePacket(info))
+			if ok {
+				c.unsentAtMost = info.UnsentBytes
+			}
 		}
 		c.unread.left = n == len(p)
 		return errno

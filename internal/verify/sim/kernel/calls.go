@@ -158,10 +158,13 @@ func Over(fd int) bool {
 	return ask(fd, func(s *socket) bool { return s.reset || s.ended && s.writeClosed })
 }
 
+// Info is what TCP says of a socket.
+type Info = linux.Info
+
 // InfoOf asks TCP about a socket.
-func InfoOf(fd int) (_ linux.Info, ok bool) {
-	return ask(fd, func(s *socket) linux.Info {
-		return linux.Info{
+func InfoOf(fd int) (_ Info, ok bool) {
+	return ask(fd, func(s *socket) Info {
+		return Info{
 			Established: !s.ended && !s.reset && !s.writeClosed, PacketsIn: s.packets, BytesIn: uint64(s.came + count(s.ended)),
 			AcknowledgedBytes: uint64(s.acknowledged), UnsentBytes: s.unsentBytes(), SinceSent: time.Since(s.lastSent).Truncate(time.Millisecond), RoundTrip: 2 * s.delay,
 			BackingOff: s.acknowledged < s.sent && time.Since(s.lastProgress) > 2*s.delay+retransmitAfter, Queued: len(s.listener.queue),
