@@ -55,13 +55,12 @@ func NewEpoll() (*Epoll, error) {
 
 // Add watches a socket.
 func (e *Epoll) Add(fd int) error {
-	return unix.EpollCtl(e.sockets, unix.EPOLL_CTL_ADD, fd,
-		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
+	return epollControl(e.sockets, unix.EPOLL_CTL_ADD, fd, Event{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
 }
 
 // Remove undoes Add.
 func (e *Epoll) Remove(fd int) {
-	_ = unix.EpollCtl(e.sockets, unix.EPOLL_CTL_DEL, fd, nil) // it fails only if it was never added
+	_ = epollControl(e.sockets, unix.EPOLL_CTL_DEL, fd, Event{}) // it fails only if it was never added
 }
 
 // Poll takes events that have happened, and returns how many. It does not wait.

@@ -45,31 +45,28 @@ func keepAlive(listening int) {
 
 // Accept takes a connection from a listener's queue.
 func Accept(listening int) (fd int, peer netip.AddrPort, _ error) {
-	fd, address, err := unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	fd, peer, err := accept(listening)
 	if err != nil {
 		return 0, peer, err
 	}
-	// This fails only if the next read will too. A multipath listener would not pass it on.
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	turnOn(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY) // a multipath listener would not pass it on
 	askForStamps(fd)
-	switch a := address.(type) {
-	case *unix.SockaddrInet4:
-		peer = netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
-	case *unix.SockaddrInet6:
-		peer = netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
-	}
 	return fd, peer, nil
 }
 
-func askForStamps(fd int) {
-	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // it fails only if the next read will too
-}
+func askForStamps(fd int) { turnOn(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS) }
 
 // Close closes a socket. If any of its input is unread, that resets the connection.
-func Close(fd int) error { return unix.Close(fd) }
+func Close(fd int) error {
+	_, _, errno := syscall.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
+	return errorOf(errno)
+}
 
 // CloseWrite ends this side's stream.
-func CloseWrite(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) }
+func CloseWrite(fd int) error {
+	_, _, errno := syscall.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0)
+	return errorOf(errno)
+}
 
 // Receive reads into p, which must not be empty. Like every call here, it does not wait.
 func Receive(fd int, p []byte) (int, syscall.Errno) { return receive(fd, p, 0) }
@@ -143,8 +140,8 @@ func Send(fd int, parts [][]byte) syscall.Errno {
 
 // InfoOf asks TCP about a socket.
 func InfoOf(fd int) (_ Info, ok bool) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	info, ok := tcpInfo(fd)
+	if !ok {
 		return Info{}, false
 	}
 	return Info{
@@ -165,8 +162,8 @@ func UnsentBytes(fd int) int {
 func Unacknowledged(fd int) bool {
 	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 	if bytes == 1 { // which may be that end
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && (info.State == unix.BPF_TCP_FIN_WAIT1 || info.State == unix.BPF_TCP_CLOSING || info.State == unix.BPF_TCP_LAST_ACK) {
+		info, ok := tcpInfo(fd)
+		if ok && (info.State == unix.BPF_TCP_FIN_WAIT1 || info.State == unix.BPF_TCP_CLOSING || info.State == unix.BPF_TCP_LAST_ACK) {
 			return false
 		}
 		bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it may have been acknowledged between the two calls

@@ -1,0 +1,55 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// No call on a non-blocking socket waits, so Go's scheduler need not be told of it.
+// These stand in for the functions of package unix, which do tell it.
+
+func errorOf(errno syscall.Errno) error {
+	if errno == 0 {
+		return nil
+	}
+	return errno
+}
+
+// accept is also spared the second system call, with which unix.Accept4 asks for the socket's protocol.
+func accept(listening int) (fd int, peer netip.AddrPort, _ error) {
+	var address unix.RawSockaddrInet6 // which is the larger, and has its port in the same place
+	size := uint32(unsafe.Sizeof(address))
+	accepted, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listening),
+		uintptr(unsafe.Pointer(&address)), uintptr(unsafe.Pointer(&size)), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, peer, errno
+	}
+	host := netip.AddrFrom16(address.Addr).Unmap()
+	if address.Family == unix.AF_INET {
+		host = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&address)).Addr)
+	}
+	port := binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&address.Port))[:])
+	return int(accepted), netip.AddrPortFrom(host, port), nil
+}
+
+// turnOn sets an option of a socket. That fails only if the next use of the socket will too.
+func turnOn(fd int, level, option uintptr) {
+	on := int32(1)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), level, option, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+}
+
+func tcpInfo(fd int) (info unix.TCPInfo, ok bool) {
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info, errno == 0
+}
+
+func epollControl(epoll int, op uintptr, fd int, event Event) error {
+	_, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epoll), op, uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0)
+	return errorOf(errno)
+}
