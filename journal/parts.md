@@ -51,6 +51,15 @@ Medians of one client on three local nodes, in ms:
 | 64 KiB | 2.3 | 2.0 | 5.8 | 4.7 |
 | 4,000 KiB | 5.2 | 173 | 343 | 24 |
 
+With 54 writers that never pause, one shard is bound by that parse, and on a busy machine 5 to 7% of the edits of 220 KB got 503.
+The guess was that each commit with a ticket parsed every version. So the leader was made to say how many tickets were ahead, and a commit behind two only renewed its own.
+That gained nothing and was dropped, probably because a gateway's queue already lets few commits hold tickets. Accepts in three alternating runs of 3 s, on three nodes and 8 cores:
+
+| shard of lists | as it is | waiting behind tickets |
+|---|---|---|
+| 20 KB | 343, 267, 264 | 327, 261, 256 |
+| 220 KB | 175, 137, 147 | 161, 144, 151 |
+
 ## Edits
 
 An `old` is searched for only in the parts that were read. Searching the whole shard would tell a session whether unread text has a passage, and would make the value `100` impossible to edit beside another `100`.
