@@ -42,6 +42,10 @@ A leader that knows an ID which its map lacks does not open for business. It com
 
 The ID enters the roster only when the node uses the vouch. Otherwise a vouch on the wrong side of a cut would put a sound cluster in quarantine once the cut healed. Until then it is in the node's note, beside the claim that it belongs to.
 
+Two vouches for one lost site can thus cause two quarantines. The simulation met that in one of its first hundred seeds: the survivor was elected with one vouched node, the other took its seat 50 ms later,
+and a session that had been reset in between got 410. The leader cannot skip the second. It might itself have been cut off and outvoted since the first, by members that were then lost, and a random ID does not say when its vouch was given.
+The simulation had assumed one quarantine. It now allows one for each vouch, and fails a 410 after a reset unless the floor has moved again.
+
 ## Nodes that remember the lost entries
 A node that is no member may have applied them, or have them in its cache. The check that stops a replica with another history compared its position with the next batch's range,
 and the batch with the jump spans every lost position. So that batch has a check of its own, which a partition that has just been copied must pass too.

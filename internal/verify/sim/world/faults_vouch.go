@@ -72,10 +72,9 @@ func (w *world) loseSite() {
 		h.wipe()
 	}
 	w.net.Heal()
-	w.vouchUntilLed()
+	vouches := w.vouchUntilLed()
 
-	outside.reset("site/ann")
-	outside.create("site/ann", "site/flight", "")
+	outside.startAfresh("site/ann", "site/flight", vouches)
 	for _, session := range sessions {
 		outside.create(session, session+"/plan", readgate.SessionPruned)
 	}
@@ -86,7 +85,7 @@ func (w *world) loseSite() {
 }
 
 // vouchUntilLed starts all hosts, and vouches for whichever asks. The power may fail just after a vouch.
-func (w *world) vouchUntilLed() {
+func (w *world) vouchUntilLed() (vouches int) {
 	for _, h := range w.hosts {
 		h.start()
 	}
@@ -99,6 +98,9 @@ func (w *world) vouchUntilLed() {
 			return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.status().Leader < 0 })
 		}
 		h.call(time.Second, func(ctx context.Context, n *node.Node) { vouched = n.Vouch(ctx, h.id) == nil })
+		if vouched {
+			vouches++
+		}
 		if vouched && cuts > 0 {
 			cuts--
 			time.Sleep(spread(time.Millisecond, time.Second))
@@ -106,6 +108,15 @@ func (w *world) vouchUntilLed() {
 		}
 		return false
 	})
+	return vouches
+}
+
+// latestFloor returns the floor of the latest loss that any node knows of.
+func (w *world) latestFloor() (floor readgate.Position) {
+	for _, h := range w.hosts {
+		h.call(time.Second, func(_ context.Context, n *node.Node) { floor = max(floor, n.Gateway().LostBefore()) })
+	}
+	return floor
 }
 
 // A caller sends requests that are not recorded to the gateways of some hosts, until they are answered.
@@ -150,14 +161,32 @@ func (c caller) reset(session string) {
 	})
 }
 
-// create commits a new shard under its name as the key. The commit must be refused with a code, or if that is "" be accepted.
-func (c caller) create(session, shard string, want readgate.Code) readgate.Position {
+// startAfresh resets a session, which must then be able to create a shard. Each vouch causes a quarantine when its node
+// uses it, and the cluster may have a leader before the last one does. Only such a quarantine may prune the session again.
+func (c caller) startAfresh(session, shard string, vouches int) {
+	for ; vouches > 1; vouches-- {
+		floor := c.latestFloor()
+		c.reset(session)
+		if c.create(session, shard, "", readgate.SessionPruned) != 0 {
+			return
+		}
+		time.Sleep(time.Second) // the log can bring a loss before a heartbeat brings its map
+		if c.latestFloor() <= floor {
+			c.failf("around the loss of a site, %s was reset and is still pruned, with no later quarantine", session)
+		}
+	}
+	c.reset(session)
+	c.create(session, shard, "")
+}
+
+// create commits a new shard under its name as the key. The commit must be refused with one of some codes, or for "" be accepted.
+func (c caller) create(session, shard string, want ...readgate.Code) readgate.Position {
 	var outcome readgate.Outcome
 	code := c.insist(func(ctx context.Context, g *gateway.Gateway) (err error) {
 		outcome, err = g.Commit(ctx, gateway.CommitRequest{Session: session, Key: shard, Writes: []readgate.Write{{Shard: shard, Content: []byte("x")}}})
 		return err
 	})
-	if code != want && code != readgate.Unavailable || code == "" && outcome.Verdict != readgate.Accepted {
+	if !slices.Contains(want, code) && code != readgate.Unavailable || code == "" && outcome.Verdict != readgate.Accepted {
 		c.failf("around the loss of a site, %s created %s and got %q and %+v, not %q", session, shard, code, outcome, want)
 	}
 	return outcome.Position
