@@ -38,6 +38,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
+| | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
 | | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |

@@ -91,6 +91,8 @@ Two guesses at the rest were wrong, and neither change was kept. They ran in a l
 | A few new connections cause no early poll, which splits a batch. | 1,155, 1,095, 1,052 |
 | That, and a proof sends no sent set of its own. | 1,174, 1,131, 1,080 |
 
+A finer measurement later showed that split batches do cost about 3%; see [connections](connections.md).
+
 ## Found on the way
 
 - **TLS's farewell turns an honest close into a reset**, since clients leave it unread. So the node sends nothing after an answer that owes proof.
