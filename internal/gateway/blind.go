@@ -149,8 +149,9 @@ func (c *commit) tell(ctx context.Context, fact *event.Fact, outcome readgate.Po
 }
 
 // isNews reports whether the fact of the commit's own judgement says more than a whole fetch that counts already.
+// A commit with any blind write may be no decision. Its fact must then outlive that fetch, which the next one may replace.
 func (c *commit) isNews(fact *event.Fact) bool {
-	return fact != nil && !slices.ContainsFunc(c.targets, func(t *target) bool {
-		return t.Shard == fact.Subject.Name && !t.blind && t.subject.counted && !t.subject.moved()
-	})
+	isBlind := func(t *target) bool { return t.blind }
+	shows := func(t *target) bool { return t.Shard == fact.Subject.Name && t.subject.counted && !t.subject.moved() }
+	return fact != nil && (slices.ContainsFunc(c.targets, isBlind) || !slices.ContainsFunc(c.targets, shows))
 }
