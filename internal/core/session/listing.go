@@ -88,6 +88,25 @@ func (s *State) resumePages(records []record, after readgate.Position) []record 
 	}
 }
 
+// maxAwaitingProof is more pages than a client can ask for in the time that the proof of one takes.
+const maxAwaitingProof = 256
+
+// roomFor returns how many of a subject's records stay apart. A page that has been merged replaces nothing,
+// so a listing has more room while an earlier page, which would replace something, has yet to be settled.
+func roomFor(records []record) int {
+	if !records[0].Listing {
+		return maxPerSubject
+	}
+	if old := slices.IndexFunc(records, func(r record) bool { return r.decided != 0 }); old >= 0 {
+		for i := range len(records) - 1 {
+			if page := &records[i]; page.requestID != 0 && page.replaces(&records[old]) {
+				return maxAwaitingProof
+			}
+		}
+	}
+	return maxPerSubject
+}
+
 // widen has a record reach all that another does too.
 func (r *record) widen(other *record) {
 	a, b := r.names(), other.names()

@@ -38,14 +38,18 @@ func (a *agent) page(t *testing.T, call event.CallID, after, through string) rea
 	return version
 }
 
-func TestAListingOfManyPagesIsReplacedByItsLastPage(t *testing.T) {
-	const pages = 5 * maxPerSubject
-	bound := func(i int) string {
-		if i == 0 || i == pages {
-			return ""
-		}
-		return fmt.Sprintf("%03d", i)
+const manyPages = 5 * maxPerSubject
+
+// bound returns the name at which one of manyPages begins.
+func bound(i int) string {
+	if i == 0 || i == manyPages {
+		return ""
 	}
+	return fmt.Sprintf("%03d", i)
+}
+
+func TestAListingOfManyPagesIsReplacedByItsLastPage(t *testing.T) {
+	const pages = manyPages
 	a := newAgent()
 	for i := range pages {
 		a.page(t, 0, bound(i), bound(i+1))
@@ -57,6 +61,50 @@ func TestAListingOfManyPagesIsReplacedByItsLastPage(t *testing.T) {
 		if oldest, _ := a.standing(); (oldest > decided) != (i == pages-1) {
 			t.Fatalf("after page %d of %d, the oldest read is of %d, and the decision at %d", i+1, pages, oldest, decided)
 		}
+	}
+}
+
+// A client can ask for many pages in the time that the proof of one takes.
+func TestPagesReplaceAListingThoughTheirProofsLag(t *testing.T) {
+	for name, lags := range map[string]func(page int) bool{
+		"all":       func(int) bool { return true },
+		"the first": func(page int) bool { return page == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAgent()
+			old := a.page(t, 0, "", "")
+			a.decide(event.Rejected, a.now)
+			var late []*event.Receipt
+			for i := range manyPages {
+				if receipt := a.ask(0, bound(i), bound(i+1)); lags(i) {
+					late = append(late, receipt)
+				} else {
+					a.deliver(receipt)
+				}
+			}
+			a.reload(t)
+			for _, receipt := range late {
+				a.deliver(receipt)
+			}
+			if oldest, _ := a.standing(); oldest == old {
+				t.Error("the old listing still counts")
+			}
+			if a.page(t, 0, "", ""); a.pages.count() > maxPerSubject {
+				t.Errorf("%d records are left", a.pages.count())
+			}
+		})
+	}
+}
+
+func TestPagesThatAreNeverProvedAreBounded(t *testing.T) {
+	a := newAgent()
+	a.page(t, 0, "", "")
+	a.decide(event.Rejected, a.now)
+	for range 2 * maxAwaitingProof {
+		a.ask(0, "", "m")
+	}
+	if n := a.pages.count(); n > maxAwaitingProof {
+		t.Errorf("the listing has %d records", n)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxPerSubject bounds the records of one subject.
+	// maxPerSubject bounds the records of one subject, but see roomFor.
 	maxPerSubject = 8
 	// usualRecords is the room that a new session starts with.
 	usualRecords = 8
@@ -399,7 +399,7 @@ func (s *State) insert(r record) {
 	}
 	p.records, p.decided = slices.Insert(p.records, place, r), false
 	if to-from >= maxPerSubject {
-		s.edit(r.Subject, mergeOldest)
+		s.edit(r.Subject, mergeToFit)
 	}
 	s.pages.split(number)
 }
@@ -432,6 +432,14 @@ func absorb(records []record, read record) []record {
 		}
 	}
 	return slices.Insert(records, i, read)
+}
+
+// mergeToFit merges a subject's records until there is room for them.
+func mergeToFit(records []record) []record {
+	for room := roomFor(records); len(records) > room; {
+		records = mergeOldest(records)
+	}
+	return records
 }
 
 // mergeOldest makes one record of the oldest two that lose least by it. It has
