@@ -5,6 +5,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
@@ -32,7 +33,9 @@ func (r *Reading) stake(ctx context.Context, needed bool) (stake session.Stake, 
 	if known || !needed {
 		return stake, known
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.StakeWait)
+	wait.Before(ctx)
+	// The request's own context must have no child with a timer; see admission.Pass.In.
+	ctx, cancel := context.WithTimeout(r.g.Sequencer.Running(), timing.StakeWait)
 	defer cancel()
 	answer, err := r.g.Partitions.Stake(ctx, request)
 	if err != nil {

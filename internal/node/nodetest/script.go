@@ -111,6 +111,7 @@ func (s *Script) Do(line string) string {
 	r.session, r.words, r.gateway = r.words[0], r.words[1:], s.gateway(r.options["node"])
 	ctx, cancel := context.WithTimeout(context.Background(), must(time.ParseDuration(r.options["within"])))
 	defer cancel()
+	ctx = pooled{ctx}
 	do := r.commit
 	switch r.words[0] {
 	case "get", "head":
