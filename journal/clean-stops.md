@@ -49,6 +49,7 @@ A voter that stops while both peers stay up leaves no stop note. It may need eit
 In event 3 the two had gone on as a pair after a minute, and the third had no vote. [KB21](bugs/KB21.md) argued that one of two waits must stay: either the third cannot stand in, or the two cannot reboot without it.
 That holds for crashes. But when one of a pair stops cleanly, the leader now first gives the absent member its vote back, and the stop note does what the pair was for. If both stop, each names the other.
 For the same reason a stopping voter waits up to 0.5 s for a fourth voter to be dropped, and none is added meanwhile.
+The vote goes [only to a member ID that has run](bugs/vote-for-unused-id.md).
 
 ### A lost volume
 

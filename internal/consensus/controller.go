@@ -158,7 +158,7 @@ func (o *leaderState) reconfigure() bool {
 			return change(pb.ConfChangeRemoveNode, id)
 		}
 	}
-	if third := excusedThird(o.current, o.applied.voters()); third != 0 && o.aVoterStops() {
+	if third := excusedThird(o.current, o.applied.voters()); third != 0 && o.aVoterStops() && o.hasRun(third) {
 		//sim:probe vote given back at a stop
 		return propose(resize(pb.ConfChangeAddNode, third, len(o.applied.voters())))
 	}
@@ -168,6 +168,11 @@ func (o *leaderState) reconfigure() bool {
 		}
 		excused := o.shouldExcuse(memberID)
 		if excused {
+			if n := o.current.Node(memberID.Node()); n != nil && n.MemberID != 0 {
+				if _, known := status.Progress[uint64(n.MemberID)]; !known {
+					return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID)) // for hasRun
+				}
+			}
 			//sim:probe absent voter excused
 			o.Logger.Warn("going on without a voter that has long been silent; it cannot stand in for another until it has caught up", "peer", memberID.Node())
 		}

@@ -91,6 +91,17 @@ func excusedThird(known *cluster.Map, voters []cluster.MemberID) cluster.MemberI
 	return 0
 }
 
+// hasRun reports whether the ID that excusedThird returns is on its node's disk. A node may fail before it hears
+// that it has been granted a new one. With a vote under that ID, its sound disk would count as one that has forgotten.
+//
+// If the node has not reported to this leader, the log tells: a new ID becomes a learner, and an excused voter does not.
+func (o *leaderState) hasRun(third cluster.MemberID) bool {
+	if r, ok := o.reports[third.Node()]; ok {
+		return slices.Contains(r.Kept, third)
+	}
+	return !slices.Contains(o.applied.conf.GetLearners(), uint64(third))
+}
+
 // defersFourth reports whether a node must wait for its vote, since a voter that is stopping can leave no stop note among four.
 func (o *leaderState) defersFourth(node cluster.NodeID) bool {
 	voters := o.applied.voters()

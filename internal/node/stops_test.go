@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
@@ -263,4 +264,33 @@ func TestAHostThatKeptItsNoteConfirmsNoStopNoteBesideAnEmptyHost(t *testing.T) {
 		s.Restart(b)
 		s.refuse(a, b, c)
 	})
+}
+
+// Node c is granted a new member ID, and fails before it hears of that. With a vote under that ID its disk would pass for an old one.
+func TestACleanStopGivesNoVoteToAMemberIDThatNeverRan(t *testing.T) {
+	for name, absence := range map[string]time.Duration{"granted to a voter": 0, "granted beside a pair": longEnoughForAPair} {
+		t.Run(name, func(t *testing.T) {
+			playEachRole(t, keyed, func(s *stage, a, b, c int) {
+				granted := func(by int) cluster.MemberID { return s.Nodes[by].Gateway().Directory.Map().Nodes[c].MemberID }
+				first := granted(a)
+				s.Crash(c)
+				time.Sleep(absence + 2*time.Second)
+				for s.Restart(c); granted(a) == first && granted(b) == first; {
+					time.Sleep(hop / 4)
+				}
+				s.Crash(c)
+				time.Sleep(longEnoughForAPair)
+				s.Crash(a, b) // so that only the log can tell
+				s.servesSoon(a, b)
+
+				s.evict(b)
+				s.Restart(c)
+				time.Sleep(10 * time.Second)
+				if w := s.Nodes[c].Status().Waiting; w != nil && strings.Contains(w.Reason, "is empty or an older copy") {
+					s.t.Errorf("a node with a sound disk says: %s", w.Reason)
+				}
+				s.restart(b)
+			})
+		})
+	}
 }
