@@ -1,6 +1,6 @@
 # KB22
 
-Status: fixed.
+Status: narrowed, still open.
 
 **Found by** the project's own measurements of [hot shards](../hot-shards.md).
 
@@ -12,9 +12,10 @@ And a writer that had lost eight times with long pauses got a turn of up to two 
 **Cause of the sitting.** A turn must last as long as its writer thinks. A writer that will commit after 80 s and one that never will have sent the same requests at the same times.
 A plain limit of 50 s had been tried, and starved an honest writer that thinks for 80 s.
 
-**Fix.** With [`--patience`](../patience.md), holds last as long as clients wait. At 30 s the test's writers make 5.3 attempts an accept.
+**Fixed in part.** With [`--patience`](../patience.md), holds last as long as clients wait. At 30 s the test's writers make 5.3 attempts an accept.
 A writer's first turn alone lasts 50 s at most, and only one that overran it and then committed gets longer. After a turn that ran out, the shard is not reserved for twice as long.
 
-**What remains** is a limit in [the manual](../../docs/hot-shards.md#limits): with no patience declared, the same 30 writers make 10.2 attempts an accept.
+**What remains** is a limit in [the manual](../../docs/hot-shards.md#limits): with no patience declared, the same 30 writers make 10.1 attempts an accept.
+And a slow writer of the whole shard can starve among frequent writes that need no read, since those are held for a bounded time and then go ahead.
 
-**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` and those in `sitter_test.go`, in `internal/gateway/turns`.
+**Tests.** `TestSlowThinkersWasteNoMoreAttemptsThanQuickOnes` is an expected failure. The fixed part has `TestPatientSlowThinkersWasteNoMoreAttemptsThanQuickOnes` and those in `sitter_test.go`, in `internal/gateway/turns`.
