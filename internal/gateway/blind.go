@@ -28,6 +28,18 @@ func (c *commit) needsNoRead(t *target) bool {
 	return (t.Kind == readgate.Append || t.Kind == readgate.Add || t.Kind == readgate.TakeLine || c.Take != nil) && c.scope() == readgate.ScopeSession && !c.Forced
 }
 
+// toRead returns those shards of an unread_target whose writes need a read. rejectUnproved names the others too.
+func (c *commit) toRead(o *event.Outcome) []string {
+	if o.Verdict != readgate.UnreadTarget || c.Take != nil {
+		return nil
+	}
+	waived := map[string]bool{}
+	for i := range c.Writes {
+		waived[c.Writes[i].Shard] = c.needsNoRead(&target{Write: &c.Writes[i]})
+	}
+	return slices.DeleteFunc(slices.Clone(o.Shards), func(shard string) bool { return waived[shard] })
+}
+
 // errOutOfBounds is the failure of an add that fits its shard, and not its bounds.
 var errOutOfBounds = errors.New("the sum breaks a bound")
 

@@ -140,6 +140,9 @@ func (c *commit) judgeReads(ctx context.Context) (*judgement, error) {
 	c.fetches = nil
 	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
+	if err == nil && stale != nil {
+		err = c.yieldToSibling(ctx)
+	}
 	if err != nil || stale != nil {
 		return rejectStale(stale), err
 	}

@@ -86,7 +86,7 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcom
 		_, taken = o.Fact.Subject.Question.Split()
 	}
 	return readgate.Outcome{
-		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, Taken: taken,
+		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, ToRead: c.toRead(o), Taken: taken,
 		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
 	}
 }

@@ -52,7 +52,7 @@ func (c *commit) noteEnd(err error) {
 
 // pursue goes on judging a commit that has got 503, if there is room. It does not wait.
 func (c *commit) pursue() {
-	g, writes := c.Gateway, int64(len(c.Writes))
+	g, writes := c.Gateway, int64(max(1, len(c.Writes))) // a take may have chosen none yet
 	if g.pursuedWrites.Add(writes) > maxPursuedWrites {
 		g.pursuedWrites.Add(-writes)
 		return

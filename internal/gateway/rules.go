@@ -88,10 +88,13 @@ func (c *commit) awaitRules(ctx context.Context) error {
 
 // scope returns the scope that the commit is in.
 func (c *commit) scope() readgate.Scope {
-	if c.Scope == readgate.ScopeOfCluster {
-		return c.judgedBy.Scope
+	switch {
+	case c.Scope != readgate.ScopeOfCluster:
+		return c.Scope
+	case c.judgedBy == nil: // it is a replay
+		return c.rules().Scope
 	}
-	return c.Scope
+	return c.judgedBy.Scope
 }
 
 // takesTurns reports whether the commit has a place in the queues for contended shards.

@@ -147,9 +147,8 @@ func (c *commit) isFree(ctx context.Context, name string) (bool, error) {
 	return err == nil && !doc.Exists, err
 }
 
-// carry gives the take's creation the content of the shard that it deletes. The bases must have been described.
-// If the choice no longer stands, it fails with errOvertaken.
-func (c *commit) carry(ctx context.Context) error {
+// confirmChoice fails with errOvertaken if the take's shard has gone, or its new name is in use. The bases must have been described.
+func (c *commit) confirmChoice() error {
 	k, from, to := c.taking, c.targets[0], c.targets[1]
 	//sim:plant taken-twice false 1
 	if !from.base.Exists || to.base.Exists {
@@ -161,8 +160,14 @@ func (c *commit) carry(ctx context.Context) error {
 		c.Writes, c.targets = nil, nil
 		return errOvertaken
 	}
-	if k.carried == from.base.Version {
-		return nil
+	return nil
+}
+
+// carry gives the take's creation the content of the shard that it deletes, if confirmChoice passes.
+func (c *commit) carry(ctx context.Context) error {
+	k, from, to := c.taking, c.targets[0], c.targets[1]
+	if err := c.confirmChoice(); err != nil || k.carried == from.base.Version {
+		return err
 	}
 	c.bill.search = listingWork + 2*from.base.Bytes()
 	if err := c.pay(ctx); err != nil {
@@ -174,6 +179,18 @@ func (c *commit) carry(ctx context.Context) error {
 	to.Content, to.ContentType, k.carried = from.base.Body.AppendTo(nil), from.base.ContentType, from.base.Version
 	to.revision, to.incarnations = nil, nil
 	return nil
+}
+
+// yieldToSibling has a take choose again if its session's parallel take has made the same choice.
+// A read of that shard would otherwise reject it, since rule 12 excuses no commit that deletes the shard too.
+func (c *commit) yieldToSibling(ctx context.Context) error {
+	if c.Take == nil || !slices.ContainsFunc(c.targets, func(t *target) bool { return t.subject.head.Own }) {
+		return nil
+	}
+	if err := c.describeBases(ctx); err != nil {
+		return err
+	}
+	return c.confirmChoice()
 }
 
 // FetchTaken makes the read that answers an accepted take. If the shard or line has changed since, the document

@@ -35,7 +35,7 @@ func (c *commit) mismatched(ctx context.Context) (stale []readgate.Stale) {
 // The refusal does not say which is current, since a model would only copy that.
 func (c *commit) missingVersion() *readgate.Refusal {
 	//sim:plant unasked-version true
-	if !c.AskForVersions {
+	if !c.AskForVersions || c.Take != nil { // a take moves whatever version there is
 		return nil
 	}
 	for _, t := range c.targets {

@@ -40,15 +40,15 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 		p = Problemf(OutOfBounds, `Nothing was written, because the sum in %s would break its "min" or "max": plan with another amount, or repeat this add later, with a new idempotency key.`, some(o.Shards))
 	case o.Verdict == readgate.NothingToTake:
 		return Problemf(NothingToTake, "There is nothing to take: stop, or repeat this take later, with a new idempotency key.")
-	case o.Verdict == readgate.UnreadTarget && len(o.Shards) == 1 && strings.HasSuffix(o.Shards[0], "/"):
-		p = Problemf(UnreadTarget, "Nothing was taken, because the request was delayed too long to be checked against your reads: send it again with a new idempotency key.")
+	case o.Verdict == readgate.UnreadTarget && len(o.ToRead) == 0:
+		p = Problemf(UnreadTarget, "Nothing was done, because the request was delayed too long to be checked against your reads: if it still fits what you last read, send it again with a new idempotency key, if you use one.")
 	case o.Undelivered:
-		p = Problemf(UnreadTarget, undeliveredDetail, some(o.Shards))
-	case o.Verdict == readgate.UnreadTarget && slices.ContainsFunc(o.Shards, c.Gateway.InParts):
+		p = Problemf(UnreadTarget, undeliveredDetail, some(o.ToRead))
+	case o.Verdict == readgate.UnreadTarget && slices.ContainsFunc(o.ToRead, c.Gateway.InParts):
 		p = Problemf(UnreadTarget, `Nothing was written, because you have not read what you would change in %s: for edits, read the section, pointer or lines that you would edit, as they are now; `+
-			`for any other write, or if that did not help, read the whole shard`+wholeOverMCP+`; then send a new commit with a new idempotency key, if you use one.`, some(o.Shards))
+			`for any other write, or if that did not help, read the whole shard`+wholeOverMCP+`; then send a new commit with a new idempotency key, if you use one.`, some(o.ToRead))
 	case o.Verdict == readgate.UnreadTarget:
-		p = Problemf(UnreadTarget, "Nothing was written, because you have not read what you would change: read %s, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
+		p = Problemf(UnreadTarget, "Nothing was written, because you have not read what you would change: read %s, then send a new commit with a new idempotency key, if you use one.", some(o.ToRead))
 	default:
 		p = Problemf(NotYourTurn, "Nothing was written, because another writer has its turn: read %s again, then send a new commit with a new idempotency key, if you use one.", some(o.Shards))
 	}

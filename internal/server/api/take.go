@@ -95,8 +95,8 @@ func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) 
 		taken.Detail = "This has changed since you took it: read it before you go on."
 		return taken, nil
 	}
-	if p := c.took(ctx, receipt, err); p != nil {
-		return Taken{}, p
+	if c.took(ctx, receipt, err) != nil { // any refusal but a 503 would say that nothing was taken
+		return Taken{}, Problemf(readgate.Unavailable, "The take was made, but its answer cannot be shown just now: send the same request again, with the same idempotency key.")
 	}
 	if taken.Line != "" {
 		return taken, nil
