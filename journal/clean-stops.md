@@ -43,6 +43,7 @@ A deputy keeps the log's end, and which tenure followed which, only in memory. F
 A node whose own stop note names someone else speaks for nobody until it has its proof, since its deputy may have answered for it meanwhile.
 
 A voter that stops while both peers stay up leaves no stop note. It may need either of them next, and they need no help.
+A peer that [has no proof yet](bugs/no-deputy-beside-a-starting-peer.md) does not count as up.
 
 ### The pair
 

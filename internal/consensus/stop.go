@@ -171,6 +171,10 @@ func (p *Peer) chooseDeputy() (deputy cluster.NodeID, useful bool) {
 	if len(staying) > 1 { // one may have failed during a long drain
 		staying = slices.DeleteFunc(staying, func(id cluster.NodeID) bool { return time.Since(p.stops.answers[id].at) > timing.SilentAfter })
 	}
+	// One that has just started may need this node's reply for its proof, which only a deputy can then give.
+	if proven := slices.DeleteFunc(slices.Clone(staying), func(id cluster.NodeID) bool { return p.stops.answers[id].unproven }); len(proven) > 0 {
+		staying = proven
+	}
 	switch {
 	case len(staying) > 0:
 		return staying[0], len(staying) == 1

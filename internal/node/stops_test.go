@@ -294,3 +294,15 @@ func TestACleanStopGivesNoVoteToAMemberIDThatNeverRan(t *testing.T) {
 		})
 	}
 }
+
+// Node c answers during b's stop, but has neither a proof nor a new vote by its end.
+func TestTheThirdMemberStandsInThoughItStartsDuringTheStop(t *testing.T) {
+	playEachRole(t, keyed, func(s *stage, _, b, c int) {
+		s.Crash(c)
+		time.Sleep(longEnoughForAPair)
+		s.Restart(c)
+		s.evict(b)
+		s.on(c, "auditor get plan within=5s => v1 1")
+		s.restart(b)
+	})
+}
