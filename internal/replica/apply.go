@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -178,6 +179,9 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	now := r.head(e.Owner)
 	assert.That(e.Position >= now.version, "a shard's versions are applied in order")
 	existed := now.exists
+	if e.Position > now.version {
+		r.lineage.add(descent{e.Owner, e.Position, now.version, maphash.Bytes(authorSeed, rev.session), existed})
+	}
 	r.linkBytes -= now.linkBytes()
 	if rev.form != event.Delta {
 		if b, missing := r.missing[now.blob]; missing && now.staged {

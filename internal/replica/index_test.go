@@ -52,7 +52,7 @@ func TestAnOutlineFollowsARevision(t *testing.T) {
 		event.Staged:  {blob: blob},
 		event.Delta:   {data: []byte("data"), base: 7},
 	} {
-		want.shard, want.bytes, want.form = []byte("plan"), 300, form
+		want.shard, want.session, want.bytes, want.form = []byte("plan"), []byte("agent"), 300, form
 		var got outline
 		err := got.readStored(wire.Marshal(&Revision{1 << 40, event.Revision{
 			Shard: "plan", Session: "agent", ContentType: "text/plain", Bytes: 300, Checksum: 1 << 63,

@@ -9,12 +9,13 @@ import (
 // An outline is an event.Revision without its strings, which would each be an allocation.
 // Its slices point into the encoding.
 type outline struct {
-	shard []byte
-	bytes int
-	form  event.Form
-	data  []byte
-	blob  event.BlobID
-	base  readgate.Position
+	shard   []byte
+	session []byte
+	bytes   int
+	form    event.Form
+	data    []byte
+	blob    event.BlobID
+	base    readgate.Position
 }
 
 // read decodes an encoded event.Revision. It must follow event.Revision.Fields, and a test holds it to that.
@@ -24,7 +25,7 @@ func (o *outline) read(encoded []byte) error {
 	c := wire.Reader(encoded)
 	*o = outline{}
 	c.Bytes(&o.shard)
-	c.Bytes(&skipped) // the session
+	c.Bytes(&o.session)
 	c.Bytes(&skipped) // the content's type
 	wire.Int(&c, &o.bytes)
 	wire.Int(&c, &number) // the checksum

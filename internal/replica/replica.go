@@ -49,6 +49,7 @@ type replica struct {
 	checkpointed int        // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
+	lineage      lineage
 	folders      [16]*recentFolder // by their IDs
 	missing      map[blob.ID]missingBlob
 	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go

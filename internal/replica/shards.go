@@ -112,7 +112,7 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 	})
 }
 
-// lookBehindOwnWrites fills in what rule 12 needs, unless the history is too short to tell.
+// lookBehindOwnWrites fills in what rule 12 needs, unless the history and the lineage are both too short to tell.
 // History is trimmed from its old end, so the versions that are kept have no gaps.
 func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
 	lower, upper := r.revisionKey(q.subject, 0), r.revisionKey(q.subject, h.Version)
@@ -127,6 +127,7 @@ func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
 		}
 		return !h.Own
 	}))
+	h.Own = h.Own || r.lineage.lookBehind(q.subject, q.asking, h)
 	slices.Reverse(h.OwnWrites)
 	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed
 		var t trimmed
