@@ -24,7 +24,7 @@ The standard error is 0.5 on `closed` (45 s, 2,200 accepts/s) and 0.8 on `closed
 |---|---|---|---|
 | A switch that does nothing. | +0.1 | −0.3 | |
 | **A beat that finds new connections waits for them, and hands all over as one batch.** | −2.9 | −11.4 | yes |
-| **The end of the stream shares the last answer's packet**, unless that answer owes proof. | −0.3 | −3.0 | yes |
+| **The end of the stream shares the last answer's packet**, unless that answer owes proof. | −0.3 | −3.0 | no: built in `de7252c`, and taken out. A client that shut down and dropped a first fetch was then never noticed (0 of 40, against 13 of 40) |
 | **Raw system calls to accept and close.** `unix.Accept4` also made a hidden `getsockopt`. | −0.7 | −1.7 | yes. The product also makes `epoll_ctl` raw, which had no switch |
 | **A raw call for `TCP_INFO`.** | −0.6 | −1.0 | yes |
 | **The count of unsent bytes comes from that call.** | 0.0 | −0.4 | yes, for its count alone: `ioctl`s for each accept fell from 3.1 to 0.6 |
@@ -40,7 +40,7 @@ The standard error is 0.5 on `closed` (45 s, 2,200 accepts/s) and 0.8 on `closed
 
 ## Together
 
-Switched together, the five that were kept save 3.5 ± 0.5% on `closed`, and 12.7 ± 0.7% with new connections.
+Switched together, the four that were kept and the early end of the stream save 3.5 ± 0.5% on `closed`, and 12.7 ± 0.7% with new connections.
 These are µs for each accept in alternating runs of the real builds, of 4 s each at `--scale 0.06 --loads 4`, with checked histories.
 
 | | before | after |

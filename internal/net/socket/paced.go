@@ -36,8 +36,6 @@ type Conn interface {
 	ParkUntilOver(owner any) error
 	// AwaitRoom waits, as a write would, until a small write would not.
 	AwaitRoom() error
-	// WriteLast is WriteAll and then CloseWrite, with one packet fewer.
-	WriteLast(parts [][]byte) error
 	// CloseWrite ends this side's stream.
 	CloseWrite() error
 	// HasInput reports whether anything had come, at the last poll, that has not been read.

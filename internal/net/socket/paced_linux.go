@@ -138,7 +138,6 @@ type pacedConn struct {
 	peer  netip.AddrPort
 	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each read makes it exact.
 	unsentAtMost     int
-	wroteLast        bool
 	watched, arrived time.Time
 	takenBytes       uint64
 	takenPackets     uint32 // as of the last read that left nothing
@@ -203,12 +202,6 @@ func (c *pacedConn) send(parts [][]byte) error {
 	return c.do(&c.out, func(fd int) syscall.Errno { return kernel.Send(fd, parts) })
 }
 
-func (c *pacedConn) WriteLast(parts [][]byte) error {
-	err := c.do(&c.out, func(fd int) syscall.Errno { return kernel.SendLast(fd, parts) })
-	c.wroteLast = err == nil
-	return err
-}
-
 // hangUpAge is how old a poll may be and still say that a client has not hung up.
 const hangUpAge = 100 * time.Microsecond
 
@@ -227,9 +220,6 @@ func (c *pacedConn) stalled(bytes int) bool {
 }
 
 func (c *pacedConn) CloseWrite() (err error) {
-	if c.wroteLast {
-		return nil
-	}
 	closed := c.Control(func(fd uintptr) { err = kernel.CloseWrite(int(fd)) })
 	return cmp.Or(closed, os.NewSyscallError("shutdown", err))
 }

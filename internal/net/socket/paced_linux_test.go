@@ -220,16 +220,3 @@ func TestSmallWriteDoesNotWaitOnceThereIsRoom(t *testing.T) {
 		}
 	})
 }
-
-func TestLastWriteEndsTheStreamAfterAllItsBytes(t *testing.T) {
-	for _, size := range []int{0, 100, 8 << 20} {
-		eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
-			written := make(chan error, 1)
-			go func() { written <- errors.Join(c.WriteLast([][]byte{make([]byte, size)}), c.CloseWrite()) }()
-			if n, err := io.Copy(io.Discard, client); err != nil || n != int64(size) {
-				t.Errorf("got %d of %d bytes: %v", n, size, err)
-			}
-			must(t, <-written)
-		})
-	}
-}

@@ -107,15 +107,7 @@ func (a *Answer) MayStall(bytes int) bool { return socket.MayStall(a.request.con
 // Send writes, and shortens, parts of the answer: with one system call, if the socket has room.
 // If that fails, the answer is broken.
 func (a *Answer) Send(parts [][]byte) {
-	if a.request.conn.send(parts, false) != nil {
-		a.Break()
-	}
-}
-
-// SendLast is Send for the end of the answer. If this side's stream is due to end straight after it, the two share a packet.
-func (a *Answer) SendLast(parts [][]byte) {
-	r := a.request
-	if r.conn.send(parts, r.last && !r.unread && !r.conn.watch.asked) != nil {
+	if a.request.conn.send(parts) != nil {
 		a.Break()
 	}
 }
@@ -171,7 +163,7 @@ func (a *Answer) FinishMute() (keep bool) {
 	return !a.request.last
 }
 
-func (c *Conn) send(parts [][]byte, mayEndStream bool) error {
+func (c *Conn) send(parts [][]byte) error {
 	defer c.owner.EndWait()
 	limit := SendTimeout
 	if c.unhurried {
@@ -187,9 +179,6 @@ func (c *Conn) send(parts [][]byte, mayEndStream bool) error {
 	if c.records != nil {
 		return c.records.send(c.stream, parts)
 	}
-	if mayEndStream && c.paced != nil {
-		return c.paced.WriteLast(parts)
-	}
 	return socket.WriteAll(c.stream, parts)
 }
 
@@ -198,7 +187,7 @@ func (c *Conn) send(parts [][]byte, mayEndStream bool) error {
 // resets the connection if anything comes after the close. A client that is still there ignores a blank line.
 func (c *Conn) provokeReset() {
 	time.Sleep(hangUpDelay)
-	_ = c.send([][]byte{[]byte("\r\n")}, false)
+	_ = c.send([][]byte{[]byte("\r\n")})
 }
 
 func (c *Conn) closeWrite() {

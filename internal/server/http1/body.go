@@ -57,7 +57,7 @@ func (r *Request) Read(p []byte) (n int, err error) {
 	r.begun = true
 	if r.awaitsContinue {
 		r.awaitsContinue = false
-		_ = r.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}, false) // if it fails, so will the read
+		_ = r.conn.send([][]byte{[]byte("HTTP/1.1 100 Continue\r\n\r\n")}) // if it fails, so will the read
 	}
 	if r.Length == Chunked {
 		var ended bool

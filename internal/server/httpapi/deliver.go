@@ -40,7 +40,7 @@ func (x *exchange) writeLast() delivery.Write {
 	}
 	//sim:plant pipelined-during-download skip
 	x.req.LookBehind()
-	x.transmitLast(x.unsent.head, x.unsent.body) // a client that has closed only its sending side still gets the answer
+	x.transmit(x.unsent.head, x.unsent.body) // a client that has closed only its sending side still gets the answer
 	switch {
 	case x.answer.Broken():
 		return delivery.Broken

@@ -20,7 +20,7 @@ type unsent struct {
 func (x *exchange) complete(head []byte, body delta.Body) {
 	if !x.caller.Delivery.Pending() {
 		x.req.LookBehind()
-		x.transmitLast(head, body)
+		x.transmit(head, body)
 		return
 	}
 	//sim:plant pipelined-during-download insert x.req.LookBehind()
@@ -33,12 +33,7 @@ func (x *exchange) complete(head []byte, body delta.Body) {
 
 // transmit writes part of the answer, and notes if the client cannot have it.
 func (x *exchange) transmit(head []byte, body delta.Body) {
-	x.sendParts(x.partsOf(head, body), body.Len(), x.answer.Send)
-}
-
-// transmitLast is transmit for the end of the answer.
-func (x *exchange) transmitLast(head []byte, body delta.Body) {
-	x.sendParts(x.partsOf(head, body), body.Len(), x.answer.SendLast)
+	x.sendParts(x.partsOf(head, body), body.Len())
 }
 
 // maxTrailingSpace bounds what is held back with the last byte.
@@ -62,7 +57,7 @@ func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []
 	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
 	last = slices.Concat(rest...)
 	x.budget.exclude(func() {
-		x.sendParts(first, body.Len(), x.answer.Send)
+		x.sendParts(first, body.Len())
 		//sim:plant stalled-answer-outlives-accept skip
 		x.answer.AwaitRoom()
 	})
@@ -82,10 +77,10 @@ func (x *exchange) partsOf(head []byte, body delta.Body) [][]byte {
 
 // sendParts writes parts, of which bodyBytes are the body, and notes if the client cannot have
 // them. The node's work on the request is done, and what is left depends on the client.
-func (x *exchange) sendParts(parts [][]byte, bodyBytes int, sendSmall func([][]byte)) {
+func (x *exchange) sendParts(parts [][]byte, bodyBytes int) {
 	x.pass.Rest()
 	if bodyBytes <= admission.SmallBytes {
-		sendSmall(parts)
+		x.answer.Send(parts)
 		return
 	}
 	x.GoAlone()

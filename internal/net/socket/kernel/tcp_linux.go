@@ -113,18 +113,7 @@ func ReceiveStamped(fd int, p []byte) (n int, stamp time.Time, _ syscall.Errno) 
 }
 
 // Send writes and shortens parts until they are empty, or a system call fails.
-func Send(fd int, parts [][]byte) syscall.Errno { return send(fd, parts, 0) }
-
-// SendLast is Send and, if that succeeds, CloseWrite. The end of the stream shares a packet with the last bytes.
-func SendLast(fd int, parts [][]byte) syscall.Errno {
-	errno := send(fd, parts, unix.MSG_MORE)
-	if errno == 0 {
-		_ = CloseWrite(fd) // it fails if the connection has just been reset, which a later look shows
-	}
-	return errno
-}
-
-func send(fd int, parts [][]byte, flags uintptr) syscall.Errno {
+func Send(fd int, parts [][]byte) syscall.Errno {
 	for {
 		vector := make([]unix.Iovec, 0, 40)
 		for _, part := range parts {
@@ -138,7 +127,7 @@ func send(fd int, parts [][]byte, flags uintptr) syscall.Errno {
 		}
 		message := unix.Msghdr{Iov: &vector[0]}
 		message.SetIovlen(len(vector))
-		n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL|flags)
+		n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(fd), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 		if errno != 0 {
 			return errno
 		}

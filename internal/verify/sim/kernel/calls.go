@@ -63,15 +63,6 @@ func CloseWrite(fd int) error {
 	})
 }
 
-// SendLast is Send and, if that succeeds, CloseWrite.
-func SendLast(fd int, parts [][]byte) syscall.Errno {
-	errno := Send(fd, parts)
-	if errno == 0 {
-		_ = CloseWrite(fd)
-	}
-	return errno
-}
-
 // Receive reads.
 func Receive(fd int, p []byte) (int, syscall.Errno) {
 	n, _, errno := ReceiveStamped(fd, p)
