@@ -1,6 +1,6 @@
 # simulation-collects-without-end
 
-Status: fixed. It was in the simulation, and not in the product.
+Status: fixed.
 
 **Found by** one seed in about 1,500.
 
