@@ -1,6 +1,6 @@
 # trimmed-history-rejects-parallel-commit
 
-Status: fixed.
+Status: fixed. A stated limit remains.
 
 **Found by** the simulation, in one of a thousand seeds. The run had no faults, so it was checked strictly, and its history had a budget of one byte.
 

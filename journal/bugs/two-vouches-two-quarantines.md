@@ -1,6 +1,6 @@
 # two-vouches-two-quarantines
 
-Status: fixed.
+Status: intended. The simulation and the manual were corrected, and the nodes are unchanged.
 
 **Found by** the simulation, in one of the first hundred seeds that could lose a site.
 
