@@ -27,6 +27,14 @@ With no bound, turns lose to the race on both counts, but only once writers have
 A fifth is best for the team. But among 14 writers who think for 10 s, one then waited for 356 s, where an existing test allows 350. With no bound it was 251 s.
 We took a third. In the long run it costs the team an eighth of a race's tasks, and saves a twelfth of its calls.
 
+A pause after every turn alone was wrong, though. Writers become overdue in bunches, and each then waited for the pauses of all before it. That test failed by chance, at 352 s.
+So a shard now saves up time with heats only, for eight turns alone at most. The share in the long run is still a third. The team's rows were not measured again.
+
+| the 14 writers, on 19 random seeds each | longest task: least, median, most | median time for an accept |
+|---|---|---|
+| a pause after every turn alone | 231, 286, 333 s | 8.4 s |
+| eight turns saved up | 222, 243, 269 s | 9.0 s |
+
 ## What patience gains
 Attempts per accept, for writers who think for 2.5 to 7.5 s. The writers of a log rest between tasks, and keep it about 95% busy.
 

@@ -131,6 +131,8 @@ func (w *world) expect(attemptsPerAccept float64, perAccept, longestTask time.Du
 	w.Helper()
 	w.agents.Wait()
 	attempts, each := float64(w.attempts)/float64(w.accepts), time.Since(w.began)/time.Duration(w.accepts)
+	w.Logf("%.2f of %.1f attempts, %v of %v for each accept, longest task %v of %v", attempts, attemptsPerAccept,
+		each.Round(time.Millisecond), perAccept.Round(time.Millisecond), w.longestTask.Round(time.Millisecond), longestTask)
 	if attempts > attemptsPerAccept || each > perAccept || w.longestTask > longestTask {
 		w.Errorf("%.1f attempts and %v for each accept, and a task of %v; want at most %.1f, %v and %v",
 			attempts, each, w.longestTask, attemptsPerAccept, perAccept, longestTask)

@@ -31,6 +31,9 @@ const (
 	// A turn alone that others could not wait out, or that held up a light write,
 	// is followed by recoveryFactor times as long with heats only.
 	recoveryFactor = 2
+	// Writers become overdue in bunches. So time with heats only counts ahead, for savedTurns turns alone at most.
+	// That does not excuse a turn that ran out, or that held up a light write.
+	savedTurns = 8
 )
 
 // races reports whether the waiter's turn is a heat, given how long reads are usually held.
@@ -71,7 +74,19 @@ func (w *waiter) recovering(now time.Time) bool {
 
 // noteLate takes note of a read that had to be served during another's turn.
 func (s *shard) noteLate(now time.Time) {
-	s.disturbed = s.disturbed || s.reserved() && s.writers[0].outlastsHolds(now)
+	s.outlasted = s.outlasted || s.reserved() && s.writers[0].outlastsHolds(now)
+}
+
+// charge sets how long the shard has heats only, after a turn that ends now.
+func (s *shard) charge(now time.Time, took time.Duration, satOn bool) {
+	switch {
+	case s.disturbed || satOn:
+		s.recoversTil = now.Add(recoveryFactor * took)
+	case s.outlasted:
+		saved := min(now.Add(-took).Sub(s.recoversTil), savedTurns*recoveryFactor*s.pace())
+		s.recoversTil = now.Add(recoveryFactor*took - saved)
+	}
+	s.disturbed, s.outlasted = false, false
 }
 
 // outlastsHolds reports whether the waiter's turn has lasted longer than a commit can wait for it.

@@ -120,8 +120,8 @@ func (s scene) run(t *testing.T) *score {
 		c.Nodes[(leader+2)%3].Gateway().Turns.Release()
 		agents.Wait()
 	})
-	t.Logf("%.2f attempts an accept, %.2f tasks a minute, %.0f calls a task, longest task %v",
-		total.attempts/total.accepts, total.tasks/s.length.Minutes(), total.calls/total.tasks, total.longest.Round(time.Second))
+	t.Logf("%v accepts, %v calls, %.2f attempts an accept, %.2f tasks a minute, %.0f calls a task, longest task %v",
+		total.accepts, total.calls, total.attempts/total.accepts, total.tasks/s.length.Minutes(), total.calls/total.tasks, total.longest.Round(time.Second))
 	return total
 }
 

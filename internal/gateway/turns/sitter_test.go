@@ -87,3 +87,15 @@ func TestATurnThatHeldUpALightWriteIsFollowedByNoneForAWhile(t *testing.T) {
 		s.lose("second", "plan")
 	}
 }
+
+func TestHonestTurnsAloneMayComeInABunchButNotForEver(t *testing.T) {
+	const think = 10 * time.Second
+	s, now, turns := shard{think: think}, time.Now(), 0
+	for ; !now.Before(s.recoversTil) && turns < 10*savedTurns; turns++ {
+		now, s.outlasted = now.Add(think), true
+		s.charge(now, think, false)
+	}
+	if rest := s.recoversTil.Sub(now); turns != savedTurns+1 || rest != recoveryFactor*think {
+		t.Errorf("%d turns alone in a row, and then none for %v", turns, rest)
+	}
+}

@@ -98,8 +98,9 @@ type shard struct {
 	due       int  // the waiters that have had their rejections, and are yet to read
 	announced bool // the gateways have had time to hear that it is hot
 
-	// disturbed is set if the present turn alone has cost others more than a wait. See recoveryFactor.
-	disturbed   bool
+	// What the present turn alone has cost others. See recoveryFactor.
+	disturbed   bool // it has held up a light write
+	outlasted   bool // another's hold
 	recoversTil time.Time
 
 	// It has writers, or guards, or neither. Several writers are a heat.
@@ -274,9 +275,7 @@ func (w *waiter) end(now time.Time) {
 	satOn := w.lapsed && w.outlastsHolds(now)
 	for _, s := range w.writes {
 		s.writers = slices.DeleteFunc(s.writers, func(other *waiter) bool { return other == w })
-		if s.disturbed || satOn {
-			s.disturbed, s.recoversTil = false, now.Add(recoveryFactor*now.Sub(w.began))
-		}
+		s.charge(now, now.Sub(w.began), satOn)
 	}
 	for _, s := range w.guards {
 		if s.guards--; s.guards == 0 {
