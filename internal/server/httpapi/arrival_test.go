@@ -77,16 +77,22 @@ func TestUploadThatOutlastsTheReplicasMemoryIsJudgedByItsArrival(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
 	s.leaveBobStale("300")
 	s.do("GET", "/s/eve/v1/shards/budget", "").ok()
-	stale, fresh := s.begin("PUT "+bobsPlan, "fly"), s.begin("PUT /s/eve/v1/shards/budget", "200")
+	allButFourBytes := func(target string) string { return strings.TrimSuffix(put(target, "20000"), "0000") }
+	stale, fresh := s.dial(allButFourBytes(bobsPlan)), s.dial(allButFourBytes("/s/eve/v1/shards/budget"))
+	s.awaitArrivals()
 	for i := range 3 { // each round replaces reads, so the older ones are forgotten
 		time.Sleep(timing.KeepEnded * 3 / 4)
+		stale.say("0") // or a slow machine would end the uploads for their silence
+		fresh.say("0")
 		for _, name := range []string{"bob", "eve"} {
 			s.do("GET", "/s/"+name+"/v1/shards/budget", "").ok()
 			s.do("PUT", "/s/"+name+"/v1/shards/by-"+name, fmt.Sprint(i)).ok()
 		}
 	}
-	stale().want(http.StatusConflict, api.StaleRead)
-	fresh().ok()
+	stale.say("0")
+	stale.answer().want(http.StatusConflict, api.StaleRead)
+	fresh.say("0")
+	fresh.answer().ok()
 }
 
 func TestFetchDuringAnUploadPermitsItNoWrite(t *testing.T) {

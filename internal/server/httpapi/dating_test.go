@@ -162,7 +162,7 @@ func TestCommitPipelinedWhileAReadIsRecordedAgainIsDatedByThatRead(t *testing.T)
 	equal(t, "how long after the fetch the commit is dated", (<-g.commits).Arrived.Sub((<-g.reads).Arrived), 0)
 }
 
-func serveTLS(t *testing.T, g *stub) (s *site, dial func() *tls.Conn) {
+func serveTLS(t *testing.T, g api.Gateway) (s *site, dial func() *tls.Conn) {
 	cfg := httpapi.Config{Gateway: g}
 	var client *tls.Config
 	cfg.TLS, client = testTLS()
@@ -179,7 +179,7 @@ func serveTLS(t *testing.T, g *stub) (s *site, dial func() *tls.Conn) {
 
 // CloseWrite ends TLS, and leaves the socket open.
 func TestEndOfTLSIsAHangUp(t *testing.T) {
-	g := newStub()
+	g := finishing{newStub(), make(chan struct{})}
 	g.hold = make(chan struct{})
 	_, dial := serveTLS(t, g)
 	reader, writer := dial(), dial()
@@ -187,6 +187,7 @@ func TestEndOfTLSIsAHangUp(t *testing.T) {
 	fmt.Fprint(writer, head("DELETE "+bobsBudget))
 	<-g.reads
 	commit := <-g.commits
+	<-g.waiting
 	equal(t, "errors", errors.Join(reader.CloseWrite(), writer.CloseWrite()), nil)
 	outlastPoll()
 	hungUp := commit.HungUp()
