@@ -20,6 +20,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
 | | [sub-agents](sub-agents.md) | How do sub-agents that share their tools lose no update? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
+| | [patience](patience.md) | How do slow writers get turns, and how long may they be held? |
 | | [blind-operations](blind-operations.md) | How can an append, an add or a take need no read, and stay safe? |
 | | [convoys](convoys.md) | How does one shard take thousands of those a second? |
 | | [parts](parts.md) | How can a read go stale only when what it showed has changed? |
