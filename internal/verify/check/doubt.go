@@ -78,9 +78,11 @@ func (m *memory) mayBeForgotten(sub *subject, cm *commit) bool {
 	if cm.verdict != staleRead && !m.mayBeUnproved(cm) {
 		return false
 	}
-	inFlight := span{cm.start, cm.end}
+	inFlight := span{cm.firstSent, cm.end} // a retry may have arrived with its first copy
+	// A fetch that is marked as no help to this commit may still have replaced the read for later ones.
+	fetched := func(g *read) bool { return g.whole || g.sure && m.row(g.op).kind == history.Get && m.row(g.op).flag }
 	ended := m.retiring.has(inFlight, func(d *commit) bool { return d != cm }) || m.resets.has(inFlight, anything) ||
-		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, func(g *read) bool { return g.whole })
+		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, fetched)
 	return ended && m.mayBePartial(cm)
 }
 

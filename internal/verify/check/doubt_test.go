@@ -255,3 +255,20 @@ func TestAFetchThatEndedBeforeTheCommitHadNoEarlierRecord(t *testing.T) {
 		"with no fault": {options: check.Options{Strict: true}, script: script(2000)},
 	})
 }
+
+func TestAStaleReadThatEndedAfterAFirstCopyMayBeForgotten(t *testing.T) {
+	start := []op{
+		get("ann", "x", 0).sent(1000, 1), put("bob", 1, "x").sent(2000, 1),
+		put("ann", 2, "z").fails(http.StatusServiceUnavailable, "unavailable").sent(3000, 1),
+	}
+	first := put("ann", 3, "y").key("k").fails(http.StatusServiceUnavailable, "unavailable").sent(5000, 10).pendingAt(5005).notBefore(4000)
+	retry := put("ann", 3, "y").key("k").fails(http.StatusConflict, "unread_target", "y").sent(9000, 10).pendingAt(9005).notBefore(8000)
+	unseen := get("ann", "x", 1)
+	unseen.Unseen = true
+	between := func(o op) []op { return slices.Concat(start, []op{first, o.sent(6000, 1), retry}) }
+	checkTimed(t, check.IncompleteRejection, map[string]timedCase{
+		"a fetch of the shard":      {options: faulty, fine: true, script: between(unseen)},
+		"one before the first copy": {options: faulty, script: slices.Concat(start, []op{unseen.sent(4500, 1), first, retry})},
+		"a fetch of another":        {options: faulty, script: between(get("ann", "w", 0))},
+	})
+}
