@@ -79,6 +79,7 @@ That board made 26 attempts an accept, since every writer's first attempt fell i
 
 ## Wrong guesses
 - *A ticket restores the order.* The first version gave 3.03 attempts with a crash. Restored waiters came to a shard that had no turns until the next review, and all were let go.
+- *A place is all that a waiter needs from a ticket.* A new keeper forgot how many had passed it, so it became overdue late. With that count, the longest task of 20 writers through a failover is 171 to 192 s. Without it, it was 197 to 215 s.
 - *Nothing is left to try against a sitter.* Its first turn looks like a slow thinker's, but its second does not: the slow thinker has committed in between.
 
 ## What falls short

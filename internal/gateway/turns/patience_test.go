@@ -80,3 +80,14 @@ func TestANewKeeperRestoresTheOrderFromTickets(t *testing.T) {
 	s.win("third", "plan")
 	s.want("+-+", replies...)
 }
+
+func TestAnOverdueWaiterIsStillOverdueForANewKeeper(t *testing.T) {
+	s := newScript(t)
+	s.queue("holder", "")
+	_, old := s.queue("old", "")
+	s.timeout = 0 // so that a commit is answered at once
+	s.Queues, old.Waited = NewQueues(), (minPassed+1)*old.Ticket.Pace
+	if s.put(old); s.reservedDuring(time.Second) == 0 {
+		t.Error("its turn is left to chance")
+	}
+}

@@ -109,6 +109,8 @@ func (q *Queues) restore(now time.Time, r Request) *waiter {
 			s.think, s.timed = r.Ticket.Pace, paceWeight
 			s.frugal, s.frugalTil = true, now.Add(minActive)
 		}
+		// The ticket is as old as the hold, and about one more has won for each turn since.
+		w.countFrom(r.Ticket.Passed + int(r.Waited/max(w.pace(), reviewEvery)))
 	}
 	return w
 }

@@ -64,6 +64,7 @@ type Ticket struct {
 	Place  uint64 // 0 if there is none
 	Writes []string
 	Pace   time.Duration
+	Passed int // how many others had won since it joined
 }
 
 // Fields implements wire.Message.
@@ -71,6 +72,7 @@ func (t *Ticket) Fields(c *wire.Codec) {
 	wire.Int(c, &t.Place)
 	c.Strings(&t.Writes)
 	wire.Int(c, &t.Pace)
+	wire.Int(c, &t.Passed)
 }
 
 // Fields implements wire.Message.

@@ -175,7 +175,7 @@ func (w *waiter) countFrom(passed int) {
 // ticket may be called on nil.
 func (w *waiter) ticket() (t Ticket) {
 	if w != nil {
-		t.Place, t.Pace = w.place, w.pace()
+		t.Place, t.Pace, t.Passed = w.place, w.pace(), w.passed()
 		for _, s := range w.writes {
 			t.Writes = append(t.Writes, s.name)
 		}
