@@ -125,6 +125,9 @@ Never run it for a cluster that has served and whose nodes are out of reach.`,
 			case err == nil && founded.Now:
 				fmt.Fprintln(cmd.OutOrStdout(), "Founded the cluster. It serves as soon as its nodes are ready.")
 				return nil
+			case err == nil && said != "": // node 0 may have obeyed an attempt whose answer came too late
+				fmt.Fprintln(cmd.OutOrStdout(), "The cluster has been founded already, perhaps by an attempt that got no answer. readgate cluster status shows its settings.")
+				return nil
 			case err == nil:
 				fmt.Fprintln(cmd.OutOrStdout(), "The cluster has been founded already, so nothing was changed.")
 				return nil

@@ -87,7 +87,8 @@ func TestNodesThatAllJoinAreFoundedByOneCommand(t *testing.T) {
 	}
 	s.awaitStatus(1, "If the cluster is new, run: readgate cluster found")
 	found := []string{"cluster", "found", "--url", urlOf(s.port + 1), "--read-scope", "commit"}
-	if out := runProgram(t, found...); !strings.Contains(out, "Founded the cluster") {
+	// A slow node 0 can obey an attempt that has timed out. That the nodes become ready still shows who founded them.
+	if out := runProgram(t, found...); !strings.Contains(out, "Founded the cluster") && !strings.Contains(out, "an attempt that got no answer") {
 		t.Errorf("the command said: %s", out)
 	}
 	awaitReady(t, s.port, s.port+1, s.port+2)
