@@ -15,7 +15,6 @@ import (
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
-	"readgate/internal/storage/delta"
 )
 
 // InParts reports whether a shard may be read in parts, as far as this node knows.
@@ -37,16 +36,16 @@ const (
 )
 
 // answer finds the read's part in the version that was recorded, and puts its digest in the receipt.
-func (r *Reading) answer(ctx context.Context) (delta.Body, error) {
+func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 	if work := part.Work(r.read.Subject.Question) * r.doc.Size(); work > admission.SmallBytes {
 		wait.Before(ctx)
 		if err := charge(ctx, work); err != nil {
-			return delta.Body{}, err
+			return nil, err
 		}
 	}
 	answer := part.Of(r.g.cache.Whole(r.shard, r.doc)).Ask(r.read.Subject.Question)
 	r.Part, r.read.Answer = answer.Status, answer.Digest()
-	return delta.Whole(answer.Text), nil
+	return answer.Text, nil
 }
 
 // An inquiry asks the questions of one session again. Its work is bounded: a part

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -16,7 +17,6 @@ import (
 	"readgate/internal/gateway/part"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica"
-	"readgate/internal/storage/delta"
 )
 
 // A Reading is one read on its way to an answer.
@@ -64,11 +64,12 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 		return readgate.Document{}, Receipt{}, err
 	}
 	round.Submit(ctx, false)
-	doc, content, err := g.FinishRead(ctx, &r)
+	defer r.Release()
+	doc, err := g.FinishRead(ctx, &r)
 	if err != nil {
 		return readgate.Document{}, Receipt{}, err
 	}
-	doc.Content = content.Joined(new([]byte))
+	doc.Content = bytes.Clone(doc.Content)
 	return doc, r.Receipt, nil
 }
 
@@ -103,20 +104,20 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 }
 
 // FinishRead takes whatever steps a read has left: mostly none. It returns the version recorded,
-// with its content as it is cached. The read's Receipt must then be announced and settled.
-func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document, delta.Body, error) {
+// whose content is good until Release. The read's Receipt must then be announced and settled.
+func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document, error) {
 	content, err := r.content(ctx)
 	if err != nil {
 		g.retract(r.Receipt, event.KindWithdrawn)
-		return readgate.Document{}, delta.Body{}, refusal(err)
+		return readgate.Document{}, refusal(err)
 	}
 	r.describe(r.result.Version)
 	r.weigh(ctx, func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
 	r.Held = r.held != 0 && r.held == r.result.Version
 	//sim:plant tag-taken-on-trust insert r.Held = true
 	shown := r.doc.Document
-	shown.Version = g.shown(shown.Version)
-	return shown, content, nil
+	shown.Version, shown.Content = g.shown(shown.Version), content
+	return shown, nil
 }
 
 // describe completes the receipt of a read that has been placed.
@@ -124,20 +125,19 @@ func (r *Reading) describe(version readgate.Position) {
 	r.again = event.Again{First: r.result.Position, Version: version, Fetch: r.replaces, Call: r.call}
 }
 
-func (r *Reading) content(ctx context.Context) (delta.Body, error) {
+func (r *Reading) content(ctx context.Context) ([]byte, error) {
 	if err := r.run(ctx); err != nil {
-		return delta.Body{}, err
+		return nil, err
 	}
 	if r.read.Subject.Question != "" {
 		return r.answer(ctx)
 	}
-	if !r.encoded || r.doc.Small() {
-		return r.doc.Body, nil
+	if r.encoded && !r.doc.Small() {
+		if err := chargeForWhole(ctx, r.doc); err != nil {
+			return nil, err
+		}
 	}
-	if err := chargeForWhole(ctx, r.doc); err != nil {
-		return delta.Body{}, err
-	}
-	return delta.Whole(r.g.cache.Whole(r.shard, r.doc).Content), nil
+	return r.g.cache.Whole(r.shard, r.doc).Content, nil
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -155,8 +155,8 @@ func (r *Reading) takeRequestID() {
 	}
 }
 
-// Release lets a later read use the memory of the content, which nothing may still refer to.
-// Without it that memory is garbage, which is only slower.
+// Release gives back the memory of the content, which nothing may still refer to. Every read
+// that has been begun must be released. Doing so twice is harmless.
 func (r *Reading) Release() {
 	r.doc.Release()
 	r.doc = nil

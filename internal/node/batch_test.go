@@ -36,7 +36,7 @@ func readAll(t *testing.T, n *node.Node, edition int) {
 	}
 	round.Submit(t.Context(), true)
 	for i := range readings {
-		if _, content, err := g.FinishRead(t.Context(), &readings[i]); err != nil || !bytes.Equal(content.AppendTo(nil), text(edition)) {
+		if doc, err := g.FinishRead(t.Context(), &readings[i]); err != nil || !bytes.Equal(doc.Content, text(edition)) {
 			t.Fatalf("doc%d is not edition %d: %v", i, edition, err)
 		}
 	}

@@ -55,7 +55,7 @@ func TestBatchRecordedTwiceAnswersItsFirstRecords(t *testing.T) {
 		put(s.t, s.Nodes[leader], "owner", "plan", text(2), readgate.Accepted)
 		mend()
 		<-recorded
-		if _, content, err := g.FinishRead(s.t.Context(), reading); err != nil || !bytes.Equal(content.AppendTo(nil), text(1)) {
+		if doc, err := g.FinishRead(s.t.Context(), reading); err != nil || !bytes.Equal(doc.Content, text(1)) {
 			s.t.Fatalf("it did not answer the first edition: %v", err)
 		}
 	})

@@ -17,7 +17,6 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/server/access"
-	"readgate/internal/storage/delta"
 )
 
 // Gateway is the part of a *gateway.Gateway that serves agents.
@@ -28,7 +27,7 @@ type Gateway interface {
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
-	FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error)
+	FinishRead(context.Context, *gateway.Reading) (readgate.Document, error)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error)

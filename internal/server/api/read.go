@@ -7,7 +7,6 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
-	"readgate/internal/storage/delta"
 )
 
 // The number of names on a page of a listing.
@@ -41,13 +40,13 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 	return nil
 }
 
-// FinishRead returns the version that was recorded, which may not exist, and its content as it is cached.
-func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, delta.Body, *Problem) {
-	doc, content, err := c.Gateway.FinishRead(ctx, r)
+// FinishRead returns the version that was recorded, which may not exist. Its content is good until r is released.
+func (c *Caller) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.Document, *Problem) {
+	doc, err := c.Gateway.FinishRead(ctx, r)
 	if p := c.took(ctx, r.Receipt, err); p != nil {
-		return readgate.Document{}, delta.Body{}, p
+		return readgate.Document{}, p
 	}
-	return doc, content, nil
+	return doc, nil
 }
 
 // took keeps the receipt of a read that may be shown. It may have been held for longer than its token has lasted.

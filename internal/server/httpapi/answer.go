@@ -13,7 +13,6 @@ import (
 	"readgate"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
-	"readgate/internal/storage/delta"
 )
 
 const (
@@ -91,12 +90,10 @@ func (x *exchange) begin(status int) {
 }
 
 // send finishes the answer. The type is empty for a status that has no body.
-func (x *exchange) send(contentType string, body []byte) { x.sendBody(contentType, delta.Whole(body)) }
-
-func (x *exchange) sendBody(contentType string, body delta.Body) {
+func (x *exchange) send(contentType string, body []byte) {
 	if contentType != "" {
 		x.answer.Set("Content-Type", contentType)
-		x.answer.SetNumber("Content-Length", uint64(body.Len()))
+		x.answer.SetNumber("Content-Length", uint64(len(body)))
 	}
 	if x.caller.Delivery.NeedsProof() {
 		x.answer.AskToClose()

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/storage/delta"
 )
 
 // An instant is a gateway that costs nothing.
@@ -28,8 +27,8 @@ func (instant) BeginRead(context.Context, *gateway.Round, *gateway.Reading, gate
 	return nil
 }
 
-func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Document, delta.Body, error) {
-	return readgate.Document{Version: 7, Exists: true}, delta.Whole(g.content), nil
+func (g instant) FinishRead(context.Context, *gateway.Reading) (readgate.Document, error) {
+	return readgate.Document{Version: 7, Exists: true, Content: g.content}, nil
 }
 
 func (instant) Announce(...gateway.Receipt)              {}

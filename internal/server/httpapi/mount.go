@@ -17,7 +17,6 @@ import (
 	"readgate/internal/server/http1"
 	"readgate/internal/server/meaning"
 	"readgate/internal/server/urltext"
-	"readgate/internal/storage/delta"
 )
 
 // Mount serves h to admins at a pattern of http.ServeMux. Call it before Serve.
@@ -200,7 +199,7 @@ func (w *responseWriter) Flush() {
 		x.answer.BeginStream()
 	}
 	ahead := x.answer.Frame(&x.answer.text)
-	if x.transmit(ahead, delta.Whole(x.answer.text.Bytes())); x.answer.Broken() {
+	if x.transmit(ahead, x.answer.text.Bytes()); x.answer.Broken() {
 		w.onBroken()
 	}
 	x.answer.text.Reset()
@@ -217,6 +216,6 @@ func (w *responseWriter) close() {
 		return
 	}
 	if w.Flush(); !w.x.answer.Broken() {
-		w.x.complete(w.x.answer.EndStream(), delta.Body{})
+		w.x.complete(w.x.answer.EndStream(), nil)
 	}
 }

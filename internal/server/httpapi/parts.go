@@ -7,7 +7,6 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/part"
 	"readgate/internal/server/api"
-	"readgate/internal/storage/delta"
 )
 
 const partsPath = "/v1/parts/"
@@ -33,7 +32,7 @@ func (x *exchange) readPart() *api.Problem {
 }
 
 // sendPart gives no ETag. That names a version of the whole, and a client that sent it back in If-Match would lose to every other writer.
-func (x *exchange) sendPart(version readgate.Position, text delta.Body) {
+func (x *exchange) sendPart(version readgate.Position, text []byte) {
 	if p := api.Unanswered(x.event.Shard, x.fetch.question, x.fetch.reading.Part); p != nil {
 		x.beginProblem(p)
 		x.answer.setVersion(version)
@@ -42,5 +41,5 @@ func (x *exchange) sendPart(version readgate.Position, text delta.Body) {
 	}
 	x.begin(http.StatusOK)
 	x.answer.setVersion(version)
-	x.sendBody(textType, text)
+	x.send(textType, text)
 }

@@ -12,7 +12,6 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 	"readgate/internal/server/urltext"
-	"readgate/internal/storage/delta"
 )
 
 const (
@@ -71,17 +70,17 @@ func (x *exchange) beginRead() *api.Problem {
 }
 
 func (x *exchange) answerRead() *api.Problem {
-	doc, content, p := x.caller.FinishRead(x.ctx, &x.fetch.reading)
+	doc, p := x.caller.FinishRead(x.ctx, &x.fetch.reading)
 	if p != nil {
 		return p
 	}
 	if x.fetch.question != "" {
-		x.sendPart(doc.Version, content)
+		x.sendPart(doc.Version, doc.Content)
 		return nil
 	}
 	status, helps := x.fetch.status(doc.Version)
 	if !doc.Exists || status == http.StatusOK {
-		x.sendShard(x.event.Shard, doc, content)
+		x.sendShard(x.event.Shard, doc)
 		return nil
 	}
 	if !helps {
@@ -103,7 +102,7 @@ func (x *exchange) beginShard(status int, version readgate.Position) {
 	x.answer.Set("Content-Security-Policy", "sandbox")
 }
 
-func (x *exchange) sendShard(shard string, doc readgate.Document, content delta.Body) {
+func (x *exchange) sendShard(shard string, doc readgate.Document) {
 	if !doc.Exists {
 		p := api.Absent(shard)
 		x.beginProblem(p)
@@ -112,7 +111,7 @@ func (x *exchange) sendShard(shard string, doc readgate.Document, content delta.
 		return
 	}
 	x.beginShard(http.StatusOK, doc.Version)
-	x.sendBody(cmp.Or(doc.ContentType, textType), content)
+	x.send(cmp.Or(doc.ContentType, textType), doc.Content)
 }
 
 func (x *exchange) diff() *api.Problem {
@@ -132,7 +131,7 @@ func (x *exchange) diff() *api.Problem {
 	case p != nil:
 		return p
 	case diff == "":
-		x.sendShard(shard, doc, delta.Whole(doc.Content))
+		x.sendShard(shard, doc)
 	default:
 		x.begin(http.StatusOK)
 		x.answer.setVersion(doc.Version)

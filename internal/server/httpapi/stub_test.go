@@ -20,7 +20,6 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/storage/delta"
 )
 
 // A stub is a gateway that reports what it is asked, for tests of what only
@@ -66,9 +65,9 @@ func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, reading *gateway.R
 	return nil
 }
 
-func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Document, delta.Body, error) {
+func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Document, error) {
 	s.wait(ctx)
-	return readgate.Document{Version: 7, Exists: true}, delta.Whole(s.content), s.err
+	return readgate.Document{Version: 7, Exists: true, Content: s.content}, s.err
 }
 
 func (*stub) SetTick(tick time.Duration) time.Duration { return tick }

@@ -5,26 +5,25 @@ import (
 	"slices"
 
 	"readgate/internal/gateway/admission"
-	"readgate/internal/storage/delta"
 )
 
 // unsent is what deliver has to write of an answer that shows reads.
 type unsent struct {
 	head  []byte
-	body  delta.Body
+	body  []byte
 	begun bool // the rest has been written, and head has only the answer's last byte
 }
 
 // complete writes the end of the answer. If that shows a read, it leaves that to the
 // batch, which then announces it.
-func (x *exchange) complete(head []byte, body delta.Body) {
+func (x *exchange) complete(head, body []byte) {
 	if !x.caller.Delivery.Pending() {
 		x.req.LookBehind()
 		x.transmit(head, body)
 		return
 	}
 	//sim:plant pipelined-during-download insert x.req.LookBehind()
-	if !x.req.IsHead && body.Len() > 0 && x.answer.MayStall(body.Len()) {
+	if !x.req.IsHead && len(body) > 0 && x.answer.MayStall(len(body)) {
 		x.unsent = unsent{head: x.transmitAllButLastByte(head, body), begun: true}
 	} else {
 		x.unsent = unsent{head: head, body: body}
@@ -32,8 +31,8 @@ func (x *exchange) complete(head []byte, body delta.Body) {
 }
 
 // transmit writes part of the answer, and notes if the client cannot have it.
-func (x *exchange) transmit(head []byte, body delta.Body) {
-	x.sendParts(x.partsOf(head, body), body.Len())
+func (x *exchange) transmit(head, body []byte) {
+	x.sendParts(x.partsOf(head, body), len(body))
 }
 
 // maxTrailingSpace bounds what is held back with the last byte.
@@ -52,25 +51,25 @@ func trailingSpace(parts [][]byte) (n int) {
 
 // transmitAllButLastByte holds back the last byte that is no white space, and what follows it.
 // It returns once the socket has room for those, so that their write does not wait for the client.
-func (x *exchange) transmitAllButLastByte(head []byte, body delta.Body) (last []byte) {
+func (x *exchange) transmitAllButLastByte(head, body []byte) (last []byte) {
 	parts := x.partsOf(head, body)
-	first, rest := cutParts(parts, len(head)+body.Len()-1-min(trailingSpace(parts), body.Len()-1))
+	first, rest := cutParts(parts, len(head)+len(body)-1-min(trailingSpace(parts), len(body)-1))
 	last = slices.Concat(rest...)
 	x.budget.exclude(func() {
-		x.sendParts(first, body.Len())
+		x.sendParts(first, len(body))
 		//sim:plant stalled-answer-outlives-accept skip
 		x.answer.AwaitRoom()
 	})
 	return last
 }
 
-func (x *exchange) partsOf(head []byte, body delta.Body) [][]byte {
+func (x *exchange) partsOf(head, body []byte) [][]byte {
 	b := x.batch
 	clear(b.parts)
 	b.parts = append(b.parts[:0], head)
-	if !x.req.IsHead {
-		b.parts = body.AppendPieces(b.parts)
-		x.event.SentBytes += body.Len()
+	if !x.req.IsHead && len(body) > 0 {
+		b.parts = append(b.parts, body)
+		x.event.SentBytes += len(body)
 	}
 	return b.parts
 }

@@ -57,7 +57,6 @@ type Answer struct {
 	Calls []Call
 
 	pending *invocation
-	joined  []byte // room for content that is cached in pieces
 }
 
 // An Action is what a message asked for.
@@ -96,7 +95,7 @@ func (a *Answer) Finish(ctx context.Context) {
 func (a *Answer) Release() {
 	if cap(a.Body) <= maxKeptBytes {
 		clear(a.Calls)
-		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0], joined: a.joined}
+		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0]}
 		answers.Put(a)
 	}
 }

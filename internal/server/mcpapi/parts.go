@@ -74,7 +74,7 @@ func (a *partArguments) question() (question readgate.Question, p *api.Problem) 
 // finishPart returns the step that shows the answer to a question.
 func finishPart(question readgate.Question, hint string) func(*invocation) (output, *api.Problem) {
 	return func(in *invocation) (output, *api.Problem) {
-		doc, text, p := in.Caller.FinishRead(in.ctx, in.Reading)
+		doc, p := in.Caller.FinishRead(in.ctx, in.Reading)
 		if p == nil {
 			p = api.Unanswered(in.call.Shard, question, in.Reading.Part)
 		}
@@ -84,6 +84,6 @@ func finishPart(question readgate.Question, hint string) func(*invocation) (outp
 			}
 			return output{}, p
 		}
-		return output{&heading{Shard: in.call.Shard, Version: doc.Version, Part: api.PartOf(question), Hint: hint}, text.AppendTo([]byte{})}, nil
+		return output{&heading{Shard: in.call.Shard, Version: doc.Version, Part: api.PartOf(question), Hint: hint}, append([]byte{}, doc.Content...)}, nil
 	}
 }

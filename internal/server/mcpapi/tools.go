@@ -154,11 +154,10 @@ func read(in *invocation) (output, *api.Problem) {
 }
 
 func (in *invocation) finishRead() (output, *api.Problem) {
-	doc, content, p := in.Caller.FinishRead(in.ctx, in.Reading)
+	doc, p := in.Caller.FinishRead(in.ctx, in.Reading)
 	if p != nil {
 		return output{}, p
 	}
-	doc.Content = content.Joined(&in.answer.joined)
 	return show(in.call.Shard, doc)
 }
 

@@ -60,8 +60,8 @@ func (w *watched) get(node int, session, shard string) (content string) {
 			return p
 		}
 		round.Submit(ctx, false)
-		_, body, p := c.FinishRead(ctx, &reading)
-		content = string(body.AppendTo(nil))
+		doc, p := c.FinishRead(ctx, &reading)
+		content = string(doc.Content)
 		return p
 	})
 	return content
