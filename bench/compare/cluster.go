@@ -14,7 +14,6 @@ import (
 	"readgate/bench/internal/rig"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/admin"
-	"readgate/internal/verify/swarm"
 )
 
 // A system is a build of readgate, or one of the baselines.
@@ -45,16 +44,8 @@ type cluster struct {
 	swarmArgs          []string
 }
 
-// start returns a cluster that suits the workloads.
-func (c *comparison) start(ctx context.Context, s system, workloads []string) (*cluster, error) {
-	secure := false
-	for _, name := range workloads {
-		w, err := swarm.Load(name)
-		if err != nil {
-			return nil, err
-		}
-		secure = secure || w.Secure
-	}
+// start returns a running cluster. A secure one needs TLS and tokens.
+func (c *comparison) start(ctx context.Context, s system, secure bool) (*cluster, error) {
 	if secure && s.program == "" {
 		return nil, errors.New("the baselines have no TLS")
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"readgate/bench/internal/rig"
+	"readgate/internal/verify/swarm"
 )
 
 // A comparison is the command's flags, and the runs so far.
@@ -46,7 +47,7 @@ func main() {
 		"what to run; NAME=PATH is another build of readgate")
 	pflag.StringSliceVar(&c.workloads, "workloads", []string{"peak"}, "what to run on each")
 	pflag.Float64SliceVar(&c.loads, "loads", nil, "run these load factors, in place of the search for the highest")
-	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first")
+	pflag.BoolVar(&c.reuse, "reuse", false, "run all workloads on one cluster, seeded by the first; those that need TLS share another")
 	pflag.BoolVar(&c.fail, "kill-leader", false, "kill readgate's leader in each cluster's first run, and start it again")
 	pflag.BoolVar(&c.check, "check", true, "check each history; it is recorded either way")
 	pflag.BoolVar(&c.profile, "profile", false, "save a CPU profile of each of readgate's nodes over the measured time")
@@ -107,22 +108,22 @@ func (c *comparison) run(ctx context.Context) error {
 	if err := c.Build(ctx); err != nil {
 		return err
 	}
-	perCluster := 1
-	if c.reuse {
-		perCluster = max(len(c.workloads), 1)
+	groups, err := c.groups()
+	if err != nil {
+		return err
 	}
 	var failures []error
 	for round := 1; round <= c.rounds; round++ {
-		for workloads := range slices.Chunk(c.workloads, perCluster) {
+		for _, g := range groups {
 			for _, spec := range c.systems {
 				s := parseSystem(spec, c.Program)
-				err := c.onFreshCluster(ctx, s, workloads, round)
+				err := c.onFreshCluster(ctx, s, g, round)
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
 				if err != nil {
 					log.Printf("%s failed: %v", s.name, err)
-					failures = append(failures, fmt.Errorf("%s on %s, round %d: %w", s.name, strings.Join(workloads, ","), round, err))
+					failures = append(failures, fmt.Errorf("%s on %s, round %d: %w", s.name, strings.Join(g.workloads, ","), round, err))
 				}
 			}
 		}
@@ -130,14 +131,35 @@ func (c *comparison) run(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+// A group is workloads that run on one cluster.
+type group struct {
+	workloads []string
+	secure    bool // they need TLS and tokens
+}
+
+func (c *comparison) groups() (groups []group, _ error) {
+	for _, name := range c.workloads {
+		w, err := swarm.Load(name)
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(groups, func(g group) bool { return c.reuse && g.secure == w.Secure })
+		if i < 0 {
+			i, groups = len(groups), append(groups, group{secure: w.Secure})
+		}
+		groups[i].workloads = append(groups[i].workloads, name)
+	}
+	return groups, nil
+}
+
 // onFreshCluster starts a system on an empty disk and runs the workloads in turn.
-func (c *comparison) onFreshCluster(ctx context.Context, s system, workloads []string, round int) error {
-	cluster, err := c.start(ctx, s, workloads)
+func (c *comparison) onFreshCluster(ctx context.Context, s system, g group, round int) error {
+	cluster, err := c.start(ctx, s, g.secure)
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
-	for _, workload := range workloads {
+	for _, workload := range g.workloads {
 		err = errors.Join(err, c.series(ctx, cluster, s, workload, round))
 	}
 	return err

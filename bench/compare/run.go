@@ -37,6 +37,7 @@ func (c *comparison) measure(ctx context.Context, cl *cluster, r *run, load floa
 
 	var beside errgroup.Group
 	output, err := c.runSwarm(ctx, slices.Concat(argv, cl.swarmArgs, c.swarmArgs), func() {
+		log.Printf("measuring %s on %s", r.workload, r.system) // the moment to start a profiler
 		if c.fail && !cl.seeded {
 			beside.Go(func() error { return c.killLeader(ctx, cl) })
 		}
