@@ -22,7 +22,7 @@ const (
 	sessionParts table = 'b' // session ID, number → a part; see parts.go
 	prunedNames  table = 'p' // session ID → nothing; before format 4, session.State
 	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
-	lossCutoffs  table = 'j' // → cluster.Stamp: the latest cutoff that prunes even a session with no reads
+	lossCutoffs  table = 'j' // → gaps: the cutoffs that prune even a session with no reads
 	outcomes     table = 'o' // key ID → heldOutcome
 	attachments  table = 'a' // blob ID → heldAttachment
 	expiredKeys  table = 'x' // key ID → nothing

@@ -44,11 +44,12 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 	case !r.decode(e.Body, &p):
 	case e.Owner == ownerOf(r.number), p.All:
 		r.catchUpAll() // these events came first, and may show a session not to be idle
+		before := r.cutoff
 		r.cutoff = cluster.Stamp{Position: max(r.cutoff.Position, p.Idle), Time: h.Time}
 		r.set(r.key(cutoffs), wire.Marshal(&r.cutoff))
 		if p.All {
-			r.loss = r.cutoff
-			r.set(r.key(lossCutoffs), wire.Marshal(&r.loss))
+			r.gaps = append(r.gaps, gap{at: r.cutoff, before: before})
+			r.set(r.key(lossCutoffs), wire.Marshal(&r.gaps))
 		}
 	default: // Before format 4 an event pruned only its owner, and other replicas may have applied it so.
 		if s := r.session(e.Owner, h.Restored); s.Active().Position == p.Idle {

@@ -197,6 +197,34 @@ func TestAQuestionInQuarantineLeavesASessionAsTheOtherReplicasHaveIt(t *testing.
 	}
 }
 
+func TestReplicasAgreeOnEmptySessionsAfterLosses(t *testing.T) {
+	for _, shrinks := range []bool{false, true} {
+		s := newLoneStore(t)
+		old, recent, h := readgate.SessionID("old"), readgate.SessionID("recent"), event.Header{MaxReads: 100}
+		next := func(kind event.Kind, owner readgate.ID, body wire.Message) {
+			h.Position, h.Time = h.Position+1, h.Time+2*timing.CommitLifetime
+			s.happen(&h, event.New(kind, owner, body))
+			if s.checkpoint(s.replica()); shrinks {
+				s.save()
+				s.save()
+			}
+		}
+		next(event.KindDecision, old, &event.Decision{Effect: event.Reset})
+		next(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1})
+		next(event.KindDecision, recent, &event.Decision{Effect: event.Reset, View: 2})
+		for range 2 {
+			next(event.KindPrune, readgate.ID{}, &event.Prune{Idle: h.Position, All: true})
+		}
+		s.must(s.Close())
+		s.open()
+		gaps := s.replica().gaps
+		if len(gaps) != 2 || s.replica().session(old, false).Pruned() || !s.view(recent, false).Pruned {
+			t.Errorf("with shrinking %t and gaps %v, only the session that was not forgotten before them should be pruned", shrinks, gaps)
+		}
+		s.must(s.Close())
+	}
+}
+
 func TestATombstoneOutlastsNewReadsUntilAReset(t *testing.T) {
 	s := newLoneStore(t)
 	defer func() { s.must(s.Close()) }()

@@ -31,20 +31,19 @@ type replica struct {
 	progress atomic.Pointer[progress]
 
 	// What nearly every use needs comes first, so that it shares few cache lines.
-	mu          sync.Mutex
-	batch       *pebble.Batch // nil once the replica has been dropped
-	err         error         // the first failure of the disk; the node is stopping
-	heads       index[head]
-	linkBytes   int // in heads
-	dirtyHeads  []readgate.ID
-	fresh       writes // those after the batch's
-	sessions    index[*cachedSession]
-	loadedBytes int64         // of sessions that have been read since the last checkpoint: see loaded.go
-	stored      filter        // of the sessions and outcomes that it has, and of sessions' decisions since
-	tombstones  filter        // of pruned names, expired keys and sessions with lists of keys; in time it fills up, and stops helping
-	cutoff      cluster.Stamp // see prune.go
-	// loss is the latest cutoff that followed a loss, which any session may have had reads in.
-	loss         cluster.Stamp
+	mu           sync.Mutex
+	batch        *pebble.Batch // nil once the replica has been dropped
+	err          error         // the first failure of the disk; the node is stopping
+	heads        index[head]
+	linkBytes    int // in heads
+	dirtyHeads   []readgate.ID
+	fresh        writes // those after the batch's
+	sessions     index[*cachedSession]
+	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
+	stored       filter        // of the sessions and outcomes that it has, and of sessions' decisions since
+	tombstones   filter        // of pruned names, expired keys and sessions with lists of keys; in time it fills up, and stops helping
+	cutoff       cluster.Stamp // see prune.go
+	gaps         gaps
 	at           checkpoint // its index and stamp are those of the last one
 	checkpointed int        // times, in this incarnation
 	scratch      scratch
@@ -95,7 +94,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.progress.Store(&progress{index: r.at.index})
 	r.progress.Load().reach(r.at.stamp)
 	r.get(r.key(cutoffs), &r.cutoff)
-	r.get(r.key(lossCutoffs), &r.loss)
+	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadAllKeysListed()
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions

@@ -83,7 +83,7 @@ func (r *replica) applyCutoff(id readgate.ID, s *cachedSession) {
 		s.Prune(r.cutoff.Position)
 	}
 	//sim:plant loss-spares-empty-session false
-	if active := s.Active().Position; active != 0 && active <= r.loss.Position {
+	if s.Active().Position != 0 && r.gaps.prunes(&s.State) {
 		s.Lose()
 	}
 }

@@ -99,7 +99,7 @@ func (q *viewQuery) Fields(c *wire.Codec) {
 
 // inQuarantine reports whether the cluster may be in quarantine. The log can bring a loss before a heartbeat brings its map.
 func (r *replica) inQuarantine(m *cluster.Map) bool {
-	return m.Settings.Restored || r.loss.Position > m.LostBefore()
+	return m.Settings.Restored || r.gaps.latest() > m.LostBefore()
 }
 
 func (q *viewQuery) answer(r *replica) (*View, error) {
