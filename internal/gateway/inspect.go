@@ -63,18 +63,22 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 		doc, _, err := g.Latest(ctx, shard)
 		return doc, err
 	}
-	version, err := g.stored(ctx, shard, version)
+	stored, err := g.stored(ctx, shard, version)
 	if err != nil {
 		return readgate.Document{}, err
 	}
-	doc, err := g.peek(ctx, readgate.ShardID(shard), version)
+	doc, err := g.peek(ctx, readgate.ShardID(shard), stored)
 	if errors.Is(err, replica.ErrGone) {
 		err = errVersionGone
 	}
 	if err != nil {
 		return readgate.Document{}, refusal(err)
 	}
-	return g.cache.Whole(readgate.ShardID(shard), doc), nil
+	whole := g.cache.Whole(readgate.ShardID(shard), doc)
+	if stored != version { // the caller knows it by the floor, and its own version would be a step backward
+		whole.Version = version
+	}
+	return whole, nil
 }
 
 func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*content.Document, error) {

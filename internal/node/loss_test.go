@@ -79,7 +79,7 @@ func TestThePromisesHoldOnceTwoOfThreeMembersAreLost(t *testing.T) {
 				s.t.Errorf("node %d shows a version below %d", i, lost)
 			}
 		}
-		if doc, err := s.Nodes[a].Gateway().Peek(s.t.Context(), "budget", s.shownVersion(a, "budget")); err != nil || string(doc.Content) != "900" {
+		if doc, err := s.Nodes[a].Gateway().Peek(s.t.Context(), "budget", s.shownVersion(a, "budget")); err != nil || string(doc.Content) != "900" || doc.Version != s.shownVersion(a, "budget") {
 			s.t.Errorf("the version that agents are shown has %q, %v", doc.Content, err)
 		}
 		s.Run(`

@@ -72,7 +72,7 @@ func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *
 	switch {
 	case streamed:
 		spent.add(x.stream())
-	case x.req.Length == 0 && spent.mayHave(x.stream()):
+	case x.req.Length == 0 && (request.HidesSpentStream() || spent.mayHave(x.stream())):
 		return meaning.SpentStream(`POST "content": "" to /v1/commits`)
 	}
 	w.ContentType = string(x.req.Header.ContentType())

@@ -178,6 +178,15 @@ func TestMCPHeadersMustAgreeWithTheBody(t *testing.T) {
 	}
 }
 
+func TestAnEmptyBodyFromAxiosEmptiesNothingOnAnyNode(t *testing.T) {
+	const put, axios = "PUT /s/a/v1/shards/plan", "User-Agent: axios/1.13.2"
+	g := newStub()
+	s := serve(t, httpapi.Config{Gateway: g})
+	s.dial(head(put, axios, "Content-Length: 0")).answer().want(400, api.BadRequest)
+	equal(t, "commits", len(g.commits), 0)
+	s.dial(head(put, axios, "Content-Length: 4") + "plan").answer().ok()
+}
+
 func TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode(t *testing.T) {
 	const put = "PUT /s/a/v1/shards/plan"
 	cutOff := newStub()

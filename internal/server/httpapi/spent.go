@@ -16,7 +16,7 @@ const retryWithin = 2 * time.Minute
 //
 // A stream can be read only once, so a library that retries by itself sends no content the second time.
 // Most then send an empty chunked body, which package meaning refuses. Node sends Content-Length: 0, exactly as
-// if the shard were to be emptied. Only the first copy shows the difference, so only the node that saw it can tell.
+// if the shard were to be emptied. Unless its library is known, only the first copy shows the difference, so only the node that saw it can tell.
 type spentStreams struct {
 	mu    sync.Mutex
 	since recent.Map[uint64, time.Time]

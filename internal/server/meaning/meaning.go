@@ -200,6 +200,12 @@ func CheckDelete(body []byte) *api.Problem {
 	return nil
 }
 
+// HidesSpentStream reports whether the request's client is known to retry a used stream with Content-Length: 0.
+// Its empty body proves nothing, on whichever node it arrives.
+func (r *Request) HidesSpentStream() bool {
+	return bytes.HasPrefix(r.Header.Peek("User-Agent"), []byte("axios/"))
+}
+
 // SpentStream refuses an empty body that may be a retry of a streamed one. instead says how to write an empty shard.
 func SpentStream(instead string) *api.Problem {
 	return api.Problemf(api.BadRequest, "This request wrote nothing, because its body is empty, as when a retry sends a stream that is used up: send the content again from its start, or %s if it is meant to be empty.", instead)

@@ -131,7 +131,9 @@ func (a *agent) headOrFetch() {
 	case chance(0.1):
 		a.read(history.Head, shard)
 	case chance(0.05):
-		a.askIfExists(shard)
+		if x := a.askIfExists(shard); !x.Unseen {
+			a.remember(x)
+		}
 	case chance(0.03):
 		a.fetchSeveral()
 	case chance(0.01):

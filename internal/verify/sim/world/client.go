@@ -32,11 +32,12 @@ func (c *client) read(kind history.Kind, shard string) (history.Op, []byte) {
 const ifAbsent = "If-None-Match: *\r\n"
 
 // askIfExists sends a GET with If-None-Match: *, whose 304 shows no content.
-func (c *client) askIfExists(shard string) {
+func (c *client) askIfExists(shard string) *exchange {
 	r := readRequest(history.Get, shard)
 	r.headers = ifAbsent
 	x := c.send(r)
 	x.Unseen = x.Status == http.StatusNotModified
+	return x
 }
 
 // list reads a prefix page by page, and reports whether it got to the end.
