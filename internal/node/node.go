@@ -22,6 +22,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/replica"
+	"readgate/internal/storage/meter"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
 )
@@ -41,6 +42,7 @@ type Node struct {
 	gateway   *gateway.Gateway
 	surveys   surveys
 	tokens    tokenCopies
+	written   *meter.FS
 
 	stopRules  func()
 	rulesAgree atomic.Bool // the cluster is known to have the rules in cfg
@@ -62,10 +64,13 @@ type Node struct {
 // have their data, they are set aside.
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
+	written := meter.New(cfg.FS, cfg.Dir)
+	cfg.FS = written
 	n, err := openOrSetAside(cfg)
 	if err != nil {
 		return nil, err
 	}
+	n.written = written
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	if cfg.Note != nil {
@@ -193,6 +198,9 @@ func (n *Node) KnownBars() cluster.Roster { return n.peer.KnownBars() }
 
 // Gateway returns the node's gateway.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
+
+// Written returns the count of what the node has written to its disk.
+func (n *Node) Written() *meter.FS { return n.written }
 
 // Remove asks the cluster to move everything off a node and forget it.
 func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error {

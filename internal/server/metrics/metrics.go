@@ -53,6 +53,7 @@ func Handler(cfg Config) http.Handler {
 			s.holdings(&status)
 			s.peers(cfg.Traffic)
 			s.disk(cfg.FS, cfg.Dir)
+			cfg.Node.Written().Each(s.written)
 			s.certificate(cfg.CertificateExpiry)
 		}),
 	)
@@ -185,6 +186,11 @@ func (s scrape) disk(fs vfs.FS, dir string) {
 		s.gauge("disk_size_bytes", "Size of the file system that holds the node's directory.", int64(usage.TotalBytes))
 		s.gauge("disk_free_bytes", "Space on it that the node may use.", int64(usage.AvailBytes))
 	}
+}
+
+func (s scrape) written(purpose string, bytes, syncs int64) {
+	s.counter("disk_written_bytes_total", "Bytes written to the node's files.", bytes, "purpose", purpose)
+	s.counter("disk_syncs_total", "Syncs of those files.", syncs, "purpose", purpose)
 }
 
 // A scrape is where one collection's metrics go. Labels are given as pairs of
