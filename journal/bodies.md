@@ -142,3 +142,18 @@ links under about 10 Gbit/s in total, or where traffic between zones is billed. 
 are read many times, and sooner under TLS or on a tunnelled network, where a byte costs more; neither was measured. The
 form to build then is lazy: compress a cached version after its first few reads by agents that accept gzip.
 Compressing stored blobs would cut the disk to a third, but add 64 µs to every cache miss, which now costs 12.
+
+## Compaction waits
+
+After minutes at the peak, compaction copied 0.8 bytes for each byte of new blobs, because it began once a third of the store was garbage, whatever the disk had free.
+Garbage may now reach twice the live bytes, within a quarter of the free space. A store with no put for 30 s goes back to the old bound.
+
+`BenchmarkRewrite`, 20,000 blobs of 15 KB, two runs each:
+
+| | written for each byte put | disk ÷ live |
+|---|---|---|
+| garbage at half the live bytes | 1.90, 1.84 | 1.71, 1.77 |
+| at twice them | 1.21, 1.22 | 3.03, 3.04 |
+
+I had expected 1.06, which is the figure for even churn. Here half of the puts die at once, so the others fill their segments thinly from the start.
+More garbage would save little more, and all of it comes back at a restart until the sweep has deleted it again.

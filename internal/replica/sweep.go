@@ -43,6 +43,7 @@ func (s *Store) sweep(ctx context.Context) {
 func (s *Store) noteDisk() {
 	if disk, err := s.Env.FS.GetDiskUsage(s.Env.Dir); err == nil {
 		s.stager.NoteDisk(disk)
+		s.blobs.NoteFreeBytes(int64(disk.AvailBytes))
 	}
 }
 

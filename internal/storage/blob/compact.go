@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 const (
@@ -12,19 +13,40 @@ const (
 	minStepBytes = 128 << 10
 	maxStepBytes = 8 << 20
 
+	// The free bytes over freeShare are room for garbage, until nothing has been put for quietAfter.
+	freeShare, quietAfter = 4, 30 * time.Second
+
 	maxSpares = 3
 	// SlackSegments are the spares, the active segment, and one that is being emptied.
 	SlackSegments = maxSpares + 2
 )
 
-// due reports whether to compact seg, supposing that it is the sparsest. That is once the
-// sealed segments are over a third garbage: seg then is too, so compacting it always
-// gains. A sequential store waits until seg is all garbage. It requires s.mu.
+// due reports whether to compact seg, supposing that it is the sparsest. One that is all garbage costs nothing, and
+// a sequential store waits for that. Another store lets garbage grow to half of its live bytes, and to twice them while there is room.
+// The sparsest segment is then over a third garbage, so compacting it always gains. It requires s.mu.
 func (s *Store) due(seg *segment) bool {
-	if s.opts.Sequential {
-		return seg.liveBytes == 0
+	live := s.sealedLiveBytes
+	return seg.liveBytes == 0 || !s.opts.Sequential && s.sealedBytes-live > max(live/2, min(2*live, s.roomBytes))
+}
+
+// NoteFreeBytes tells the store how much of its disk is free. Call it about once a second.
+//
+// The longer that compaction waits, the less is left to copy: under even churn 0.7 bytes for each byte that is put
+// with garbage at half the live bytes, and 0.06 at twice them. A store that is quiet has time, and gives the room back.
+func (s *Store) NoteFreeBytes(free int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.notedPutBytes != s.putBytes {
+		s.notedPutBytes, s.lastBusy = s.putBytes, time.Now()
 	}
-	return 2*s.sealedBytes > 3*s.sealedLiveBytes
+	room := free / freeShare
+	if time.Since(s.lastBusy) > quietAfter {
+		room = 0
+	}
+	if room < s.roomBytes {
+		s.compactable.Signal()
+	}
+	s.roomBytes = room
 }
 
 // wakeCompactor follows a change to a sealed segment. It requires s.mu.

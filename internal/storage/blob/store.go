@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,7 +59,7 @@ type Options struct {
 	// whoever finds it. It must not block.
 	Lost func(ID)
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
-	// The store takes 1.5 times its live bytes and up to SlackSegments more.
+	// The store takes 1.5 times its live bytes, or 3 times while there is room, and up to SlackSegments more.
 	SegmentBytes int64
 	// Sequential suits a log, whose one writer waits for each Put, and which deletes
 	// its oldest blobs first. A sync is then never put off, a blob is never moved,
@@ -98,6 +99,9 @@ type Store struct {
 
 	// The sums of fileBytes and liveBytes over the sealed segments.
 	sealedBytes, sealedLiveBytes int64
+	// These are for NoteFreeBytes.
+	roomBytes, notedPutBytes int64
+	lastBusy                 time.Time
 
 	err         error // why the store has stopped
 	writable    sync.Cond

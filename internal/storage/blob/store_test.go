@@ -312,3 +312,28 @@ func TestIDsMissesNoBlobThatIsMovedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactionWaitsWhileThereIsRoomAndWork(t *testing.T) {
+	for name, end := range map[string]func(*Store){
+		"the disk fills":       func(s *Store) { s.NoteFreeBytes(0) },
+		"the store goes quiet": func(s *Store) { time.Sleep(2 * quietAfter); s.NoteFreeBytes(1 << 40) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, vfs.NewMem(), 16<<10)
+			put(t, s, 0, 1000)
+			s.NoteFreeBytes(1 << 40)
+			synctest.Wait()
+			whole := s.DiskBytes()
+			for n := 0; n < 1000; n += 2 {
+				s.Delete(testID(n))
+			}
+			if time.Sleep(time.Second); s.DiskBytes() != whole {
+				t.Errorf("with room, %d bytes became %d", whole, s.DiskBytes())
+			}
+			end(s)
+			if time.Sleep(time.Minute); s.DiskBytes() > whole*8/10 {
+				t.Errorf("after %s, %d bytes of %d are left", name, s.DiskBytes(), whole)
+			}
+		})
+	}
+}
