@@ -4,6 +4,7 @@ package gateway
 //
 //	d.Add(receipt)         for each read that the answer shows
 //	d.NeedsProof()         if so, the answer says Connection: close
+//	overdue.Add(d)         if d.Overdue(), and then overdue.Record. This only lets a batch share what Write would do
 //	d.Write(...)           the last write
 //	announcement.Add(d)    for each answer of a batch, and then announcement.Send
 //	d.Settle(log, watch)   which leaves the reads with their connection's watch
@@ -54,7 +55,7 @@ func (d *Delivery) Withhold(log DeliveryLog) {
 // Write completes the answer with write, which must not have to wait for the client.
 // It fails, and does not call write, if the reads had to be recorded again and could not be.
 func (d *Delivery) Write(ctx context.Context, log DeliveryLog, route delivery.Route, write func() delivery.Write) error {
-	if d.answer.Begin(time.Since(d.receipts[0].submitted), route) == delivery.Overdue {
+	if d.answer.Begin(time.Since(d.receipts[0].placedAt), route) == delivery.Overdue {
 		if err := log.Late(ctx, d.receipts...); d.answer.RecordedAgain(err == nil) == delivery.Failed {
 			d.fail(log)
 			return err
@@ -81,6 +82,30 @@ func (d *Delivery) fail(log DeliveryLog) {
 func (d *Delivery) clear() {
 	clear(d.receipts)
 	*d = Delivery{receipts: d.receipts[:0]}
+}
+
+// Overdue reports whether Write would first record the reads again, however small the answer.
+func (d *Delivery) Overdue() bool { return d.receipts[0].Overdue() }
+
+// Latecomers are the overdue answers of a batch. They share one round for their second records.
+type Latecomers struct{ deliveries []*Delivery }
+
+// Add takes an answer that is yet to be written.
+func (l *Latecomers) Add(d *Delivery) { l.deliveries = append(l.deliveries, d) }
+
+// Record records their reads again. If that fails they stay overdue, and each Write tries for itself.
+func (l *Latecomers) Record(ctx context.Context, log DeliveryLog) {
+	var receipts []Receipt
+	for _, d := range l.deliveries {
+		receipts = append(receipts, d.receipts...)
+	}
+	//sim:probe answers shared a second record
+	if log.Late(ctx, receipts...) != nil {
+		return
+	}
+	for _, d := range l.deliveries {
+		receipts = receipts[copy(d.receipts, receipts):]
+	}
 }
 
 // An Announcement tells the sequencer, in one message, of the answers that a batch has written.

@@ -247,7 +247,8 @@ func (r *Reading) hear(answer submit.Answer, err error, submitted time.Time) {
 	r.tried, r.result, r.err = true, answer.Result, err
 	r.decided = answer.Decided
 	if !r.doubtful { // or an earlier record may be the one that counts
-		r.submitted = submitted
+		//sim:plant late-verdict-backdates-fetch insert answer.Placed = time.Now()
+		r.placedAt = later(submitted, answer.Placed)
 	}
 	r.round = time.Since(submitted)
 	if answer.Status == sequencer.Shed {

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"readgate"
@@ -23,16 +25,23 @@ type Receipt struct {
 	alone           bool              // the read is known to replace nothing
 	// needsProof is set if the read may help only once its client has shown that it took the answer.
 	needsProof bool
-	// The request came no earlier than arrived, and was recorded no earlier than submitted. Its last round took round.
-	arrived, submitted time.Time
-	round              time.Duration
-	reached            readgate.Position // by the time that it came; set only if it was held for long
+	// The request came no earlier than arrived, and its last record counts from placedAt. The first took round.
+	arrived, placedAt time.Time
+	round             time.Duration
+	reached           readgate.Position // by the time that it came; set only if it was held for long
 }
 
 // Overdue reports whether the answer can no longer count as given when the read was recorded.
-func (r *Receipt) Overdue() bool { return time.Since(r.submitted) > timing.PromptAnswer }
+func (r *Receipt) Overdue() bool { return time.Since(r.placedAt) > timing.PromptAnswer }
 
-// Late records some reads again, because their answers are still incomplete.
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// Late records some reads again, because their answers are still incomplete, and updates their receipts.
 //
 // A fetch usually counts as answered at its record's position, since its answer follows at
 // once. One that has waited, for the sequencer or for its client, must not: a commit that
@@ -45,12 +54,19 @@ func (g *Gateway) Late(ctx context.Context, receipts ...Receipt) error {
 		ops.Add(r.op(event.KindLate))
 	}
 	// A fault may hold up this round too. But where all rounds are slow, another would be no better.
-	for usual := receipts[0].round; ; {
+	usual := slices.MinFunc(receipts, func(a, b Receipt) int { return cmp.Compare(a.round, b.round) }).round
+	for {
 		submitted := time.Now()
-		err := g.Sequencer.SubmitAll(ctx, &ops, false)
-		took := time.Since(submitted)
-		if err != nil || took <= timing.PromptAnswer+usual*roundsVaryBy(ctx, took) {
+		if err := g.Sequencer.SubmitAll(ctx, &ops, false); err != nil {
 			return err
+		}
+		took := time.Since(submitted)
+		placed := later(ops.Answer(0).Placed, submitted.Add(min(took, usual*roundsVaryBy(ctx, took))))
+		if submitted.Add(took).Sub(placed) <= timing.PromptAnswer {
+			for i := range receipts {
+				receipts[i].placedAt = placed
+			}
+			return nil
 		}
 		usual = took
 	}

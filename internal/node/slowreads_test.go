@@ -46,6 +46,33 @@ func TestFetchesAreAnsweredInTimeOnSlowDisks(t *testing.T) {
 	}
 }
 
+func TestReadNeedsNoSecondRecordWhereRoundsAreSteadilyALittleSlow(t *testing.T) {
+	const takes = 80 * time.Millisecond
+	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
+		_, a, b := s.roles()
+		s.Run("owner put plan 0 => accepted v1")
+		overdue := func() bool {
+			_, receipt := s.fetch(a, agentsPlan)
+			return receipt.Overdue()
+		}
+		disks.set(takes, a, b)
+		if !overdue() {
+			s.t.Error("a round that is slower than the last passes for a usual one")
+		}
+		for range 5 {
+			if overdue() {
+				s.t.Error("a usual round calls for a second one, which could be no quicker")
+			}
+		}
+		disks.set(3*takes, a, b)
+		for range 3 {
+			if !overdue() {
+				s.t.Error("an answer counts as given long before it can be, should the leader be lost")
+			}
+		}
+	})
+}
+
 func TestSecondRecordThatDisksHoldUpIsRepeatedThoughTimeIsShort(t *testing.T) {
 	playOnDisks(t, 3, func(s *stage, disks *syncTimes) {
 		leader, a, b := s.roles()

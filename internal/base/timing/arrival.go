@@ -12,6 +12,6 @@ const (
 	DatingSlack = 250 * time.Microsecond
 	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
 	MaxBlindSpell = 100 * time.Millisecond
-	// PromptAnswer is how soon after its read was submitted an answer must be complete to need no second record.
+	// PromptAnswer is how soon after its read was placed an answer must be complete to need no second record.
 	PromptAnswer = 50 * time.Millisecond
 )

@@ -49,6 +49,9 @@ type Answer struct {
 	Barrier readgate.Position
 	// Resent is set if an earlier result may have been lost, and so the operation placed twice.
 	Resent bool
+	// Placed is the time from which the operation is taken to have its place in the order, at the earliest.
+	// It is zero if the operation was resent.
+	Placed time.Time
 }
 
 // A Client submits one node's operations to the leader, in batches and in order.
@@ -425,7 +428,7 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	answered := c.sent[0]
 	c.sent = slices.Delete(c.sent, 0, 1)
 	c.mu.Unlock()
-	c.dating.hear(v, answered.at)
+	placed := c.dating.hear(v, answered.at)
 	for j, w := range answered.waiters {
 		results := v.Results[:answered.counts[j]]
 		if v.Results = v.Results[len(results):]; w == nil {
@@ -433,6 +436,9 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 		}
 		if w.results, w.barrier = results, v.Barrier; w.failed != 0 {
 			c.Account(w.failed)
+		}
+		if !w.resent {
+			w.placed = placed
 		}
 		c.tellWatcher(w, v)
 		w.finish(nil)

@@ -37,10 +37,11 @@ type dating struct {
 	// The clock of term's leader was ahead of this one by between least and most, at the time measured.
 	term                  uint64
 	least, most, measured time.Duration
+	inRaft                time.Duration // how long the last batch took from its ordering to its verdicts
 }
 
-// hear takes the verdicts on a submission that was sent at a given time.
-func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
+// hear takes the verdicts on a submission that was sent at a given time, and returns their Answer.Placed.
+func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	now := time.Since(d.epoch)
 	least, most := v.Released-now, v.Received-sent.Sub(d.epoch)
 	d.mu.Lock()
@@ -59,6 +60,12 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) {
 		mark.Time = min(mark.Time-ahead, now)
 		d.timeline.Add(mark)
 	}
+	// This leader dates the batch by when it was stored, but the next would date it by when it was ordered.
+	// So the time between the two is allowed for only if it is usual, and short.
+	inRaft := v.Released - v.Stamp.Time
+	allowed := min(inRaft, d.inRaft, timing.PromptAnswer)
+	d.inRaft = inRaft
+	return d.epoch.Add(v.Stamp.Time + allowed - most)
 }
 
 func (d *dating) end() readgate.Position {

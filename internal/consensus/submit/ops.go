@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/core/event"
@@ -26,6 +27,7 @@ type Ops struct {
 	results []sequencer.Result
 	barrier readgate.Position
 	resent  bool
+	placed  time.Time
 	err     error
 }
 
@@ -45,7 +47,7 @@ func (o *Ops) Answer(i int) Answer {
 	if o.err != nil {
 		return Answer{}
 	}
-	return Answer{o.results[i], o.barrier, o.resent}
+	return Answer{o.results[i], o.barrier, o.resent, o.placed}
 }
 
 // Reset readies o for other operations.

@@ -29,7 +29,7 @@ const maxBatch = 64
 //
 //  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is being served.
 //  2. A batch that has other requests waits only for what they share: their round, the calls for
-//     their content, and their announcement. So one slow client holds up no other.
+//     their content, their second records, and their announcement. So one slow client holds up no other.
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
@@ -54,6 +54,8 @@ type work struct {
 	continued queue[*exchange] // the same, handed over by an earlier batch
 	fetching  queue[*exchange] // its content is on the way from another node
 	composed  queue[*exchange] // its answer is ready, and shows a read
+	overdue   queue[*exchange] // the same, but the read must first be recorded again
+	recorded  queue[*exchange] // that has been tried
 	written   queue[*exchange] // that has been written, and is to be announced
 	answered  queue[*exchange]
 }
@@ -101,15 +103,24 @@ func (b *batch) Serve() {
 			b.finish(x) // build the answer
 		}
 		b.handOverCleared()
+		for x := range b.recorded.drain() {
+			b.deliver(x)
+		}
 		for x := range b.composed.drain() {
-			b.turnTo(x)
-			x.deliver()
-			b.written.push(b.turnFrom(x))
+			if x.caller.Delivery.Overdue() && !x.unsent.begun {
+				b.overdue.push(x)
+			} else {
+				b.deliver(x)
+			}
 		}
 		b.announce()
 		for x := range b.answered.drain() {
 			b.turnTo(x)
 			x.conclude()
+		}
+		if !b.overdue.empty() {
+			b.recordAgain()
+			continue
 		}
 		if b.fetching.empty() {
 			break
@@ -194,6 +205,27 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	}
 }
 
+// recordAgain gives the overdue answers their second records, in one round. A round for each would add load just when rounds are slow.
+func (b *batch) recordAgain() {
+	var latecomers gateway.Latecomers
+	var first *exchange // to run out of time
+	for x := range b.overdue.drain() {
+		if first == nil || x.budget.deadline().Before(first.budget.deadline()) {
+			first = x
+		}
+		latecomers.Add(&x.caller.Delivery)
+		b.recorded.push(x)
+	}
+	latecomers.Record(first.budget.bare(), b.server.cfg.Gateway)
+}
+
+// deliver writes an answer that shows reads.
+func (b *batch) deliver(x *exchange) {
+	b.turnTo(x)
+	x.deliver()
+	b.written.push(b.turnFrom(x))
+}
+
 // announce tells the sequencer, in one message, of the reads whose answers have been written.
 // Only then do they let their sessions write.
 func (b *batch) announce() {
@@ -235,7 +267,7 @@ func (x *exchange) GoAlone() {
 
 func (w *work) idle() bool {
 	return w.ready.empty() && w.returning.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
-		w.fetching.empty() && w.composed.empty() && w.written.empty() && w.answered.empty()
+		w.fetching.empty() && w.composed.empty() && w.overdue.empty() && w.recorded.empty() && w.written.empty() && w.answered.empty()
 }
 
 // A queue is first in, first out. It keeps its memory.

@@ -37,6 +37,7 @@ var plants = map[string]int{
 	"blank-line-hides-pipelining":              1, // it does not look behind a blank line
 	"get-with-body-hides-pipelining":           2, // or behind a fetch's body
 	"paused-node-stale-write":                  1, // a request is dated by when the process reads it
+	"late-verdict-backdates-fetch":             1, // an answer's 50 ms count from its verdict, however late that was
 	"retry-forgets-first-copy":                 1, // a commit whose upload broke off does not date its retry
 	"stalled-answer-outlives-accept":           1, // an answer's last write may wait for its client
 	"kb10-node-dies-answering":                 1, // a fetch permits a write before its answer has been written

@@ -21,6 +21,7 @@ var probes = []string{
 	"delivery proved",
 	"answer taken back",
 	"last write held up",
+	"answers shared a second record",
 	"retry dated by its first copy",
 	"commit waited for earlier copies",
 	"fetch not yet in a sent set",
