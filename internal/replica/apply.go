@@ -197,7 +197,7 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	}
 	if rev.form == event.Staged {
 		now.staged, now.blob, now.bytes = true, rev.blob, int64(rev.bytes)
-		if r.store.stager.Orphans.Clear(rev.blob); !r.store.blobs.Has(rev.blob) {
+		if !r.has(rev.blob) {
 			r.miss(missingBlob{id: rev.blob, version: e.Position, bytes: int64(rev.bytes), due: time.Now().Add(repairAfter)})
 		}
 	}

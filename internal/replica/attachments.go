@@ -37,13 +37,12 @@ func (r *replica) attach(h *event.Header, e *event.Event) {
 	held := heldAttachment{decided: cluster.Stamp{Position: e.Position, Time: h.Time}}
 	if r.decode(e.Body, &held.Attachment) {
 		r.set(r.attachmentKey(held.Blob), wire.Marshal(&held))
-		r.store.stager.Orphans.Clear(held.Blob)
 		r.needAttachment(&held)
 	}
 }
 
 func (r *replica) needAttachment(held *heldAttachment) {
-	if !r.store.blobs.Has(held.Blob) {
+	if !r.has(held.Blob) {
 		r.miss(held.asMissing())
 	}
 }

@@ -180,6 +180,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 		more = stretch.More
 	}
 	s.publish(r)
+	s.stager.Orphans.SuspectAll()
 	return r, copied, nil
 }
 

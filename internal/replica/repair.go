@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"readgate"
 	"readgate/internal/base/wait"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
@@ -20,149 +21,141 @@ const (
 	// repairAfter leaves a blob that is on its way from a gateway time to arrive.
 	// It is also the pause after a first failure, which doubles up to maxRepairPause.
 	repairAfter, maxRepairPause = 100 * time.Millisecond, 2 * time.Second
-	repairWorkers               = 64
-	// repairBytes bounds the blobs on their way here, but for a single larger one.
-	// Commits' blobs, and the acknowledgements of them, wait behind those.
-	repairBytes = 1 << 20
+	// repairWorkers is how many replicas are repaired at once.
+	repairWorkers = 16
+	// One call fetches batchBytes of blobs. repairBytes bounds those on their way here, and unsyncedBytes those that
+	// are not yet on the disk, but for a single larger one. Commits' blobs, and the acknowledgements of them, wait behind both.
+	batchBytes, repairBytes, unsyncedBytes = 256 << 10, 1 << 20, 8 << 20
+	// minBlobBytes is what a blob counts for at least, so that those also bound their number.
+	minBlobBytes = 1 << 10
 )
 
-// A missingBlob starts a chain that the replica keeps, or is an attachment, and is not on this node.
-type missingBlob struct {
-	id      blob.ID
-	version readgate.Position // the one that names it
-	bytes   int64
-	// ended is the version that superseded the chain, or 0 while it is the shard's current one.
-	ended readgate.Position
-
-	due      time.Time     // for the next try
-	pause    time.Duration // before that
-	denied   bool          // by its sources, at the last try
-	reported bool          // the log says that no replica has it
-}
-
-func (r *replica) miss(b missingBlob) {
-	r.missing[b.id] = b
-	r.store.bells.repair.ring()
-	if earliest := r.earliestMissing.Load(); earliest == 0 || uint64(b.version) < earliest {
-		r.earliestMissing.Store(uint64(b.version))
-	}
-}
-
-// need notes that a chain's blob is missing, if it is.
-func (r *replica) need(ch *chain, ended readgate.Position) {
-	if ch.staged && !r.store.blobs.Has(ch.blob) {
-		r.miss(missingBlob{id: ch.blob, version: ch.links[0].version, bytes: ch.bytes, ended: ended})
-	}
-}
-
-// needHistory notes the missing blobs of the old versions that the database has.
-func (r *replica) needHistory() {
-	var old oldChain
-	r.scan(r.store.db, r.key(superseded), r.key(superseded+1), func(key, value []byte) bool {
-		if r.decode(value, &old) {
-			r.need(&old.chain, endOf(key))
-		}
-		return r.err == nil
-	})
-}
-
-// A repairJob is a missing blob and the replica that needs it.
-type repairJob struct {
-	*replica
-	missingBlob
-}
-
-// stillMissing forgets the missing blobs that have arrived, and adds those to fetch to jobs.
-func (r *replica) stillMissing(jobs []repairJob) []repairJob {
-	_ = r.with(func() { // a replica that has gone misses nothing
-		var earliest uint64
-		now, denied := time.Now(), true
-		for id, b := range r.missing {
-			if r.store.blobs.Has(id) {
-				delete(r.missing, id)
-				continue
-			}
-			if earliest == 0 || uint64(b.version) < earliest {
-				earliest = uint64(b.version)
-			}
-			if denied = denied && b.denied; now.After(b.due) {
-				jobs = append(jobs, repairJob{r, b})
-			}
-		}
-		r.earliestMissing.Store(earliest)
-		r.stranded.Store(earliest != 0 && denied)
-	})
-	return jobs
+// A repairer is the room that all of a node's fetches share.
+type repairer struct {
+	*Store
+	network, disk *semaphore.Weighted
 }
 
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
+// Replicas take turns, a page each, so that one which lacks a single blob never waits long.
 func (s *Store) repair(ctx context.Context) {
-	room := semaphore.NewWeighted(repairBytes)
-	for s.bells.repair.await(ctx) && wait.For(ctx, reviewEvery) {
+	p := repairer{s, semaphore.NewWeighted(repairBytes), semaphore.NewWeighted(unsyncedBytes)}
+	var searching atomic.Bool
+	for s.bells.repair.await(ctx) && (searching.Swap(false) || wait.For(ctx, reviewEvery)) {
 		if s.Directory.Map() == nil || s.lagging() {
 			s.bells.repair.ring()
 			continue // what it lacks may have been trimmed by the time it has caught up
 		}
-		var jobs []repairJob
+		var turns errgroup.Group
+		turns.SetLimit(repairWorkers)
 		for _, r := range s.replicas() {
 			if r.hasShelved.Load() {
 				s.bells.repair.ring()
 				r.unshelve()
 			}
-			if r.earliestMissing.Load() != 0 {
+			if r.countUnknownLosses(); r.earliestMissing.Load() != 0 {
 				s.bells.repair.ring() // so that it looks again, until none is missing
-				jobs = r.stillMissing(jobs)
+				turns.Go(func() error {
+					searching.CompareAndSwap(false, p.repairPage(ctx, r))
+					return nil
+				})
 			}
 		}
-		if s.LowDisk() {
+		if _ = turns.Wait(); s.LowDisk() { // no turn fails
 			wait.For(ctx, idleReviewEvery)
-			continue
-		}
-		// Current versions go first, and then those that will be kept the longest.
-		slices.SortFunc(jobs, func(a, b repairJob) int { return cmp.Compare(b.ended-1, a.ended-1) })
-		var fetches errgroup.Group
-		fetches.SetLimit(repairWorkers)
-		for _, job := range jobs {
-			if s.LowDisk() || ctx.Err() != nil {
-				break
-			}
-			fetches.Go(func() error { return s.repairBlob(ctx, job, room) })
-		}
-		if err := fetches.Wait(); err != nil {
-			s.Env.Logger.Debug("a body is still missing", "error", err)
 		}
 	}
 }
 
-// repairBlob fetches a blob once there is room for it on the network, and stores it.
-func (s *Store) repairBlob(ctx context.Context, job repairJob, room *semaphore.Weighted) error {
-	bytes := min(job.bytes, repairBytes)
-	if err := room.Acquire(ctx, bytes); err != nil {
+// repairPage fetches a replica's listed blobs that are due, and then a page of the unlisted. It reports whether it got to those.
+func (p repairer) repairPage(ctx context.Context, r *replica) (searched bool) {
+	due, search := r.reviewMissing()
+	if len(due) > 0 && p.fetchAll(ctx, r, due) {
+		_, search = r.reviewMissing()
+	}
+	if search = search && !p.LowDisk() && ctx.Err() == nil; search {
+		p.fetchAll(ctx, r, r.searchMissing())
+		r.reviewMissing()
+	}
+	return search
+}
+
+// fetchAll fetches blobs in batches, as there is room. It reports whether it got to them all.
+func (p repairer) fetchAll(ctx context.Context, r *replica, blobs []missingBlob) bool {
+	// Current versions go first, and then those that will be kept the longest.
+	slices.SortFunc(blobs, func(a, b missingBlob) int { return cmp.Compare(b.ended-1, a.ended-1) })
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	for len(blobs) > 0 {
+		var ids []blob.ID
+		var bytes int64
+		for ; len(blobs) > 0 && (ids == nil || bytes+blobs[0].bytes <= batchBytes); blobs = blobs[1:] {
+			ids, bytes = append(ids, blobs[0].id), bytes+max(blobs[0].bytes, minBlobBytes)
+		}
+		if p.LowDisk() || p.disk.Acquire(ctx, min(bytes, unsyncedBytes)) != nil {
+			return false
+		}
+		fetches.Go(func() {
+			defer p.disk.Release(min(bytes, unsyncedBytes))
+			if err := p.fetch(ctx, r, ids, bytes); err != nil {
+				p.Env.Logger.Debug("a body is still missing", "error", err)
+			}
+		})
+	}
+	return true
+}
+
+// fetch fetches one batch once there is room for it on the network, and stores it.
+func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes int64) error {
+	if err := p.network.Acquire(ctx, min(bytes, repairBytes)); err != nil {
 		return err
 	}
-	sources := s.router.Sources(job.number, false)
-	fetched, err := s.stager.Fetch(ctx, sources, job.id)
+	sources := p.router.Sources(r.number, false)
+	fetched, left, err := p.stager.Fetch(ctx, sources, ids, bytes)
+	p.network.Release(min(bytes, repairBytes))
+	partition := &p.Directory.Map().Partitions[r.number]
 	// Another node would be no better off with a blob that its sources lack.
-	if (err == nil || errors.Is(err, staging.ErrNoBlob)) && s.Directory.Map().Partitions[job.number].Incoming == s.Self.ID {
-		s.headway.advance()
-	}
-	if room.Release(bytes); err == nil {
-		err = s.keepFetched(ctx, fetched)
-	}
-	if err == nil {
-		return nil
-	}
-	if _, err := s.blobs.Get(job.id); err == nil {
-		return nil // the disk reads it again
-	}
-	down := s.down(job.number, sources)
 	denied := errors.Is(err, staging.ErrNoBlob)
+	if (len(fetched) > 0 || denied) && partition.Incoming == p.Self.ID {
+		p.headway.advance()
+	}
+	if len(fetched) > 0 {
+		//sim:probe blob repaired
+		if failure := p.stager.Keep(ctx, fetched); failure != nil {
+			left, denied, err = ids, false, failure
+		}
+		r.suspectUnwanted(ids)
+	}
+	left = slices.DeleteFunc(left, func(id blob.ID) bool {
+		_, err := p.blobs.Get(id)
+		return err == nil // the disk reads it again
+	})
 	// A majority that is down may be the one that stored it. A replica then goes on waiting, so that no move
 	// starts from its copy. A newcomer need not: its move began with half of the replicas, or with a whole one.
-	p := &s.Directory.Map().Partitions[job.number]
-	enough := (len(sources) > 0 || down == 0) && (2*down <= len(p.Replicas) || p.Incoming == s.Self.ID)
-	job.failed(denied && enough, denied && down == 0)
+	down := p.down(r.number, sources)
+	enough := (len(sources) > 0 || down == 0) && (2*down <= len(partition.Replicas) || partition.Incoming == p.Self.ID)
+	_ = r.with(func() { // a replica that has gone misses nothing
+		for _, id := range left {
+			r.failed(id, denied && enough, denied && down == 0)
+		}
+	})
 	return err
+}
+
+// suspectUnwanted leaves to the sweep those of some fetched blobs that were trimmed on their way, or whose replica has gone.
+func (r *replica) suspectUnwanted(ids []blob.ID) {
+	unwanted := ids
+	_ = r.with(func() {
+		unwanted = nil
+		for _, id := range ids {
+			if _, listed := r.missing[id]; !listed {
+				unwanted = append(unwanted, id)
+			}
+		}
+	})
+	for _, id := range unwanted {
+		r.store.stager.Orphans.Suspect(id)
+	}
 }
 
 // down counts a partition's replicas that are neither this node nor among some sources.
@@ -188,42 +181,27 @@ func (r *replica) unshelve() {
 	})
 }
 
-func (s *Store) keepFetched(ctx context.Context, fetched *staging.Blob) error {
-	stored := make(chan error, 1)
-	//sim:probe blob repaired
-	s.stager.Put(fetched, func(err error) { stored <- err })
-	select {
-	case err := <-stored:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // failed puts off the next try. It is told whether enough replicas are up and have all said that they lack
 // the blob, and whether none is down. Each trims history by itself, so an old version may
 // be gone for good. If one that is down may have it, it is shelved: that holds up no move, since the node may never be back.
-func (job repairJob) failed(denied, byAll bool) {
-	r := job.replica
-	_ = r.with(func() { // a replica that has gone misses nothing
-		b, missing := r.missing[job.id]
-		if !missing {
-			return
+func (r *replica) failed(id blob.ID, denied, byAll bool) {
+	b, missing := r.missing[id]
+	if !missing {
+		return
+	}
+	if denied && b.ended != 0 {
+		if delete(r.missing, id); !byAll {
+			r.shelved[id] = b
+			r.hasShelved.Store(true)
 		}
-		if denied && job.ended != 0 {
-			if delete(r.missing, b.id); !byAll {
-				r.shelved[b.id] = b
-				r.hasShelved.Store(true)
-			}
-			return
-		}
-		b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
-		var rev Revision
-		if byAll && b.ended == 0 && b.pause == maxRepairPause && !b.reported && r.revision(b.id.Shard, r.head(b.id.Shard), b.version, &rev) {
-			r.store.Env.Logger.Error("no replica has this shard's content; delete the shard with `readgate rm`, and then write it anew", "shard", rev.Shard)
-			b.reported = true
-		}
-		b.due, b.denied = time.Now().Add(b.pause), denied
-		r.missing[b.id] = b
-	})
+		return
+	}
+	b.pause = min(max(2*b.pause, repairAfter), maxRepairPause)
+	var rev Revision
+	if byAll && b.pause == maxRepairPause && !b.reported && r.revision(id.Shard, r.head(id.Shard), b.version, &rev) {
+		r.store.Env.Logger.Error("no replica has this shard's content; delete the shard with `readgate rm`, and then write it anew", "shard", rev.Shard)
+		b.reported = true
+	}
+	b.due, b.denied, b.deniedByAll = time.Now().Add(b.pause), denied, byAll
+	r.missing[id] = b
 }

@@ -27,6 +27,7 @@ import (
 type replica struct {
 	store  *Store
 	number int
+	claim  blob.Claim // what it leaves on its blobs
 
 	progress atomic.Pointer[progress]
 
@@ -52,6 +53,7 @@ type replica struct {
 	folders      [16]*recentFolder // by their IDs
 	missing      map[blob.ID]missingBlob
 	shelved      map[blob.ID]missingBlob // old versions that only a node which is down may have; see repair.go
+	unlisted     unlisted                // see missing.go
 	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
 	allKeysListed   bool             // see usedkeys.go
@@ -63,7 +65,7 @@ type replica struct {
 	saved atomic.Uint64
 	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
 	tenure atomic.Pointer[tenure]
-	// earliestMissing is no later than any version in missing, or 0 if that is empty.
+	// earliestMissing is no later than the version of any missing blob, or 0 if there is none.
 	earliestMissing atomic.Uint64
 	// hasShelved is set if shelved may not be empty.
 	hasShelved atomic.Bool
@@ -91,6 +93,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	if !r.get(r.key(checkpoints), &r.at) {
 		return nil, r.err
 	}
+	r.claim, r.unlisted.unknownLosses = s.newClaim(number), s.unknownLosses.Load()
 	r.progress.Store(&progress{index: r.at.index})
 	r.progress.Load().reach(r.at.stamp)
 	r.get(r.key(cutoffs), &r.cutoff)
@@ -100,7 +103,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.tombstones = newFilter(filterBytes), newFilter(filterBytes)
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
-	room := int(s.MemoryBytes / headShare / cluster.MaxPartitions / 2)
+	room := int(s.headBudget() / cluster.MaxPartitions / 2)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
 		var h head
 		if !r.decode(value, &h) {
@@ -316,6 +319,11 @@ func (r *replica) saveHeads() {
 // each delta that is not with its head costs a read as much as a whole blob from the disk.
 const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare = 2, 8, 3, 24, 16, 4
 
+// headBudget is the memory for all heads. They give way to the table of blobs, which cannot be evicted, down to a quarter of their share.
+func (s *Store) headBudget() int64 {
+	return max(s.MemoryBytes/headShare-s.blobs.MemoryBytes(), s.MemoryBytes/headShare/4)
+}
+
 // evict drops idle sessions from memory, and then whatever else is over the
 // replica's share of the budget. Nothing is dirty.
 func (r *replica) evict() {
@@ -329,7 +337,7 @@ func (r *replica) evict() {
 		return true
 	})
 	r.releaseLoaded()
-	budget := int(r.store.share(r.store.MemoryBytes / headShare))
+	budget := int(r.store.share(r.store.headBudget()))
 	if r.headBytes() <= budget {
 		return
 	}

@@ -21,9 +21,19 @@ const (
 // scrub reads every blob in turn, so that damage is found while the peers' copies are sound. It runs until ctx ends.
 func (s *Store) scrub(ctx context.Context) {
 	for wait.For(ctx, scrubRest) {
-		readBytes := 0
-		// Their order is random, so a node that often restarts leaves none out for ever.
-		for _, id := range s.blobs.IDs() {
+		// A pass begins anywhere, so a node that often restarts leaves none out for ever. It
+		// leaves new segments to the next, since on a busy node they come faster than it reads.
+		from, last := s.blobs.Anywhere()
+		s.scrubPass(ctx, from, last)
+		s.scrubPass(ctx, 0, from)
+	}
+}
+
+// scrubPass reads the segments after one cursor, up to another.
+func (s *Store) scrubPass(ctx context.Context, after, last blob.Cursor) {
+	readBytes := 0
+	for ids, at := s.blobs.List(after); at != 0 && at <= last && ctx.Err() == nil; ids, at = s.blobs.List(at) {
+		for _, id := range ids {
 			data, _ := s.blobs.Get(id) // the store reports what it finds
 			if readBytes += max(len(data), minScrubBytes); readBytes < scrubBytesPerSecond/4 {
 				continue
@@ -51,6 +61,20 @@ func (s *Store) lost(id blob.ID) {
 	}
 	s.losses.ids[id] = struct{}{}
 	s.bells.losses.ring()
+}
+
+// lostUnknown has every replica search for what it lacks. It does not block.
+func (s *Store) lostUnknown() {
+	s.unknownLosses.Add(1)
+	s.bells.repair.ring()
+}
+
+// countUnknownLosses does that for one replica, if there has been such a loss since it began to load.
+func (r *replica) countUnknownLosses() {
+	if count := r.store.unknownLosses.Load(); count != r.unlisted.unknownLosses {
+		r.unlisted.unknownLosses = count
+		_ = r.with(func() { r.leaveOut(tally{earliest: 1}) }) // a replica that has gone misses nothing
+	}
 }
 
 // countLosses tells the replicas of their lost blobs, until ctx ends.
@@ -103,7 +127,7 @@ func (r *replica) missIfKept(b missingBlob) bool {
 		return true
 	}
 	if r.get(r.attachmentKey(b.id), new(heldAttachment)) {
-		r.miss(b)
+		r.list(b)
 		return true
 	}
 	h := r.head(b.id.Shard)
@@ -111,7 +135,7 @@ func (r *replica) missIfKept(b missingBlob) bool {
 		return false
 	}
 	if r.revision(b.id.Shard, h, b.version, new(Revision)) {
-		r.miss(b)
+		r.list(b)
 	}
 	return true
 }

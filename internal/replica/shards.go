@@ -292,8 +292,7 @@ func (r *replica) blob(id blob.ID, buffer *[]byte) (data []byte, err error) {
 	}
 	err = ErrGone
 	_ = r.with(func() { // if the replica has gone, so has the blob
-		_, missing := r.missing[id]
-		if h := r.head(id.Shard); missing || h.staged && h.blob == id {
+		if h := r.head(id.Shard); r.mayLack(id) || h.staged && h.blob == id {
 			err = route.ErrBehind
 		}
 	})

@@ -14,7 +14,7 @@
 //	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
-//	placing       copy.go, repair.go, scrub.go
+//	placing       copy.go, missing.go, repair.go, scrub.go
 //	collecting    collect.go, prune.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
@@ -104,6 +104,9 @@ type Store struct {
 	headway headway
 	holds   holds
 	losses  losses
+	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
+	unknownLosses atomic.Int64
+	claims        [cluster.MaxPartitions]blob.Claim // the last of each partition; see sweep.go
 
 	running context.Context // until Stop
 	stop    context.CancelFunc
@@ -162,7 +165,8 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.blobs, err = blob.Open(blob.Options{
-		FS: cfg.Env.FS, Dir: cfg.Env.In(BlobsDir).Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, Lost: s.lost, SegmentBytes: cfg.SegmentBytes,
+		FS: cfg.Env.FS, Dir: cfg.Env.In(BlobsDir).Dir, Logger: cfg.Env.Logger, Fatal: cfg.Env.Fatal, SegmentBytes: cfg.SegmentBytes,
+		Lost: s.lost, LostUnknown: s.lostUnknown,
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
@@ -341,7 +345,8 @@ func (s *Store) Usage() Usage {
 			u.Partitions++
 			u.SessionBytes += r.at.sessionBytes
 			u.HistoryBytes += r.at.historyBytes
-			u.MissingBlobs += len(r.missing)
+			blobs, _ := r.lacking()
+			u.MissingBlobs += int(blobs)
 		})
 	}
 	return u

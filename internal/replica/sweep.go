@@ -28,8 +28,8 @@ func (s *Store) sweep(ctx context.Context) {
 			now = s.Directory.Stamp().Time
 		}
 		//sim:plant early-sweep insert now += 2 * timing.CommitLifetime
-		taken := s.stager.Orphans.Take(s.blobs, now-2*timing.CommitLifetime)
-		if s.stager.Orphans.Due(now - 2*timing.CommitLifetime) {
+		taken, more := s.stager.Orphans.Take(s.blobs, now-2*timing.CommitLifetime, func(id blob.ID) bool { return s.cleared(m, id) })
+		if more {
 			s.bells.sweep.ring()
 		}
 		for _, ids := range byShard(taken) {
@@ -38,6 +38,23 @@ func (s *Store) sweep(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// cleared reports whether the sweep can leave a blob alone without a search of the database: it has gone, or its replica has
+// claimed it, or that is still to be copied. A replica deletes its own blobs, and all are suspected again when one comes or goes.
+func (s *Store) cleared(m *cluster.Map, id blob.ID) bool {
+	partition := m.PartitionOf(id.Shard)
+	claim, stored := s.blobs.ClaimOf(id)
+	if r := s.live.Load()[partition]; r != nil {
+		return !stored || claim == r.claim
+	}
+	return !stored || m.Partitions[partition].Holds(s.Self.ID)
+}
+
+// newClaim returns the claim for a partition's next replica. Should that repeat one that is still on a blob, the blob stays until a restart.
+func (s *Store) newClaim(partition int) blob.Claim {
+	s.claims[partition] = s.claims[partition]%blob.MaxClaim + 1
+	return s.claims[partition]
 }
 
 func (s *Store) noteDisk() {

@@ -25,7 +25,7 @@ func (s *Store) warmAll(ctx context.Context) {
 func (s *Store) warm(r *replica) {
 	var shard readgate.ID
 	var stored chain // all of the shard's revisions, those of its history too
-	room := int(s.share(s.MemoryBytes / headShare / 2))
+	room := int(s.share(s.headBudget() / 2))
 	adopt := func() (more bool) {
 		_ = r.with(func() { // if it has gone, so has the need
 			if h := r.heads.get(shard); h != nil {

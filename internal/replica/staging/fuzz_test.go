@@ -6,4 +6,6 @@ import (
 	"readgate/internal/net/wire/wiretest"
 )
 
-func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(Blob), new(ack)) }
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f, new(Blob), new(ack), new(fetchRequest), new(fetched))
+}

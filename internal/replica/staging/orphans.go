@@ -1,8 +1,6 @@
 package staging
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,69 +8,76 @@ import (
 	"readgate/internal/storage/blob"
 )
 
-// maxTaken bounds the blobs in one pass of the sweep.
-const maxTaken = 4000
+// One pass of the sweep looks at maxLooked blobs at most, and takes maxTaken of them.
+const maxLooked, maxTaken = 32_000, 4000
 
 // Orphans lists the blobs that perhaps no revision names. Each blob is on it from when
-// it is stored until one does, and again whenever revisions have gone wholesale.
+// it is stored until it is too old for a commit to name, and again whenever revisions have gone wholesale.
 type Orphans struct {
-	mu       sync.Mutex
-	suspects map[blob.ID]struct{}
-	queue    []blob.ID // the suspects, and some that have been cleared
+	mu    sync.Mutex
+	queue []blob.ID
 
-	// Once all is set, the sweep lists every blob as unchecked. It does that without
-	// the lock, for which applying the log waits.
+	// Once all is set, the sweep walks through the store, a segment at a time. Only its goroutine uses the rest.
 	all       atomic.Bool
-	unchecked []blob.ID // oldest first
+	walked    blob.Cursor // zero unless a walk is under way
+	unchecked []blob.ID   // what is left of that segment
 }
 
 // Suspect puts a blob on the list.
 func (o *Orphans) Suspect(id blob.ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.queue, o.suspects[id] = append(o.queue, id), struct{}{}
-}
-
-// Clear spares the sweep a search of the database for a blob that a revision names.
-func (o *Orphans) Clear(id blob.ID) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	delete(o.suspects, id)
+	o.queue = append(o.queue, id)
 }
 
 // SuspectAll puts every stored blob on the list.
 func (o *Orphans) SuspectAll() { o.all.Store(true) }
 
-// Take returns some blobs that were born before a log time.
-func (o *Orphans) Take(blobs *blob.Store, bornBefore time.Duration) (taken []blob.ID) {
-	due := func(ids []blob.ID) bool { return startsBefore(ids, bornBefore) }
-	if !due(o.unchecked) && o.all.Swap(false) {
-		o.unchecked = blobs.IDs()
-		slices.SortFunc(o.unchecked, func(a, b blob.ID) int { return cmp.Compare(a.Born, b.Born) })
-	}
-	for ; len(taken) < maxTaken && due(o.unchecked); o.unchecked = o.unchecked[1:] {
-		taken = append(taken, o.unchecked[0])
-	}
-	if len(o.unchecked) == 0 {
-		o.unchecked = nil // which frees the list
-	}
-
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for n := len(taken); n < maxTaken && due(o.queue); n, o.queue = n+1, o.queue[1:] {
-		if _, suspected := o.suspects[o.queue[0]]; suspected {
-			taken = append(taken, o.queue[0])
-			delete(o.suspects, o.queue[0])
+// Take returns some blobs that were born before a log time, leaving out for good those that are cleared.
+// It reports whether there are more.
+func (o *Orphans) Take(blobs *blob.Store, bornBefore time.Duration, cleared func(blob.ID) bool) (taken []blob.ID, more bool) {
+	// They take turns, so that neither a long walk nor a long queue holds up the other.
+	for _, next := range []func() (blob.ID, bool){
+		func() (blob.ID, bool) { return o.nextQueued(bornBefore) },
+		func() (blob.ID, bool) { return o.nextStored(blobs) },
+	} {
+		for looked, before := 0, len(taken); ; looked++ {
+			if looked == maxLooked || len(taken)-before == maxTaken {
+				more = true
+				break
+			}
+			id, ok := next()
+			if !ok {
+				break
+			}
+			switch {
+			case cleared(id):
+			case id.Born < bornBefore:
+				taken = append(taken, id)
+			default:
+				o.Suspect(id)
+			}
 		}
 	}
-	return taken
+	return taken, more
 }
 
-// Due reports whether Take would go on with more blobs. Only its goroutine may ask.
-func (o *Orphans) Due(bornBefore time.Duration) bool {
+func (o *Orphans) nextQueued(bornBefore time.Duration) (id blob.ID, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return startsBefore(o.unchecked, bornBefore) || startsBefore(o.queue, bornBefore)
+	if ok = len(o.queue) > 0 && o.queue[0].Born < bornBefore; ok {
+		id, o.queue = o.queue[0], o.queue[1:]
+	}
+	return id, ok
 }
 
-func startsBefore(ids []blob.ID, born time.Duration) bool { return len(ids) > 0 && ids[0].Born < born }
+func (o *Orphans) nextStored(blobs *blob.Store) (id blob.ID, ok bool) {
+	for len(o.unchecked) == 0 {
+		if o.walked == 0 && !o.all.Swap(false) {
+			return id, false
+		}
+		o.unchecked, o.walked = blobs.List(o.walked)
+	}
+	id, o.unchecked = o.unchecked[0], o.unchecked[1:]
+	return id, true
+}

@@ -89,27 +89,20 @@ func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.incarnation) }
 // New registers the stager's handlers.
 func New(cfg Config) *Stager {
 	s := &Stager{Config: cfg}
-	s.Orphans.suspects = map[blob.ID]struct{}{}
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *Blob, answer func(wire.Message, error)) {
-		s.Put(b, func(err error) { answer(&ack{s.Self.Incarnation}, err) })
+		s.put(b, func(err error) { answer(&ack{s.Self.Incarnation}, err) })
 	})
 	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {
 		if !s.Blobs.Await(*id, func(err error) { answer(&ack{s.Self.Incarnation}, err) }) {
 			answer(nil, errNotStaged)
 		}
 	})
-	rpc.OnCall(s.RPC, rpc.Blob, func(_ context.Context, id *blob.ID) (*Blob, error) {
-		data, err := s.Blobs.Get(*id)
-		if errors.Is(err, blob.ErrNotFound) {
-			err = ErrNoBlob
-		}
-		return &Blob{*id, data}, err
-	})
+	rpc.OnCall(s.RPC, rpc.Blob, s.serveFetch)
 	return s
 }
 
-// Put stores a blob on this node, as an orphan until a revision names it.
-func (s *Stager) Put(b *Blob, done func(error)) {
+// put stores a blob on this node, as an orphan until a revision names it.
+func (s *Stager) put(b *Blob, done func(error)) {
 	if s.LowDisk() {
 		done(errLowDisk)
 		return
@@ -228,19 +221,4 @@ func (st *upload) incarnations() (incarnations []uint64) {
 		}
 	}
 	return incarnations
-}
-
-// Fetch returns a blob from the first source that has it.
-func (s *Stager) Fetch(ctx context.Context, sources []string, id blob.ID) (*Blob, error) {
-	failure := error(ErrNoBlob)
-	for _, address := range sources {
-		fetched := new(Blob)
-		switch err := s.RPC.CallWatched(ctx, address, rpc.Blob, &id, fetched); {
-		case err == nil:
-			return fetched, nil
-		case !errors.Is(err, ErrNoBlob):
-			failure = err
-		}
-	}
-	return nil, failure
 }

@@ -12,6 +12,8 @@ const (
 	// enough not to delay puts, large enough to outrun them.
 	minStepBytes = 128 << 10
 	maxStepBytes = 8 << 20
+	// A step's blobs lie among garbage, within about prefetchSteps times its size.
+	prefetchSteps = 4
 
 	// The free bytes over freeShare are room for garbage, until nothing has been put for quietAfter.
 	freeShare, quietAfter = 4, 30 * time.Second
@@ -118,10 +120,11 @@ func (c *compactor) evacuate(seg *segment) (err error) {
 // step copies the first few of entries and returns the others.
 func (c *compactor) step(seg *segment, entries []entry) (rest []entry, err error) {
 	var copies []*write
+	c.prefetch(seg, int64(entries[0].offset), min(seg.fileBytes, int64(entries[0].offset)+prefetchSteps*c.stepBytes))
 	for c.buf = c.buf[:0]; len(entries) > 0 && int64(len(c.buf)) < c.stepBytes; entries = entries[1:] {
 		e, start := entries[0], len(c.buf)
 		c.buf = slices.Grow(c.buf, int(e.recordBytes()))[:start+int(e.recordBytes())]
-		data, err := c.read(seg, e, c.buf[start:], false)
+		data, err := c.read(seg, e, c.buf[start:], waiting)
 		if err == nil {
 			copies = append(copies, &write{id: e.id, data: data, from: location{seg.number, e.extent}})
 		} else if !errors.Is(err, ErrNotFound) {
@@ -135,24 +138,6 @@ func (s *Store) bytesPut() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.putBytes
-}
-
-// liveEntries lists the blobs that the map places in seg.
-func (s *Store) liveEntries(seg *segment) []entry {
-	entries, _, err := s.dir.readIndex(seg.name)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil {
-		// The map knows too, but walking it holds the lock for much longer.
-		for id, at := range s.blobs {
-			if at.segment == seg.number {
-				entries = append(entries, entry{id, at.extent})
-			}
-		}
-	}
-	return slices.DeleteFunc(entries, func(e entry) bool {
-		return s.blobs[e.id] != location{seg.number, e.extent}
-	})
 }
 
 // copy has the writer append copies, and waits until they are synced.
@@ -193,6 +178,8 @@ func (s *Store) retire(seg *segment) error {
 	}
 	s.mu.Lock()
 	delete(s.segments, seg.number)
+	file := s.takeFile(seg)
+	seg.entries = nil
 	s.sealedBytes -= seg.fileBytes
 	_, faulty := s.faulty[seg.number]
 	delete(s.faulty, seg.number)
@@ -202,7 +189,7 @@ func (s *Store) retire(seg *segment) error {
 		s.spares = append(s.spares, seg)
 	}
 	s.mu.Unlock()
-	if reuse {
+	if file.release(); reuse {
 		return nil
 	}
 	return s.dir.remove(seg)

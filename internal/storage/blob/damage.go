@@ -7,47 +7,45 @@ import "errors"
 // does not vouch for it, and does not compact its segment.
 
 // read reads a blob into buf. It fails with ErrNotFound if the blob is damaged or unreadable.
-func (s *Store) read(seg *segment, e entry, buf []byte, cachedOnly bool) ([]byte, error) {
-	data, err := seg.read(e, buf, cachedOnly)
-	damaged := errors.Is(err, errDamaged)
-	if err == nil || errors.Is(err, ErrWouldWait) || s.opts.Sequential && !damaged {
+func (s *Store) read(seg *segment, e entry, buf []byte, p patience) ([]byte, error) {
+	id, data, err := s.readRecord(seg, e.extent, buf, p)
+	if err == nil && id != e.id {
+		data, err = nil, errDamaged
+	}
+	if err == nil || errors.Is(err, ErrWouldWait) || s.opts.Sequential && !errors.Is(err, errDamaged) {
 		return data, err
 	}
-	if !s.condemn(e.id, location{seg.number, e.extent}, damaged) {
-		return nil, ErrNotFound
-	}
-	if damaged {
-		s.opts.Logger.Warn("dropping a damaged blob", "segment", seg.stem(), "offset", e.offset)
-	} else {
-		s.opts.Logger.Warn("cannot read a blob", "segment", seg.stem(), "offset", e.offset, "error", err)
-	}
-	if s.opts.Lost != nil {
+	if s.condemn(digestOf(e.id), seg, e.extent, err) && s.opts.Lost != nil {
 		s.opts.Lost(e.id)
 	}
 	return nil, ErrNotFound
 }
 
-// condemn drops or marks the blob at a location, and reports whether that is news.
-func (s *Store) condemn(id ID, at location, damaged bool) bool {
+// condemn drops or marks a blob whose read has failed, and reports whether that is news.
+func (s *Store) condemn(key digest, seg *segment, at extent, why error) bool {
+	damaged := errors.Is(why, errDamaged)
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.blobs[id] != at, !damaged && s.unreadable[id]:
-		return false
-	case damaged:
-		s.drop(id)
-	default:
-		s.unreadable[id] = true
-		s.faulty[at.segment]++
+	news := s.blobs[key].location() == location{seg.number, at} && (damaged || !s.unreadable[key])
+	if news && damaged {
+		s.drop(key)
+	} else if news {
+		s.unreadable[key] = true
+		s.faulty[seg.number]++
 	}
-	return true
+	s.mu.Unlock()
+	if news && damaged {
+		s.opts.Logger.Warn("dropping a damaged blob", "segment", seg.stem(), "offset", at.offset)
+	} else if news {
+		s.opts.Logger.Warn("cannot read a blob", "segment", seg.stem(), "offset", at.offset, "error", why)
+	}
+	return news
 }
 
 // acquit takes the mark off a blob, if it has one. It requires s.mu.
-func (s *Store) acquit(id ID) {
-	if s.unreadable[id] {
-		delete(s.unreadable, id)
-		seg := s.segments[s.blobs[id].segment]
+func (s *Store) acquit(key digest) {
+	if s.unreadable[key] {
+		delete(s.unreadable, key)
+		seg := s.segments[s.blobs[key].segment]
 		if s.faulty[seg.number]--; seg.sealed {
 			s.wakeCompactor(seg)
 		}
@@ -55,7 +53,7 @@ func (s *Store) acquit(id ID) {
 }
 
 // sound reports whether a blob is stored, and not known to be unreadable. It requires s.mu.
-func (s *Store) sound(id ID) bool {
-	_, stored := s.blobs[id]
-	return stored && !s.unreadable[id]
+func (s *Store) sound(key digest) bool {
+	_, stored := s.blobs[key]
+	return stored && !s.unreadable[key]
 }

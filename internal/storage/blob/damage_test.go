@@ -22,15 +22,17 @@ type badDisk struct {
 	mu      sync.Mutex
 	failing bool
 	lost    []ID
+	// indexFails is cleared to spare the index. With both failing, a blob that nobody asks for is lost with its ID.
+	indexFails, lostUnknown bool
 }
 
 // newBadDisk stores 100 blobs, of which the first few are in the segment that fails.
 func newBadDisk(t *testing.T) *badDisk {
-	d := &badDisk{fs: vfs.NewMem()}
+	d := &badDisk{fs: vfs.NewMem(), indexFails: true}
 	failReads := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.failing && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "v1-0000000000000001") {
+		if d.failing && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "v1-0000000000000001") && (d.indexFails || !strings.HasSuffix(op.Path, indexSuffix)) {
 			return syscall.EIO
 		}
 		return nil
@@ -42,6 +44,11 @@ func newBadDisk(t *testing.T) *badDisk {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			d.lost = append(d.lost, id)
+		},
+		LostUnknown: func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.lostUnknown = true
 		},
 	})
 	check(t, err)
@@ -78,17 +85,23 @@ func (d *badDisk) expectLost(t *testing.T, n int) {
 }
 
 func TestAnUnreadableBlobIsReportedAndCanBePutAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d := newBadDisk(t)
-		bad := files(t, d.fs, segmentSuffix)[0]
-		d.keepOnly(1)
-		d.expectLost(t, 1)
-		put(t, d.Store, 1, 2)
-		time.Sleep(time.Minute)
-		if !holds(t, d.Store, testID(1)) || slices.Contains(files(t, d.fs, segmentSuffix), bad) {
-			t.Errorf("after the repair the blob is held: %v; the files are %v", d.Has(testID(1)), files(t, d.fs, segmentSuffix))
-		}
-	})
+	for _, indexFails := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newBadDisk(t)
+			d.indexFails = indexFails
+			bad := files(t, d.fs, segmentSuffix)[0]
+			if d.keepOnly(1); !indexFails {
+				d.expectLost(t, 1)
+			} else if synctest.Wait(); d.Has(testID(1)) || !d.lostUnknown {
+				t.Fatalf("the blob is vouched for: %v; a loss was reported: %v", d.Has(testID(1)), d.lostUnknown)
+			}
+			put(t, d.Store, 1, 2)
+			time.Sleep(time.Minute)
+			if !holds(t, d.Store, testID(1)) || slices.Contains(files(t, d.fs, segmentSuffix), bad) {
+				t.Errorf("after the repair the blob is held: %v; the files are %v", d.Has(testID(1)), files(t, d.fs, segmentSuffix))
+			}
+		})
+	}
 }
 
 func TestOpenGetsPastAnUnreadableIndexAndElseReportsTheDisksError(t *testing.T) {

@@ -25,20 +25,21 @@ const (
 )
 
 type name struct {
-	number uint64
+	number uint32
 	salt   uint32
 }
 
 func (n name) stem() string { return fmt.Sprintf(stemFormat, n.number, n.salt) }
 
-// A segment is one open file of records.
+// A segment is one file of records.
 type segment struct {
 	name
-	file    vfs.File
-	readers sync.WaitGroup // the calls of Get that are reading file
+	readers sync.WaitGroup // see Store.enter
 
 	// Guarded by Store.mu.
-	sealed     bool // nothing more will be appended
+	file       *sharedFile // nil unless it is kept open
+	entries    []entry     // its records, or nil if they are left to its index file
+	sealed     bool        // nothing more will be appended
 	fileBytes  int64
 	indexBytes int64
 	liveBytes  int64 // of the records that Store.blobs points to
@@ -46,29 +47,23 @@ type segment struct {
 
 func (s *segment) density() float64 { return float64(s.liveBytes) / float64(s.fileBytes+1) }
 
-// read returns e's blob, inside buf, which has the length of its record.
-func (s *segment) read(e entry, buf []byte, cachedOnly bool) ([]byte, error) {
-	n, err := len(buf), errors.ErrUnsupported
-	if cachedOnly {
-		err = readCached(s.file, buf, e.offset)
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		n, err = s.file.ReadAt(buf, int64(e.offset))
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	id, data, ok := parseRecord(buf[:n], s.salt)
-	if !ok || id != e.id {
-		return nil, errDamaged
-	}
-	return data, nil
-}
-
 // A directory does the store's operations on whole files.
 type directory struct {
 	fs   vfs.FS
 	path string
+	// readAhead is for a log. Other blobs are read at random, and the kernel's guesses would triple what the disk has to read.
+	readAhead bool
+}
+
+func (d directory) openOptions() []vfs.OpenOption {
+	if d.readAhead {
+		return nil
+	}
+	return []vfs.OpenOption{vfs.RandomReadsOption}
+}
+
+func (d directory) openSegment(n name) (vfs.File, error) {
+	return d.fs.Open(d.file(n, segmentSuffix), d.openOptions()...)
 }
 
 func (d directory) file(n name, suffix string) string { return d.fs.PathJoin(d.path, n.stem()+suffix) }
@@ -107,22 +102,13 @@ func (d directory) open() (names []name, err error) {
 	return names, d.sync()
 }
 
-// recover opens a segment from an earlier run and lists its records.
+// recover lists the records of a segment from an earlier run.
 func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, err error) {
-	f, err := d.fs.OpenReadWrite(d.file(n, segmentSuffix), vfs.WriteCategoryUnspecified)
+	info, err := d.fs.Stat(d.file(n, segmentSuffix))
 	if err != nil {
 		return nil, nil, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, f.Close())
-		}
-	}()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, nil, err
-	}
-	seg := &segment{name: n, file: f, fileBytes: info.Size()}
+	seg := &segment{name: n, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
 	if errors.Is(err, errDamaged) || errors.Is(err, syscall.EIO) {
 		entries, err = d.rebuildIndex(seg, newest)
@@ -131,12 +117,17 @@ func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, er
 }
 
 func (d directory) rebuildIndex(seg *segment, newest bool) (entries []entry, err error) {
-	contents, err := readAll(seg.file)
+	f, err := d.fs.OpenReadWrite(d.file(seg.name, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	contents, err := readAll(f)
 	if err != nil {
 		return nil, err
 	}
 	if entries = scan(contents, seg.salt); newest && len(entries) > 0 {
-		if err := seg.secureEnd(contents, entries[len(entries)-1].extent); err != nil {
+		if err := secureEnd(f, contents, entries[len(entries)-1].extent); err != nil {
 			return nil, err
 		}
 	}
@@ -147,38 +138,35 @@ func (d directory) rebuildIndex(seg *segment, newest bool) (entries []entry, err
 // secureEnd makes the last group durable, before Has or a repeated Put vouches for it.
 // Its process may have died before the sync, or because the sync failed. Syncing again
 // is then not enough: Linux still serves such pages, but counts them as written.
-func (s *segment) secureEnd(contents []byte, last extent) error {
+func secureEnd(f vfs.File, contents []byte, last extent) error {
 	from := max(0, int64(last.offset)-maxGroupBytes-maxGroupPaddingBytes)
-	if _, err := s.file.WriteAt(contents[from:last.end()], from); err != nil {
+	if _, err := f.WriteAt(contents[from:last.end()], from); err != nil {
 		return err
 	}
-	return s.file.SyncData()
+	return f.SyncData()
 }
 
 // create starts a segment, in the file of spare unless that is nil.
-func (d directory) create(number uint64, spare *segment) (*segment, error) {
+func (d directory) create(number uint32, spare *segment) (*segment, vfs.File, error) {
 	seg := &segment{name: name{number, rand.Uint32()}}
 	path := d.file(seg.name, segmentSuffix)
 	if spare != nil {
 		seg.fileBytes = spare.fileBytes
-		if err := errors.Join(spare.file.Close(), d.fs.Rename(d.file(spare.name, segmentSuffix), path)); err != nil {
-			return nil, err
+		if err := d.fs.Rename(d.file(spare.name, segmentSuffix), path); err != nil {
+			return nil, nil, err
 		}
 	}
-	f, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	f, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified, d.openOptions()...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := d.sync(); err != nil {
-		return nil, errors.Join(err, f.Close())
+		return nil, nil, errors.Join(err, f.Close())
 	}
-	seg.file = f
-	return seg, nil
+	return seg, f, nil
 }
 
-func (d directory) remove(seg *segment) error {
-	return errors.Join(seg.file.Close(), d.fs.Remove(d.file(seg.name, segmentSuffix)))
-}
+func (d directory) remove(seg *segment) error { return d.fs.Remove(d.file(seg.name, segmentSuffix)) }
 
 // writeIndex requires that the records it lists are synced. It does not sync
 // the directory: an index that is lost is rebuilt.

@@ -6,7 +6,7 @@
 // loses only the blobs that it touches. A Delete is not durable: Open may bring
 // deleted blobs back, and the caller sweeps them again.
 //
-// Blobs are appended to segment files and found through a map in memory. Two
+// Blobs are appended to segment files and found through a table in memory (table.go). Two
 // goroutines do all the writing: the writer (writer.go) appends and syncs in
 // groups, and the compactor (compact.go) empties the sparsest segments through it.
 package blob
@@ -16,8 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -58,37 +56,33 @@ type Options struct {
 	// Lost, if set, is told of each blob that turns out to be damaged or unreadable,
 	// whoever finds it. It must not block.
 	Lost func(ID)
+	// LostUnknown, if set, is called in its place when the blobs' IDs have been lost with them.
+	LostUnknown func()
 	// SegmentBytes is the size at which a segment is sealed; zero means 32 MiB.
 	// The store takes 1.5 times its live bytes, or 3 times while there is room, and up to SlackSegments more.
 	SegmentBytes int64
 	// Sequential suits a log, whose one writer waits for each Put, and which deletes
 	// its oldest blobs first. A sync is then never put off, a blob is never moved,
-	// and Get returns the disk's errors as they are.
+	// Get returns the disk's errors as they are, and IDs needs no disk.
 	Sequential bool
-}
-
-// A location is where a blob's record is. It holds no pointer, so the garbage
-// collector does not walk the map of them.
-type location struct {
-	segment uint64
-	extent
 }
 
 // A Store is the blobs in one directory. It is safe for concurrent use.
 type Store struct {
 	opts Options
 	dir  directory
-	// running counts the writer, the compactor and the calls of Get.
+	// running counts the writer, the compactor and the readers.
 	running sync.WaitGroup
 
-	mu    sync.Mutex      // guards what follows; never held across I/O or a callback
-	blobs map[ID]location // only what is synced
+	mu    sync.Mutex // guards what follows; never held across I/O or a callback
+	blobs table      // only what is synced
 	// unreadable marks those of them that the disk has refused to read; see damage.go.
-	unreadable map[ID]bool
+	unreadable map[digest]bool
 	// faulty has the segments that have had any, and the number that each has now.
-	faulty map[uint64]int
+	faulty map[uint32]int
 	// segments holds every segment that a location may name.
-	segments map[uint64]*segment
+	segments map[uint32]*segment
+	open     []*segment // those that have a file
 	spares   []*segment // emptied, for the writer to overwrite
 
 	queue        []*write
@@ -114,17 +108,17 @@ func Open(opts Options) (*Store, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		opts:       opts,
-		dir:        directory{opts.FS, opts.Dir},
-		blobs:      map[ID]location{},
-		unreadable: map[ID]bool{},
-		faulty:     map[uint64]int{},
-		segments:   map[uint64]*segment{},
+		dir:        directory{opts.FS, opts.Dir, opts.Sequential},
+		blobs:      table{},
+		unreadable: map[digest]bool{},
+		faulty:     map[uint32]int{},
+		segments:   map[uint32]*segment{},
 		unsynced:   map[ID]*write{},
 	}
 	s.writable.L, s.compactable.L = &s.mu, &s.mu
 	last, err := s.load()
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("blob: open %s: %w", opts.Dir, err), s.closeFiles())
+		return nil, fmt.Errorf("blob: open %s: %w", opts.Dir, err)
 	}
 	w := &writer{Store: s, lastNumber: last}
 	s.running.Go(func() { s.fail(w.run()) })
@@ -132,10 +126,10 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
-// load fills the map from the directory and returns the last segment's number.
+// load fills the table from the directory and returns the last segment's number.
 // Segments load oldest first, so of two copies of a blob the newer wins: the
 // older may be the damaged one that it replaced.
-func (s *Store) load() (last uint64, err error) {
+func (s *Store) load() (last uint32, err error) {
 	names, err := s.dir.open()
 	if err != nil {
 		return 0, err
@@ -147,8 +141,9 @@ func (s *Store) load() (last uint64, err error) {
 		}
 		s.segments[seg.number] = seg
 		for _, e := range entries {
-			s.place(e.id, location{seg.number, e.extent})
+			s.place(digestOf(e.id), location{seg.number, e.extent})
 		}
+		seg.entries = entries
 		s.markSealed(seg)
 		last = seg.number
 	}
@@ -169,7 +164,7 @@ func (s *Store) Put(id ID, data []byte, done func(error)) {
 func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stored := s.sound(id)
+	stored := s.sound(digestOf(id))
 	switch {
 	case s.err != nil:
 		return false, s.err
@@ -199,7 +194,7 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 // no such blob it reports false, and does not call done.
 func (s *Store) Await(id ID, done func(error)) bool {
 	s.mu.Lock()
-	stored := s.sound(id)
+	stored := s.sound(digestOf(id))
 	w, err := s.unsynced[id], s.err
 	waits := err == nil && !stored && w != nil && !w.deleted
 	if waits {
@@ -213,44 +208,11 @@ func (s *Store) Await(id ID, done func(error)) bool {
 	return stored || waits
 }
 
-// Get returns a blob in memory that is the caller's. A blob that turns out to
-// be damaged or unreadable is reported as ErrNotFound, and can be put again.
-func (s *Store) Get(id ID) ([]byte, error) { return s.get(id, new([]byte), false) }
-
-// GetCached is Get with the result inside *buf, which it replaces if that is too small.
-// It fails with ErrWouldWait if the system says that the blob would have to come from the disk.
-func (s *Store) GetCached(id ID, buf *[]byte) ([]byte, error) { return s.get(id, buf, true) }
-
-func (s *Store) get(id ID, buf *[]byte, cachedOnly bool) ([]byte, error) {
-	s.mu.Lock()
-	at, ok := s.blobs[id]
-	if err := s.err; err != nil || !ok {
-		s.mu.Unlock()
-		return nil, cmp.Or(err, ErrNotFound)
-	}
-	seg, marked := s.segments[at.segment], s.unreadable[id]
-	seg.readers.Add(1)
-	s.running.Add(1)
-	s.mu.Unlock()
-	defer s.running.Done()
-	defer seg.readers.Done()
-	if int64(cap(*buf)) < at.recordBytes() {
-		*buf = make([]byte, at.recordBytes())
-	}
-	data, err := s.read(seg, entry{id, at.extent}, (*buf)[:at.recordBytes()], cachedOnly)
-	if err == nil && marked {
-		s.mu.Lock()
-		s.acquit(id)
-		s.mu.Unlock()
-	}
-	return data, err
-}
-
 // Has reports whether the blob is stored and synced, and has not turned out to be unreadable.
 func (s *Store) Has(id ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.sound(id)
+	return s.sound(digestOf(id))
 }
 
 // Delete forgets a blob, even one whose Put has not been answered yet.
@@ -260,24 +222,7 @@ func (s *Store) Delete(id ID) {
 	if w := s.unsynced[id]; w != nil {
 		w.deleted = true
 	}
-	s.drop(id)
-}
-
-// IDs returns the stored blobs, in no order. The store goes on serving, and blobs
-// that are put or deleted meanwhile may or may not be listed.
-func (s *Store) IDs() (ids []ID) {
-	const idsPerLock = 1024
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for id := range s.blobs {
-		if len(ids)%idsPerLock == 0 {
-			s.mu.Unlock()
-			ids = slices.Grow(ids, idsPerLock)
-			s.mu.Lock()
-		}
-		ids = append(ids, id)
-	}
-	return ids
+	s.drop(digestOf(id))
 }
 
 // DiskBytes returns the size of the store's files.
@@ -297,18 +242,17 @@ func (s *Store) DiskBytes() (n int64) {
 func (s *Store) Close() error {
 	s.stop(ErrClosed)
 	s.running.Wait()
-	return s.closeFiles()
-}
-
-func (s *Store) closeFiles() (err error) {
 	s.mu.Lock()
-	open := slices.AppendSeq(s.spares, maps.Values(s.segments))
+	var open []*sharedFile
+	for len(s.open) > 0 {
+		open = append(open, s.takeFile(s.open[0]))
+	}
 	s.blobs, s.unreadable, s.segments, s.spares = nil, nil, nil, nil
 	s.mu.Unlock()
-	for _, seg := range open {
-		err = errors.Join(err, seg.file.Close())
+	for _, file := range open {
+		file.release()
 	}
-	return err
+	return nil
 }
 
 // stop makes the store refuse new work, and reports whether it was running.
@@ -335,37 +279,11 @@ func (s *Store) fail(err error) {
 	}
 }
 
-// place records where a blob is. One that moves never leaves the map, or IDs could miss it. It requires s.mu.
-func (s *Store) place(id ID, at location) {
-	s.vacate(id)
-	s.blobs[id] = at
-	s.segments[at.segment].liveBytes += at.recordBytes()
-}
-
-// drop forgets where a blob is. It requires s.mu.
-func (s *Store) drop(id ID) {
-	s.vacate(id)
-	delete(s.blobs, id)
-}
-
-// vacate counts a blob's present record, if it has one, as garbage. It requires s.mu.
-func (s *Store) vacate(id ID) {
-	at, ok := s.blobs[id]
-	if !ok {
-		return
-	}
-	s.acquit(id)
-	seg := s.segments[at.segment]
-	seg.liveBytes -= at.recordBytes()
-	if seg.sealed {
-		s.sealedLiveBytes -= at.recordBytes()
-		s.wakeCompactor(seg)
-	}
-}
-
 // markSealed hands a segment over to the compactor. It requires s.mu.
 func (s *Store) markSealed(seg *segment) {
-	seg.sealed = true
+	if seg.sealed = true; !s.opts.Sequential {
+		seg.entries = nil
+	}
 	s.sealedBytes += seg.fileBytes
 	s.sealedLiveBytes += seg.liveBytes
 	s.wakeCompactor(seg)

@@ -10,6 +10,8 @@ const (
 	// syncInterval. An idle store saves up syncBurst of them and does not wait.
 	syncInterval = 6 * time.Millisecond
 	syncBurst    = 4
+	// A queue of worthASync bytes does not wait either, since writing it costs far more than the sync.
+	worthASync = 1 << 20
 
 	// maxGroupBytes bounds what one sync flushes, and so how long it keeps the
 	// disk from the Raft log. A group may overshoot by one record.
@@ -28,8 +30,7 @@ type write struct {
 	id   ID
 	data []byte
 	done []func(error)
-	// from is the location that a copy replaces. Segment numbers start at 1, so
-	// it is zero only for a put.
+	// from is the location that a copy replaces. It is zero for a put.
 	from    location
 	deleted bool // a Delete came after the last Put
 }
@@ -37,10 +38,11 @@ type write struct {
 // A writer appends the queue to the active segment. Its own fields need no lock.
 type writer struct {
 	*Store
-	lastNumber uint64
-	active     *segment // nil until there is something to write
-	usedBytes  int64    // of the active segment
-	entries    []entry  // of the active segment
+	lastNumber uint32
+	active     *segment    // nil until there is something to write
+	file       *sharedFile // the active segment's
+	usedBytes  int64       // of the active segment
+	entries    []entry     // of the active segment
 	buf        []byte
 	nextSync   time.Time
 	leftOver   bool // the last group could not hold the whole queue
@@ -48,6 +50,7 @@ type writer struct {
 
 // run writes until the store stops, and leaves no write unanswered.
 func (w *writer) run() (err error) {
+	defer func() { w.file.release() }()
 	var group []*write
 	for w.await() {
 		group = w.take(group[:0])
@@ -75,7 +78,7 @@ func (w *writer) await() bool {
 	for len(w.queue) == 0 && w.err == nil {
 		w.writable.Wait()
 	}
-	queued, hurry := len(w.queue) > 0, w.leftOver || w.opts.Sequential || w.err != nil
+	queued, hurry := len(w.queue) > 0, w.leftOver || w.waitingBytes >= worthASync || w.opts.Sequential || w.err != nil
 	w.mu.Unlock()
 	if hurry {
 		return queued
@@ -117,7 +120,7 @@ func (w *writer) append(group []*write) error {
 			if err := w.flush(); err != nil {
 				return err
 			}
-			if _, err := seg.file.SyncTo(w.usedBytes); err != nil {
+			if _, err := w.file.SyncTo(w.usedBytes); err != nil {
 				return err
 			}
 		}
@@ -130,17 +133,17 @@ func (w *writer) append(group []*write) error {
 	}
 	//sim:plant skipped-log-sync skip if w.opts.Sequential
 	//sim:plant skipped-blob-sync skip if !w.opts.Sequential
-	if err := seg.file.SyncData(); err != nil {
+	if err := w.file.SyncData(); err != nil {
 		return err
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	seg.fileBytes = max(seg.fileBytes, w.usedBytes)
+	seg.fileBytes, seg.entries = max(seg.fileBytes, w.usedBytes), w.entries
 	for i, next := range group {
 		// A copy counts only if its original still stands, and a put only in place of none or an unreadable one.
-		if !next.deleted && (w.blobs[next.id] == next.from || w.unreadable[next.id]) {
-			w.place(next.id, location{seg.number, w.entries[first+i].extent})
+		if key := digestOf(next.id); !next.deleted && (w.blobs[key].location() == next.from || w.unreadable[key]) {
+			w.place(key, location{seg.number, w.entries[first+i].extent})
 		}
 		w.release(next)
 	}
@@ -154,7 +157,7 @@ func (w *writer) flush() error {
 	if w.opts.SegmentBytes >= 16*pageBytes {
 		w.buf = append(w.buf, make([]byte, -len(w.buf)&(pageBytes-1))...)
 	}
-	n, err := w.active.file.Write(w.buf)
+	n, err := w.file.Write(w.buf)
 	w.usedBytes, w.buf = w.usedBytes+int64(n), w.buf[:0]
 	return err
 }
@@ -189,11 +192,12 @@ func (w *writer) begin() error {
 	w.mu.Unlock()
 
 	w.lastNumber++
-	seg, err := w.dir.create(w.lastNumber, spare)
+	seg, file, err := w.dir.create(w.lastNumber, spare)
 	if err != nil {
 		return err
 	}
-	w.active = seg
+	w.active, w.file = seg, share(file)
+	w.keepOpen(seg, w.file)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.segments[seg.number] = seg
@@ -206,10 +210,11 @@ func (w *writer) seal() error {
 	if err != nil {
 		return err
 	}
+	w.file.release()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.active.indexBytes = indexBytes
 	w.markSealed(w.active)
-	w.active, w.usedBytes, w.entries = nil, 0, w.entries[:0]
+	w.active, w.file, w.usedBytes, w.entries = nil, nil, 0, nil // a listing may still have the entries
 	return nil
 }

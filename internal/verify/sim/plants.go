@@ -111,4 +111,8 @@ var plants = map[string]int{
 	"one-copy-of-a-blob": 1, // one replica's word is enough
 	"swept-attachment":   1, // a replica that restarts forgets the blobs that hold long rejections
 	"early-sweep":        2, // blobs that a commit may still name are deleted
+
+	// Rebuilds.
+	"unlisted-blob-forgotten":     1, // a missing blob is never fetched if the list of them is full
+	"search-misses-unsaved-heads": 1, // the search for those looks only at the last checkpoint
 }

@@ -30,6 +30,7 @@ var probes = []string{
 	"partition copied",
 	"replica behind the cut",
 	"blob repaired",
+	"missing blob left off the list",
 	"blob swept",
 	"attachment replayed",
 	"attachment expired",

@@ -2,6 +2,8 @@ package main
 
 const (
 	clusterPackage  = "readgate/internal/core/cluster"
+	replicaPackage  = "readgate/internal/replica"
+	blobPackage     = "readgate/internal/storage/blob"
 	schedulePackage = "readgate/internal/server/schedule"
 )
 
@@ -15,4 +17,9 @@ var thresholdEdits = []edit{
 	// A node keeps a tick, however few requests that gathers.
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
+
+	// A few blobs overflow a replica's list of those that it lacks, and take several pages, batches and open files.
+	{replicaPackage, "searchPageBytes, searchPageRecords = 4 << 20, 16 << 10", "searchPageBytes, searchPageRecords = 8 << 10, 8"},
+	{replicaPackage, "recordsPerLock = 256", "recordsPerLock = 2"},
+	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
 }

@@ -1,0 +1,242 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/storage/blob"
+)
+
+// A replica may lack millions of blobs, and lists only a few. It counts the others, and finds
+// them again by a search of its own records, a page at a time, as repair gets through the list.
+//
+// Invariant: a blob that the replica keeps and the node lacks is listed, shelved, or still to be found by
+// the search under way or the next. In the first and the last case earliestMissing covers it.
+
+const (
+	// Store.MemoryBytes over missingShare is for the lists, and as much again for the pages that are being fetched.
+	missingShare, bytesPerMissingBlob = 32, 320
+	// A page ends at searchPageBytes of blobs, and looks at searchPageRecords at most.
+	searchPageBytes, searchPageRecords = 4 << 20, 16 << 10
+	// recordsPerLock take well under a millisecond, if the disk is not needed.
+	recordsPerLock = 256
+)
+
+// A missingBlob starts a chain that the replica keeps, or is an attachment, and is not on this node.
+type missingBlob struct {
+	id      blob.ID
+	version readgate.Position // the one that names it
+	bytes   int64
+	// ended is the version that superseded the chain, or 0 while it is the shard's current one.
+	ended readgate.Position
+
+	due   time.Time     // for the next try
+	pause time.Duration // before that
+	// At the last try its sources denied having it, and those were all the other replicas.
+	denied, deniedByAll bool
+	reported            bool // the log says that no replica has it
+}
+
+// A tally is what is known of some missing blobs that are not listed.
+type tally struct {
+	// These are estimates, since blobs also arrive unasked.
+	blobs, bytes int64
+	// earliest is no later than any of their versions, or 0 if there are none.
+	earliest readgate.Position
+}
+
+// unlisted is the missing blobs for which a replica's list had no room.
+type unlisted struct {
+	sought tally  // by the search under way
+	next   []byte // the key at which that goes on
+	later  tally  // left out since it began
+	// unknownLosses is the count of Store.unknownLosses that it has taken into account. Store.repair owns it.
+	unknownLosses int64
+}
+
+// earlier returns the earlier of two versions, where 0 is none.
+func earlier(a, b readgate.Position) readgate.Position { return min(a-1, b-1) + 1 }
+
+func (s *Store) maxListed() int {
+	return max(1, int(s.MemoryBytes/missingShare/bytesPerMissingBlob/cluster.MaxPartitions))
+}
+
+// has reports whether the node has a blob that the replica keeps, and spares the sweep a search for its version.
+func (r *replica) has(id blob.ID) bool { return r.store.blobs.Claim(id, r.claim) }
+
+// miss notes a missing blob.
+func (r *replica) miss(b missingBlob) {
+	if len(r.missing) < r.store.maxListed() {
+		r.list(b)
+		return
+	}
+	//sim:probe missing blob left off the list
+	//sim:plant unlisted-blob-forgotten skip
+	r.leaveOut(tally{1, b.bytes, b.version})
+}
+
+func (r *replica) list(b missingBlob) {
+	r.missing[b.id] = b
+	r.announceMissing(b.version)
+}
+
+func (r *replica) leaveOut(t tally) {
+	later := &r.unlisted.later
+	*later = tally{later.blobs + t.blobs, later.bytes + t.bytes, earlier(later.earliest, t.earliest)}
+	r.announceMissing(t.earliest)
+}
+
+func (r *replica) announceMissing(version readgate.Position) {
+	r.earliestMissing.Store(uint64(earlier(readgate.Position(r.earliestMissing.Load()), version)))
+	r.store.bells.repair.ring()
+}
+
+// lack returns a chain's blob, if it has one and that is missing.
+func (r *replica) lack(ch *chain, ended readgate.Position) (missingBlob, bool) {
+	if !ch.staged || r.has(ch.blob) {
+		return missingBlob{}, false
+	}
+	return missingBlob{id: ch.blob, version: ch.links[0].version, bytes: ch.bytes, ended: ended}, true
+}
+
+// need notes that a chain's blob is missing, if it is.
+func (r *replica) need(ch *chain, ended readgate.Position) {
+	if b, lacked := r.lack(ch, ended); lacked {
+		r.miss(b)
+	}
+}
+
+// needHistory notes the missing blobs of the old versions that the database has.
+func (r *replica) needHistory() {
+	var old oldChain
+	r.scan(r.store.db, r.key(superseded), r.key(superseded+1), func(key, value []byte) bool {
+		if r.decode(value, &old) {
+			r.need(&old.chain, endOf(key))
+		}
+		return r.err == nil
+	})
+}
+
+// mayLack reports whether a blob that the node does not have may be one that the replica is still to fetch.
+func (r *replica) mayLack(id blob.ID) bool {
+	_, listed := r.missing[id]
+	return listed || r.unlisted.sought.earliest != 0 || r.unlisted.later.earliest != 0
+}
+
+// lacking returns about how many blobs the replica lacks, and their bytes.
+func (r *replica) lacking() (blobs, bytes int64) {
+	for _, b := range r.missing {
+		bytes += b.bytes
+	}
+	u := &r.unlisted
+	return int64(len(r.missing)) + u.sought.blobs + u.later.blobs, bytes + u.sought.bytes + u.later.bytes
+}
+
+// reviewMissing forgets the listed blobs that have arrived, and returns those that it is time to fetch.
+// It also reports whether to search for more, which would be useless while those that are listed cannot be had.
+func (r *replica) reviewMissing() (due []missingBlob, search bool) {
+	_ = r.with(func() { // a replica that has gone misses nothing
+		unlisted := earlier(r.unlisted.sought.earliest, r.unlisted.later.earliest)
+		earliest, now, denied, waiting := unlisted, time.Now(), true, 0
+		for id, b := range r.missing {
+			if r.has(id) {
+				delete(r.missing, id)
+				continue
+			}
+			earliest, denied = earlier(earliest, b.version), denied && b.denied
+			if now.After(b.due) {
+				due = append(due, b)
+			}
+			if !b.deniedByAll {
+				waiting++
+			}
+		}
+		r.earliestMissing.Store(uint64(earliest))
+		search = unlisted != 0 && waiting < r.store.maxListed()
+		r.stranded.Store(len(r.missing) > 0 && denied && !search)
+		if len(r.missing) == 0 {
+			r.missing = map[blob.ID]missingBlob{} // a map keeps the memory of its largest page
+		}
+	})
+	return due, search
+}
+
+// searchedTables are the tables that name blobs, in the order of a search. Current versions are
+// needed first, and a chain that is superseded meanwhile moves to a table that is still to come.
+var searchedTables = map[table]table{heads: superseded, superseded: attachments}
+
+// searchMissing lists the next page of the unlisted blobs, and returns them. The caller does not hold mu.
+func (r *replica) searchMissing() (page []missingBlob) {
+	begins := false
+	_ = r.with(func() { // nothing is found in a replica that has gone
+		if u := &r.unlisted; u.next == nil {
+			u.sought, u.later, u.next, begins = u.later, tally{}, r.key(heads), true
+		}
+	})
+	//sim:plant search-misses-unsaved-heads false
+	if begins {
+		r.store.checkpoint(r) // until then a new head is only in memory
+	}
+	room, pageBytes := r.store.maxListed()*cluster.MaxPartitions/repairWorkers, int64(0)
+	for looked, more := 0, true; more && looked < searchPageRecords && len(page) < room && pageBytes < searchPageBytes; looked += recordsPerLock {
+		more = false
+		_ = r.with(func() {
+			more = r.searchOn(func(b missingBlob) {
+				page, pageBytes = append(page, b), pageBytes+b.bytes
+			})
+		})
+	}
+	return page
+}
+
+// searchOn looks at the next few records, and reports whether there are more.
+func (r *replica) searchOn(found func(missingBlob)) (more bool) {
+	u := &r.unlisted
+	t, from, left := table(u.next[1]), u.next, recordsPerLock
+	var h head
+	var old oldChain
+	var held heldAttachment
+	records := pebble.Reader(r.store.db)
+	if t != heads { // which only a checkpoint writes
+		records = r.reader()
+	}
+	u.next = nil
+	r.scan(records, from, r.key(t+1), func(key, value []byte) bool {
+		if left--; left < 0 {
+			u.next = bytes.Clone(key)
+			return false
+		}
+		var b missingBlob
+		var lacked bool
+		switch {
+		case t == heads && r.decode(value, &h):
+			current := &h
+			if inMemory := r.heads.get(readgate.ID(key[2:])); inMemory != nil {
+				current = inMemory
+			}
+			b, lacked = r.lack(&current.chain, 0)
+		case t == superseded && r.decode(value, &old):
+			b, lacked = r.lack(&old.chain, endOf(key))
+		case t == attachments && r.decode(value, &held):
+			b, lacked = held.asMissing(), !r.has(held.Blob)
+		}
+		_, listed := r.missing[b.id]
+		if _, shelved := r.shelved[b.id]; lacked && !listed && !shelved {
+			r.list(b)
+			u.sought.blobs, u.sought.bytes = max(0, u.sought.blobs-1), max(0, u.sought.bytes-b.bytes)
+			found(b)
+		}
+		return r.err == nil
+	})
+	if following, ok := searchedTables[t]; ok && u.next == nil {
+		u.next = r.key(following)
+	}
+	if u.next == nil {
+		u.sought = tally{}
+	}
+	return u.next != nil
+}
