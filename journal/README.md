@@ -41,6 +41,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
+| | [mcp-cost](mcp-cost.md) | Which JSON library reads and writes agents' text, and what does MCP add to an accept? |
 | | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |
 | | [interfaces](interfaces.md) | What do TLS, MCP, listings, diffs and other shapes of load cost? |
 | | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |

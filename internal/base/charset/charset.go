@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	vectored "github.com/segmentio/asm/utf8"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/ianaindex"
@@ -43,7 +44,7 @@ func Foreign(contentType string) bool {
 // a character that shows this. Much UTF-16, UTF-32, UTF-7 and ISO-2022 is valid as ASCII.
 func Decode(contentType string, content []byte) (text []byte, ok bool) {
 	if !Foreign(contentType) || bytes.HasPrefix(content, []byte("\ufeff")) {
-		return content, utf8.Valid(content)
+		return content, vectored.Valid(content) // ten times as fast, unless it is ASCII
 	}
 	if text, ok := decodeFrom(of(contentType), content); ok {
 		return text, true

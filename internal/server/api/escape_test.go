@@ -19,18 +19,3 @@ func FuzzEscape(f *testing.F) {
 		}
 	})
 }
-
-func BenchmarkEscape(b *testing.B) {
-	text := []byte(strings.Repeat("A line of a plan, about as long as those that agents write, \"quoted\".\n", 210))
-	var out []byte
-	b.Run("ours", func(b *testing.B) {
-		for b.Loop() {
-			out = AppendEscaped(out[:0], text)
-		}
-	})
-	b.Run("library", func(b *testing.B) {
-		for b.Loop() {
-			out, _ = jsontext.AppendQuote(out[:0], text)
-		}
-	})
-}

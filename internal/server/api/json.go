@@ -1,12 +1,15 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"strconv"
+	"unsafe"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
+	"github.com/goccy/go-json/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -26,19 +29,35 @@ func WithoutBOM(body []byte) []byte {
 // DecodeJSON is how all of an agent's JSON is judged, whatever protocol carried it. It refuses
 // text that is not valid Unicode, and members that it does not know: one that was meant as a
 // condition must not be ignored. advice is the refusal's sentence, with %s for the cause.
-func DecodeJSON(text []byte, into any, advice string) *Problem {
-	err := unmarshalStrictly(text, into)
+func DecodeJSON(body []byte, into any, advice string) *Problem {
+	err := unmarshalStrictly(body, into)
 	if err == nil {
 		return nil
 	}
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p
 	}
+	if e, ok := errors.AsType[*json.SemanticError](err); ok && e.GoType == reflect.TypeFor[text]() {
+		return Problemf(BadRequest, "The value at %.200q must be a string: to store JSON, encode it as one.", e.JSONPointer)
+	}
 	return Problemf(BadRequest, advice, Cause(err))
 }
 
 func unmarshalStrictly(text []byte, into any) error {
-	return json.Unmarshal(text, into, json.RejectUnknownMembers(true))
+	return Unmarshal(text, into, strictly)
+}
+
+var strictly = json.RejectUnknownMembers(true)
+
+// maxCopiedBytes is the longest text that the library may copy. It keeps the room of that copy for good.
+const maxCopiedBytes = 1 << 20
+
+// Unmarshal is json.Unmarshal for an agent's text, which may be long.
+func Unmarshal(text []byte, into any, options json.Options) error {
+	if len(text) > maxCopiedBytes {
+		return json.UnmarshalRead(bytes.NewReader(text), into, options)
+	}
+	return json.Unmarshal(text, into, options)
 }
 
 // Cause says what is wrong with a JSON text and where, without Go's type names.
@@ -97,17 +116,14 @@ func (v *Version) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 	return nil
 }
 
-// A text is a JSON string decoded straight to bytes, which saves a copy.
-type text []byte
+// A text is content that comes as a JSON string. It has no method to decode it, since the library
+// decodes plain strings four times as fast.
+type text string
 
-func (t *text) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
-	quoted, err := dec.ReadValue()
-	if err != nil {
-		return err
+// bytes returns the text without a copy. Nothing may change them.
+func (t text) bytes() []byte {
+	if t == "" {
+		return []byte{}
 	}
-	if quoted.Kind() != '"' {
-		return Problemf(BadRequest, "The value at %.200q must be a string: to store JSON, encode it as one.", dec.StackPointer())
-	}
-	*t, err = jsontext.AppendUnquote(make([]byte, 0, len(quoted)), quoted)
-	return err
+	return unsafe.Slice(unsafe.StringData(string(t)), len(t))
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"slices"
 
+	"github.com/goccy/go-json/jsontext"
+
 	"readgate"
 	"readgate/internal/gateway"
 )
@@ -90,19 +92,20 @@ type Listing struct {
 	Next   *string  `json:"next"` // the cursor of the next page, if there is one
 }
 
-// AppendJSON adds the listing as JSON. A full page takes 65 µs, where the library takes 160.
+// AppendJSON adds the listing as JSON. That is faster than by reflection.
 func (l Listing) AppendJSON(out []byte) []byte {
 	out = append(out, `{"shards":[`...)
 	for i, name := range l.Shards {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		out = append(AppendEscaped(append(out, '"'), []byte(name)), '"')
+		out, _ = jsontext.AppendQuote(out, name) // every name is valid text
 	}
 	if l.Next == nil {
 		return append(out, `],"next":null}`...)
 	}
-	return append(AppendEscaped(append(out, `],"next":"`...), []byte(*l.Next)), `"}`...)
+	out, _ = jsontext.AppendQuote(append(out, `],"next":`...), *l.Next)
+	return append(out, '}')
 }
 
 // List returns a page of names and records the listing for the session.

@@ -5,8 +5,8 @@ import (
 	"encoding/base64"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
+	"github.com/goccy/go-json/v2"
 
 	"readgate"
 )
@@ -163,9 +163,9 @@ func (j JSONWrite) Write() (readgate.Write, *Problem) {
 	case !ok:
 		return w, Problemf(BadRequest, `Give the write of %.80q exactly one of "content", "append", "edits", "add" and "delete": true.`, j.Shard)
 	case kind == readgate.Put:
-		w.Content, w.Text = *j.Content, true
+		w.Content, w.Text = j.Content.bytes(), true
 	case kind == readgate.Append:
-		w.Content = *j.Append
+		w.Content = j.Append.bytes()
 	case kind == readgate.Edit:
 		w.Edits = *j.Edits
 	case kind == readgate.Add:

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/goccy/go-json/jsontext"
+	"github.com/goccy/go-json/v2"
 	"github.com/zeebo/xxh3"
 
 	"readgate"
@@ -77,15 +77,25 @@ func (m *message) arguments() []byte {
 }
 
 // envelope leaves it to the tools to judge their arguments, so that the model is told what is wrong with them.
-var envelope = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+var envelope = json.JoinOptions(anyText, jsontext.AllowDuplicateNames(true))
+
+var (
+	anyText = jsontext.AllowInvalidUTF8(true)
+	ourOwn  = json.JoinOptions(envelope, json.Deterministic(true)) // which spares a second pass over the names
+)
 
 // parse returns the messages of a post: at least one, or a failure.
 func parse(body []byte) (messages batch, isBatch bool, _ *failure) {
+	return parseInto(new([1]message), body)
+}
+
+// parseInto is parse, with room for a message that comes alone. It reuses that message's buffers.
+func parseInto(room *[1]message, body []byte) (messages batch, isBatch bool, _ *failure) {
 	body = api.WithoutBOM(body)
 	isBatch = jsontext.Value(body).Kind() == '['
-	messages, err := decodePost(body, isBatch, jsontext.AllowInvalidUTF8(true))
+	messages, err := decodePost(room, body, isBatch, anyText)
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) && strings.Contains(string(e.JSONPointer), "/params/arguments/") {
-		messages, err = decodePost(body, isBatch, envelope)
+		messages, err = decodePost(room, body, isBatch, envelope)
 	}
 	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return nil, false, &failure{invalidRequest, p}
@@ -99,18 +109,22 @@ func parse(body []byte) (messages batch, isBatch bool, _ *failure) {
 	return messages, isBatch, nil
 }
 
-func decodePost(body []byte, isBatch bool, options json.Options) (messages batch, err error) {
+func decodePost(room *[1]message, body []byte, isBatch bool, options json.Options) (messages batch, err error) {
 	if isBatch {
-		err = json.Unmarshal(body, &messages, options)
-		return messages, err
+		all := new(batch)
+		err = api.Unmarshal(body, all, options)
+		return *all, err
 	}
-	messages = make(batch, 1)
-	return messages, json.Unmarshal(body, &messages[0], options)
+	m := &room[0]
+	id, arguments := m.ID[:0], m.Params.Arguments[:0]
+	*m = message{}
+	m.ID, m.Params.Arguments = id, arguments
+	return room[:], api.Unmarshal(body, m, options)
 }
 
 // malformed is also true of a call that has no ID. Taken for a notification, it would get 202 and not be made.
 func malformed(m message) bool {
-	usableID := (m.ID.Kind() == '0' || m.ID.Kind() == '"') && len(m.ID) <= readgate.MaxNameBytes && m.ID.IsValid()
+	usableID := len(m.ID) <= readgate.MaxNameBytes && (m.ID.Kind() == '0' || m.ID.Kind() == '"' && m.ID.IsValid())
 	needsID := m.isRequest() || m.Method == "tools/call" || len(m.ID) > 0 && !strings.HasPrefix(m.Method, "notifications/")
 	return m.Method == "" || needsID && !usableID
 }
@@ -148,7 +162,7 @@ func marshal(value any) []byte {
 	if listing, ok := value.(api.Listing); ok {
 		return listing.AppendJSON(nil)
 	}
-	text, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+	text, _ := json.Marshal(value, ourOwn)
 	return text
 }
 

@@ -57,6 +57,9 @@ type Answer struct {
 	Calls []Call
 
 	pending *invocation
+	// Room that is used again: for a message that comes alone, and for the call that is being made.
+	message    [1]message
+	invocation invocation
 }
 
 // An Action is what a message asked for.
@@ -93,9 +96,9 @@ func (a *Answer) Finish(ctx context.Context) {
 
 // Release ends the use of the answer.
 func (a *Answer) Release() {
-	if cap(a.Body) <= maxKeptBytes {
+	if m := &a.message[0]; max(cap(a.Body), cap(m.ID), cap(m.Params.Arguments), cap(m.Params.RequestID)) <= maxKeptBytes {
 		clear(a.Calls)
-		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0]}
+		*a = Answer{Body: a.Body[:0], Calls: a.Calls[:0], message: a.message}
 		answers.Put(a)
 	}
 }
@@ -117,7 +120,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 	if len(post.Body) > admission.SmallBytes {
 		wait.Before(ctx) // parsing it would hold up other requests
 	}
-	messages, isBatch, failed := parse(post.Body)
+	messages, isBatch, failed := parseInto(&a.message, post.Body)
 	if failed != nil {
 		a.Status, a.Calls = failed.problem.Status, append(a.Calls, Call{Problem: failed.problem})
 		a.Body = appendError(a.Body, new(message), failed)
@@ -243,7 +246,8 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 		return &failure{invalidParams, api.Problemf(api.BadRequest, "There is no tool %.80q: call one that tools/list names.", m.Params.Name)}
 	}
 	call.Action = t.action
-	in := &invocation{exchange: *x, message: m, call: call}
+	in := &x.answer.invocation
+	*in = invocation{exchange: *x, message: m, call: call}
 	switch {
 	case len(x.answer.Body) >= fullAnswerBytes:
 		in.conclude(output{}, api.Problemf(readgate.TooLarge, "The answer to this batch had reached %d bytes, so this call was not made: send it again by itself.", fullAnswerBytes))
