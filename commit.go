@@ -113,6 +113,14 @@ type Outcome struct {
 	// it would otherwise have had, and Stale and Shards are that verdict's.
 	Observed Verdict
 	Crowd    *Crowd // for Accepted; operators are shown it
+	Copied   Copied // for a fork or a join
+}
+
+// Copied is what a fork or a join has done.
+type Copied struct {
+	Reads int `json:"copied"`
+	// Pruned is set if the session that they came from was, so that the other now is too.
+	Pruned bool `json:"pruned,omitzero"`
 }
 
 // A Stale is a counted read whose subject has moved on.

@@ -14,6 +14,7 @@ const (
 	AmbiguousWrite     Code = "ambiguous_write"
 	WrongFormat        Code = "wrong_format"
 	NameInUse          Code = "name_in_use"
+	NotRead            Code = "not_read"
 	BadRequest         Code = "bad_request"
 	TooLarge           Code = "too_large"
 	VersionGone        Code = "version_gone" // no longer in the shard's history

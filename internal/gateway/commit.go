@@ -32,7 +32,7 @@ type Committing struct{ commit *commit }
 // BeginCommit judges a commit on what is known, and adds the judgement to a round.
 // Call FinishCommit once the round has been submitted.
 func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitRequest) Committing {
-	c := g.newCommit(request, false)
+	c := g.newCommit(request, nil)
 	c.err = c.begin(ctx)
 	if c.err == nil && !c.hasOutcome() {
 		c.err = c.prepare(ctx)
@@ -71,7 +71,7 @@ type attempt struct {
 type commit struct {
 	*Gateway
 	CommitRequest
-	reset        bool
+	order        *order // set in place of writes
 	session, key readgate.ID
 	digest       [16]byte
 	requestID    event.RequestID
@@ -120,9 +120,9 @@ type commit struct {
 	forSentSets timeout
 }
 
-func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
+func (g *Gateway) newCommit(request CommitRequest, o *order) *commit {
 	c := &commit{
-		Gateway: g, CommitRequest: request, reset: reset,
+		Gateway: g, CommitRequest: request, order: o,
 		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
 	c.span = arrival.Since(g.arrivals.Since(orNow(request.Arrived)))
@@ -140,7 +140,7 @@ func (g *Gateway) newCommit(request CommitRequest, reset bool) *commit {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), digest(request.Writes, request.Take, strongHash)
+		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestOfRequest()
 	}
 	if request.Take != nil {
 		c.taking = new(taking)
@@ -239,7 +239,7 @@ func (c *commit) begin(ctx context.Context) error {
 		return err
 	}
 	now := c.Directory.Stamp()
-	if c.born = now.Time; c.reset {
+	if c.born = now.Time; c.order != nil {
 		c.born -= c.age(&c.span) // see forgettable: it must be refused before then
 	}
 	if err := c.firstLook(ctx, now.Position); err != nil {

@@ -28,6 +28,19 @@ func (c *commit) matches(held *event.Outcome) bool {
 	return held.Digest == digest(c.Writes, c.Take, format4Hash)
 }
 
+// digestOfRequest is digest, with what no request had when digests were first stored.
+func (c *commit) digestOfRequest() [16]byte {
+	sum := digest(c.Writes, c.Take, strongHash)
+	if c.Echo == 0 && (c.order == nil || c.mends()) {
+		return sum
+	}
+	more := wire.Writer(sum[:])
+	if wire.Int(&more, &c.Echo); c.order != nil {
+		c.order.Fields(&more)
+	}
+	return strongHash(more.Buffer())
+}
+
 // digest tells one request from another that reuses its key.
 func digest(writes []readgate.Write, take *readgate.Take, hash func([]byte) [16]byte) [16]byte {
 	c := wire.Writer(make([]byte, 0, 128))

@@ -128,7 +128,7 @@ func (c *commit) lookAtHeldReads(ctx context.Context, atLeast readgate.Position)
 	}
 	// A cancellation changes the past: it brings back the reads that its call had replaced.
 	if view.Partial = held == nil || view.HasNoticeSince(held); !view.Partial {
-		view.Reads, view.Pruned = held.Reads, view.Pruned || held.Pruned
+		view.Reads, view.Offer, view.Pruned = held.Reads, held.Offer, view.Pruned || held.Pruned
 	}
 	return view, nil
 }

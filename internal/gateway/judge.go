@@ -104,8 +104,8 @@ var errPruned = &readgate.Refusal{
 // judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
 	switch c.riding = nil; {
-	case c.reset:
-		return c.judgeReset(), nil
+	case c.order != nil:
+		return c.judgeOrder(ctx)
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
 		return nil, errUnavailable
 	case c.cancelled():

@@ -18,7 +18,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")
-		assert.That(!c.view.Pruned && !c.view.Partial || c.reset || c.Forced || c.isObserved(), "an accepted commit's reads are known in full")
+		assert.That(!c.view.Pruned && !c.view.Partial || c.order != nil || c.Forced || c.isObserved(), "an accepted commit's reads are known in full")
 	} else {
 		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
 	}
@@ -26,7 +26,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
-	evidence.Divides = c.reset || c.precedesReset()
+	evidence.Divides = decision.Dated || c.precedesReset()
 	if j.attached.Bytes > 0 {
 		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))
 	}
@@ -78,9 +78,12 @@ func (c *commit) decision(j *judgement) event.Decision {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Strong, j.outcome.Undelivered = true, c.lacksDelivery(j.outcome.Verdict)
 	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome()}
+	if c.Echo == c.view.Offer {
+		decision.Echoed = c.Echo
+	}
 	switch {
-	case c.reset:
-		decision.Effect, decision.Dated, decision.View = event.Reset, true, c.resetsThrough()
+	case c.order != nil:
+		c.describeOrder(&decision)
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:

@@ -87,6 +87,6 @@ func (c *commit) outcome(o *event.Outcome, at readgate.Position) readgate.Outcom
 	}
 	return readgate.Outcome{
 		Verdict: o.Verdict, Position: at, Stale: o.Stale, Shards: o.Shards, ToRead: c.toRead(o), Taken: taken,
-		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed,
+		Replayed: o.RequestID != c.requestID, Undelivered: o.Undelivered, Observed: o.Observed, Copied: o.Copied,
 	}
 }

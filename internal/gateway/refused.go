@@ -26,7 +26,9 @@ const (
 )
 
 // hasCopies reports whether the commit's client may send it again.
-func (c *commit) hasCopies() bool { return c.Key != "" && !c.reset && !c.Forced && !c.onlyRejects }
+func (c *commit) hasCopies() bool {
+	return c.Key != "" && c.order == nil && !c.Forced && !c.onlyRejects
+}
 
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
 // It is called again when the span is fixed.
@@ -57,7 +59,7 @@ func (c *commit) pursue() {
 		g.pursuedWrites.Add(-writes)
 		return
 	}
-	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Arrived: c.firstByte(&c.span)}
+	request := CommitRequest{Session: strings.Clone(c.CommitRequest.Session), Named: c.Named, Scope: c.Scope, Observe: c.Observe, Echo: c.Echo, Arrived: c.firstByte(&c.span)}
 	for _, w := range c.Writes {
 		kept := readgate.Write{Shard: strings.Clone(w.Shard), Kind: w.Kind, Add: w.Add}
 		if w.Kind == readgate.TakeLine { // its text says which read it repeats
@@ -68,7 +70,7 @@ func (c *commit) pursue() {
 	if c.Take != nil {
 		request.Writes, request.Take = nil, c.Take
 	}
-	again := g.newCommit(request, false)
+	again := g.newCommit(request, nil)
 	again.Key, again.key, again.digest, again.onlyRejects = strings.Clone(c.Key), c.key, c.digest, true
 	again.span.Reached(c.span.From())
 	go func() {

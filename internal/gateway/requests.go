@@ -67,6 +67,8 @@ type CommitRequest struct {
 	CommandKey string
 	// Call, if set, is the ID by which the client can cancel the request.
 	Call event.CallID
+	// Echo, if set, says that the plan rests on what the rejection with this offer showed.
+	Echo event.OfferID
 	// AskForVersions is set if the client is a model, which can be asked to name the version that a write rests on.
 	AskForVersions bool
 	// Forced marks an operator's commit, which rests on no reads, waits for no
@@ -100,12 +102,23 @@ type Connection interface {
 type ResetRequest struct {
 	Session string
 	Named   Named
+	Scope   readgate.Scope
+	// Keep, unless it is nil, names the shards and listings whose reads go on counting.
+	Keep    []readgate.Subject
 	Key     string
 	Arrived time.Time
 	Arrival *Arrival
 	HungUp  func() bool
 	Quiet   Connection
 	Right   submit.Right
+}
+
+// A CopyRequest asks for another session's reads to be added to those of Session. It has no Keep.
+type CopyRequest struct {
+	ResetRequest
+	From string
+	// Only, unless it is nil, names the shards and listings whose reads are copied.
+	Only []readgate.Subject
 }
 
 // A SessionState is what counts for a session now.

@@ -13,23 +13,21 @@ var errNotMended = &readgate.Refusal{
 	Detail: "This session is still unusable, because it has lost reads that may have come after this request; stop its agent, send this request again with a new Idempotency-Key if it had one, and then start again with empty memory.",
 }
 
-// Reset ends a session's memory. It is ordered, keyed and retried like a commit.
-// It succeeds only if it leaves the session usable.
+// Reset ends a session's memory. Unless it keeps some reads, it succeeds only if it leaves the session usable.
 func (g *Gateway) Reset(ctx context.Context, request ResetRequest) (replayed bool, err error) {
-	c := g.newCommit(CommitRequest{
-		Session: request.Session, Named: request.Named, Key: request.Key,
-		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
-	}, true)
-	if c.retractable() {
-		c.beforeWaiting() // for the barrier; see retract.go
+	o := newOrder(event.Reset, request.Keep)
+	if request.Keep != nil {
+		o.effect = event.Compacted
 	}
-	c.err = c.begin(ctx)
-	outcome, err := c.run(ctx)
-	if err == nil {
+	c, outcome, err := g.obey(ctx, &request, o)
+	if err == nil && c.mends() {
 		err = c.checkMended(ctx, outcome.Position)
 	}
 	return err == nil && outcome.Replayed, refusal(err)
 }
+
+// mends reports whether the request is a reset that keeps nothing. Only that can make a pruned session usable.
+func (c *commit) mends() bool { return c.order != nil && c.order.effect == event.Reset }
 
 // judgeReset accepts a reset, unless the session has lost a read that the reset might not end.
 func (c *commit) judgeReset() *judgement {

@@ -56,9 +56,9 @@ func (c *commit) judgeByRestore(ctx context.Context) (*judgement, error) {
 	switch {
 	case c.CommitRequest.Session == RestoreSession && c.Directory.Map().Settings.Awaits == 0:
 		return &judgement{refusal: ErrRestored}, nil
-	case c.quarantined() && !c.reset:
+	case c.quarantined() && !c.mends():
 		return &judgement{refusal: errPruned}, c.keepPruned(ctx)
-	case c.view.Quarantined && !c.Forced && !c.reset:
+	case c.view.Quarantined && !c.Forced && !c.mends():
 		// The quarantine has been lifted since the view was taken. A refusal could no longer keep the session pruned.
 		if !c.span.Closed() {
 			return &judgement{deferred: true}, nil

@@ -51,9 +51,10 @@ func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error
 
 // adoptView makes the reads of a new view the commit's subjects.
 func (c *commit) adoptView(ctx context.Context) error {
-	if err := c.awaitHangUp(ctx); err != nil || c.reset {
+	if err := c.awaitHangUp(ctx); err != nil || c.order != nil {
 		return err
 	}
+	c.view.Echo(c.Echo)
 	c.setAsideRepeats()
 	if c.inDoubt() {
 		for i := range c.view.Reads {

@@ -61,6 +61,7 @@ const (
 	KindCancel                     // a Notice, of a session: its client will ignore the answer
 	KindAttachment                 // an Attachment, of the partition of the session whose decision follows
 	KindObserved                   // an observe.Report, of the partition of the session that it counts
+	KindOffer                      // an Offer, of a session
 )
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and

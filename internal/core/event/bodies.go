@@ -127,9 +127,11 @@ const (
 	Accepted                   // so may they, and the written shards' are
 	AcceptedOnly               // in scope commit: the validated reads retire
 	Reset                      // all earlier reads retire
+	Compacted                  // so do all but those that are kept, and a pruned session stays so
+	Copied                     // another session's reads are added
 )
 
-// A Decision is the end of a commit or a reset.
+// A Decision is the end of a commit, a reset, a fork or a join.
 type Decision struct {
 	Effect Effect
 	// View is the position as of which the session's reads were validated.
@@ -152,6 +154,10 @@ type Decision struct {
 	// Advanced has the parts that an accepted commit has changed, of shards that are not in Written.
 	Advanced []Advance
 	Blind    *Blind
+	// Echoed is the offer that the commit was judged with, or 0.
+	Echoed OfferID
+	// Handoff is set in Compacted and Copied.
+	Handoff *Handoff
 }
 
 // Fields implements wire.Message.
@@ -187,6 +193,15 @@ func (d *Decision) Fields(c *wire.Codec) {
 	} else if c.Reading() {
 		d.Blind = nil
 	}
+	if c.Reading() {
+		d.Echoed, d.Handoff = 0, nil
+	}
+	if c.Added(11, d.Echoed != 0) {
+		wire.Int(c, &d.Echoed)
+	}
+	if c.Added(12, d.Handoff != nil) {
+		wire.Optional(c, &d.Handoff)
+	}
 }
 
 // An Outcome is what a key is remembered by.
@@ -210,6 +225,8 @@ type Outcome struct {
 	// Taken is as in readgate.Outcome. Fact is what OutOfBounds or NothingToTake tells.
 	Taken string
 	Fact  *Fact
+	// Copied is the answer to a fork or a join.
+	Copied readgate.Copied
 }
 
 // Fields implements wire.Message.
@@ -250,11 +267,15 @@ func (o *Outcome) Fields(c *wire.Codec) {
 		o.Undelivered = undelivered
 	}
 	if c.Reading() {
-		o.Taken, o.Fact = "", nil
+		o.Taken, o.Fact, o.Copied = "", nil, readgate.Copied{}
 	}
 	if c.Added(6, o.Taken != "" || o.Fact != nil) {
 		c.String(&o.Taken)
 		wire.Optional(c, &o.Fact)
+	}
+	if c.Added(7, o.Copied != readgate.Copied{}) {
+		wire.Int(c, &o.Copied.Reads)
+		c.Bool(&o.Copied.Pruned)
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *Sequencer) reject(op *Op, moved []int) []byte {
 	}
 	//sim:probe commit rejected by the leader
 	outcome.Verdict, outcome.Shards, outcome.Taken, outcome.Fact = readgate.StaleRead, nil, "", nil
-	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome)}
+	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome), Echoed: decision.Echoed}
 	e.Body, c.Retires = wire.Marshal(&decision), false
 	op.Events[0], op.Events = *e, op.Events[:1]
 	return op.Events[0].Body

@@ -82,7 +82,7 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 	notice := Notice{call: call, until: unmet, time: h.Time}
 	for p := range s.pages.all() {
 		if records, found := cancelAmong(p.records, call); found {
-			p.records, p.decided = records, false
+			p.records, p.decided, s.offer = records, false, nil
 		}
 	}
 	for i := range len(s.ended) { // a commit in flight may still be judged by these

@@ -25,6 +25,7 @@ func (s *State) Fields(c *wire.Codec) {
 	takenBack := c.Added(7, s.takenBack)
 	s.pruningFields(c)
 	s.doubtedFields(c)
+	s.offerFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
 		s.subjects, s.floor = s.pages.countSubjects(), s.changed

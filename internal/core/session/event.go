@@ -13,6 +13,7 @@ type Event struct {
 	at, version readgate.Position
 	read        event.Read
 	notice      event.Notice
+	offer       event.Offer
 	// Decision is set if the event is one.
 	Decision event.Decision
 }
@@ -25,6 +26,8 @@ func (v *Event) Decode(e *event.Event) error {
 		return wire.Unmarshal(e.Body, &v.read)
 	case event.KindCancel:
 		return wire.Unmarshal(e.Body, &v.notice)
+	case event.KindOffer:
+		return wire.Unmarshal(e.Body, &v.offer)
 	case event.KindDecision:
 		return wire.Unmarshal(e.Body, &v.Decision)
 	default:
@@ -50,6 +53,8 @@ func (s *State) Apply(h *event.Header, e *Event) {
 		} else {
 			s.Cancel(h, e.at, e.notice.Call)
 		}
+	case event.KindOffer:
+		s.Show(h, e.at, &e.offer)
 	case event.KindDecision:
 		s.Decide(h, e.at, &e.Decision)
 	default:

@@ -12,17 +12,24 @@ import (
 // LastReset returns the position of the last reset, or 0.
 func (s *State) LastReset() readgate.Position { return s.reset }
 
-// divide applies a reset. It ends the reads that were made before it can have arrived. The
+// divide applies a reset. It ends the reads that were made before it can have arrived, unless it keeps them. The
 // others go on counting, but may be the earlier agent's, so they let the next one write nothing.
 func (s *State) divide(at readgate.Position, d *event.Decision) {
 	arrived := at
 	if d.Dated {
 		arrived = d.View
 	}
-	s.mend(at, arrived)
+	var kept []readgate.Subject
+	if d.Effect == event.Compacted {
+		//sim:plant kept-reads-end skip
+		kept = d.Handoff.Kept
+	} else {
+		s.mend(at, arrived)
+	}
 	s.reset, s.resetFrom, s.changed = at, max(s.resetFrom, arrived), at
+	s.takenBack, s.offer = false, nil
 	//sim:plant reset-ends-later-reads insert arrived = at
-	s.retire(at, func(r *record) bool { return r.last <= arrived })
+	s.retire(at, func(r *record) bool { return r.last <= arrived && !Names(kept, r.Subject) })
 	s.disown(at)
 	s.forgetRefetched()
 }

@@ -93,7 +93,7 @@ type State struct {
 	resetFrom readgate.Position
 	// inherited is the position of the last commit that was accepted after a reset, and may have arrived before it.
 	inherited readgate.Position
-	// changed is that of the last read, late answer, accepted commit or reset. Other
+	// changed is that of the last read, late answer, echo, accepted commit or reset. Other
 	// events change no view from their own positions on, but only what earlier ones meant.
 	changed readgate.Position
 	notices []Notice // of cancelled calls, oldest first
@@ -101,6 +101,7 @@ type State struct {
 	refetched event.ShardFilter
 	// takenBack is set if a fetch has been taken back since the last reset.
 	takenBack bool
+	offer     *offer // the latest, unless it has been withdrawn
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
@@ -161,6 +162,7 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		s.takeBack(receipt)
 	}
 	if kind != event.KindDelivered {
+		s.withdrawOfferOf(receipt.Subject)
 		for i := range s.ended { // a commit in flight may still be judged by it
 			if r := &s.ended[i]; r.requestID == receipt.RequestID {
 				r.fetched = false
@@ -221,18 +223,20 @@ func (s *State) Alone(receipt *event.Receipt) bool {
 	return s.accepted < read.first || !slices.ContainsFunc(s.ended, func(old ended) bool { return read.shortens(&old) })
 }
 
-// Decide applies the end of a commit or a reset.
+// Decide applies a decision.
 func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision) {
 	s.advance(h, at)
 	// A read recorded while the commit was in flight was not validated, and stays as it is.
 	//sim:plant retirement-by-position true
 	validated := func(r *record) bool { return r.last <= d.View }
+	s.redeem(at, d.Echoed)
 	switch {
-	case d.View < s.reset && (d.Effect != event.Reset || !d.Dated): // a dated reset spares what may be a later memory's
+	case d.Effect == event.Copied:
+		s.adopt(at, d.Handoff)
+	case d.View < s.reset && !d.Dated: // a dated reset spares what may be a later memory's
 		s.decideLate(at, d)
-	case d.Effect == event.Reset:
+	case d.Effect == event.Reset, d.Effect == event.Compacted:
 		s.divide(at, d)
-		s.takenBack = false
 	case d.Effect == event.AcceptedOnly:
 		s.accepted = at
 		s.KeepRefetched(d.Refetched)
@@ -255,6 +259,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	}
 	if d.Effect == event.Accepted || d.Effect == event.AcceptedOnly {
 		s.changed = at
+		s.closeOffer(at)
 	}
 	s.enforceLimit(h.MaxReads)
 }
@@ -307,7 +312,7 @@ func (s *State) Skip(decision readgate.Position) {
 	clear(s.pages.first.records)
 	clear(s.ended)
 	s.pages = pages{first: page{records: s.pages.first.records[:0]}}
-	s.subjects, s.ended, s.floor = 0, s.ended[:0], decision
+	s.subjects, s.ended, s.floor, s.offer = 0, s.ended[:0], decision, nil
 }
 
 // wrote replaces the validated reads of each shard with a read of the new version. The

@@ -35,6 +35,8 @@ type View struct {
 	ResetFrom readgate.Position
 	// Refetched has the refetched shards that Reads may not show as such.
 	Refetched event.ShardFilter
+	// Offer is the one that a commit may echo, or 0.
+	Offer event.OfferID
 }
 
 // HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
@@ -64,6 +66,7 @@ type Counted struct {
 	Retired bool
 	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
 	Crowd uint8
+	Echo  Echo
 	id    readgate.ID // unless it is zero
 }
 
@@ -93,10 +96,14 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
 		return v, true
 	}
+	offer := s.offerFor(from, to)
+	if offer != nil {
+		v.Offer = offer.ID
+	}
 	var since []Counted // those that have ended since
 	for i := range s.ended {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
-			read := s.counted(&r.record, from)
+			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
 			since = append(since, read)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
@@ -106,7 +113,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
-				v.Reads = append(v.Reads, s.counted(r, from))
+				v.Reads = append(v.Reads, s.counted(r, from, offer))
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}
@@ -128,9 +135,9 @@ func merge(many, few []Counted) []Counted {
 	return all
 }
 
-func (s *State) counted(r *record, arrival readgate.Position) Counted {
+func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
 	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: r.isFact(), RequestID: r.requestID, Crowd: r.crowd.size()}
+	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: r.isFact(), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: o.echoOf(r)}
 	if s.subjects > pageRecords {
 		if r.id == (readgate.ID{}) {
 			r.id = r.ID()
@@ -176,6 +183,7 @@ func (v *View) Fields(c *wire.Codec) {
 	wire.Int(c, &v.ResetFrom)
 	wire.Int(c, &v.Inherited)
 	wire.Int(c, &v.Refetched)
+	wire.Int(c, &v.Offer)
 	for i := range wire.Len(c, &v.Reads) {
 		r := &v.Reads[i]
 		event.Subject(c, &r.Subject)
@@ -189,6 +197,7 @@ func (v *View) Fields(c *wire.Codec) {
 		c.Bool(&r.Fact)
 		c.Bool(&r.Retired)
 		wire.Int(c, &r.Crowd)
+		wire.Int(c, &r.Echo)
 		r.RequestID.Fields(c)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"readgate"
 	"readgate/internal/core/delivery"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 )
 
@@ -30,6 +31,7 @@ import (
 //
 // The requests are get, head, list, reads, reset, and a commit of writes joined
 // by "+": put, append, edit SHARD OLD NEW, add SHARD POINTER AMOUNT and delete.
+// "keep NAME..." is a reset that keeps reads, and "copy SESSION [NAME...]" a fork or a join.
 // "take FROM TO" and "takeline SHARD OLD NEW" are commits whose answer is a read. Between them may stand
 // "sleep DURATION" and comments. The options are:
 //
@@ -45,6 +47,8 @@ import (
 //	                 and that its node has not looked at until now
 //	version=V        that a commit's writes rest on; mcp=yes if it can be asked for that
 //	min=N max=N      of an add
+//	offer=NAME       of a commit whose rejection should show the changes; unasked=yes if that is only the default
+//	echo=NAME        of a commit that echoes that rejection's receipt
 //	key=K scope=commit observe=yes if-match=V if-none-match=V
 type Script struct {
 	cluster *Cluster
@@ -56,13 +60,14 @@ type Script struct {
 	arrivals  map[string]*gateway.Arrival
 	sent      map[string]time.Time
 	hungUp    map[string]bool // by session
+	offers    map[string]event.OfferID
 }
 
 // Script returns a script that has seen no version.
 func (c *Cluster) Script() *Script {
 	return &Script{
 		cluster: c, positions: map[[2]string]readgate.Position{}, hungUp: map[string]bool{},
-		arrivals: map[string]*gateway.Arrival{}, sent: map[string]time.Time{},
+		arrivals: map[string]*gateway.Arrival{}, sent: map[string]time.Time{}, offers: map[string]event.OfferID{},
 	}
 }
 
@@ -120,8 +125,10 @@ func (s *Script) Do(line string) string {
 		do = r.list
 	case "reads":
 		do = r.reads
-	case "reset":
+	case "reset", "keep":
 		do = r.reset
+	case "copy":
+		do = r.copy
 	case "arrive":
 		do = r.arrive
 	case "send":
@@ -263,7 +270,11 @@ func (r *request) describe(read readgate.Read) string {
 }
 
 func (r *request) reset(ctx context.Context) ([]string, error) {
-	replayed, err := r.gateway.Reset(ctx, gateway.ResetRequest{Session: r.session, Key: r.options["key"], Arrived: r.sentAt(), HungUp: r.connect()})
+	request := r.launching()
+	if r.words[0] == "keep" {
+		request.Keep = subjects(r.words[1:])
+	}
+	replayed, err := r.gateway.Reset(ctx, request)
 	if replayed {
 		return []string{"done", "replayed"}, err
 	}
@@ -310,7 +321,7 @@ func (r *request) connect() func() bool {
 func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	commit := gateway.CommitRequest{Session: r.session, Scope: readgate.ScopeOfCluster, Key: r.options["key"], Arrived: r.sentAt(), HungUp: r.connect()}
 	r.mu.Lock()
-	commit.Arrival = r.arrivals[r.options["arrival"]]
+	commit.Arrival, commit.Echo = r.arrivals[r.options["arrival"]], r.offers[r.options["echo"]]
 	r.mu.Unlock()
 	commit.Observe, commit.AskForVersions = r.options["observe"] != "", r.options["mcp"] != ""
 	if r.options["scope"] == "commit" {
@@ -350,6 +361,9 @@ func (r *request) commit(ctx context.Context) (answer []string, err error) {
 	}
 	for _, stale := range outcome.Stale {
 		answer = append(answer, r.describe(stale.Read)+">"+r.label(stale.Current))
+	}
+	if r.options["offer"] != "" {
+		answer = append(answer, r.offer(ctx, begun, &outcome)...)
 	}
 	if answer = append(answer, outcome.Shards...); outcome.Replayed {
 		answer = append(answer, "replayed")

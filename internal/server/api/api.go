@@ -26,10 +26,12 @@ type Gateway interface {
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
+	Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, error)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
+	Offer(context.Context, gateway.Committing, *readgate.Outcome, gateway.OfferRequest) event.OfferID
 	FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error)
 	SetTick(time.Duration) time.Duration
 	Expect(rounds int)
@@ -71,6 +73,10 @@ type Caller struct {
 	Call event.CallID
 	// AskForVersions is as in a gateway.CommitRequest.
 	AskForVersions bool
+	// Receipt is what the next commit echoes, if anything, and Wish what its rejection should show.
+	// ReceiptGoes tells a model where the protocol takes a receipt, if that needs saying.
+	Receipt, ReceiptGoes string
+	Wish                 Wish
 
 	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
 	Outcome readgate.Outcome

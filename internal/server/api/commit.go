@@ -15,16 +15,20 @@ func (c *Caller) BeginCommit(ctx context.Context, round *gateway.Round, key stri
 	if p := c.checkCommit(key, writes); p != nil {
 		return gateway.Committing{}, p
 	}
-	return c.begin(ctx, round, key, writes, nil), nil
+	return c.begin(ctx, round, key, writes, nil)
 }
 
-func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write, take *readgate.Take) gateway.Committing {
+func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, writes []readgate.Write, take *readgate.Take) (gateway.Committing, *Problem) {
+	echo, p := c.echoed()
+	if p != nil {
+		return gateway.Committing{}, p
+	}
 	c.writes = writes
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
-		AskForVersions: c.AskForVersions, Take: take,
-	})
+		AskForVersions: c.AskForVersions, Take: take, Echo: echo,
+	}), nil
 }
 
 // FinishCommit returns the position of an accepted commit. A rejection is a Problem, like a refusal.
@@ -35,7 +39,9 @@ func (c *Caller) FinishCommit(ctx context.Context, committing gateway.Committing
 	}
 	c.Outcome = outcome
 	if outcome.Verdict != readgate.Accepted {
-		return 0, c.rejection(outcome)
+		p := c.rejection(outcome)
+		c.addChanges(ctx, committing, p)
+		return 0, p
 	}
 	return outcome.Position, nil
 }

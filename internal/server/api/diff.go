@@ -9,15 +9,14 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
+	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 )
 
 const (
 	// These keep one diff to some tens of milliseconds of a core.
-	maxDiffedBytes = 1 << 20
+	maxDiffedBytes = gateway.MaxComparedBytes
 	maxDiffedLines = 50_000
-	// diffWorkPerByte is what comparing costs, in the units of package admission.
-	diffWorkPerByte = 2
 	// diffOverheadBytes lets a short shard have a diff, for what it says has changed.
 	diffOverheadBytes = 2048
 )
@@ -44,7 +43,7 @@ func (c *Caller) Diff(ctx context.Context, shard string, from readgate.Position)
 	if !old.Exists || !doc.Exists {
 		return doc, "", nil
 	}
-	if admission.From(ctx).Work(ctx, diffWorkPerByte*min(len(old.Content)+len(doc.Content), 2*maxDiffedBytes), nil) != nil {
+	if admission.From(ctx).Work(ctx, gateway.CompareWorkPerByte*min(len(old.Content)+len(doc.Content), 2*maxDiffedBytes), nil) != nil {
 		return doc, "", nil
 	}
 	if diff, _ = Unified(shard, old, doc); len(diff) > len(doc.Content)+diffOverheadBytes {

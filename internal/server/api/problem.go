@@ -60,7 +60,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case UnsupportedEncoding, UnsupportedType:
 		return http.StatusUnsupportedMediaType
-	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite, readgate.NameInUse, AmbiguousPart, WrongFormat:
+	case readgate.KeyReused, readgate.EditMismatch, readgate.VersionNeeded, readgate.AmbiguousWrite, readgate.NameInUse, readgate.NotRead, AmbiguousPart, WrongFormat:
 		return http.StatusUnprocessableEntity
 	case readgate.Overloaded:
 		return http.StatusTooManyRequests
@@ -81,6 +81,9 @@ type Problem struct {
 	Shards []string `json:"shards,omitzero"`
 	// Hidden counts the stale reads that the caller's token may not see.
 	Hidden int `json:"hidden,omitzero"`
+	// Changes, if set, shows all that is stale. A commit that echoes Receipt needs no fetch of that.
+	Changes []Change `json:"changes,omitzero"`
+	Receipt string   `json:"receipt,omitzero"`
 }
 
 // Problemf returns the problem with the given code.

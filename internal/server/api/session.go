@@ -68,24 +68,3 @@ func (c *Caller) Memory(ctx context.Context) (Memory, *Problem) {
 	}
 	return memory, nil
 }
-
-// Reset declares that the agent's memory is gone.
-func (c *Caller) Reset(ctx context.Context, key string) (replayed bool, _ *Problem) {
-	if p := c.HasSession(); p != nil {
-		return false, p
-	}
-	if !c.Grant.MayReset() {
-		return false, Problemf(Forbidden, "Your token may not do this: carry on with the session as it is.")
-	}
-	if p := checkKey(key); p != nil {
-		return false, p
-	}
-	replayed, err := c.Gateway.Reset(ctx, gateway.ResetRequest{
-		Session: c.Session, Named: c.Named, Key: key,
-		Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,
-	})
-	if err != nil {
-		return false, c.unanswered(err)
-	}
-	return replayed, nil
-}

@@ -20,6 +20,8 @@ type JSONTake struct {
 	Shard string  `json:"shard"`
 	Old   string  `json:"old"`
 	New   *string `json:"new"`
+
+	Receipt string `json:"receipt"`
 }
 
 // DecodeTake reads the JSON form of a take.
@@ -52,7 +54,7 @@ func (c *Caller) BeginTake(ctx context.Context, round *gateway.Round, key string
 	if strings.HasPrefix(take.To, take.From) {
 		return gateway.Committing{}, Problemf(BadRequest, `Nothing was taken, because %q lies within %q, where it could be taken again: give "to" a folder outside it.`, take.To, take.From)
 	}
-	return c.begin(ctx, round, key, nil, &readgate.Take{From: take.From, To: take.To}), nil
+	return c.begin(ctx, round, key, nil, &readgate.Take{From: take.From, To: take.To})
 }
 
 func (c *Caller) beginLineTake(ctx context.Context, round *gateway.Round, key string, take *JSONTake) (gateway.Committing, *Problem) {

@@ -15,15 +15,16 @@ import (
 const MaxEdits = 1000
 
 // DecodeWrites reads the JSON form of a commit.
-func DecodeWrites(body []byte) ([]readgate.Write, *Problem) {
+func DecodeWrites(body []byte) (_ []readgate.Write, receipt string, _ *Problem) {
 	var commit struct {
-		Writes WriteList[JSONWrite] `json:"writes"`
+		Writes  WriteList[JSONWrite] `json:"writes"`
+		Receipt string               `json:"receipt"`
 	}
 	const advice = `The body is not a commit (%s): send UTF-8 JSON such as {"writes": [{"shard": name, "content": text}]}.`
 	if p := DecodeJSON(WithoutBOM(body), &commit, advice); p != nil {
-		return nil, p
+		return nil, "", p
 	}
-	return commit.Writes, nil
+	return commit.Writes, commit.Receipt, nil
 }
 
 // A WriteList decodes one write at a time, so that it can stop at the limit. W is the JSON form of each.

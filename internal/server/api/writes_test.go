@@ -30,7 +30,7 @@ func TestDecodeWrites(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, body := range []string{sample, "\ufeff" + sample, strings.ReplaceAll(sample+"\n", "\n", "\r\n"), utf16} {
-		if got, p := api.DecodeWrites([]byte(body)); p != nil || !reflect.DeepEqual(got, want) {
+		if got, _, p := api.DecodeWrites([]byte(body)); p != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%q: got %+v, %v", body, got, p)
 		}
 	}
@@ -53,7 +53,7 @@ func TestDecodeWritesNamesTheCause(t *testing.T) {
 		"\ufeff{\"writes\": [{\"shard\": \"a\", \"content\": \"\xe9\"}]}": "invalid UTF-8",
 		`{"writes": [` + strings.Repeat(`{"delete": true},`, 1001):        "too_large",
 	} {
-		if _, p := api.DecodeWrites([]byte(body)); p == nil || !strings.Contains(p.Error(), cause) {
+		if _, _, p := api.DecodeWrites([]byte(body)); p == nil || !strings.Contains(p.Error(), cause) {
 			t.Errorf("%.80q: got %v, want %s", body, p, cause)
 		}
 	}
@@ -62,7 +62,7 @@ func TestDecodeWritesNamesTheCause(t *testing.T) {
 func FuzzDecodeWrites(f *testing.F) {
 	f.Add([]byte(sample))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		writes, p := api.DecodeWrites(body)
+		writes, _, p := api.DecodeWrites(body)
 		if p != nil && (writes != nil || p.Status != 400 && p.Status != 413) || len(writes) > readgate.MaxCommitWrites {
 			t.Errorf("got %d writes and %v", len(writes), p)
 		}
@@ -74,7 +74,7 @@ func BenchmarkDecodeWrites(b *testing.B) {
 	b.SetBytes(int64(len(body)))
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, p := api.DecodeWrites(body); p != nil {
+		if _, _, p := api.DecodeWrites(body); p != nil {
 			b.Fatal(p)
 		}
 	}

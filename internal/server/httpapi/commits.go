@@ -44,7 +44,7 @@ func (x *exchange) commitOne() *api.Problem {
 	if p != nil {
 		return p
 	}
-	return x.commit(x.change.write[:])
+	return x.commit(x.change.write[:], "")
 }
 
 // checkHead refuses a commit whose headers or query ask for something else.
@@ -105,18 +105,21 @@ func (x *exchange) commitMany() *api.Problem {
 	if p != nil {
 		return p
 	}
-	writes, p := api.DecodeWrites(body)
+	writes, receipt, p := api.DecodeWrites(body)
 	if p != nil {
 		return p
 	}
 	if len(writes) > 0 {
 		x.event.Shard = writes[0].Shard
 	}
-	return x.commit(writes)
+	return x.commit(writes, receipt)
 }
 
-func (x *exchange) commit(writes []readgate.Write) *api.Problem {
-	var p *api.Problem
+func (x *exchange) commit(writes []readgate.Write, receipt string) *api.Problem {
+	p := x.noteReceipt(receipt)
+	if p != nil {
+		return p
+	}
 	if x.change.key, p = x.idempotencyKey(); p != nil {
 		return p
 	}
@@ -162,24 +165,6 @@ func (x *exchange) forgetStream(p *api.Problem) {
 	if x.req.Length == http1.Chunked && (p == nil || !retryable(p.Status)) && !x.conn.HungUp() {
 		x.server.spent.remove(x.stream())
 	}
-}
-
-func (x *exchange) reset() *api.Problem {
-	if p := x.checkHead(&meaning.Request{Header: x.req.Header}); p != nil {
-		return p
-	}
-	key, p := x.idempotencyKey()
-	if p != nil {
-		return p
-	}
-	replayed, p := x.caller.Reset(x.ctx, key)
-	if p != nil {
-		return p
-	}
-	x.begin(http.StatusNoContent)
-	x.answer.setReplayed(replayed)
-	x.send("", nil)
-	return nil
 }
 
 func (x *exchange) idempotencyKey() (string, *api.Problem) { return meaning.Key(x.req.Header) }

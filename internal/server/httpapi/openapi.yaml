@@ -45,7 +45,10 @@ paths:
     put:
       operationId: writeShard
       summary: Commit a shard's whole content. A body that is not chunked needs a Content-Length, even of 0.
-      parameters: &keyed [{$ref: "#/components/parameters/key"}]
+      parameters: &committing
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/receipt"
       requestBody: {content: *bytes}
       responses: &committed
         "200": {$ref: "#/components/responses/Accepted"}
@@ -56,21 +59,22 @@ paths:
     post:
       operationId: postShard
       summary: The same as PUT.
-      parameters: *keyed
+      parameters: *committing
       requestBody: {content: *bytes}
       responses: *committed
     delete:
       operationId: deleteShard
       summary: Commit a shard's deletion.
-      parameters: *keyed
+      parameters: *committing
       responses: *committed
   /v1/commits:
     post:
       operationId: commit
       summary: Commit several writes, all or none.
-      parameters:
+      parameters: &posting
         - $ref: "#/components/parameters/session"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/prefer"
       requestBody:
         required: true
         content:
@@ -81,14 +85,13 @@ paths:
               additionalProperties: false
               properties:
                 writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
+                receipt: &receipt {type: string, description: "The receipt of a rejection that showed changes, once the plan has been revised for them."}
       responses: *committed
   /v1/takes:
     post:
       operationId: take
       summary: Move any one shard from a folder to another, or edit one line of a shard under --parts. It needs an Idempotency-Key, and the answer is a fetch of what was taken.
-      parameters:
-        - $ref: "#/components/parameters/session"
-        - $ref: "#/components/parameters/key"
+      parameters: *posting
       requestBody:
         required: true
         content:
@@ -103,6 +106,7 @@ paths:
                 shard: {type: string}
                 old: {type: string, description: Text that marks a free line.}
                 new: {type: string, description: What replaces it. The line must then no longer have old.}
+                receipt: *receipt
       responses:
         "200":
           description: The shard is taken.
@@ -222,10 +226,71 @@ paths:
       operationId: resetSession
       tags: [launchers]
       summary: Declare that the agent's memory is gone. Never offer this to the agent itself.
-      parameters: *keyed
+      parameters: &keyed [{$ref: "#/components/parameters/key"}]
       responses: &done
         "204": {description: Done.}
         default: *refusal
+  /v1/session/reset:
+    parameters: [{$ref: "#/components/parameters/session"}]
+    post:
+      operationId: compactSession
+      tags: [launchers]
+      summary: Declare that the agent remembers only some of what it read. Those reads go on counting, and permit no write. A pruned session gets 410.
+      parameters: *keyed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keep]
+              additionalProperties: false
+              properties:
+                keep: &readNames {type: array, items: {type: string}, description: "Shards, each with its parts, and the prefixes of listings. Each must have been read."}
+      responses: *done
+  /v1/session/fork:
+    parameters: [{$ref: "#/components/parameters/session"}]
+    post:
+      operationId: forkSession
+      tags: [launchers]
+      summary: Copy a parent's reads to this session, before its agent starts. The copies count, replace nothing, and permit no write.
+      parameters: *keyed
+      requestBody: &handoff
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from]
+              additionalProperties: false
+              properties:
+                from: {type: string, description: Another session of the same holder.}
+                only: *readNames
+      responses: &copied
+        "200":
+          description: The reads are copied.
+          headers:
+            Idempotent-Replayed: {$ref: "#/components/headers/Idempotent-Replayed"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [copied]
+                additionalProperties: false
+                properties:
+                  copied: {type: integer, description: How many reads.}
+                  pruned: {type: boolean, description: "The other session was pruned, and so this one now is too."}
+        "410": {$ref: "#/components/responses/Unprovable"}
+        default: *refusal
+  /v1/session/join:
+    parameters: [{$ref: "#/components/parameters/session"}]
+    post:
+      operationId: joinSession
+      tags: [launchers]
+      summary: Copy a child's reads to this session, before its agent is shown the child's result. Otherwise it is like a fork.
+      parameters: *keyed
+      requestBody: *handoff
+      responses: *copied
   /mcp:
     post:
       operationId: callTools
@@ -579,6 +644,16 @@ components:
       in: header
       description: The same key with the same request gets the first outcome again. A revised commit needs a new key.
       schema: {type: string, minLength: 1}
+    prefer:
+      name: Prefer
+      in: header
+      description: With diffs, or diffs=BYTES, a stale_read shows what has changed and has a receipt. Ask only if the next commit will echo that.
+      schema: {type: string, example: diffs}
+    receipt:
+      name: Rejection-Receipt
+      in: header
+      description: The receipt of a rejection that showed changes, once the plan has been revised for them.
+      schema: {type: string}
   headers:
     Shard-Version:
       required: true
@@ -694,6 +769,18 @@ components:
         carried: *carried
         diff: {type: string, description: A path on the same host. Fetching it shows the change and counts as a GET of the shard.}
         link: {type: string, description: In place of diff for a part. Fetching it reads the part again.}
+    Change:
+      type: object
+      description: The current state of something stale, with exactly one of diff, content and absent. It counts as a read, like a HEAD.
+      required: [shard, version]
+      additionalProperties: false
+      properties:
+        shard: {type: string}
+        part: {$ref: "#/components/schemas/Part"}
+        version: {$ref: "#/components/schemas/Position"}
+        diff: {type: string, description: A unified diff from the version that was read.}
+        content: {type: string, description: "All of the shard, or of the part."}
+        absent: {type: boolean}
     Part:
       type: object
       description: The question, if only a part of the shard was read.
@@ -719,11 +806,13 @@ components:
           enum: [stale_read, unread_target, not_your_turn, session_pruned, key_expired, key_reused, precondition_failed,
             edit_mismatch, version_needed, ambiguous_write, too_large, version_gone, cancelled, overloaded, unavailable, no_session, ambiguous_session, http_proxy, bad_name,
             bad_request, unauthorized, forbidden, not_found, no_route, method_not_allowed, too_slow,
-            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use]
+            unsupported_encoding, unsupported_type, headers_too_large, ambiguous_part, wrong_format, out_of_bounds, nothing_to_take, name_in_use, not_read]
         detail: {type: string, description: What to do next.}
         stale: {type: array, items: {$ref: "#/components/schemas/Stale"}}
         shards: *names
         hidden: {type: integer, description: How many stale reads the token may not see.}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: One for each member of stale.}
+        receipt: {type: string, description: A commit that echoes it needs no fetch of what changes shows.}
         reasons: {type: array, items: {type: object}, description: "Why /readyz or /routez has failed, as in /v1/cluster."}
     Grant:
       type: object

@@ -98,6 +98,16 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 			return KindReset, (*exchange).reset
 		}
 		return KindOther, allow("GET, HEAD") // no error may suggest a reset
+	case path == "/v1/session/reset":
+		if h.IsPost() {
+			return KindReset, (*exchange).compact
+		}
+		return KindOther, allow("POST")
+	case path == "/v1/session/fork", path == "/v1/session/join":
+		if h.IsPost() {
+			return KindSession, (*exchange).copyReads
+		}
+		return KindOther, allow("POST")
 	case path == "/mcp":
 		return KindMCP, (*exchange).serveMCP
 	case path == "/v1/openapi.json":

@@ -114,6 +114,14 @@ func (s *stub) List(context.Context, gateway.ListRequest) (gateway.Page, gateway
 
 func (s *stub) Reset(context.Context, gateway.ResetRequest) (bool, error) { return false, s.err }
 
+func (s *stub) Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error) {
+	return readgate.Outcome{}, s.err
+}
+
+func (s *stub) Offer(context.Context, gateway.Committing, *readgate.Outcome, gateway.OfferRequest) event.OfferID {
+	return 0
+}
+
 func (s *stub) Cancel(context.Context, string, event.CallID) error { return s.err }
 
 func (s *stub) Settings(context.Context) (cluster.Settings, error) { return cluster.Settings{}, s.err }

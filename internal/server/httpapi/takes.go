@@ -19,7 +19,7 @@ func (x *exchange) take() *api.Problem {
 	if x.change.take, p = api.DecodeTake(body); p != nil {
 		return p
 	}
-	return x.commit(nil)
+	return x.commit(nil, x.change.take.Receipt)
 }
 
 func (x *exchange) beginTake() (p *api.Problem) {

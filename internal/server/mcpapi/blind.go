@@ -23,7 +23,7 @@ func add(in *invocation) (output, *api.Problem) {
 	var args struct {
 		api.JSONAdd
 		Shard word `json:"shard"`
-		Key   word `json:"idempotency_key"`
+		commitArguments
 	}
 	if p := in.decode(&args); p != nil {
 		return output{}, p
@@ -32,7 +32,7 @@ func add(in *invocation) (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
-	return in.commit(args.Key, []readgate.Write{{Shard: string(args.Shard), Kind: readgate.Add, Add: addition}})
+	return in.commit(args.commitArguments, []readgate.Write{{Shard: string(args.Shard), Kind: readgate.Add, Add: addition}})
 }
 
 func take(in *invocation) (output, *api.Problem) {
@@ -43,7 +43,7 @@ func take(in *invocation) (output, *api.Problem) {
 	if p := in.decode(&args); p != nil {
 		return output{}, p
 	}
-	in.call.Shard = args.Shard
+	in.call.Shard, in.Caller.Receipt = args.Shard, args.Receipt
 	key, p := in.key(args.Key)
 	if p != nil {
 		return output{}, p

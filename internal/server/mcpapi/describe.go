@@ -11,7 +11,8 @@ import (
 
 const instructions = `Readgate holds documents, called shards, that you share with other agents.
 It remembers all that you read, and rejects your write if any of it has changed since.
-After a rejection, read again every shard that it names, reconsider, and only then write.`
+After a rejection, read again every shard that it names, reconsider, and only then write.
+If it has "changes", reconsider with those instead of reading, and give its "receipt" with your next write.`
 
 // versions are those of the protocol, newest first. The first has server/discover in place of initialize.
 var versions = []string{"2026-07-28", "2025-11-25", "2025-06-18", "2025-03-26"}

@@ -31,6 +31,7 @@ var (
 	encodingProperty = text("encoding", "base64 if the content is in base64, as read shows what is not text; otherwise leave it out")
 	typeProperty     = text("content_type", "the media type, such as text/markdown; leave it out to keep the shard's own")
 	keyProperty      = text("idempotency_key", "a new unique text for each new change; repeat it only to retry a call that gave no outcome")
+	receiptProperty  = text("receipt", "the receipt of a rejection that showed changes, once you have revised your plan for them; otherwise leave it out")
 	versionProperty  = integer("version", "always give this to replace or delete a shard: the version that your last read of it showed, "+
 		"or the position of your own later write of it; 0 if it does not exist")
 	editsProperty = array("edits", "the edits, made in order", objectOf(properties{
@@ -59,28 +60,28 @@ var tools = []tool{{
 }, {
 	Name: "write", Annotations: writing, action: Commit, run: writeOne(readgate.Put, `"content"`),
 	Description: "Create a shard, or replace the whole content of one that you have read. Give the version that you read.",
-	InputSchema: objectOf(properties{shardProperty, versionProperty, contentProperty, encodingProperty, typeProperty, keyProperty}, "shard", "content"),
+	InputSchema: objectOf(properties{shardProperty, versionProperty, contentProperty, encodingProperty, typeProperty, receiptProperty, keyProperty}, "shard", "content"),
 }, {
 	Name: "edit", Annotations: writing, action: Commit, run: writeOne(readgate.Edit, `"edits"`),
 	Description: "Replace passages of a shard that you have read. Either all the edits are made, or none.",
-	InputSchema: objectOf(properties{shardProperty, editsProperty, keyProperty}, "shard", "edits"),
+	InputSchema: objectOf(properties{shardProperty, editsProperty, receiptProperty, keyProperty}, "shard", "edits"),
 }, {
 	Name: "delete", Annotations: writing, action: Commit, run: writeOne(readgate.Delete, "nothing"),
 	Description: "Delete a shard that you have read. Give the version that you read.",
-	InputSchema: objectOf(properties{shardProperty, versionProperty, keyProperty}, "shard"),
+	InputSchema: objectOf(properties{shardProperty, versionProperty, receiptProperty, keyProperty}, "shard"),
 }, {
 	Name: "append", Annotations: writing, action: Commit, run: writeOne(readgate.Append, `"append"`),
 	Description: "Add text to the end of a shard, such as a log. Do not read it first: appends then never conflict.",
-	InputSchema: objectOf(properties{shardProperty, text("append", "the text, with its own line break"), keyProperty}, "shard", "append"),
+	InputSchema: objectOf(properties{shardProperty, text("append", "the text, with its own line break"), receiptProperty, keyProperty}, "shard", "append"),
 }, {
 	Name: "add", Annotations: writing, action: Commit, run: add,
 	Description: "Add to an integer in a JSON shard, such as a budget. Do not read it first: give bounds, and the call fails if the sum would break one.",
-	InputSchema: objectOf(slices.Concat(properties{shardProperty}, addProperties, properties{keyProperty}), "shard", "pointer", "amount", "idempotency_key"),
+	InputSchema: objectOf(slices.Concat(properties{shardProperty}, addProperties, properties{receiptProperty, keyProperty}), "shard", "pointer", "amount", "idempotency_key"),
 }, {
 	Name: "take", Annotations: writing, action: Commit, run: take,
 	Description: "Claim a task: move one shard from a folder to yours, and read it. No two agents get the same one. Do not list the folder first.",
 	InputSchema: objectOf(properties{
-		text("from", "the folder of open tasks, such as open/"), text("to", "your own folder, such as doing/ann/"), keyProperty,
+		text("from", "the folder of open tasks, such as open/"), text("to", "your own folder, such as doing/ann/"), receiptProperty, keyProperty,
 	}, "from", "to", "idempotency_key"),
 }, {
 	Name: "commit", Annotations: writing, action: Commit, run: writeMany,
@@ -90,7 +91,7 @@ var tools = []tool{{
 			shardProperty, versionProperty, contentProperty, text("append", "text to add to the end"), editsProperty, addProperty,
 			flag("delete", "true to delete the shard"), encodingProperty, typeProperty,
 		}, "shard")),
-		keyProperty,
+		receiptProperty, keyProperty,
 	}, "writes"),
 }}
 

@@ -37,37 +37,43 @@ var base64Text = regexp.MustCompile(`^\s*(?:[A-Za-z0-9+/]{12}|(?:[A-Za-z0-9+/]{4
 
 const base64Bytes = 32
 
+// commitArguments are those that every tool for writing takes.
+type commitArguments struct {
+	Key     word `json:"idempotency_key"`
+	Receipt word `json:"receipt"`
+}
+
 // writeOne returns a tool whose arguments are one write of /v1/commits, of one kind. needs names the argument that it takes.
 func writeOne(kind readgate.WriteKind, needs string) func(*invocation) (output, *api.Problem) {
 	return func(in *invocation) (output, *api.Problem) {
 		var args struct {
 			write
-			Key word `json:"idempotency_key"`
+			commitArguments
 		}
 		args.Delete = kind == readgate.Delete
 		if p := in.decode(&args); p != nil {
 			return output{}, p
 		}
 		if given, ok := args.WithoutPlaceholders().Kind(); !ok || given != kind {
-			return output{}, api.Problemf(api.BadRequest, `Nothing was written: this tool takes %s besides "shard", "version" and "idempotency_key", so call it again that way.`, needs)
+			return output{}, api.Problemf(api.BadRequest, `Nothing was written: this tool takes %s besides "shard", "version", "receipt" and "idempotency_key", so call it again that way.`, needs)
 		}
 		w, p := args.Write()
 		if p != nil {
 			return output{}, p
 		}
-		return in.commit(args.Key, []readgate.Write{w})
+		return in.commit(args.commitArguments, []readgate.Write{w})
 	}
 }
 
 func writeMany(in *invocation) (output, *api.Problem) {
 	var args struct {
 		Writes api.WriteList[write] `json:"writes"`
-		Key    word                 `json:"idempotency_key"`
+		commitArguments
 	}
 	if p := in.decode(&args); p != nil {
 		return output{}, p
 	}
-	return in.commit(args.Key, args.Writes)
+	return in.commit(args.commitArguments, args.Writes)
 }
 
 // key returns the key of a commit, given the one among its arguments.
@@ -78,11 +84,11 @@ func (in *invocation) key(given word) (string, *api.Problem) {
 	return cmp.Or(string(given), in.Key), nil
 }
 
-func (in *invocation) commit(given word, writes []readgate.Write) (output, *api.Problem) {
+func (in *invocation) commit(args commitArguments, writes []readgate.Write) (output, *api.Problem) {
 	if len(writes) > 0 {
 		in.call.Shard = writes[0].Shard
 	}
-	key, p := in.key(given)
+	key, p := in.key(args.Key)
 	if p != nil {
 		return output{}, p
 	}
@@ -91,7 +97,7 @@ func (in *invocation) commit(given word, writes []readgate.Write) (output, *api.
 			return output{}, p
 		}
 	}
-	in.Caller.AskForVersions = true
+	in.Caller.AskForVersions, in.Caller.Receipt = true, string(args.Receipt)
 	if *in.Committing, p = in.Caller.BeginCommit(in.ctx, in.Round, key, writes); p == nil {
 		in.rest = (*invocation).finishCommit
 	}

@@ -50,6 +50,18 @@ var plants = map[string]int{
 	// Resets.
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 
+	// Changes in a rejection.
+	"unrecorded-diff":        1, // what a rejection shows is no read
+	"unechoed-diff-replaces": 1, // it helps a commit that does not echo its receipt
+	"echo-replaces-unshown":  1, // an echo also replaces reads that the rejection did not show
+	"diff-on-unsent-version": 1, // a diff rests on a version that the session was never sent
+
+	// Forks, joins, and resets that keep reads.
+	"copy-is-newest":          1, // of several reads of a shard, only the latest is copied
+	"copy-permits":            1, // a copy lets its session write
+	"pruning-does-not-spread": 1, // a pruned session passes for one that has read nothing
+	"kept-reads-end":          1, // a reset ends the reads that it was told to keep
+
 	// Appends, adds and takes.
 	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides": 1, // a fetch after it replaces older reads

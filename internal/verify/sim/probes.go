@@ -27,6 +27,8 @@ var probes = []string{
 	"fetch not yet in a sent set",
 	"sent set told to witnesses",
 	"read shed",
+	"receipt echoed",
+	"offer overtaken by a write",
 	"partition copied",
 	"replica behind the cut",
 	"blob repaired",

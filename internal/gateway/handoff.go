@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/net/wire"
+)
+
+// maxCopiedBytes bounds the event of a fork or a join. It holds the default limit of reads, with names of 90 bytes.
+const maxCopiedBytes = 1 << 20
+
+// An order is a launcher's request: a reset, a fork or a join. It is ordered, keyed and retried like a commit.
+type order struct {
+	effect event.Effect
+	// named has, in order, the shards and listings to keep or to copy. A copy of all has nil.
+	named []readgate.Subject
+	from  readgate.ID // the session to copy from
+
+	source  *session.View // its reads, once they have been fetched
+	handoff *event.Handoff
+}
+
+func newOrder(effect event.Effect, named []readgate.Subject) *order {
+	named = slices.Clone(named)
+	slices.SortFunc(named, readgate.Subject.Compare)
+	return &order{effect: effect, named: slices.Compact(named)}
+}
+
+// Fields codes what was asked, for the request's digest.
+func (o *order) Fields(c *wire.Codec) {
+	wire.Int(c, &o.effect)
+	c.Array(o.from[:])
+	c.Bool(new(o.named == nil))
+	for i := range o.named {
+		event.Subject(c, &o.named[i])
+	}
+}
+
+// obey takes an order through a commit's steps.
+func (g *Gateway) obey(ctx context.Context, request *ResetRequest, o *order) (*commit, readgate.Outcome, error) {
+	c := g.newCommit(CommitRequest{
+		Session: request.Session, Named: request.Named, Scope: request.Scope, Key: request.Key,
+		Arrived: request.Arrived, Arrival: request.Arrival, HungUp: request.HungUp, Quiet: request.Quiet, Right: request.Right,
+	}, o)
+	if c.retractable() {
+		c.beforeWaiting() // for the barrier; see retract.go
+	}
+	c.err = c.begin(ctx)
+	outcome, err := c.run(ctx)
+	return c, outcome, err
+}
+
+// Copy adds to a session the reads that count for another, with all that were answered before the call.
+// A fork and a join differ only in which session is the parent.
+func (g *Gateway) Copy(ctx context.Context, request CopyRequest) (readgate.Outcome, error) {
+	o := newOrder(event.Copied, request.Only)
+	o.from = readgate.SessionID(request.From)
+	_, outcome, err := g.obey(ctx, &request.ResetRequest, o)
+	return outcome, refusal(err)
+}
+
+var errCopyInScopeCommit = &readgate.Refusal{
+	Code:   readgate.BadRequest,
+	Detail: `Nothing was copied, because in read scope "commit" a session's first accepted commit would end the copies: use scope "session".`,
+}
+
+func (c *commit) judgeOrder(ctx context.Context) (*judgement, error) {
+	o := c.order
+	switch {
+	case c.mends():
+		return c.judgeReset(), nil
+	case c.view.Pruned:
+		return &judgement{refusal: errPruned}, nil
+	case o.effect == event.Compacted:
+		o.handoff = &event.Handoff{Kept: o.named}
+		if refusal := o.refuseUnread(&c.view.View); refusal != nil && !c.view.Partial {
+			return &judgement{refusal: refusal}, nil
+		}
+		return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}}, nil
+	case c.scope() != readgate.ScopeSession:
+		return &judgement{refusal: errCopyInScopeCommit}, nil
+	}
+	if o.source == nil {
+		c.beforeWaiting()
+		view, err := c.latestView(ctx, o.from)
+		if err != nil {
+			return nil, err
+		}
+		o.source = &view.View
+	}
+	return o.judgeCopy(), nil
+}
+
+func (o *order) judgeCopy() *judgement {
+	if refusal := o.refuseUnread(o.source); refusal != nil && !o.source.Pruned {
+		return &judgement{refusal: refusal}
+	}
+	copies := o.source.Copies(func(s readgate.Subject) bool { return o.named == nil || session.Names(o.named, s) })
+	o.handoff = &event.Handoff{Copies: copies, Pruned: o.source.Pruned}
+	if len(wire.Marshal(o.handoff)) > maxCopiedBytes {
+		return &judgement{refusal: &readgate.Refusal{Code: readgate.TooLarge, Detail: fmt.Sprintf(
+			`Nothing was copied, because those %d reads come to over %d bytes: send several requests, each with some of their names in "only".`, len(copies), maxCopiedBytes)}}
+	}
+	return &judgement{outcome: event.Outcome{Verdict: readgate.Accepted, Copied: readgate.Copied{Reads: len(copies), Pruned: o.source.Pruned}}}
+}
+
+// refuseUnread refuses a name of which a session has no read. If it was misspelt, the read that was meant would go unchecked.
+func (o *order) refuseUnread(of *session.View) *readgate.Refusal {
+	for _, name := range o.named {
+		i, _ := slices.BinarySearchFunc(of.Reads, name, func(r session.Counted, s readgate.Subject) int { return r.Compare(s) })
+		if i == len(of.Reads) || !name.Covers(of.Reads[i].Subject) {
+			return &readgate.Refusal{Code: readgate.NotRead, Detail: fmt.Sprintf(
+				"Nothing was done, because the session has no read of %q that counts: name only the shards and prefixes that its GET /v1/session shows.", name.Name)}
+		}
+	}
+	return nil
+}
+
+// describeOrder says what an accepted order does to its session.
+func (c *commit) describeOrder(d *event.Decision) {
+	if d.Effect, d.Handoff = c.order.effect, c.order.handoff; d.Effect != event.Copied {
+		d.Dated, d.View = true, c.resetsThrough()
+	}
+}

@@ -1,0 +1,202 @@
+package gateway
+
+// A rejection can show what has changed, so that its agent need not fetch that. Package session has the rules.
+//
+// It shows all that is stale or nothing. An agent that has to make one fetch gains little by being spared
+// another, and each version that it is shown counts against it until a later decision.
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
+	"readgate/internal/replica"
+)
+
+const (
+	// MaxChanges is the most stale reads that an offer shows.
+	MaxChanges = 16
+	// MaxComparedBytes bounds a shard that is compared with an earlier version, or asked for a part.
+	MaxComparedBytes = 1 << 20
+	// CompareWorkPerByte is what that costs, in the units of package admission.
+	CompareWorkPerByte = 2
+	// maxOfferTries is how often an offer is made before its shards are taken to change too fast.
+	maxOfferTries = 3
+)
+
+// A Change is the current state of something that a rejection names as stale.
+type Change struct {
+	// Now is the shard, or for a part the shard's version and that part. It does not exist if the part does not.
+	Now readgate.Document
+	// Held is the version that the rejection names, if the session was sent all of that and it is still kept.
+	Held readgate.Document
+}
+
+// An OfferRequest asks for a rejection to show what has changed.
+type OfferRequest struct {
+	// Unasked is set if the agent may know nothing of offers. Once it has ignored one, it gets no more until its next accept.
+	Unasked bool
+	// Render is given a change for each stale read, which is good until it returns. It reports whether it can show them all.
+	Render func([]Change) bool
+}
+
+// An offering is an offer on its way to the log.
+type offering struct {
+	*commit
+	stale   []readgate.Stale
+	oldest  []*session.Counted // the read that each of those names
+	offer   event.Offer
+	claims  sequencer.Commit
+	changes []Change
+	work    int
+}
+
+// Offer records that a finished commit's rejection will show what Render was last given, and returns
+// the ID for the agent to echo. If it returns 0, the answer must show none of that.
+func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readgate.Outcome, request OfferRequest) event.OfferID {
+	c := finished.commit
+	ignored := c.view != nil && c.view.Offer != 0 && c.view.Offer != c.Echo
+	if outcome.Verdict != readgate.StaleRead || len(outcome.Stale) > MaxChanges || request.Unasked && ignored || c.hasOutcome() || c.view.Partial {
+		return 0
+	}
+	o := &offering{commit: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
+	if o.awaitsTurn() || !o.findReads() {
+		return 0
+	}
+	wait.Before(ctx)
+	for try, atLeast := 0, outcome.Position; try < maxOfferTries && hasMargin(ctx); try++ {
+		if o.load(ctx, atLeast) != nil || !request.Render(o.changes) {
+			return 0
+		}
+		answer, err := g.Sequencer.Submit(ctx, o.op(), nil)
+		switch {
+		case err == nil && answer.Status == sequencer.Placed:
+			return o.offer.ID
+		case err != nil || answer.Status != sequencer.Moved:
+			return 0
+		}
+		//sim:probe offer overtaken by a write
+		atLeast = answer.Position
+	}
+	return 0
+}
+
+// hasMargin reports whether a request has time for work that it can do without.
+func hasMargin(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() == nil && (!limited || time.Until(deadline) > timing.WorkMargin/2)
+}
+
+// awaitsTurn reports whether the agent's next fetch may be held for its turn. It must then make that fetch:
+// with an echo it would never get a turn, and would spoil those of others.
+func (o *offering) awaitsTurn() bool {
+	return o.takesTurns() && slices.ContainsFunc(o.stale, func(s readgate.Stale) bool { return s.Whole() && o.Turns.MayHold(s.Name) })
+}
+
+// findReads reports whether each stale entry is a read that an echo could replace. A listing is not, nor is a
+// fact, nor a version that only the write names.
+func (o *offering) findReads() bool {
+	for _, s := range o.stale {
+		i := slices.IndexFunc(o.view.Reads, func(r session.Counted) bool { return r.Subject == s.Subject && o.shown(r.Version) == s.Version })
+		if i < 0 || s.Listing || o.view.Reads[i].Fact {
+			return false
+		}
+		o.oldest = append(o.oldest, &o.view.Reads[i])
+	}
+	return true
+}
+
+var errNotShown = errors.New("a change cannot be shown")
+
+// load finds the changes as of a position or later.
+func (o *offering) load(ctx context.Context, atLeast readgate.Position) error {
+	o.changes, o.offer.Shown, o.claims = o.changes[:0], o.offer.Shown[:0], sequencer.Commit{}
+	var head *replica.Head
+	var now readgate.Document
+	for i, read := range o.oldest {
+		if i == 0 || o.oldest[i-1].Name != read.Name { // the parts of a shard come together
+			var err error
+			if head, err = o.Partitions.Head(ctx, readgate.Subject{Name: read.Name}, stranger, atLeast); err != nil {
+				return err
+			}
+			if now, err = o.version(ctx, read.ID(), head.Version); err != nil {
+				return err
+			}
+			o.claims.Checks = append(o.claims.Checks, sequencer.Check{Subject: read.ID(), AsOf: head.AsOf})
+		}
+		change, shown := Change{Now: now}, event.Fact{Subject: read.Subject, Version: head.Version}
+		if read.Whole() {
+			change.Held = o.held(ctx, read)
+		} else {
+			answer := part.Of(now).Ask(read.Question)
+			if answer.Status != part.Found && answer.Status != part.Absent && answer.Status != part.NoShard {
+				return errNotShown
+			}
+			change.Now = readgate.Document{Version: now.Version, Exists: answer.Status == part.Found, Content: answer.Text}
+			shown.Answer = answer.Digest()
+		}
+		o.changes, o.offer.Shown = append(o.changes, change), append(o.offer.Shown, shown)
+	}
+	return nil
+}
+
+// version returns a version of a shard as it is shown, once the request may do the work of comparing it.
+func (o *offering) version(ctx context.Context, shard readgate.ID, version readgate.Position) (readgate.Document, error) {
+	doc, err := o.cache.Version(ctx, shard, version, MaxComparedBytes)
+	if err != nil {
+		return readgate.Document{}, err
+	}
+	if doc.Size() > MaxComparedBytes {
+		return readgate.Document{}, errNotShown
+	}
+	o.work += CompareWorkPerByte * doc.Size()
+	if err = charge(ctx, o.work); err == nil && doc.Withheld() {
+		doc, err = o.cache.Version(ctx, shard, version, content.AnySize)
+	}
+	if err != nil {
+		return readgate.Document{}, err
+	}
+	whole := o.cache.Whole(shard, doc)
+	whole.Version = o.shown(whole.Version)
+	return whole, nil
+}
+
+// held returns the version of a read if a diff may rest on it, and otherwise a document that does not exist.
+func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.Document {
+	_, fetches := newestFetches(o.view.Reads, oldest.Name, oldest.Version)
+	settled, requestIDs := fetchesAmong(fetches, o.unheard)
+	//sim:plant diff-on-unsent-version false
+	if !settled && requestIDs == nil {
+		return readgate.Document{}
+	}
+	doc, _ := o.version(ctx, oldest.ID(), oldest.Version) // without it the content is shown whole
+	if doc.Exists && !settled {
+		o.claims.Fetches = append(o.claims.Fetches, sequencer.Fetch{RequestIDs: requestIDs})
+	}
+	return doc
+}
+
+// op returns the operation that records the offer. It is placed only if the versions are still current, the fetches that the
+// diffs rest on were sent, and the session has had no reset, cancelled call or take-back since the commit's view.
+func (o *offering) op() *sequencer.Op {
+	var secret [8]byte
+	rand.Read(secret[:])
+	o.offer.ID = event.OfferID(binary.LittleEndian.Uint64(secret[:]) | 1)
+	claims := o.claims
+	claims.Began, claims.Session, claims.Fenced = o.Directory.Stamp().Time, sequencer.Check{Subject: o.session}, true
+	// With a key of its own it is not placed twice.
+	claims.Key.AsOf = o.view.KeyAt
+	rand.Read(claims.Key.Subject[:])
+	return &sequencer.Op{Commit: &claims, Events: []event.Event{event.New(event.KindOffer, o.session, &o.offer)}}
+}
