@@ -212,3 +212,8 @@ That points at something that they shared: the disk, the host, or the memory tha
 We did not run the release beside it, so we cannot say that the fixes played no part. They do cost 8 to 16% more CPU, and 9 cores left little room.
 
 The row on memory passed for a poor reason: the backlog held one node near its budget through the middle third. With a name for each task, the other two were at about 4,150 MiB from the 13th minute to the end.
+
+## The waits are judged
+Those two soaks passed every row, and one was 114 s behind its timetable. A whole run's rate hides a backlog that is made up later, and no row looked at the waits.
+So each minute must now make 97% of its attempts and keep the promised times, with any delay behind the timetable counted as waiting. The limits were set before the first such run.
+A follower is also wiped half way. It must be ready before the load ends, since a rebuild that never ends under load finishes within seconds on an idle cluster.

@@ -1,6 +1,6 @@
 // Command soak holds a cluster at the peak for a long time, with budgets small
-// enough that sessions are pruned and keys expire. It shows whether memory and
-// disk level off, and checks the whole history. See ../README.md.
+// enough that sessions are pruned and keys expire. It wipes a node half way,
+// shows whether the waits stay short and memory and disk level off, and checks the whole history. See ../README.md.
 package main
 
 import (
@@ -42,11 +42,13 @@ type soak struct {
 	naming
 	duration, warmup, every, keyRetention time.Duration
 	memory, historyBudget, logBudget      string
+	wipes                                 bool
 	swarmArgs                             []string
 
 	out         io.Writer
 	memoryBytes uint64
 	samples     []sample
+	wipe        *wipe
 	report      *swarm.Report
 	findings    findings
 }
@@ -64,6 +66,7 @@ func main() {
 	pflag.StringVar(&s.historyBudget, "history-budget", "128MiB", "each node's disk for old versions")
 	pflag.StringVar(&s.logBudget, "log-budget", "512MiB", "each node's disk for the log")
 	pflag.DurationVar(&s.keyRetention, "key-retention", 3*time.Minute, "how long outcomes are held")
+	pflag.BoolVar(&s.wipes, "wipe", true, "kill a follower half way, and start it on an empty disk")
 	s.AddFlags(pflag.CommandLine)
 	pflag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/soak [flags] [-- flags of readgate swarm]")
@@ -109,6 +112,7 @@ func (s *soak) run(ctx context.Context) error {
 		return err
 	}
 	s.judgeLoad()
+	s.findings.judgeMinutes(s.minutes())
 	s.judgeSamples()
 	if err := errors.Join(s.writeTable(), s.report.WriteText(s.out)); err != nil {
 		return err
@@ -132,6 +136,11 @@ func (s *soak) load(ctx context.Context) (err error) {
 		return err
 	}
 	defer cluster.Stop()
+	defer func() {
+		if s.wipe != nil {
+			s.wipe.stop()
+		}
+	}()
 	defer func() { err = errors.Join(err, s.keepLogs(cluster)) }()
 
 	log.Print("seeding")

@@ -60,6 +60,14 @@ func (s *soak) watch(ctx context.Context, cluster *rig.Cluster, w *witnesses, st
 		if now.nodes[0].freeBytes < minFreeBytes {
 			return errors.New("the disk is nearly full")
 		}
+		if s.wipes && s.wipe == nil && at >= s.duration/2 {
+			if s.wipe, err = s.wipeFollower(ctx, cluster); err != nil {
+				return err
+			}
+		}
+	}
+	if s.wipe != nil {
+		s.wipe.judge(&s.findings)
 	}
 	return nil
 }
