@@ -56,7 +56,7 @@ func lockDir(env pebbledb.Env) (io.Closer, error) {
 }
 
 func openBlobs(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
-	return blob.Open(blob.Options{FS: env.Gentle(), Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
+	return blob.Open(blob.Options{FS: aheadFS{env.Gentle(), segmentBytes}, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
 }
 
 func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
