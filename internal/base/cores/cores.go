@@ -39,6 +39,7 @@ const (
 // Govern sets GOMAXPROCS, never above what it is now, until ctx ends.
 func Govern(ctx context.Context) {
 	g := governor{cores: runtime.GOMAXPROCS(0), limit: runtime.GOMAXPROCS(0)}
+	go watchIdleness(ctx, g.limit)
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for last := measure(); ; {

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"readgate/internal/base/cores"
 	"readgate/internal/base/networks"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
@@ -131,6 +132,7 @@ func New(cfg Config) *Server {
 	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
 	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.refused = schedule.Lobby[*exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
+	s.ticker.Idle = cores.Idle
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,

@@ -18,7 +18,8 @@ import (
 //
 // So the tick is the longest that costs the average agent no more than tickShare of its time.
 // Agents that make 16 requests a second get timing.MaxTick. Agents that do nothing but wait for
-// answers get none, since waiting would gather no more of them.
+// answers get none, since waiting would gather no more of them. And CPU is worth no wait while
+// the host has much of it to spare, so the tick is then shorter; see journal/ticks.md.
 const (
 	tickShare = 0.12
 	// Ticks come in steps, so that nodes with about the same load keep the same beat.
@@ -33,6 +34,8 @@ const (
 type Ticker struct {
 	// Agree is told each new tick, and returns the one to keep.
 	Agree func(time.Duration) time.Duration
+	// Idle returns the share of the node's cores that nothing has used lately.
+	Idle func() float64
 
 	window          atomic.Uint32 // counts them
 	requests, conns atomic.Int64  // in this window
@@ -66,8 +69,19 @@ func (t *Ticker) Tick() time.Duration {
 		return t.tick
 	}
 	t.window.Add(1)
-	t.began, t.tick = now, t.Agree(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed))
+	t.began, t.tick = now, t.Agree(min(tickFor(t.requests.Swap(0), t.conns.Swap(0), elapsed), longestTick(t.Idle())))
 	return t.tick
+}
+
+// longestTick has few steps, so that nodes which are about as busy keep the same beat.
+func longestTick(idle float64) time.Duration {
+	switch {
+	case idle > 0.6:
+		return time.Millisecond
+	case idle > 0.5:
+		return 2 * time.Millisecond
+	}
+	return timing.MaxTick
 }
 
 func tickFor(requests, conns int64, elapsed time.Duration) time.Duration {

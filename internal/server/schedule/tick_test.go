@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -24,4 +25,20 @@ func TestTickFollowsTheLoad(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, got, load.want)
 		}
 	}
+}
+
+func TestTickIsShortWhileCoresAreIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for idle, want := range map[float64]time.Duration{0.9: time.Millisecond, 0.55: 2 * time.Millisecond, 0.1: timing.MaxTick} {
+			ticker := Ticker{Agree: func(tick time.Duration) time.Duration { return tick }, Idle: func() float64 { return idle }}
+			ticker.Tick()
+			ticker.CountRequests(2700)
+			for range 170 {
+				ticker.CountConn(new(Window))
+			}
+			if time.Sleep(tickWindow); ticker.Tick() != want {
+				t.Errorf("with %v of the cores idle: got %v, want %v", idle, ticker.Tick(), want)
+			}
+		}
+	})
 }

@@ -1,0 +1,39 @@
+package cores
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/base/wait"
+)
+
+// idleWindow is long enough for the kernel's counts, which are in hundredths of a second.
+const idleWindow = 500 * time.Millisecond
+
+var idlePercent atomic.Int64
+
+// Idle returns the share of the process's cores that neither it nor another process has used lately.
+// It is 0 unless Govern is running.
+func Idle() float64 { return float64(idlePercent.Load()) / 100 }
+
+// watchIdleness keeps Idle up to date. A quota may limit the process to fewer cores than it may run on.
+func watchIdleness(ctx context.Context, limit int) {
+	defer idlePercent.Store(0)
+	for last, lastHost := measure(), readHost(); wait.For(ctx, idleWindow); {
+		now, host := measure(), readHost()
+		idle := min(host.idleSince(lastHost), 1-now.since(last).used/float64(limit))
+		idlePercent.Store(int64(100 * max(0, idle)))
+		last, lastHost = now, host
+	}
+}
+
+// hostTimes are totals, in seconds, of the cores on which the process may run.
+type hostTimes struct{ idle, all float64 }
+
+func (h hostTimes) idleSince(last hostTimes) float64 {
+	if h.all <= last.all {
+		return 0
+	}
+	return min(1, (h.idle-last.idle)/(h.all-last.all))
+}
