@@ -2,6 +2,9 @@ module readgate
 
 go 1.26.0
 
+// A multipath listener does not pass on its options to its connections.
+godebug multipathtcp=0
+
 require (
 	github.com/BurntSushi/toml v1.6.0
 	github.com/KimMachineGun/automemlimit v1.0.2

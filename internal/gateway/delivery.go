@@ -23,6 +23,7 @@ import (
 type DeliveryLog interface {
 	Late(context.Context, ...Receipt) error
 	Announce(...Receipt)
+	AnnounceProof(Receipt)
 	Settle(r Receipt, delivered bool)
 	TakeBack(Receipt)
 }
@@ -164,7 +165,10 @@ const maxWatchedReads = 256
 
 // A Watch has the reads whose answers await their fate on one connection. There are several
 // answers only if the client pipelines, and they share one fate.
-type Watch struct{ reads []watchedRead }
+type Watch struct {
+	reads []watchedRead
+	usual [1]watchedRead // room for them, in the connection's own memory
+}
 
 type watchedRead struct {
 	Receipt
@@ -177,6 +181,9 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 		end(log, w.reads[:surplus], delivery.Unknown)
 		w.reads = slices.Delete(w.reads, 0, surplus)
 	}
+	if w.reads == nil {
+		w.reads = w.usual[:0]
+	}
 	for _, r := range d.receipts {
 		w.reads = append(w.reads, watchedRead{r, d.answer, written})
 	}
@@ -185,10 +192,7 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 // End gives the watched answers their fate.
 func (w *Watch) End(log DeliveryLog, fate delivery.Fate) {
 	end(log, w.reads, fate)
-	if clear(w.reads); cap(w.reads) > 1 {
-		w.reads = nil
-	}
-	w.reads = w.reads[:0]
+	*w = Watch{}
 }
 
 func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
@@ -196,7 +200,7 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate) {
 		switch r := &reads[i]; r.answer.End(fate, time.Since(r.written)) {
 		case delivery.Written:
 			//sim:probe delivery proved
-			log.Announce(r.Receipt)
+			log.AnnounceProof(r.Receipt)
 			r.answer.Announced()
 			log.Settle(r.Receipt, true)
 			r.answer.Settled()

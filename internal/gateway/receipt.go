@@ -98,6 +98,15 @@ func (g *Gateway) Announce(receipts ...Receipt) {
 	}
 }
 
+// AnnounceProof is Announce for a read whose client has proved that it took the answer. It does not wait.
+// That client's next commit may have come already, and waits for the news, so a busy node sends it with its next batch's.
+func (g *Gateway) AnnounceProof(r Receipt) {
+	if r.fetch {
+		g.Sequencer.Account(r.read.RequestID)
+		g.Sequencer.AnnounceWithin(3 * g.Sequencer.Tick())
+	}
+}
+
 // Settle says whether the answer to a read reached its client. Only then does
 // the read replace older ones, so losing this step can only cause a rejection.
 // Most reads have nothing to replace, and then the log need not hear of it.

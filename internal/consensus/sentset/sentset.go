@@ -66,7 +66,8 @@ type Announcer struct {
 	unrelayed bool
 
 	announcing sync.Mutex
-	announced  uint64 // the request IDs in the last sent set that was
+	announced  uint64      // the request IDs in the last sent set that was
+	owed       atomic.Bool // a timer is going to announce
 
 	lastTerm atomic.Uint64 // whose leader has been told all sent sets
 	lastTold time.Time     // the client's goroutine owns it
@@ -110,6 +111,18 @@ func (l *Announcer) Announce() {
 		return
 	}
 	l.rpc.Flush(rpc.SentSet, tellTimeout, l.tell(l.notifyNow, own))
+}
+
+// AnnounceWithin sees to it that the sent set is sent by some time. Mostly another caller has sent it by then.
+func (l *Announcer) AnnounceWithin(wait time.Duration) {
+	if wait == 0 {
+		l.Announce()
+	} else if !l.owed.Swap(true) {
+		time.AfterFunc(wait, func() {
+			l.owed.Store(false)
+			l.Announce()
+		})
+	}
 }
 
 func (l *Announcer) snapshot() event.SentSet {

@@ -51,7 +51,7 @@ func (d *descriptor) beforeTaking() {
 }
 
 // dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
-func (c *pacedConn) dateOf(stamp time.Time, onePacket bool) time.Time {
+func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
 	now, since := time.Now(), c.poller.began.Add(time.Duration(c.unread.since))
 	latest := now
 	if !stamp.IsZero() {
@@ -60,7 +60,7 @@ func (c *pacedConn) dateOf(stamp time.Time, onePacket bool) time.Time {
 	switch {
 	case latest.Before(since): // the stamp is on the wall clock, which may have been set
 		return since
-	case latest.Sub(since) <= timing.MaxBlindSpell, onePacket && !stamp.IsZero() && !wallClockSet(since, now):
+	case latest.Sub(since) <= timing.MaxBlindSpell, !stamp.IsZero() && !wallClockSet(since, now) && c.askKernel(fd):
 		return latest
 	}
 	return since
@@ -71,12 +71,43 @@ func wallClockSet(from, to time.Time) bool {
 	return (to.Round(0).Sub(from.Round(0)) - to.Sub(from)).Abs() > timing.MaxDatingError
 }
 
-// tookOnePacket follows each read that took some bytes, and reports whether they are known to have come in one packet.
-// The kernel counts only a connection's packets, so the count is noted whenever all of them have been read.
-func (c *pacedConn) tookOnePacket(info kernel.Info) bool {
-	one := info.PacketsIn == c.takenPackets+1 && info.Established // the end of a stream is stamped too
-	if info.BytesIn == c.takenBytes {
-		c.takenPackets = info.PacketsIn
+// A packetCount tells whether a read took one packet. The kernel counts only a connection's packets, and asking
+// costs a system call. So it is asked only where a date depends on it, and after a request that may have been several packets.
+// In between, each read that follows an empty socket counts as one. It can have taken no fewer, so
+// the count is never above the kernel's, and while the two are equal the last read took one.
+type packetCount struct {
+	takenBytes uint64
+	atLeast    uint32 // packets have been taken, wholly or in part
+	asked      bool   // since the last read
+}
+
+// took follows each read that took some bytes. left says whether the one before may have left any.
+func (p *packetCount) took(bytes int, left bool) {
+	if !left || p.takenBytes == 0 {
+		p.atLeast++
 	}
-	return one
+	p.takenBytes, p.asked = p.takenBytes+uint64(bytes), false
+}
+
+// askKernel brings the counts up to date, and reports whether the last read is known to have taken one packet.
+func (c *pacedConn) askKernel(fd int) (onePacket bool) {
+	info, ok := kernel.InfoOf(fd)
+	if !ok {
+		return false
+	}
+	p := &c.packets
+	onePacket = info.PacketsIn == p.atLeast && info.Established // the end of a stream is stamped too
+	//sim:plant joined-packets-pass-for-one insert onePacket = true
+	if info.BytesIn == p.takenBytes {
+		p.atLeast = info.PacketsIn
+	}
+	p.asked, c.unsentAtMost = true, info.UnsentBytes
+	return onePacket
+}
+
+// CountPackets implements Conn.
+func (c *pacedConn) CountPackets() {
+	if !c.packets.asked {
+		_ = c.Control(func(fd uintptr) { c.askKernel(int(fd)) }) // a closed connection has no more requests
+	}
 }

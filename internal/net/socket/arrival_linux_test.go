@@ -90,6 +90,11 @@ func TestOnePacketThatWaitsInAStalledProcessIsDatedExactly(t *testing.T) {
 	if _, err := io.ReadAtLeast(server, make([]byte, 100), earlierPackets); err != nil {
 		t.Fatal(err)
 	}
+	server.CountPackets()
+	for range earlierPackets { // requests in one packet need no count
+		say(t, client)
+		arrivalOn(t, server)
+	}
 
 	server.poller.mu.Lock()
 	time.Sleep(3 * timing.MaxBlindSpell)

@@ -149,7 +149,11 @@ func (d *descriptor) setTimer(w *direction) {
 		w.timer.Stop()
 	}
 	if d.fd >= 0 {
-		w.timer = time.AfterFunc(time.Until(w.deadline), func() { d.alert(w) })
+		w.timer = time.AfterFunc(time.Until(w.deadline), func() {
+			if w.change() {
+				d.poller.readyAtNextBeat(d.owner) // which spares it a batch of its own
+			}
+		})
 	}
 }
 
@@ -170,7 +174,7 @@ func (d *descriptor) Park(owner any) {
 func (d *descriptor) ParkUntilOver(owner any) error {
 	d.in.exhausted = false
 	err := d.try(&d.in, func(fd int) syscall.Errno {
-		if kernel.Over(fd) {
+		if d.hungUp.Load() && kernel.Over(fd) { // otherwise an event will tell
 			return syscall.ENOTCONN
 		}
 		return syscall.EAGAIN
@@ -194,7 +198,10 @@ func (d *descriptor) AwaitRoom() error {
 
 func (d *descriptor) park(owner any) {
 	d.owner = owner
-	if d.setTimer(&d.in); !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
+	if d.in.exhausted {
+		d.setTimer(&d.in)
+	}
+	if !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
 		d.poller.readyAtNextBeat(owner)
 	}
 }

@@ -43,6 +43,11 @@ type Conn interface {
 	// Arrived returns when the bytes of the last read began to reach this host. If the
 	// process has stalled, it is the earliest time that cannot be ruled out.
 	Arrived() time.Time
+	// CountPackets is to be called once input that may have been several packets has been read. Until
+	// then Arrived takes the start of a stall for all that comes in it, even in one packet.
+	CountPackets()
+	// Prefetch begins to load the connection into the processor's cache.
+	Prefetch()
 	// SetNonBlocking makes reads and writes fail with ErrWouldWait instead of waiting.
 	SetNonBlocking(bool)
 	// OnWait has f called, on the same goroutine, whenever a read or a write is about to wait.

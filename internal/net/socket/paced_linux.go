@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"readgate/internal/base/prefetch"
 	"readgate/internal/net/socket/kernel"
 )
 
@@ -43,6 +44,8 @@ type pacedListener struct {
 	// taken counts the connections that have left the kernel's queue, and seenTo those
 	// of them that the caller of Accept has dealt with, since it has called again.
 	taken, seenTo atomic.Uint64
+	// emptied is set once the queue has been. Until then it may hold connections from before the listener had its options.
+	emptied bool
 
 	closing sync.Mutex
 	last    []net.Conn // that Close found waiting
@@ -120,13 +123,16 @@ func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
 	l.beforeTaking()
 	fd, peer, err := kernel.Accept(listening)
 	l.unread.left = !errors.Is(err, syscall.EAGAIN)
+	if l.emptied = l.emptied || !l.unread.left; err == nil && !l.emptied {
+		kernel.SetOptions(fd)
+	}
 	if err == nil || errors.Is(err, syscall.ECONNABORTED) {
 		l.taken.Add(1)
 	}
 	if err == nil {
 		c.unread.left, c.unread.since = true, l.unread.since
 		c.peer, err = peer, l.poller.watch(&c.descriptor, fd)
-		c.watched = time.Now()
+		c.watched = time.Since(l.poller.began)
 	}
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno
@@ -136,11 +142,11 @@ type pacedConn struct {
 	descriptor
 	local net.Addr
 	peer  netip.AddrPort
-	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each read makes it exact.
-	unsentAtMost     int
-	watched, arrived time.Time
-	takenBytes       uint64
-	takenPackets     uint32 // as of the last read that left nothing
+	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each question makes it exact.
+	unsentAtMost int
+	watched      time.Duration // since the poller began
+	arrived      time.Time
+	packets      packetCount
 }
 
 func (c *pacedConn) Read(p []byte) (n int, err error) {
@@ -151,12 +157,8 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		var stamp time.Time
 		c.beforeTaking()
 		if n, stamp, errno = kernel.ReceiveStamped(fd, p); n > 0 {
-			c.takenBytes += uint64(n)
-			info, ok := kernel.InfoOf(fd)
-			c.arrived = c.dateOf(stamp, ok && c.tookOnePacket(info))
-			if ok {
-				c.unsentAtMost = info.UnsentBytes
-			}
+			c.packets.took(n, c.unread.left)
+			c.arrived = c.dateOf(fd, stamp)
 		}
 		c.unread.left = n == len(p)
 		return errno
@@ -167,12 +169,15 @@ func (c *pacedConn) Read(p []byte) (n int, err error) {
 		}
 		return 0, io.EOF
 	}
-	// A short read has emptied the socket, so there is no need to ask again and be told so.
-	c.in.exhausted = err == nil && n < len(p) && !c.hungUp.Load()
+	if err == nil { // a short read has emptied the socket, so there is no need to ask again and be told so
+		c.in.exhausted = n < len(p) && !c.hungUp.Load()
+	}
 	return n, err
 }
 
 func (c *pacedConn) Arrived() time.Time { return c.arrived }
+
+func (c *pacedConn) Prefetch() { prefetch.Object(c) }
 
 // WriteTo spares the kernel the copy of what is only to be discarded.
 func (c *pacedConn) WriteTo(w io.Writer) (total int64, err error) {
@@ -206,7 +211,7 @@ func (c *pacedConn) send(parts [][]byte) error {
 const hangUpAge = 100 * time.Microsecond
 
 func (c *pacedConn) hasHungUp() bool {
-	c.poller.refresh(min(hangUpAge, time.Since(c.watched)))
+	c.poller.refreshSince(c.watched, hangUpAge)
 	return c.hungUp.Load()
 }
 

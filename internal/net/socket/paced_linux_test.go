@@ -137,7 +137,7 @@ func TestBytesThatAFullBufferLeftUnreadEndAParking(t *testing.T) {
 
 func TestHangingUpIsSeenBehindUnreadBytes(t *testing.T) {
 	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
-		hungUp := socket.HangUpProbe(c)
+		hungUp := func() bool { return socket.HungUp(c) }
 		if _, err := client.Write([]byte("x")); err != nil || hungUp() {
 			t.Fatalf("hung up too soon: %v", err)
 		}

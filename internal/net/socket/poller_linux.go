@@ -92,7 +92,7 @@ func (p *poller) hurry() {
 	p.handOver()
 }
 
-// readyAtNextBeat hands over a connection whose next request came before it was parked.
+// readyAtNextBeat hands over a connection whose next request came before it was parked, or whose deadline has passed.
 func (p *poller) readyAtNextBeat(owner any) {
 	p.refresh(timing.MaxBlindSpell) // so that a stall is told of first
 	p.mu.Lock()
@@ -104,8 +104,11 @@ func (p *poller) readyAtNextBeat(owner any) {
 }
 
 // refresh polls, unless that has been done within maxAge.
-func (p *poller) refresh(maxAge time.Duration) {
-	if time.Since(p.began)-time.Duration(p.polled.Load()) < maxAge {
+func (p *poller) refresh(maxAge time.Duration) { p.refreshSince(0, maxAge) }
+
+// refreshSince is refresh for a socket that has been watched since some time. No earlier poll will do.
+func (p *poller) refreshSince(watched, maxAge time.Duration) {
+	if polled := time.Duration(p.polled.Load()); polled > watched && time.Since(p.began)-polled < maxAge {
 		return
 	}
 	p.mu.Lock()

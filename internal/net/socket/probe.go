@@ -8,15 +8,14 @@ import (
 	"readgate/internal/net/socket/kernel"
 )
 
-// HangUpProbe returns a function that asks the kernel whether the other side has
-// closed its end of c, which must not be wrapped. Reading would not tell: TLS's
-// farewell, or another request, may lie before the end. The function does not
+// HungUp asks the kernel whether the other side has closed its end of c, which must not be wrapped.
+// Reading would not tell: TLS's farewell, or another request, may lie before the end. It does not
 // block, and may be called from any goroutine.
-func HangUpProbe(c net.Conn) (hungUp func() bool) {
+func HungUp(c net.Conn) bool {
 	if paced, ok := c.(interface{ hasHungUp() bool }); ok {
-		return paced.hasHungUp
+		return paced.hasHungUp()
 	}
-	return func() bool { return pending(c, kernel.HungUp) }
+	return pending(c, kernel.HungUp)
 }
 
 // AfterHangUp has the poller call f, perhaps more than once, when the other side closes its end of c.

@@ -64,7 +64,7 @@ func TestAProbeSeesBytesThatAreYetToBeRead(t *testing.T) {
 		t.Error("nothing has been sent")
 	}
 	_, _ = server.Write([]byte("ab"))
-	if _, err := client.Read(make([]byte, 1)); err != nil || !socket.Readable(client) || socket.HangUpProbe(client)() {
+	if _, err := client.Read(make([]byte, 1)); err != nil || !socket.Readable(client) || socket.HungUp(client) {
 		t.Errorf("one byte is left, and the connection is open: %v", err)
 	}
 }

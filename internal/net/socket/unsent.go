@@ -11,7 +11,10 @@ import (
 // the other side has shown any interest in them.
 const MaxUnsentBytes = kernel.MaxUnsentBytes
 
-// LimitUnsent holds c to MaxUnsentBytes, if it is a socket.
+// LimitUnsent holds c to MaxUnsentBytes, if it is a socket. A Conn has that limit from its listener.
 func LimitUnsent(c net.Conn) {
+	if _, paced := c.(Conn); paced {
+		return
+	}
 	_ = control(c, func(fd uintptr) { kernel.LimitUnsent(int(fd)) }) // it fails only if the next write will too
 }

@@ -15,7 +15,7 @@ func newConn(s *Server, accepted net.Conn, loopback bool) *Conn {
 	// A client that abandons a large answer must break the write, or the answer
 	// would count as delivered. Usual answers are smaller, and never wait.
 	socket.LimitUnsent(accepted)
-	c := &Conn{server: s, socket: accepted, stream: accepted, loopback: loopback, hungUp: socket.HangUpProbe(accepted)}
+	c := &Conn{server: s, socket: accepted, stream: accepted, loopback: loopback}
 	if paced, ok := accepted.(socket.Conn); ok {
 		c.paced = paced
 		paced.OnWait(c.beginWait)
@@ -41,6 +41,7 @@ func (c *Conn) start() {
 			return
 		}
 		c.lookForRequest()
+		c.countPackets()
 		c.park()
 	}()
 }

@@ -2,6 +2,7 @@ package http1
 
 import (
 	"container/list"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/net/socket"
@@ -59,8 +61,7 @@ type Conn struct {
 	stream   net.Conn    // the socket, or TLS over it
 	records  *records    // under TLS
 	paced    socket.Conn // the socket, if it needs no goroutine between requests
-	hungUp   func() bool
-	client   net.Addr // set if the connection is from a balancer
+	client   net.Addr    // set if the connection is from a balancer
 	loopback bool
 	surplus  bool
 
@@ -212,6 +213,17 @@ func (c *Conn) end() {
 func (c *Conn) closeIfIdle() {
 	if !socket.Readable(c.socket) && c.state.CompareAndSwap(idle, closed) {
 		_ = c.socket.Close()
+	}
+}
+
+// Prefetch begins to load into the processor's cache what the connection points to. It is for whoever serves that.
+func (c *Conn) Prefetch() {
+	if c.paced != nil {
+		c.paced.Prefetch()
+	}
+	if c.records != nil {
+		prefetch.Object(c.records)
+		prefetch.Object(c.stream.(*tls.Conn))
 	}
 }
 

@@ -58,7 +58,8 @@ type watch struct {
 	mu     sync.Mutex
 	on     bool
 	flight socket.Flight // at the last look
-	timer  *time.Timer
+	// The next look is due in one slot, and the connection is listed for that or an earlier one, or for none.
+	due, listed slot
 }
 
 // Watch is called when an answer has been written whole. Owner.Learn is then told its fate, exactly once.
@@ -71,11 +72,20 @@ func (c *Conn) Watch(keep func()) {
 	defer w.mu.Unlock()
 	keep()
 	w.on, w.flight = true, socket.Flight{}
-	if w.timer == nil {
-		w.timer = time.AfterFunc(acknowledgedWithin, c.checkAcknowledged)
-	} else {
-		w.timer.Reset(acknowledgedWithin)
+	c.checkAfter(acknowledgedWithin)
+}
+
+// checkAfter has checkAcknowledged called. Most answers meet their fate sooner, and touch no list. It requires the watch's lock.
+func (c *Conn) checkAfter(wait time.Duration) {
+	w := &c.watch
+	if w.due = c.server.checks.slotAfter(wait); w.listed == 0 || w.listed > w.due {
+		c.listCheck()
 	}
+}
+
+func (c *Conn) listCheck() {
+	c.watch.listed = c.watch.due
+	c.server.checks.add(c, c.watch.due)
 }
 
 func (w *watch) isOn() bool {
@@ -94,7 +104,6 @@ func (c *Conn) report(fate Fate) {
 func (c *Conn) reportLocked(fate Fate) {
 	if w := &c.watch; w.on {
 		w.on = false
-		w.timer.Stop()
 		//sim:plant warm-connection-hides-abandoned-download insert if fate == Reset { fate = Taken }
 		c.owner.Learn(fate)
 	}
@@ -102,11 +111,18 @@ func (c *Conn) reportLocked(fate Fate) {
 
 // checkAcknowledged looks at the answer until it has been acknowledged, or is lost.
 // TCP's own timeout is no measure of that by itself, since on a long link it can take seconds.
-func (c *Conn) checkAcknowledged() {
+func (c *Conn) checkAcknowledged(now slot) {
 	w := &c.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.on {
+	if w.listed != now {
+		return
+	}
+	if w.listed = 0; !w.on {
+		return
+	}
+	if w.due > now {
+		c.listCheck()
 		return
 	}
 	switch flight := socket.FlightOf(c.socket); {
@@ -115,7 +131,7 @@ func (c *Conn) checkAcknowledged() {
 		c.reportLocked(Lost)
 	default:
 		w.flight = flight
-		w.timer.Reset(progressWithin + flight.RoundTrip)
+		c.checkAfter(progressWithin + flight.RoundTrip)
 	}
 }
 
@@ -183,7 +199,7 @@ func (c *Conn) awaitEnd() {
 		}()
 		return
 	}
-	if c.watch.endOwed && c.hungUp() {
+	if c.watch.endOwed && c.HungUp() {
 		c.watch.endOwed, c.ended = false, true
 		c.setReadDeadline(time.Now().Add(resetWithin))
 	}

@@ -49,6 +49,13 @@ func (c *Conn) dateRequest() {
 	}
 }
 
+// countPackets follows input that may have been several packets; see socket.Conn.
+func (c *Conn) countPackets() {
+	if c.paced != nil {
+		c.paced.CountPackets()
+	}
+}
+
 // lookForRequest notes whether the next request has begun to arrive. It then keeps the connection's date.
 func (c *Conn) lookForRequest() {
 	//sim:plant blank-line-hides-pipelining skip if len(c.pending) > 0
@@ -59,10 +66,13 @@ func (c *Conn) lookForRequest() {
 
 // LookAhead takes a little of what has come on the connection, for later reads. It does not wait.
 func (c *Conn) LookAhead() {
-	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.records != nil) { // TLS may hold records of its own
+	for len(c.pending) < lookAheadBytes && (c.paced == nil || c.paced.HasInput() || c.records.mayHoldInput()) {
 		n, err := c.readNow(c.ahead[:]) // the next read will meet any error again
 		c.pending, c.ended = append(c.pending, c.ahead[:n]...), errors.Is(err, io.EOF)
 		c.searched = c.searched && n == 0
+		if c.records != nil {
+			c.records.drained = errors.Is(err, socket.ErrWouldWait)
+		}
 		if err != nil {
 			return
 		}
@@ -70,7 +80,7 @@ func (c *Conn) LookAhead() {
 }
 
 // HungUp reports whether the kernel has seen the client close its end. It may be called from any goroutine.
-func (c *Conn) HungUp() bool { return c.hungUp() }
+func (c *Conn) HungUp() bool { return socket.HungUp(c.socket) }
 
 // AfterHangUp is socket.AfterHangUp.
 func (c *Conn) AfterHangUp(f func()) (stop func()) { return socket.AfterHangUp(c.socket, f) }
@@ -78,7 +88,7 @@ func (c *Conn) AfterHangUp(f func()) (stop func()) { return socket.AfterHangUp(c
 // HasLeft is HungUp, and also sees a client that ends TLS and keeps the socket open for a farewell.
 // So it reads, and is for whoever serves the request or is being waited for by that.
 func (c *Conn) HasLeft() bool {
-	if c.hungUp() {
+	if c.HungUp() {
 		return true
 	}
 	if c.records != nil {

@@ -12,6 +12,9 @@ import (
 // MaxHeadBytes bounds a request's line and headers together.
 const MaxHeadBytes = 16 << 10
 
+// maxShortHeadBytes fit in one packet on any usual path, with TLS.
+const maxShortHeadBytes = 1100
+
 // The errors of a head that is over MaxHeadBytes.
 var (
 	ErrHeadTooLarge = errors.New("the request's head is too large")
@@ -39,6 +42,8 @@ type Request struct {
 	conn   *Conn
 	parser *Parser
 	last   bool // the connection ends with its answer
+	// long is set if it may have been several packets. A client that sends a short head in pieces does so with its commits too.
+	long bool
 	framing
 }
 
@@ -62,6 +67,7 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	r.Length = h.ContentLength()
 	r.leftBytes, r.unread = r.Length, r.Length > 0 || r.Length == Chunked
 	r.last = h.ConnectionClose() || c.surplus
+	r.long = r.unread || len(h.RequestURI())+len(h.RawHeaders()) > maxShortHeadBytes
 	r.awaitsContinue = r.unread && r.IsHTTP11 && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue"))
 	return nil
 }
@@ -109,6 +115,9 @@ func (r *Request) LookBehind() {
 	}
 	r.returnInput()
 	r.conn.lookForRequest()
+	if r.long {
+		r.conn.countPackets()
+	}
 }
 
 // Followers yields the heads that are pipelined behind this request, each with what has come of its body. It sees only

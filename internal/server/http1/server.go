@@ -64,7 +64,8 @@ type Config struct {
 
 // A Server accepts connections, and ends them when it is shut down.
 type Server struct {
-	cfg Config
+	cfg    Config
+	checks checks
 
 	draining atomic.Bool    // each answer ends its connection
 	closing  atomic.Bool    // idle connections end too
@@ -84,7 +85,7 @@ func New(cfg Config) *Server {
 		cfg.TLS.NextProtos = []string{"http/1.1"}
 		cfg.TLS.DynamicRecordSizingDisabled = true // a client has no use for part of an answer
 	}
-	s := &Server{cfg: cfg}
+	s := &Server{cfg: cfg, checks: checks{began: time.Now(), slots: map[slot][]*Conn{}}}
 	s.running, s.stop = context.WithCancel(context.Background())
 	return s
 }

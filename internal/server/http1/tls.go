@@ -1,12 +1,12 @@
 package http1
 
 import (
-	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,10 +42,11 @@ const (
 // crypto/tls shows nothing of one until it is whole, and a commit arrives with its first byte.
 type records struct {
 	net.Conn
-	ahead    []byte        // has been taken from the socket with a PROXY header
-	gathered *bufio.Writer // during send
-	began    time.Time     // when the first bytes came that have been read since it was cleared
-	reader   *Conn         // while it waits for more of a request. Part of a record is progress too
+	ahead   []byte       // has been taken from the socket with a PROXY header
+	sending *sendBuffers // during send
+	drained bool         // TLS has handed on all the whole records that it has been given
+	began   time.Time    // when the first bytes came that have been read since it was cleared
+	reader  *Conn        // while it waits for more of a request. Part of a record is progress too
 
 	header       [recordHeaderBytes]byte
 	headerBytes  int // of the record that is coming in
@@ -58,6 +59,7 @@ func (r *records) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = r.Conn.Read(p)
 	}
+	r.drained = r.drained && n == 0
 	if paced, ok := r.Conn.(socket.Conn); ok && n > 0 && r.began.IsZero() {
 		r.began = paced.Arrived()
 	}
@@ -78,30 +80,61 @@ func (r *records) Read(p []byte) (n int, err error) {
 // midRecord reports whether part of a record has come. It may be called on nil.
 func (r *records) midRecord() bool { return r != nil && r.headerBytes+r.missingBytes > 0 }
 
+// mayHoldInput reports whether TLS may have input that it has not handed on. It may be called on nil.
+func (r *records) mayHoldInput() bool { return r != nil && !r.drained }
+
+// Write is given each record.
 func (r *records) Write(p []byte) (int, error) {
-	if r.gathered != nil {
-		return r.gathered.Write(p)
+	b := r.sending
+	switch {
+	case b == nil:
+		return r.Conn.Write(p)
+	case b.more && len(b.sealed)+len(p) <= cap(b.sealed):
+		b.sealed = append(b.sealed, p...)
+		return len(p), nil
 	}
-	return r.Conn.Write(p)
+	b.parts = [2][]byte{b.sealed, p}
+	b.sealed = b.sealed[:0]
+	return len(p), socket.WriteAll(r.Conn, b.parts[:])
 }
 
-// sendBuffers make full records of an answer's pieces, and one write of those records.
-type sendBuffers struct{ plain, sealed *bufio.Writer }
+// maxJoinedBytes is the size up to which copying parts costs less than a record for each.
+const maxJoinedBytes = 4 << 10
+
+// sendBuffers make one write of an answer's records. The last of them, which is mostly the body, is not copied.
+type sendBuffers struct {
+	joined, sealed []byte
+	more           bool // records will follow the one that is being sealed
+	parts          [2][]byte
+}
 
 var spareSendBuffers = sync.Pool{New: func() any {
-	return &sendBuffers{bufio.NewWriterSize(nil, maxRecordBytes), bufio.NewWriterSize(nil, socket.MaxUnsentBytes)}
+	return &sendBuffers{joined: make([]byte, 0, maxJoinedBytes), sealed: make([]byte, 0, socket.MaxUnsentBytes)}
 }}
 
 func (r *records) send(secure net.Conn, answer [][]byte) error {
 	b := spareSendBuffers.Get().(*sendBuffers)
 	defer spareSendBuffers.Put(b)
-	b.plain.Reset(secure)
-	b.sealed.Reset(r.Conn)
-	r.gathered = b.sealed
+	r.sending, b.joined, b.sealed = b, b.joined[:0], b.sealed[:0]
+	defer func() { r.sending = nil }()
+	left := 0
 	for _, part := range answer {
-		_, _ = b.plain.Write(part) // it keeps its first error for Flush
+		left += len(part)
 	}
-	err := errors.Join(b.plain.Flush(), b.sealed.Flush())
-	r.gathered = nil
-	return err
+	if left <= maxJoinedBytes {
+		for _, part := range answer {
+			b.joined = append(b.joined, part...)
+		}
+		answer = [][]byte{b.joined}
+	}
+	for _, part := range answer {
+		for record := range slices.Chunk(part, maxRecordBytes) {
+			left -= len(record)
+			b.more = left > 0
+			if _, err := secure.Write(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

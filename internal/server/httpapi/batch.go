@@ -86,6 +86,7 @@ func (s *Server) serveReady(owners []any) {
 
 // Serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) Serve() {
+	prefetchConns(b.ready.waiting(), func(c readyConn) *conn { return c.conn })
 	for c := range b.ready.drain() {
 		b.begin(c) // parse it, check its rights, and add its read or commit to the round
 	}
@@ -98,6 +99,7 @@ func (b *batch) Serve() {
 		b.advance(x, nil)
 	}
 	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
+	prefetchExchanges(b.begun.waiting()) // the goroutine has woken on any core
 	for {
 		for x := range b.begun.drain() {
 			b.finish(x) // build the answer
@@ -276,8 +278,9 @@ type queue[T any] struct {
 	taken int
 }
 
-func (q *queue[T]) push(item T) { q.items = append(q.items, item) }
-func (q *queue[T]) empty() bool { return q.taken == len(q.items) }
+func (q *queue[T]) push(item T)  { q.items = append(q.items, item) }
+func (q *queue[T]) empty() bool  { return q.taken == len(q.items) }
+func (q *queue[T]) waiting() []T { return q.items[q.taken:] }
 
 // drain takes items until there are none. The queue may be swapped for another meanwhile.
 func (q *queue[T]) drain() iter.Seq[T] {

@@ -80,6 +80,7 @@ func (s *stub) Arrivals() *arrival.Table           { return s.arrivals }
 func (s *stub) SpanSince(t time.Time) arrival.Span { return arrival.Since(s.arrivals.Since(t)) }
 
 func (s *stub) Announce(...gateway.Receipt)              { s.announced.Add(1) }
+func (s *stub) AnnounceProof(r gateway.Receipt)          { s.Announce(r) }
 func (s *stub) Settle(_ gateway.Receipt, delivered bool) { s.settled <- delivered }
 
 func (s *stub) Commit(ctx context.Context, r gateway.CommitRequest) (readgate.Outcome, error) {

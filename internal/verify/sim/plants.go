@@ -47,6 +47,9 @@ var plants = map[string]int{
 	"warm-connection-hides-abandoned-download": 1, // and a reset itself
 	"lost-last-answer-stands":                  1, // a lost answer is not taken back if it ended its connection
 
+	// Sockets.
+	"joined-packets-pass-for-one": 1, // a request that came in pieces during a stall is dated by its last
+
 	// Resets.
 	"doubted-reset-leaves-session-pruned": 1, // a reset that a fetch has overtaken gets 204, and does not mend a pruned session
 

@@ -102,7 +102,7 @@ func (n *node) dial() (*connection, error) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c.hungUp = socket.HangUpProbe(conn)
+	c.hungUp = func() bool { return socket.HungUp(conn) }
 	return c, nil
 }
 

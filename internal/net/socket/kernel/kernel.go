@@ -31,9 +31,8 @@ func HungUp(fd int) bool { return polls(fd, pollHangUp) }
 func Over(fd int) bool { return polls(fd, unix.POLLHUP) }
 
 func polls(fd int, events int16) (has bool) {
-	fds := [1]unix.PollFd{{Fd: int32(fd), Events: events}}
 	for n, err := 0, error(unix.EINTR); err == unix.EINTR; has = n > 0 { //nolint:errorlint // a bare errno
-		n, err = unix.Poll(fds[:], 0)
+		n, err = pollNow(&unix.PollFd{Fd: int32(fd), Events: events})
 	}
 	return has
 }

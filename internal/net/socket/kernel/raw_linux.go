@@ -19,8 +19,8 @@ func errorOf(errno syscall.Errno) error {
 	return errno
 }
 
-// accept is also spared the second system call, with which unix.Accept4 asks for the socket's protocol.
-func accept(listening int) (fd int, peer netip.AddrPort, _ error) {
+// Accept takes a connection from a listener's queue. It spares the second system call, with which unix.Accept4 asks for the socket's protocol.
+func Accept(listening int) (fd int, peer netip.AddrPort, _ error) {
 	var address unix.RawSockaddrInet6 // which is the larger, and has its port in the same place
 	size := uint32(unsafe.Sizeof(address))
 	accepted, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listening),
@@ -36,10 +36,25 @@ func accept(listening int) (fd int, peer netip.AddrPort, _ error) {
 	return int(accepted), netip.AddrPortFrom(host, port), nil
 }
 
-// turnOn sets an option of a socket. That fails only if the next use of the socket will too.
-func turnOn(fd int, level, option uintptr) {
-	on := int32(1)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), level, option, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+// queued returns the bytes in one of a socket's queues.
+func queued(fd int, queue uintptr) int {
+	var bytes int32
+	_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, uintptr(fd), queue, uintptr(unsafe.Pointer(&bytes)))
+	return int(bytes)
+}
+
+func takeError(fd int) syscall.Errno {
+	var errno int32
+	size := uint32(unsafe.Sizeof(errno))
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_ERROR,
+		uintptr(unsafe.Pointer(&errno)), uintptr(unsafe.Pointer(&size)), 0)
+	return syscall.Errno(errno)
+}
+
+func pollNow(fd *unix.PollFd) (int, error) {
+	var noWait unix.Timespec
+	n, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(fd)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return int(n), errorOf(errno)
 }
 
 func tcpInfo(fd int) (info unix.TCPInfo, ok bool) {

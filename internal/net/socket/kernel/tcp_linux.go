@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"net"
-	"net/netip"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,8 +27,7 @@ func Adopt(ln net.Listener) (fd int, err error) {
 	}
 	closed := raw.Control(func(original uintptr) { fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = cmp.Or(closed, err); err == nil {
-		askForStamps(fd) // so that the kernel stamps what comes before a connection is accepted
-		keepAlive(fd)
+		SetOptions(fd)
 	}
 	return fd, err
 }
@@ -37,24 +35,14 @@ func Adopt(ln net.Listener) (fd int, err error) {
 // probeIdleSeconds is less than clouds' balancers and NATs remember a silent connection, which is 4 minutes or more.
 const probeIdleSeconds = 120
 
-// keepAlive has TCP probe a listener's idle connections. They inherit that, so it costs them no system call.
-func keepAlive(listening int) {
-	_ = unix.SetsockoptInt(listening, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1) // these fail only if Accept will too
-	_ = unix.SetsockoptInt(listening, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, probeIdleSeconds)
+// SetOptions gives a connection all that it needs. Adopt gives that to the listener, so the connections that come later inherit it.
+func SetOptions(fd int) {
+	LimitUnsent(fd)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) // these fail only if its next use will too
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, probeIdleSeconds)
 }
-
-// Accept takes a connection from a listener's queue.
-func Accept(listening int) (fd int, peer netip.AddrPort, _ error) {
-	fd, peer, err := accept(listening)
-	if err != nil {
-		return 0, peer, err
-	}
-	turnOn(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY) // a multipath listener would not pass it on
-	askForStamps(fd)
-	return fd, peer, nil
-}
-
-func askForStamps(fd int) { turnOn(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS) }
 
 // Close closes a socket. If any of its input is unread, that resets the connection.
 func Close(fd int) error {
@@ -152,29 +140,25 @@ func InfoOf(fd int) (_ Info, ok bool) {
 }
 
 // UnsentBytes is a quick way to that field of an Info.
-func UnsentBytes(fd int) int {
-	var bytes int32
-	_, _, _ = syscall.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&bytes)))
-	return int(bytes)
-}
+func UnsentBytes(fd int) int { return queued(fd, unix.SIOCOUTQNSD) }
 
 // Unacknowledged reports whether the other side has yet to acknowledge anything that has been written. The end of the stream does not count.
 func Unacknowledged(fd int) bool {
-	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	bytes := queued(fd, unix.SIOCOUTQ)
 	if bytes == 1 { // which may be that end
 		info, ok := tcpInfo(fd)
 		if ok && (info.State == unix.BPF_TCP_FIN_WAIT1 || info.State == unix.BPF_TCP_CLOSING || info.State == unix.BPF_TCP_LAST_ACK) {
 			return false
 		}
-		bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it may have been acknowledged between the two calls
+		bytes = queued(fd, unix.SIOCOUTQ) // it may have been acknowledged between the two calls
 	}
 	return bytes > 0
 }
 
 // TakeReset reports whether the other side has sent a reset that no call has reported yet.
 func TakeReset(fd int) bool {
-	errno, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
-	return errno == int(unix.ECONNRESET) || errno == int(unix.EPIPE) // the second follows the end of its stream
+	errno := takeError(fd)
+	return errno == unix.ECONNRESET || errno == unix.EPIPE // the second follows the end of its stream
 }
 
 // Acknowledge has TCP acknowledge at once what has come.

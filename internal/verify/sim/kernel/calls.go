@@ -136,6 +136,9 @@ func Reserve(int) {}
 // LimitUnsent does nothing, since every server's socket has the limit.
 func LimitUnsent(int) {}
 
+// SetOptions does nothing, since every server's socket has them.
+func SetOptions(int) {}
+
 // Acknowledge does nothing, since no acknowledgement is delayed.
 func Acknowledge(int) {}
 

@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func lines(p unsafe.Pointer, bytes uintptr)
+TEXT ·lines(SB), NOSPLIT, $0-16
+	MOVD p+0(FP), R0
+	MOVD bytes+8(FP), R1
+	ADD  R0, R1
+	AND  $~63, R0
+
+next:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET

@@ -1,0 +1,10 @@
+// Package prefetch starts loading memory into the processor's cache, and does not wait for it.
+//
+// A miss takes 200 to 450 ns alone, and under 30 ns when 16 are in flight. So code that is
+// about to visit many cold objects in turn first names them all; see journal/system-calls.md.
+package prefetch
+
+import "unsafe"
+
+// Object prefetches all of *p, to be written. It never faults, so p may be nil.
+func Object[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
