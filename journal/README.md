@@ -15,6 +15,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [delivery](delivery.md) | How does a node know that an agent took its answer? |
 | | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |
 | | [dating](dating.md) | Where does a request stand in the order, if its node looks at it late? It replaces part of the two above. |
+| | [second-records](second-records.md) | When must a slow answer's read be recorded again? |
 | | [first copies](first-copies.md) | How does a node know that a commit is a retry, and when it first came? |
 | | [pruning](pruning.md) | How is a session forgotten safely? |
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
@@ -40,6 +41,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
 | | [ticks](ticks.md) | Where do a read's milliseconds go? |
 | | [connections](connections.md) | What does a new connection cost, and what makes it cheaper? |
+| | [system-calls](system-calls.md) | Which of a request's system calls can go, and why does no proof need them? |
 | | [mcp](mcp.md) | Why is the MCP handler our own, and how is a call cancelled? |
 | | [mcp-cost](mcp-cost.md) | Which JSON library reads and writes agents' text, and what does MCP add to an accept? |
 | | [meaning](meaning.md) | Which headers and bodies ask for something other than a write? |

@@ -91,3 +91,17 @@ The collector's mark phase, 200 to 350 ms every 9 to 11 s on each node. With col
 | eight | 80 to 95 | 29 / 32 | 1,061 |
 
 Nothing was changed. Go cannot be given more cores while it marks, and the real cure is fewer objects than today's 1.7 million.
+
+## Segments that grow
+
+Until the log is first cut it has no file to reuse, and under a light load that lasts for minutes. A sync of a file that has grown must also store where its new blocks are.
+These are µs for a record and its sync, in three alternating runs of `BenchmarkAppend` on a disk that others were using.
+
+| record | growing with each record | **growing by 256 KiB of zeros** |
+|---|---|---|
+| 2 KiB | 3,099, 340, 273 | 185, 224, 269 |
+| 14 KiB | 594, 409, 442 | 203, 216, 327 |
+| 60 KiB | 464, 439, 687 | 338, 254, 423 |
+
+The zeros go with the record that outgrows the file, so there is no second goroutine, and no kind of file that a start must know about. The price is that a new segment is written twice.
+In a profile of three new nodes all syncs took 38 µs for each accept, where they took 50. Preparing whole files in the background was not built: it would leave the first segment as it was, and write 32 MiB at a time.

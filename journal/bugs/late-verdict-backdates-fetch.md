@@ -12,6 +12,6 @@ Status: fixed.
 
 **Siblings.** The second record can be delayed in the same way. It is repeated if its round took 50 ms longer than the one before. Repeating it until one is quick would never end on slow disks.
 
-**Cost.** A read whose round takes over 50 ms takes a second round, so on slow disks every read takes two.
+**Cost.** A read whose round takes over 50 ms takes a second round, so on slow disks every read takes two. That has [since been narrowed](../second-records.md).
 
 **Test.** `TestAnswerIsOverdueIfItsVerdictWasLate` in `internal/node`.

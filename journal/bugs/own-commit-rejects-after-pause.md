@@ -12,6 +12,6 @@ Status: fixed.
 
 **What it leaves.** A request that itself comes in two packets during the stall is still dated at its start, and got 409 6 times of 6. The kernel keeps only the second packet's time, so the first may have come before the other commit, and rule 12 then demands the rejection. Each of those agents got through by reading again.
 
-**Cost.** One more system call for each read of a socket. It was not measured.
+**Cost.** One more system call for each read of a socket. It is [now made](../system-calls.md) only after a long request, and in a stall.
 
 **Test.** `TestOnePacketThatWaitsInAStalledProcessIsDatedExactly` in `internal/net/socket`.
