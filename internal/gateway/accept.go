@@ -13,14 +13,17 @@ import (
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/delta"
 )
 
 // Small content and small changes go in the log. The rest is staged as a blob.
 const (
 	maxInlineBytes = 1 << 10
 	maxDeltaBytes  = 8 << 10
-	// maxDepth bounds the deltas that a cold read has to apply.
-	maxDepth = 24
+	// A chain may have a delta for each bytesPerDepth of its content, within these bounds. So the blob that
+	// ends it adds about that much to each write, and a cold read's deltas cost about as much as its blob.
+	bytesPerDepth      = 1 << 10
+	minDepth, maxDepth = 24, 1024
 	// maxLoggedBytes is the most content that one commit puts in the log.
 	maxLoggedBytes = 256 << 10
 	// maxEventBytes is the most of anything.
@@ -53,6 +56,9 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 			continue
 		} else if t.revision == nil {
 			t.revision = t.revise(author{c.CommitRequest.Session, c.born, c.Forced}, room)
+		}
+		if !t.needsBase() {
+			t.base.Withhold() // so that the log's follower can change it in place
 		}
 		if room -= len(t.revision.Data); t.unstaged() {
 			unstaged = append(unstaged, t)
@@ -118,25 +124,33 @@ func (t *target) revise(by author, room int) *event.Revision {
 	if t.Kind == readgate.Delete {
 		return rev
 	}
-	size, base := len(t.content), t.base
-	rev.Bytes, rev.Checksum = size, xxh3.Hash(t.content)
-	rev.ContentType = t.contentType(by.forced)
+	size, base := len(t.content), &t.base
+	rev.Bytes, rev.ContentType = size, t.contentType(by.forced)
 	if size <= min(maxInlineBytes, room) {
-		rev.Form, rev.Data = event.Inline, t.content
+		rev.Form, rev.Data, rev.Checksum = event.Inline, t.content, xxh3.Hash(t.content)
 		return rev
 	}
 	// A chain ends once its deltas would come to half the content.
 	limit := min(maxDeltaBytes, room, size/2-base.DeltaBytes)
 	diffable := base.Exists && !base.Withheld() && (t.changesBase() || base.Size() <= maxDiffedBytes(size))
-	if diffable && base.Depth < maxDepth && limit > 0 {
-		if d, ok := base.Body.Diff(t.content, limit); ok {
+	if diffable && base.Depth < min(max(size/bytesPerDepth, minDepth), maxDepth) && limit > 0 {
+		if d, ok := t.diff(limit); ok {
 			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
 			rev.Depth, rev.DeltaBytes = base.Depth+1, base.DeltaBytes+len(d)
 			return rev
 		}
 	}
-	rev.Form, rev.Blob = event.Staged, blob.ID{Shard: t.subject.id, Born: by.born, Nonce: rand.Uint64()}
+	rev.Form, rev.Checksum = event.Staged, xxh3.Hash(t.content)
+	rev.Blob = blob.ID{Shard: t.subject.id, Born: by.born, Nonce: rand.Uint64()}
 	return rev
+}
+
+// diff returns the write's delta, unless that is over a size.
+func (t *target) diff(maxBytes int) (d []byte, ok bool) {
+	if t.delta != nil {
+		return t.delta, len(t.delta) <= maxBytes
+	}
+	return delta.Make(t.base.Content, t.content, maxBytes)
 }
 
 // touched returns the prefixes whose listings the writes change. It stops once they are too many.

@@ -43,14 +43,14 @@ func (c *commit) describeBases(ctx context.Context) error {
 	var missing []*target
 	for _, t := range c.targets {
 		s := t.subject
-		if t.base != nil && t.base.Version == s.head.Version {
+		if t.base.Version == s.head.Version {
 			continue
 		}
-		base := c.cache.VersionWithin(s.id, s.head.Version, c.unchargedBytes(t))
-		if base == nil || base.Withheld() {
-			missing = append(missing, t)
-		} else {
+		if base, ok := c.cache.VersionHere(s.id, s.head.Version, c.unchargedBytes(t), &t.base); ok {
+			t.release()
 			*t = target{Write: t.Write, subject: s, base: base}
+		} else {
+			missing = append(missing, t)
 		}
 	}
 	if missing == nil {
@@ -90,7 +90,10 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		for _, e := range t.Edits {
 			size -= len(e.Old)
 		}
-		loaded, kept, searched = loaded+t.base.Bytes(), kept+max(0, size), searched+inEdits
+		if t != c.riding { // a convoy's writes share one base
+			loaded += t.base.Bytes()
+		}
+		kept, searched = kept+max(0, size), searched+inEdits
 	}
 	switch {
 	case kept > readgate.MaxCommitBytes:
@@ -114,6 +117,7 @@ func (c *commit) loadBase(ctx context.Context, t *target, maxBytes int) error {
 	if errors.Is(err, replica.ErrGone) {
 		err = c.overtake(ctx, s)
 	}
+	t.release()
 	*t = target{Write: t.Write, subject: s, base: base, blind: t.blind, within: t.within}
 	return err
 }

@@ -43,18 +43,6 @@ func (c *commit) toRead(o *event.Outcome) []string {
 // errOutOfBounds is the failure of an add that fits its shard, and not its bounds.
 var errOutOfBounds = errors.New("the sum breaks a bound")
 
-// add composes an add.
-func (t *target) add() {
-	base := t.base.Document
-	base.Content = t.base.Body.Joined(new([]byte))
-	var refusal *readgate.Refusal
-	if t.content, refusal = part.Add(t.Shard, base, t.Add); refusal != nil {
-		t.failure = refusal
-	} else if t.content == nil {
-		t.failure = errOutOfBounds
-	}
-}
-
 // spoilsJSON refuses a blind append, which has been composed, to a JSON document.
 func (t *target) spoilsJSON() *readgate.Refusal {
 	if !t.blind || t.Kind != readgate.Append ||

@@ -26,24 +26,25 @@ func charge(ctx context.Context, cost int) error { return admission.From(ctx).Wo
 
 // content returns a version of a shard for an answer. A large one is loaded only once the
 // request has been given the memory for it.
-func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (*content.Document, error) {
+func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (content.Document, error) {
 	doc, err := g.cache.Version(ctx, shard, version, admission.SmallBytes)
 	if err != nil || doc.Small() {
 		return doc, err
 	}
 	bytes, cached := doc.Bytes(), !doc.Withheld()
+	doc.Release()
 	if err := admission.From(ctx).Hold(ctx, bytes, nil); err != nil {
-		return nil, err
+		return content.Document{}, err
 	}
 	if !cached {
 		if err := charge(ctx, bytes); err != nil {
-			return nil, err
+			return content.Document{}, err
 		}
 	}
 	return g.cache.Version(ctx, shard, version, content.AnySize)
 }
 
-// chargeForWhole charges for large content that is wanted in one piece, in order to be encoded or compared.
+// chargeForWhole charges for large content that is to be encoded or compared.
 func chargeForWhole(ctx context.Context, doc *content.Document) error {
 	const passesPerWrite = 2 // in cost, for each byte
 	wait.Before(ctx)

@@ -159,9 +159,7 @@ func (c *commit) run(ctx context.Context) (readgate.Outcome, error) {
 			c.leaveQueue()
 		}
 		c.dropBarrier()
-		for _, t := range c.targets {
-			t.base.Release()
-		}
+		c.releaseTargets()
 	}()
 	for c.err == nil && !c.hasOutcome() {
 		switch a := c.attempt; {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
 	"readgate/internal/gateway/part"
-	"readgate/internal/storage/delta"
 )
 
 // defaultContentType is that of a shard created without one.
@@ -22,13 +20,16 @@ const defaultContentType = "text/plain; charset=utf-8"
 type target struct {
 	*readgate.Write
 	subject *subject
-	base    *content.Document // the version that it follows
+	base    content.Document // the version that it follows
+	draft   *draft           // of a write that changes its base
+	buffer  buffer           // for that
 	// within, if not nil, are the parts that it must keep to. edited is then the result.
 	within []readgate.Question
 	edited *part.Edited
 	blind  bool // it needs no read, and its session has no whole fetch of the shard
 
 	content      []byte      // the shard's content after it
+	delta        []byte      // from the base to that, if it came about by a splice
 	failure      error       // in place of content
 	line         *event.Fact // that it takes
 	revision     *event.Revision
@@ -77,7 +78,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 		total += len(t.content)
 		switch {
 		case len(t.content) > readgate.MaxShardBytes:
-			return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", t.Shard, readgate.MaxShardBytes), nil
+			return shardTooLarge(t.Shard), nil
 		case t.labelOverflows(c.Forced):
 			return tooLarge("With its charset added, the content type of %q would be over %d bytes; write the shard with a shorter one.", t.Shard, readgate.MaxContentTypeBytes), nil
 		case total > readgate.MaxCommitBytes:
@@ -111,27 +112,30 @@ func (t *target) compose(ctx context.Context) {
 	if t.content != nil || t.failure != nil || !t.changesBase() {
 		return
 	}
-	if t.within != nil {
-		t.editParts(ctx)
-		return
-	}
-	if t.Kind == readgate.Add {
-		t.add()
-		return
-	}
-	if t.Kind == readgate.TakeLine {
-		t.takeLine()
-		return
-	}
-	text, refusal := t.baseText()
 	switch {
-	case refusal != nil:
-		t.failure = refusal
+	case t.within != nil:
+		t.editParts(ctx)
+	case t.Kind == readgate.Add:
+		t.add()
+	case t.Kind == readgate.TakeLine:
+		t.takeLine()
 	case t.Kind == readgate.Append:
-		t.content = append(text, t.Content...)
+		t.append()
 	default:
+		t.edit(ctx)
+	}
+}
+
+func (t *target) edit(ctx context.Context) {
+	if text, _, refusal := t.baseText(); refusal != nil {
+		t.failure = refusal
+	} else {
 		t.content, t.failure = edit.Apply(ctx, t.Shard, text, t.Edits)
 	}
+}
+
+func shardTooLarge(shard string) *readgate.Refusal {
+	return tooLarge("%q would be over the limit of %d bytes for a shard; split it.", shard, readgate.MaxShardBytes)
 }
 
 func commitTooLarge() *readgate.Refusal {
@@ -153,15 +157,14 @@ func holds(condition *readgate.Condition, doc *readgate.Document, shown readgate
 	return (condition.Match == nil || matches(condition.Match)) && (condition.NoneMatch == nil || !matches(condition.NoneMatch))
 }
 
-// written returns the version that the write made.
-func (t *target) written(at readgate.Position) *content.Document {
-	if t.revision.Form == event.Delta {
-		if body, err := t.base.Body.Apply(t.revision.Data); err == nil {
-			return content.NewDocument(at, at, t.revision, body)
-		}
+// release gives back the memory of the write's base and content.
+func (t *target) release() {
+	t.base.Release()
+	t.buffer.release()
+}
+
+func (c *commit) releaseTargets() {
+	for _, t := range c.targets {
+		t.release()
 	}
-	if t.Kind == readgate.Put {
-		t.content = bytes.Clone(t.content) // it is the request's memory
-	}
-	return content.NewDocument(at, at, t.revision, delta.Whole(t.content))
 }

@@ -24,11 +24,11 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/content"
-	"readgate/internal/storage/delta"
+	"readgate/internal/replica"
 )
 
 const (
-	// maxRiders and maxConvoyBytes, of all the versions that it makes, bound how long other gateways wait for a convoy.
+	// maxRiders and maxConvoyBytes, of the blobs that it makes, bound how long other gateways wait for a convoy.
 	maxRiders      = 64
 	maxConvoyBytes = 32 << 20
 	// convoyTimeout is when the riders of a convoy that has had no answer go on by themselves.
@@ -45,7 +45,7 @@ func (c *commit) rideable() *target {
 		return nil
 	}
 	t, s := c.targets[i], c.targets[i].subject
-	if t.Kind != readgate.Append && t.Kind != readgate.Add || t.base == nil || !t.base.Exists || len(t.Content) > maxDeltaBytes {
+	if t.Kind != readgate.Append && t.Kind != readgate.Add || !t.base.Exists || len(t.Content) > maxDeltaBytes {
 		return nil
 	}
 	// Anything that the session knows of the shard would tie its decision to one version.
@@ -58,6 +58,7 @@ func (c *commit) rideable() *target {
 // ride submits the commit's attempt in a convoy.
 func (c *commit) ride(ctx context.Context) {
 	t := c.riding
+	t.base.Withhold()
 	r := &rider{
 		write: readgate.Write{
 			Shard: strings.Clone(t.Shard), Kind: t.Kind, ContentType: strings.Clone(t.ContentType), Content: bytes.Clone(t.Content), Add: t.Add, Doubts: t.Doubts,
@@ -158,14 +159,20 @@ type convoy struct {
 	shard  readgate.Subject
 	id     readgate.ID
 	riders []*rider // oldest first
-	// writes are those of the first few riders, composed on base.
+	// writes are those of the first few riders, composed in draft. That began as version, and tip now describes it.
 	writes []*target
-	base   *content.Document
-	// base was current at asOf, and is looked up again if that is before atLeast.
-	asOf, atLeast readgate.Position
+	draft  *draft // nil if it has to be made afresh
+	buffer buffer
+	tip    content.Document
+	// version was current at asOf, and is looked up again if that is before atLeast.
+	version, asOf, atLeast readgate.Position
 }
 
+// forget gives up what has been composed.
+func (v *convoy) forget() { v.writes, v.draft = nil, nil }
+
 func (v *convoy) run() {
+	defer v.buffer.release()
 	for {
 		if v.riders = v.g.convoys.board(v.id, v.riders); len(v.riders) == 0 {
 			return
@@ -174,7 +181,8 @@ func (v *convoy) run() {
 			for _, r := range v.riders {
 				close(r.done)
 			}
-			v.riders, v.writes = nil, nil
+			v.riders = nil
+			v.forget()
 		}
 	}
 }
@@ -196,36 +204,53 @@ func (v *convoy) round() error {
 
 // refresh finds the version to begin on, and forgets what was composed on any other.
 func (v *convoy) refresh(ctx context.Context) error {
-	if v.base != nil && v.asOf >= v.atLeast {
+	if v.draft != nil && v.asOf >= v.atLeast {
 		return nil
 	}
-	head, err := v.g.Partitions.Head(ctx, v.shard, stranger, v.atLeast)
+	head, err := v.g.Partitions.Head(ctx, v.shard, stranger, max(v.atLeast, v.asOf))
 	if err != nil {
 		return err
 	}
-	if v.asOf = head.AsOf; v.base == nil || v.base.Version != head.Version {
-		v.writes = nil
-		v.base, err = v.g.cache.Version(ctx, v.id, head.Version, content.AnySize)
+	if v.asOf = head.AsOf; v.draft != nil && v.version == head.Version {
+		return nil
 	}
-	return err
+	v.forget()
+	base := v.g.cache.Cached(v.id)
+	if base.Version < head.Version {
+		base.Release()
+		if base, err = v.g.cache.Version(ctx, v.id, head.Version, content.AnySize); err != nil {
+			return err
+		}
+	} else if base.Version > head.Version { // the log has moved on, and that version would lose
+		v.asOf = base.AsOf
+	}
+	v.draft = &draft{content: v.buffer.copyOf(base.Content, base.Size()/16), checksum: base.Checksum}
+	base.Release()
+	v.version, v.tip, v.tip.Content = base.Version, base, v.draft.content
+	return nil
 }
 
 // compose adds riders' writes while there is room, and sends back the riders whose writes do not fit.
 func (v *convoy) compose(ctx context.Context) {
-	room := min(maxRiders, 1+maxConvoyBytes/(1+v.base.Size()))
-	for n := len(v.writes); n < min(len(v.riders), room); n = len(v.writes) {
-		r := v.riders[n]
-		t := &target{Write: &r.write, subject: &subject{id: v.id}, base: v.base, blind: true}
-		if n > 0 {
-			t.base = content.NewDocument(0, 0, v.writes[n-1].revision, delta.Whole(v.writes[n-1].content))
-		}
+	staged := 0
+	for n := len(v.writes); n < min(len(v.riders), maxRiders) && staged < maxConvoyBytes; n = len(v.writes) {
+		r, before := v.riders[n], *v.draft
+		t := &target{Write: &r.write, subject: &subject{id: v.id}, base: v.tip, draft: v.draft, blind: true}
 		if r.unwanted() || !t.fits(ctx) {
+			// Only an append can fail after it has changed the draft, and it has left the old content as it was.
+			v.draft.content, v.draft.checksum, v.draft.survey = before.content, before.checksum, before.survey
 			close(r.done)
 			v.riders = slices.Delete(v.riders, n, n+1)
 			continue
 		}
-		t.revision = t.revise(r.author, maxLoggedBytes)
-		v.writes = append(v.writes, t)
+		if t.revision = t.revise(r.author, maxLoggedBytes); t.revision.Form != event.Delta {
+			t.content = bytes.Clone(t.content) // the next write changes the draft
+			if staged += len(t.content); t.revision.Form == event.Inline {
+				t.revision.Data = t.content
+			}
+		}
+		v.writes, v.tip = append(v.writes, t), content.Document{Body: replica.Describe(0, 0, t.revision)}
+		v.tip.Content = v.draft.content
 	}
 }
 
@@ -255,12 +280,13 @@ func (v *convoy) submit(ctx context.Context) error {
 		for _, r := range aboard {
 			r.resent = true
 		}
-		if v.writes = nil; errors.Is(err, submit.ErrUnwanted) {
+		if v.forget(); errors.Is(err, submit.ErrUnwanted) {
 			return nil
 		}
 		return err
 	}
 	var kept []*rider
+	placed := 0
 	for i, r := range aboard {
 		answer := ops.Answer(i)
 		r.resent, r.ticketed = r.resent || answer.Resent, r.ticketed || i == 0 && answer.Status == sequencer.Moved
@@ -270,14 +296,18 @@ func (v *convoy) submit(ctx context.Context) error {
 			continue
 		case answer.Status == sequencer.Placed && len(answer.Rejection) == 0:
 			t := v.writes[i]
-			v.base, v.asOf = content.NewDocument(answer.Position, answer.Position, t.revision, delta.Whole(t.content)), answer.Position
-			v.g.cache.Keep(v.id, v.base)
+			t.revision.Base = v.version // as the leader has filled it in
+			v.g.cache.NoteWrite(v.id, answer.Position, t.revision, t.content)
+			v.version, v.asOf, placed = answer.Position, answer.Position, placed+1
 		}
 		r.answer = &answer
 		close(r.done)
 	}
 	if len(kept) < len(aboard) {
-		v.riders, v.writes = append(kept, v.riders[len(aboard):]...), nil
+		v.riders, v.writes, v.tip.Version = append(kept, v.riders[len(aboard):]...), nil, v.version
+		if placed < len(aboard) {
+			v.forget()
+		}
 	}
 	return nil
 }

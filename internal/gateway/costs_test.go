@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,10 +16,11 @@ import (
 	"readgate/internal/gateway/admission"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
+	"readgate/internal/storage/arena"
 )
 
 // largeShards starts two nodes, and writes some shards of 1 MiB through one. It returns the other, whose cache is empty.
-func largeShards(t *testing.T, count int) (cold *gateway.Gateway, names []string) {
+func largeShards(t *testing.T, count int) (cold *gateway.Gateway, bodies *arena.Arena, names []string) {
 	c := nodetest.Start(t, nodetest.Options{Nodes: 2, Configure: func(cfg *node.Config) { cfg.MemoryBytes = 1 << 30 }})
 	for i := range count {
 		names = append(names, fmt.Sprint("large/", i))
@@ -27,7 +29,11 @@ func largeShards(t *testing.T, count int) (cold *gateway.Gateway, names []string
 			t.Fatal(err)
 		}
 	}
-	return c.Nodes[1].Gateway(), names
+	time.Sleep(time.Second) // for the log to reach it
+	for _, name := range names {
+		c.Nodes[1].Bodies().Drop(readgate.ShardID(name), math.MaxInt64)
+	}
+	return c.Nodes[1].Gateway(), c.Nodes[1].Bodies(), names
 }
 
 func blind(ctx context.Context, g *gateway.Gateway, writes ...readgate.Write) (readgate.Outcome, error) {
@@ -51,15 +57,15 @@ func TestCommitLoadsOnlyTheBasesThatItNeeds(t *testing.T) {
 		"many appends": {readgate.Write{Kind: readgate.Append, Content: []byte("x")}, readgate.TooLarge},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			g, names := largeShards(t, 20)
+			g, bodies, names := largeShards(t, 20)
 			var writes []readgate.Write
 			for _, test.write.Shard = range names {
 				writes = append(writes, test.write)
 			}
 			_, err := blind(t.Context(), g, writes...)
 			time.Sleep(time.Second) // for the cache to do its accounts
-			if codeOf(err) != test.want || g.Cache().Bytes() > 1<<20 {
-				t.Errorf("%s: got %v, with %d bytes loaded", name, err, g.Cache().Bytes())
+			if codeOf(err) != test.want || bodies.Bytes() > 1<<20 {
+				t.Errorf("%s: got %v, with %d bytes loaded", name, err, bodies.Bytes())
 			}
 		})
 	}
@@ -67,7 +73,7 @@ func TestCommitLoadsOnlyTheBasesThatItNeeds(t *testing.T) {
 
 func TestLargeBaseIsLoadedForAnEdit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, names := largeShards(t, 1)
+		g, _, names := largeShards(t, 1)
 		_, err := blind(t.Context(), g, readgate.Write{Shard: names[0], Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "end", New: "fin"}}})
 		doc, _ := g.Peek(t.Context(), names[0], 0)
 		if err != nil || len(doc.Content) != 1<<20+3 || !bytes.HasSuffix(doc.Content, []byte("afin")) {
@@ -78,7 +84,7 @@ func TestLargeBaseIsLoadedForAnEdit(t *testing.T) {
 
 func TestLargeShardIsLoadedOnlyOnceThereIsMemoryForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, names := largeShards(t, 1)
+		g, bodies, names := largeShards(t, 1)
 		controller := admission.New(admission.Config{MemoryBytes: 256 << 20})
 		var hog, reader admission.Pass
 		controller.Enter(&hog, "", "hog")
@@ -90,8 +96,8 @@ func TestLargeShardIsLoadedOnlyOnceThereIsMemoryForIt(t *testing.T) {
 			read <- doc
 		}()
 		time.Sleep(time.Second)
-		if g.Cache().Bytes() > 0 {
-			t.Errorf("%d bytes were loaded", g.Cache().Bytes())
+		if bodies.Bytes() > 0 {
+			t.Errorf("%d bytes were loaded", bodies.Bytes())
 		}
 		hog.Leave()
 		if doc := <-read; len(doc.Content) != 1<<20+3 || reader.Held() != len(doc.Content) {

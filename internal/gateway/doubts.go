@@ -30,7 +30,7 @@ func ambiguous(format, shard string) *readgate.Refusal {
 }
 
 func (t *target) baseIsText() bool {
-	_, isText := charset.Decode(t.base.ContentType, t.base.Body.Joined(new([]byte)))
+	_, isText := charset.Decode(t.base.ContentType, t.base.Content)
 	return isText
 }
 

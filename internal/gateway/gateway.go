@@ -34,8 +34,6 @@ type Config struct {
 	Sequencer  *submit.Client
 	Partitions *replica.Store
 	Turns      *turns.Client
-	// CacheBytes is the memory for shards' content.
-	CacheBytes int64
 	// ViewBytes is the memory for copies of sessions. Slow uploads may hold as much again.
 	ViewBytes int64
 	// MaxCheckedReads, unless it is 0, lets a test treat a small read set as a large one.
@@ -61,14 +59,11 @@ type Gateway struct {
 
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
-	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions, cfg.CacheBytes), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.holding = newHolding(cfg.ViewBytes)
 	cfg.Sequencer.Watch(g.views)
 	return g
 }
-
-// Cache returns the gateway's cache of content, so that the node can size and stop it.
-func (g *Gateway) Cache() *content.Cache { return g.cache }
 
 // Serving reports whether the cluster has formed and has a leader.
 func (g *Gateway) Serving() bool {

@@ -74,24 +74,24 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 	if err != nil {
 		return readgate.Document{}, refusal(err)
 	}
-	whole := g.cache.Whole(readgate.ShardID(shard), doc)
+	whole := doc.Owned()
 	if stored != version { // the caller knows it by the floor, and its own version would be a step backward
 		whole.Version = version
 	}
 	return whole, nil
 }
 
-func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (*content.Document, error) {
+func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.Position) (content.Document, error) {
 	if err := g.formed(ctx); err != nil {
-		return nil, err
+		return content.Document{}, err
 	}
 	if version > g.Directory.Stamp().Position {
 		at, err := g.barrier(ctx)
 		if err != nil {
-			return nil, err
+			return content.Document{}, err
 		}
 		if version > at {
-			return nil, replica.ErrGone
+			return content.Document{}, replica.ErrGone
 		}
 	}
 	return g.content(ctx, shard, version)
@@ -124,6 +124,7 @@ func (g *Gateway) Names(ctx context.Context, prefix, after string, limit int) (p
 // Latest returns the current version of a shard, and a position at which it was current.
 func (g *Gateway) Latest(ctx context.Context, shard string) (readgate.Document, readgate.Position, error) {
 	r := Reading{g: g, shard: readgate.ShardID(shard)}
+	defer r.Release()
 	err := g.formed(ctx)
 	if err == nil {
 		err = r.run(ctx)
@@ -131,5 +132,5 @@ func (g *Gateway) Latest(ctx context.Context, shard string) (readgate.Document, 
 	if err != nil {
 		return readgate.Document{}, 0, refusal(err)
 	}
-	return g.cache.Whole(r.shard, r.doc), r.result.Position, nil
+	return r.doc.Owned(), r.result.Position, nil
 }

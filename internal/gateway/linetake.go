@@ -35,9 +35,7 @@ func (c *commit) refuseLineTake() *readgate.Refusal {
 
 // takeLine composes the take.
 func (t *target) takeLine() {
-	base := t.base.Document
-	base.Content = t.base.Body.Joined(new([]byte))
-	after, line, refusal := part.Of(base).Take(t.Shard, t.Edits[0])
+	after, line, refusal := part.Of(t.base.Document).Take(t.Shard, t.Edits[0])
 	switch {
 	case refusal != nil:
 		t.failure = refusal
@@ -46,7 +44,7 @@ func (t *target) takeLine() {
 	default:
 		question := readgate.Line.Of(line)
 		answer := after.Ask(question)
-		//sim:plant line-left-open insert after = part.Of(readgate.Document{Exists: true, Content: t.base.Body.AppendTo(nil)})
+		//sim:plant line-left-open insert after = part.Of(readgate.Document{Exists: true, Content: t.base.Content})
 		t.content, t.line = after.Content(), &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer.Digest()}
 	}
 }

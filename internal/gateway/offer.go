@@ -157,6 +157,7 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 	if err != nil {
 		return readgate.Document{}, err
 	}
+	defer doc.Release()
 	if doc.Size() > MaxComparedBytes {
 		return readgate.Document{}, errNotShown
 	}
@@ -167,7 +168,7 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 	if err != nil {
 		return readgate.Document{}, err
 	}
-	whole := o.cache.Whole(shard, doc)
+	whole := doc.Owned()
 	whole.Version = o.shown(whole.Version)
 	return whole, nil
 }

@@ -15,8 +15,8 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		for _, t := range c.targets {
-			if t != c.riding && c.cache.WantsSuccessor(t.subject.id, t.base) {
-				c.cache.Keep(t.subject.id, t.written(at))
+			if t.base.Release(); t != c.riding { // so that it can be changed in place
+				c.cache.NoteWrite(t.subject.id, at, t.revision, t.content)
 			}
 		}
 	}

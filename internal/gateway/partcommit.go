@@ -156,7 +156,7 @@ func (c *commit) confine(t *target) bool {
 // keepWithin sets the parts that the write may change, or nil for all, and forgets what was worked out for others.
 func (t *target) keepWithin(parts []readgate.Question) {
 	if !slices.Equal(parts, t.within) {
-		*t = target{Write: t.Write, subject: t.subject, base: t.base, within: parts}
+		*t = target{Write: t.Write, subject: t.subject, base: t.base, buffer: t.buffer, within: parts}
 	}
 }
 

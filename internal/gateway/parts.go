@@ -43,7 +43,7 @@ func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 	}
-	answer := part.Of(r.g.cache.Whole(r.shard, r.doc)).Ask(r.read.Subject.Question)
+	answer := part.Of(r.doc.Document).Ask(r.read.Subject.Question)
 	r.Part, r.read.Answer = answer.Status, answer.Digest()
 	return answer.Text, nil
 }
@@ -66,6 +66,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if err != nil {
 		return nil, err
 	}
+	defer doc.Release()
 	work := part.Work(questions...) * doc.Size()
 	if in.counted+work > maxInquiryWork {
 		return nil, ctx.Err()
@@ -81,7 +82,7 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if err != nil {
 		return nil, err
 	}
-	return part.Of(in.g.cache.Whole(shard, doc)).Expect(questions), ctx.Err()
+	return part.Of(doc.Owned()).Expect(questions), ctx.Err()
 }
 
 // answerAt returns the digest of a part in some version, or none if that version is out of reach.

@@ -30,7 +30,7 @@ type Reading struct {
 
 	g     *Gateway
 	shard readgate.ID
-	doc   *content.Document // some version of the shard, or nil
+	doc   content.Document // some version of the shard
 	// replaces is set if, once delivered, it takes the place of older reads.
 	replaces bool
 	call     event.Call
@@ -90,11 +90,11 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if err := charge(ctx, admission.ReadWork); err != nil {
 		return refusal(err)
 	}
-	guess, doc, ok := g.guessHere(r.shard, g.Sequencer.Horizon())
+	r.g = g
+	guess, ok := r.guessHere(g.Sequencer.Horizon())
 	if !ok {
 		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
 	}
-	r.g, r.doc = g, doc
 	if g.Partitions.Remote(r.shard) {
 		r.beginRemote(ctx, round, &guess, ok)
 	}
@@ -129,15 +129,16 @@ func (r *Reading) content(ctx context.Context) ([]byte, error) {
 	if err := r.run(ctx); err != nil {
 		return nil, err
 	}
-	if r.read.Subject.Question != "" {
+	//sim:plant released-before-the-answer insert defer r.doc.Release()
+	if r.doc.Lend(); r.read.Subject.Question != "" {
 		return r.answer(ctx)
 	}
 	if r.encoded && !r.doc.Small() {
-		if err := chargeForWhole(ctx, r.doc); err != nil {
+		if err := chargeForWhole(ctx, &r.doc); err != nil {
 			return nil, err
 		}
 	}
-	return r.g.cache.Whole(r.shard, r.doc).Content, nil
+	return r.doc.Content, nil
 }
 
 func (g *Gateway) begin(r *Reading, session string, subject readgate.Subject, fetch bool) {
@@ -157,23 +158,20 @@ func (r *Reading) takeRequestID() {
 
 // Release gives back the memory of the content, which nothing may still refer to. Every read
 // that has been begun must be released. Doing so twice is harmless.
-func (r *Reading) Release() {
-	r.doc.Release()
-	r.doc = nil
-}
+func (r *Reading) Release() { r.doc.Replace(content.Document{}) }
 
 // run mostly takes one round of Raft, which both finds the version that is current
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch.Asked() && r.err == nil && !r.atHand() {
-		r.takePrefetched(ctx)
+		r.g.cache.Take(ctx, &r.prefetch, &r.doc)
 		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
 		}
 	}
 	for !r.atHand() {
 		if r.resolveDoubt(ctx); r.placed() {
-			r.doc = nil // it is not to be kept in memory during a wait
+			r.Release() // it is not to be kept in memory during a wait
 			r.doc, err = r.g.content(ctx, r.shard, r.result.Version)
 			if !errors.Is(err, replica.ErrGone) {
 				r.err, r.charged = err, true
@@ -184,8 +182,8 @@ func (r *Reading) run(ctx context.Context) (err error) {
 		if r.err != nil {
 			return r.err
 		}
-		var guess replica.Head
-		if guess, r.doc, err = r.g.guess(ctx, r.shard, max(r.g.Sequencer.Horizon(), r.result.Position)); err != nil {
+		guess, err := r.guessAnywhere(ctx, max(r.g.Sequencer.Horizon(), r.result.Position))
+		if err != nil {
 			return err
 		}
 		r.record(ctx, &guess) // which is sent back if it is older than the window
@@ -193,8 +191,10 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	if r.unguessed {
 		r.g.forecast.NoteUnguessed(r.g.beforeWindow(r.doc.Version))
 	}
-	r.prefetch = content.Prefetch{} // or a slow client would keep all of its content in memory
-	r.doc.Confirm(r.result.Position)
+	r.prefetch = content.Prefetch{}                       // or a slow client would keep all of its content in memory
+	if r.remote || r.doc.AsOf < r.g.Sequencer.Horizon() { // a local guess is good for as long as the window reaches it
+		r.g.cache.Confirm(r.shard, r.doc.Version, r.result.Position)
+	}
 	return nil
 }
 
@@ -233,7 +233,14 @@ func (r *Reading) atHand() bool {
 	return r.placed() && r.hasVersion() && (r.doc.Small() || r.charged)
 }
 
-func (r *Reading) hasVersion() bool { return r.doc != nil && r.doc.Version == r.result.Version }
+func (r *Reading) hasVersion() bool { return r.doc.Version == r.result.Version }
+
+// takeLocal gives a read that has been placed its version, if this node has that at hand.
+func (r *Reading) takeLocal() {
+	if doc, ok := r.g.cache.VersionHere(r.shard, r.result.Version, admission.SmallBytes, &r.doc); ok {
+		r.doc.Replace(doc)
+	}
+}
 
 // record puts a read in the log.
 func (r *Reading) record(ctx context.Context, guess *replica.Head) {
@@ -286,27 +293,23 @@ func (o *readOp) of(r *Reading, guess *replica.Head) *sequencer.Op {
 	return &o.op
 }
 
-// guessHere returns a shard's version as of atLeast or later, if this node knows
-// it, and any version that is cached.
-func (g *Gateway) guessHere(shard readgate.ID, atLeast readgate.Position) (h replica.Head, doc *content.Document, ok bool) {
-	if doc = g.cache.Cached(shard); doc != nil && doc.Head().AsOf >= atLeast {
-		return doc.Head(), doc, true
+// guessHere returns the shard's version as of atLeast or later, if this node knows it. The read takes any version that is cached.
+func (r *Reading) guessHere(atLeast readgate.Position) (h replica.Head, ok bool) {
+	if r.doc.Replace(r.g.cache.Cached(r.shard)); r.doc.AsOf >= max(1, atLeast) {
+		return r.doc.Head(), true
 	}
-	h, ok = g.Partitions.LocalHead(shard)
-	return h, doc, ok && h.AsOf >= atLeast
+	h, ok = r.g.Partitions.LocalHead(r.shard)
+	return h, ok && h.AsOf >= atLeast
 }
 
-// guess is guessHere, but asks another node if it has to.
-func (g *Gateway) guess(ctx context.Context, shard readgate.ID, atLeast readgate.Position) (replica.Head, *content.Document, error) {
-	h, doc, ok := g.guessHere(shard, atLeast)
-	if ok {
-		return h, doc, nil
+// guessAnywhere is guessHere, but asks another node if it has to.
+func (r *Reading) guessAnywhere(ctx context.Context, atLeast readgate.Position) (replica.Head, error) {
+	if h, ok := r.guessHere(atLeast); ok {
+		return h, nil
 	}
-	doc, err := g.cache.Load(ctx, doc, replica.ContentRequest{Shard: shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
-	if err != nil {
-		return replica.Head{}, nil, err
-	}
-	return doc.Head(), doc, nil
+	doc, err := r.g.cache.Load(ctx, replica.ContentRequest{Shard: r.shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
+	r.doc.Replace(doc)
+	return doc.Head(), err
 }
 
 // List records that the session reads a prefix, and returns a page of its names.

@@ -25,10 +25,8 @@ func (r *Reading) beginRemote(ctx context.Context, round *Round, guess *replica.
 	case g.forecast.NeedsGuess():
 		// Waiting for the call is quicker than a round of Raft that comes to nothing.
 		g.cache.Prefetch([]*content.Prefetch{r.wanted()}, nil)
-		r.takePrefetched(ctx)
-		if r.doc != nil {
-			*guess = r.doc.Head()
-		}
+		g.cache.Take(ctx, &r.prefetch, &r.doc)
+		*guess = r.doc.Head()
 	default:
 		round.lacking = append(round.lacking, r.wanted())
 	}
@@ -43,9 +41,13 @@ func (r *Reading) takeCached() (lacking bool) {
 	switch {
 	case r.hasVersion():
 	case r.result.Version == 0:
-		r.doc = new(content.Document)
+		r.doc.Replace(content.Document{})
 	default:
-		r.doc = r.g.cache.Cached(r.shard)
+		if cached := r.g.cache.Cached(r.shard); cached.Version == r.result.Version || !r.prefetch.Asked() {
+			r.doc.Replace(cached)
+		} else {
+			cached.Release() // what is on its way applies to the version that the read has
+		}
 	}
 	return !r.hasVersion() && !r.prefetch.Asked()
 }
@@ -55,16 +57,12 @@ func (r *Reading) Fetching() bool {
 	return r.prefetch.Pending() && r.err == nil && !r.atHand()
 }
 
-// takePrefetched waits for the read's prefetch, if it has one, and takes whatever version that brought.
-func (r *Reading) takePrefetched(ctx context.Context) {
-	if doc := r.prefetch.Take(ctx); doc != nil {
-		r.doc = doc
-	}
-}
-
 // wanted says what to prefetch for the read: its own version once it has been placed, and until then the current one.
 func (r *Reading) wanted() *content.Prefetch {
-	r.prefetch = content.Prefetch{Shard: r.shard, Have: r.doc}
+	if r.doc.Withheld() {
+		r.doc = content.Document{}
+	}
+	r.prefetch = content.Prefetch{Shard: r.shard, Have: r.doc.Version}
 	if r.placed() {
 		r.prefetch.Want = r.result.Version
 	}

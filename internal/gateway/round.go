@@ -57,8 +57,8 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 			if reading.takeCached() {
 				r.lacking = append(r.lacking, reading.wanted())
 			}
-		case !reading.atHand() && time.Since(now) < buildTimeout:
-			reading.doc = r.g.cache.VersionHere(reading.shard, reading.result.Version)
+		case !reading.hasVersion() && time.Since(now) < buildTimeout:
+			reading.takeLocal()
 		}
 	}
 	r.prefetch()

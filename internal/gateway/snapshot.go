@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
 
@@ -58,14 +57,13 @@ func (s *Snapshot) EachShard(ctx context.Context, match func(shard string) bool,
 		if e.Deleted {
 			return visit(e.Shard, readgate.Document{Version: e.Version})
 		}
-		doc, err := patiently(ctx, func(ctx context.Context) (*content.Document, error) {
-			// Not through the cache, which has what agents read.
-			return s.gateway.cache.Fetch(ctx, nil, replica.ContentRequest{Shard: readgate.ShardID(e.Shard), Want: e.Version})
+		doc, err := patiently(ctx, func(ctx context.Context) (readgate.Document, error) {
+			return s.gateway.cache.Fetch(ctx, readgate.ShardID(e.Shard), e.Version)
 		})
 		if err != nil {
 			return err
 		}
-		return visit(e.Shard, s.gateway.cache.Whole(readgate.ShardID(e.Shard), doc))
+		return visit(e.Shard, doc)
 	})
 }
 

@@ -141,7 +141,7 @@ func (c *commit) isFree(ctx context.Context, name string) (bool, error) {
 		return err == nil, err
 	}
 	doc, err := c.cache.Version(ctx, readgate.ShardID(name), head.Version, content.NoContent)
-	if errors.Is(err, replica.ErrGone) {
+	if doc.Release(); errors.Is(err, replica.ErrGone) {
 		return true, nil // carry looks again
 	}
 	return err == nil && !doc.Exists, err
@@ -157,6 +157,7 @@ func (c *commit) confirmChoice() error {
 			k.lost, k.candidates = true, nil
 		}
 		k.answered = max(k.answered, from.base.Version, to.base.Version)
+		c.releaseTargets()
 		c.Writes, c.targets = nil, nil
 		return errOvertaken
 	}
@@ -176,7 +177,7 @@ func (c *commit) carry(ctx context.Context) error {
 	if err := c.loadBase(ctx, from, content.AnySize); err != nil {
 		return err
 	}
-	to.Content, to.ContentType, k.carried = from.base.Body.AppendTo(nil), from.base.ContentType, from.base.Version
+	to.Content, to.ContentType, k.carried = slices.Clone(from.base.Content), from.base.ContentType, from.base.Version
 	to.revision, to.incarnations = nil, nil
 	return nil
 }

@@ -8,11 +8,12 @@ import (
 	"readgate/internal/base/charset"
 )
 
-// baseText returns a copy of the content that an append or an edit changes. What those add
+// baseText returns the draft's content, for an append or an edit to change. What those add
 // is UTF-8, so content in another charset is converted first.
-func (t *target) baseText() ([]byte, *readgate.Refusal) {
-	content := t.base.Body.AppendTo(make([]byte, 0, t.base.Body.Len()+len(t.Content)))
-	text, ok, declared := content, false, t.base.ContentType
+func (t *target) baseText() (text []byte, converted bool, _ *readgate.Refusal) {
+	t.openDraft()
+	content := t.draft.content
+	text, converted, ok, declared := content, true, false, t.base.ContentType
 	switch {
 	case charset.Foreign(declared):
 		text, ok = charset.Decode(declared, content)
@@ -24,15 +25,15 @@ func (t *target) baseText() ([]byte, *readgate.Refusal) {
 		for _, e := range t.Edits {
 			added = append(added, []byte(e.New))
 		}
-		ok = !charset.Garbles(declared, content, added...)
+		converted, ok = false, !t.draft.survey.Garbles(declared, content, added...)
 	}
 	if !ok {
-		return nil, &readgate.Refusal{
+		return nil, false, &readgate.Refusal{
 			Code:   readgate.EditMismatch,
 			Detail: fmt.Sprintf("%q cannot be read as %.100q, so text cannot be added to it; write its whole content instead.", t.Shard, declared),
 		}
 	}
-	return text, nil
+	return text, converted, nil
 }
 
 // labelOverflows reports whether the write would lengthen its type to more than a client may send.
@@ -51,5 +52,8 @@ func (t *target) contentType(forced bool) string {
 		}
 		return contentType
 	}
-	return charset.Label(contentType, t.content)
+	if t.Kind == readgate.Append {
+		return t.draft.survey.Label(contentType, t.content)
+	}
+	return new(charset.Survey).Label(contentType, t.content)
 }

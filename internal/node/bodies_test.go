@@ -172,7 +172,7 @@ func TestAShardWhoseOnlyCopyIsDamagedIsNamedAndCanBeDeleted(t *testing.T) {
 		s.Run("agent put plan " + marked("only") + " => accepted v1")
 		s.Stop(0)
 		s.rot(0, "only")
-		s.restart(0)
+		s.Restart(0) // it reads its shards at once, and so is never ready
 		time.Sleep(time.Minute)
 		if named := log.count("shard=plan"); named != 1 || s.Nodes[0].Ready() {
 			s.t.Fatalf("the log names the shard %d times, and ready is %v", named, s.Nodes[0].Ready())

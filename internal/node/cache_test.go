@@ -14,29 +14,29 @@ func essay(shard, edition int) []byte {
 	return fmt.Appendf(bytes.Repeat(fmt.Appendf(nil, "the words of shard %d\n", shard), 300), "edition %d", edition)
 }
 
-func TestReplicaCachesOnlyWhatIsReadOften(t *testing.T) {
+func TestEveryReplicaHasEachWriteInMemoryAndLoadsItAfterARestart(t *testing.T) {
 	playOn(t, []int{3}, nil, func(s *stage) {
-		n := s.Nodes[0]
-		cached := func() int64 {
+		check := func(when string, edition int) {
 			time.Sleep(time.Second)
-			return n.Gateway().Cache().Bytes()
+			for i, n := range s.Nodes {
+				body, _ := n.Bodies().Get(readgate.ShardID("plan"))
+				if !bytes.Equal(body.Content, essay(0, edition)) {
+					s.t.Errorf("%s node %d does not have edition %d in memory", when, i, edition)
+				}
+				body.Release()
+			}
 		}
-		put(s.t, n, "writer", "plan", essay(0, 0), readgate.Accepted)
-		before := cached()
-		read(s.t, n, "reader", "plan")
-		if after := cached(); before >= int64(len(essay(0, 0))) || after != before {
-			s.t.Errorf("the cache held %d bytes after a write, and %d after one read", before, after)
+		for edition := range 30 { // a blob, its deltas, and the next blob
+			put(s.t, s.Nodes[0], "writer", "plan", essay(0, edition), readgate.Accepted)
+			check("after a write", edition)
 		}
-		for range 10 {
-			read(s.t, n, "reader", "plan")
-		}
-		if after := cached(); after < before+int64(len(essay(0, 0))) {
-			s.t.Errorf("the cache grew from %d bytes to only %d over ten reads", before, after)
-		}
+		s.Stop(1)
+		s.Restart(1)
+		check("after a restart", 29)
 	})
 }
 
-// Each commit here borrows a buffer and gives it back, and so the next overwrites it.
+// Each commit here frees memory, which the next overwrites.
 func TestContentOutlivesTheBuffersOfOtherRequests(t *testing.T) {
 	const shards, editions = 8, 4
 	playOn(t, []int{3}, nil, func(s *stage) {

@@ -67,6 +67,9 @@ type Config struct {
 	MaxLoggedNameBytes int
 	CheckpointEvery    time.Duration
 	SegmentBytes       int64
+	BodyBytes          int64
+	// PoisonsBodies has the arena overwrite what it frees.
+	PoisonsBodies bool
 }
 
 func (c *Config) setDefaults() {
@@ -75,14 +78,15 @@ func (c *Config) setDefaults() {
 	c.HistoryBytes = cmp.Or(c.HistoryBytes, DefaultHistoryBytes)
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
+	c.BodyBytes = cmp.Or(c.BodyBytes, c.percent(bodyPercent))
 	const bytesPerWindowEntry = 2 * 64 // in two generations
 	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))
 }
 
 // How the memory budget is shared, in percent. These are the most that each may take:
-// the cache gives way to the others, to requests in flight and to garbage.
+// the arena of bodies gives way to the others, to requests in flight and to garbage.
 const (
-	cachePercent    = 56
+	bodyPercent     = 68
 	sessionPercent  = 40
 	databasePercent = 6
 	windowPercent   = 8

@@ -17,7 +17,7 @@ func TestTheCacheLevelsOffUnderASteadyLoad(t *testing.T) {
 	play(t, nodetest.Options{}, func(s *stage) {
 		const shards, readsPerThird = 1000, 6000
 		s.create(0, shards, 2000)
-		random, cache := rand.New(rand.NewPCG(1, 1)), s.Nodes[0].Gateway().Cache()
+		random, cache := rand.New(rand.NewPCG(1, 1)), s.Nodes[0].Bodies()
 		var sums [3]int64
 		for i := range len(sums) * readsPerThird {
 			agent, shard := fmt.Sprint("agent", i), fmt.Sprint("doc", random.IntN(shards))
@@ -33,27 +33,6 @@ func TestTheCacheLevelsOffUnderASteadyLoad(t *testing.T) {
 	})
 }
 
-// Shards come into demand a few at a time, as by chance in the soak, and are then written once.
-func TestTheCacheHoldsOnlyTheLocalShardsThatAreInDemand(t *testing.T) {
-	play(t, nodetest.Options{}, func(s *stage) {
-		const thirds, perThird, bytes = 3, 10, 2000
-		s.create(0, thirds*perThird, bytes)
-		cache := s.Nodes[0].Gateway().Cache()
-		var means [thirds]int64
-		for i := range thirds * perThird {
-			for range 10 {
-				read(s.t, s.Nodes[0], fmt.Sprint("agent", i), fmt.Sprint("doc", i))
-			}
-			s.mustAccept(fmt.Sprintf("agent%d append doc%[1]d more", i))
-			time.Sleep(7 * time.Second) // so that no sample falls just as a shard leaves
-			means[i/perThird] += cache.Bytes() / perThird
-		}
-		if means[1] < 3*bytes || means[2] > means[1]*105/100 {
-			s.t.Errorf("the cache has %d bytes in the middle third, and %d in the last", means[1], means[2])
-		}
-	})
-}
-
 func TestARemoteShardStaysCachedThoughItIsNotRead(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 2, Replicas: 1}, func(s *stage) {
 		const shards = 20
@@ -61,7 +40,7 @@ func TestARemoteShardStaysCachedThoughItIsNotRead(t *testing.T) {
 		for i := range shards {
 			read(s.t, s.Nodes[0], "reader", fmt.Sprint("doc", i))
 		}
-		cache := s.Nodes[0].Gateway().Cache()
+		cache := s.Nodes[0].Bodies()
 		time.Sleep(5 * time.Second)
 		before := cache.Bytes()
 		if time.Sleep(time.Minute); before == 0 || cache.Bytes() != before {

@@ -22,6 +22,7 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/replica"
+	"readgate/internal/storage/arena"
 	"readgate/internal/storage/meter"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
@@ -37,6 +38,7 @@ type Node struct {
 	endpoint  *rpc.Endpoint
 	peer      *consensus.Peer
 	sequencer *submit.Client
+	bodies    *arena.Arena
 	store     *replica.Store
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
@@ -131,7 +133,11 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if err := checkWhole(env); err != nil {
 		return nil, err
 	}
+	if n.bodies, err = arena.New(cfg.BodyBytes, cfg.PoisonsBodies); err != nil {
+		return nil, err
+	}
 	if n.log, err = openLog(env, int(cfg.percent(logPercent))); err != nil {
+		n.bodies.Close()
 		return nil, err
 	}
 	n.peer = consensus.NewPeer(consensus.Config{
@@ -147,7 +153,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
 	n.store, err = replica.Open(replica.Config{
-		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer,
+		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer, Bodies: n.bodies,
 		Budgets: replica.Budgets{
 			MemoryBytes: cfg.percent(sessionPercent), DatabaseBytes: cfg.percent(databasePercent),
 			SessionBytes: cfg.SessionBytes, HistoryBytes: cfg.HistoryBytes,
@@ -156,11 +162,12 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	})
 	if err != nil {
 		n.sequencer.Stop()
+		n.bodies.Close()
 		return nil, errors.Join(fmt.Errorf("%w: %w", errInDatabase, err), n.log.Close())
 	}
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
-		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store, CacheBytes: cfg.percent(cachePercent),
+		Directory: n.directory, Sequencer: n.sequencer, Partitions: n.store,
 		ViewBytes: cfg.percent(viewPercent), MaxCheckedReads: cfg.MaxCheckedReads, MaxLoggedNameBytes: cfg.MaxLoggedNameBytes,
 		Turns: turns.NewClient(n.endpoint, n.directory),
 	})
@@ -201,6 +208,9 @@ func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
 
 // Written returns the count of what the node has written to its disk.
 func (n *Node) Written() *meter.FS { return n.written }
+
+// Bodies returns the memory that holds shards' content, so that the process can size it.
+func (n *Node) Bodies() *arena.Arena { return n.bodies }
 
 // Remove asks the cluster to move everything off a node and forget it.
 func (n *Node) Remove(ctx context.Context, id cluster.NodeID) error {
@@ -254,12 +264,12 @@ func (n *Node) stop() error {
 	n.stopRules()
 	n.stopWatching()
 	n.watchers.Wait()
-	n.gateway.Cache().Stop()
 	n.keeper.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()
 	if n.peer.Stop(); !n.failing.Load() {
 		n.peer.LeaveStopNote()
 	}
+	defer n.bodies.Close()
 	return errors.Join(n.endpoint.Close(), n.store.Close(), n.log.Close())
 }

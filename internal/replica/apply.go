@@ -107,6 +107,9 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 		if len(at.forSessions) == postponedAtOnce || e.Kind == event.KindPrune {
 			s.postpone(at, &batch.Header)
 		}
+		if e.Kind == event.KindRevision {
+			s.followBody(e)
+		}
 		if !e.Kind.OfSession() && r.lock() == nil {
 			r.apply(&batch.Header, e)
 			r.mu.Unlock()

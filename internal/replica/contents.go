@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 
 	"readgate"
@@ -36,11 +35,6 @@ func (s *Store) Contents(ctx context.Context, source string, requests []ContentR
 	if s.RPC.Call(ctx, timeout, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
 		s.router.Failed(source)
 		return make([]*Content, len(requests))
-	}
-	for _, t := range answer {
-		if t != nil && len(answer) > 1 {
-			t.Base = bytes.Clone(t.Base) // or a cache would keep the whole frame alive
-		}
 	}
 	return answer
 }

@@ -50,9 +50,10 @@ func TestAnOutlineFollowsARevision(t *testing.T) {
 		event.Deleted: {},
 		event.Inline:  {data: []byte("data")},
 		event.Staged:  {blob: blob},
-		event.Delta:   {data: []byte("data"), base: 7},
+		event.Delta:   {data: []byte("data"), base: 7, depth: 2, deltaBytes: 500},
 	} {
 		want.shard, want.session, want.bytes, want.form = []byte("plan"), []byte("agent"), 300, form
+		want.contentType, want.checksum = []byte("text/plain"), 1<<63
 		var got outline
 		err := got.readStored(wire.Marshal(&Revision{1 << 40, event.Revision{
 			Shard: "plan", Session: "agent", ContentType: "text/plain", Bytes: 300, Checksum: 1 << 63,

@@ -16,19 +16,21 @@ type outline struct {
 	data    []byte
 	blob    event.BlobID
 	base    readgate.Position
+
+	contentType       []byte
+	checksum          uint64
+	depth, deltaBytes int
 }
 
 // read decodes an encoded event.Revision. It must follow event.Revision.Fields, and a test holds it to that.
 func (o *outline) read(encoded []byte) error {
-	var skipped []byte
-	var number uint64
 	c := wire.Reader(encoded)
 	*o = outline{}
 	c.Bytes(&o.shard)
 	c.Bytes(&o.session)
-	c.Bytes(&skipped) // the content's type
+	c.Bytes(&o.contentType)
 	wire.Int(&c, &o.bytes)
-	wire.Int(&c, &number) // the checksum
+	wire.Int(&c, &o.checksum)
 	switch wire.Int(&c, &o.form); o.form {
 	case event.Deleted:
 	case event.Inline:
@@ -38,8 +40,8 @@ func (o *outline) read(encoded []byte) error {
 	case event.Delta:
 		c.Bytes(&o.data)
 		wire.Int(&c, &o.base)
-		wire.Int(&c, &number) // the depth
-		wire.Int(&c, &number) // the size of the deltas
+		wire.Int(&c, &o.depth)
+		wire.Int(&c, &o.deltaBytes)
 	default:
 		c.Fail()
 	}

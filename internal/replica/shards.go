@@ -147,7 +147,7 @@ type Content struct {
 	Whole  bool
 	Base   []byte
 	Deltas [][]byte
-	// WithheldBytes is the size of Base, if that and Deltas are left out because of MaxBytes.
+	// WithheldBytes is about the memory that building it takes, if Base and Deltas are left out because of MaxBytes.
 	WithheldBytes int
 }
 
@@ -171,7 +171,7 @@ type ContentRequest struct {
 	Have readgate.Position
 	// Want is the version to build. If it is 0, that is the current one as of AtLeast or later.
 	Want, AtLeast readgate.Position
-	// MaxBytes, unless it is 0, is the size of the largest blob to read and send.
+	// MaxBytes, unless it is 0, is the size of the largest content to build, and of the largest blob to read and send.
 	MaxBytes int
 	// Room is for LocalContent. If it is not nil, the answer is made in it, and the call
 	// fails with blob.ErrWouldWait rather than go to the disk for a blob or a delta.
@@ -230,7 +230,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	// walk goes back to the version that the gateway has or to the start of the chain,
 	// for as long as read finds the next.
 	walk := func(read func() []byte) {
-		for ; version != q.Have && version != 0 && !t.Whole && bad == nil; version = rev.base {
+		for ; version != q.Have && version != 0 && !t.Whole && t.WithheldBytes == 0 && bad == nil; version = rev.base {
 			encoded := read()
 			if found = encoded != nil; !found {
 				return
@@ -239,6 +239,9 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 			if version == t.Version && bad == nil {
 				bad = wire.Unmarshal(encoded, &t.Revision)
 				t.Revision.Data = nil
+				if q.MaxBytes > 0 && rev.bytes > q.MaxBytes && rev.form != event.Inline {
+					t.WithheldBytes = rev.bytes
+				}
 			}
 			if t.Whole = rev.form != event.Delta; !t.Whole {
 				t.Deltas = append(t.Deltas, rev.data)
@@ -270,6 +273,8 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 	case err != nil:
 	case !found:
 		err = ErrGone
+	case t.WithheldBytes > 0:
+		t.Deltas = nil
 	case t.Whole && rev.form == event.Staged && q.MaxBytes > 0 && rev.bytes > q.MaxBytes:
 		t.WithheldBytes, t.Deltas = rev.bytes, nil
 	case t.Whole && rev.form == event.Staged:

@@ -12,7 +12,7 @@
 // This package has all that needs a replica's lock:
 //
 //	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
-//	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go
+//	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	placing       copy.go, missing.go, repair.go, scrub.go
 //	collecting    collect.go, prune.go, sweep.go
@@ -41,6 +41,7 @@ import (
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
 	"readgate/internal/replica/staging"
+	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
@@ -53,6 +54,7 @@ type Config struct {
 	Directory *cluster.Directory
 	Peer      *consensus.Peer
 	Sequencer *submit.Client
+	Bodies    *arena.Arena // see bodies.go
 	Budgets
 }
 
@@ -96,6 +98,7 @@ type Store struct {
 	bells      bells
 
 	lastWrites lastWrites
+	unnamed    unnamedBlobs
 	router     *route.Router
 	listings   listings
 
@@ -171,7 +174,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
-	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Stored: s.bells.sweep.ring})
+	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring})
 	s.live.Store(new(replicaSet))
 	for number := range cluster.MaxPartitions {
 		r, err := s.loadReplica(number)
@@ -193,7 +196,7 @@ func Open(cfg Config) (*Store, error) {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.place, s.repair, s.scrub, s.countLosses, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.place, s.repair, s.scrub, s.countLosses, s.sweep} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }
@@ -207,6 +210,7 @@ func (s *Store) Stop() {
 // Close saves the replicas and closes the store. Nothing may be using it.
 func (s *Store) Close() error {
 	s.copies.CloseOlder(0)
+	s.unnamed.clear()
 	for _, r := range s.replicas() {
 		_, _ = r.checkpoint() // a failure has been reported, and the log still has the events
 		r.close()

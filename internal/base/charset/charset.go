@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"mime"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -102,16 +101,6 @@ func Marked(content []byte) string {
 	return ""
 }
 
-// Garbles reports whether content whose type is not Foreign would be in no one charset once some
-// UTF-8 is added to it. Bytes that are declared to be nothing but bytes take anything.
-func Garbles(contentType string, content []byte, added ...[]byte) bool {
-	if contentType == "application/octet-stream" {
-		return false
-	}
-	wide := Marked(content) != "" || 4*bytes.Count(content, []byte{0}) > len(content) // as Latin text is in UTF-16
-	return wide || slices.ContainsFunc(added, func(text []byte) bool { return !isASCII(text) }) && !utf8.Valid(content)
-}
-
 // Guess returns a type that was made from a file's name or first bytes, with the charset that its
 // content has, or with none if that cannot be told.
 func Guess(contentType string, content []byte) string {
@@ -154,15 +143,6 @@ func Refit(contentType string, content []byte) string {
 		return contentType
 	}
 	return Guess(unlabelled(contentType)+utf8Parameter, content)
-}
-
-// Label returns the type under which clients read UTF-8 content as it was meant. Many take
-// text without a charset for Latin-1. A type that cannot mislead them is returned as it is.
-func Label(contentType string, content []byte) string {
-	if !Foreign(contentType) && (of(contentType) != "" || isASCII(content) || isJSON(contentType) || !utf8.Valid(content)) {
-		return contentType
-	}
-	return unlabelled(contentType) + utf8Parameter
 }
 
 // unlabelled returns a type without its charset.

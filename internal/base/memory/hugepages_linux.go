@@ -12,20 +12,25 @@ import (
 // sometimes touch gigabytes.
 const adviceBytes = 16 << 20
 
-// preferHugePages asks for the heap to be backed by huge pages. A node touches
+// preferHugeHeap asks for the heap to be backed by huge pages. A node touches
 // its heap at random, so with small pages much of its time goes to page walks.
 // It saves 6% of the CPU at the peak; see journal/memory.md.
 //
 // Most systems give huge pages only where they are asked for, and Go does not ask.
 // But it never unmaps its heap, and it reuses low addresses first: advice given to
 // large objects, which are never touched, stays with all that later takes their place.
-func preferHugePages(heapBytes int64) {
+func preferHugeHeap(heapBytes int64) {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	objects := make([][]byte, heapBytes/adviceBytes)
 	for i := range objects {
 		objects[i] = make([]byte, adviceBytes)
-		_ = unix.Madvise(objects[i], unix.MADV_HUGEPAGE) // without it the node is only slower
+		PreferHugePages(objects[i])
 	}
 	runtime.KeepAlive(objects)
+}
+
+// PreferHugePages asks for some memory to be backed by huge pages.
+func PreferHugePages(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // without them the node is only slower
 }

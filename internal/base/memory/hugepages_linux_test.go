@@ -22,7 +22,7 @@ func TestAskingForHugePagesLeavesTheHeapUntouched(t *testing.T) {
 	runtime.KeepAlive(bytes.Repeat([]byte{1}, 8<<20))
 	runtime.GC()
 	before := peakResidentBytes(t)
-	preferHugePages(heapBytes)
+	preferHugeHeap(heapBytes)
 	if grown := peakResidentBytes(t) - before; grown > heapBytes/2 {
 		t.Errorf("it touched %d MiB", grown>>20)
 	}

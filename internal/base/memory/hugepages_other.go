@@ -2,4 +2,7 @@
 
 package memory
 
-func preferHugePages(int64) {}
+func preferHugeHeap(int64) {}
+
+// PreferHugePages does nothing on this system.
+func PreferHugePages([]byte) {}

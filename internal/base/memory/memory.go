@@ -47,7 +47,7 @@ func Usable(budgetBytes int64) int64 { return budgetBytes - min(budgetBytes/2, a
 // CPU that we can measure, and the first touch of a page is dear: on a virtual machine,
 // 2 to 3 s a gigabyte. See journal/memory.md.
 func Enforce(budgetBytes int64) {
-	preferHugePages(budgetBytes)
+	preferHugeHeap(budgetBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit((budgetBytes - fixedBytes) / 8 * 7)
 	}

@@ -19,10 +19,10 @@ func TestNodesShareHalfOfTheMachine(t *testing.T) {
 	}
 }
 
-func TestCacheGetsWhatTheRestOfTheHeapLeaves(t *testing.T) {
-	for _, c := range []struct{ cached, live, want int64 }{{500, 600, 600}, {500, 900, 300}, {0, 800, -100}, {500, 400, 700}} {
-		if got := roomFor(c.cached, c.live, 1000); got != c.want {
-			t.Errorf("with %d of %d live bytes it may hold %d, want %d", c.cached, c.live, got, c.want)
+func TestTheHeapsReserveRisesAtOnceAndFallsSlowly(t *testing.T) {
+	for _, c := range []struct{ last, live, want int64 }{{0, 600, 1200}, {1000, 900, 1800}, {2560, 100, 2550}} {
+		if got := reserve(c.last, c.live); got != c.want {
+			t.Errorf("after %d, with %d live bytes, it is %d, want %d", c.last, c.live, got, c.want)
 		}
 	}
 }

@@ -312,7 +312,7 @@ type Revision struct {
 	Session     string
 	ContentType string
 	Bytes       int
-	Checksum    uint64 // XXH3 of the content
+	Checksum    uint64 // XXH3 of the content; a delta has its own, and may leave this 0
 	Form        Form
 	Data        []byte
 	Blob        BlobID

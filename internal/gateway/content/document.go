@@ -1,50 +1,31 @@
 package content
 
 import (
-	"sync/atomic"
-
 	"readgate"
-	"readgate/internal/core/event"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
-	"readgate/internal/storage/delta"
+	"readgate/internal/storage/arena"
 )
 
-// A Document is one version of a shard. Only asOf ever changes.
+// A Document is one version of a shard. The zero value is that of a shard which never existed.
+// Whoever is given one must release it, after which only its description is left.
 type Document struct {
-	readgate.Document // without its content
-	Body              delta.Body
-	Depth, DeltaBytes int           // of its chain
-	asOf              atomic.Uint64 // the latest position at which it is known to be current
-	withheld          *withheld     // set in place of Body, if that was larger than asked for
-	// buffer is set if the body lies in a borrowed one; see borrow.go.
-	buffer *buffer
+	arena.Body
+	// These are set in place of the content, if that was larger than asked for.
+	withheldSize, loadBytes int
 }
-
-// withheld describes content that has not been loaded.
-type withheld struct{ size, loadBytes int }
 
 // Withheld reports whether the content was larger than asked for, and so has not been loaded.
-func (d *Document) Withheld() bool { return d.withheld != nil }
+func (d *Document) Withheld() bool { return d.loadBytes > 0 }
 
 // Size returns the length of the content.
-func (d *Document) Size() int {
-	if d.withheld != nil {
-		return d.withheld.size
-	}
-	return d.Body.Len()
-}
+func (d *Document) Size() int { return max(len(d.Content), d.withheldSize) }
 
 // Bytes returns the memory that the content takes, or that loading it would.
-func (d *Document) Bytes() int {
-	if d.withheld != nil {
-		return max(d.withheld.size, d.withheld.loadBytes)
-	}
-	return d.Body.Len()
-}
+func (d *Document) Bytes() int { return max(d.Size(), d.loadBytes) }
 
 // Small reports whether the content is there, and a request needs no permission to hold it.
-func (d *Document) Small() bool { return d.withheld == nil && d.Body.Len() <= admission.SmallBytes }
+func (d *Document) Small() bool { return !d.Withheld() && len(d.Content) <= admission.SmallBytes }
 
 // These are limits on the content to load.
 const (
@@ -52,33 +33,25 @@ const (
 	NoContent = 1
 )
 
-// NewDocument returns the version that a revision made, which is known to be current at asOf.
-func NewDocument(version, asOf readgate.Position, rev *event.Revision, body delta.Body) *Document {
-	doc := &Document{
-		Document: readgate.Document{Version: version, Exists: rev.Form != event.Deleted, ContentType: rev.ContentType},
-		Body:     body,
-		Depth:    rev.Depth, DeltaBytes: rev.DeltaBytes,
-	}
-	doc.Confirm(asOf)
-	return doc
-}
-
-// Confirm notes a position at which the version was current. A race may keep an
-// earlier one, which is as true.
-func (d *Document) Confirm(at readgate.Position) {
-	if uint64(at) > d.asOf.Load() {
-		d.asOf.Store(uint64(at))
-	}
-}
-
-func (d *Document) versionOrNone() readgate.Position {
-	if d == nil {
-		return 0
-	}
-	return d.Version
-}
-
 // Head returns the version, and the latest position at which it is known to be current.
-func (d *Document) Head() replica.Head {
-	return replica.Head{Version: d.Version, AsOf: readgate.Position(d.asOf.Load())}
+func (d *Document) Head() replica.Head { return replica.Head{Version: d.Version, AsOf: d.AsOf} }
+
+// Replace releases the document, and makes it another.
+func (d *Document) Replace(with Document) {
+	d.Release()
+	*d = with
 }
+
+// Withhold releases the document, and leaves it as if its content had not been loaded.
+func (d *Document) Withhold() {
+	d.withheldSize, d.loadBytes = d.Size(), d.Bytes()
+	d.Release()
+}
+
+// Owned releases the document, and returns it with a copy of its content.
+func (d *Document) Owned() readgate.Document {
+	d.Detach()
+	return d.Document
+}
+
+func (d *Document) share() Document { return Document{d.Share(), d.withheldSize, d.loadBytes} }

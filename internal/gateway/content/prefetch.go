@@ -39,11 +39,11 @@ const (
 type call struct {
 	source   string
 	requests []replica.ContentRequest
-	// docs has, for each request, the version that was cached. Once done is closed, it has
-	// what the call brought instead, or nil.
-	docs   []*Document
-	done   chan struct{}
-	rounds []chan<- struct{} // each gets a token when it is done, unless it has one
+	// answers has, once done is closed, what the call brought for each request, or nil. Each is built
+	// only by a read that takes it, so one that goes away leaves nothing to release.
+	answers []*replica.Content
+	done    chan struct{}
+	rounds  []chan<- struct{} // each gets a token when it is done, unless it has one
 }
 
 // A prefetcher gathers the prefetches of all of a gateway's rounds.
@@ -58,7 +58,7 @@ type prefetcher struct {
 // A Prefetch is one read's share of a call. The zero value asks for nothing.
 type Prefetch struct {
 	Shard readgate.ID
-	Have  *Document         // the version that is cached, or nil
+	Have  readgate.Position // the version that the read holds, or 0
 	Want  readgate.Position // 0 for the current version
 
 	call  *call
@@ -69,19 +69,20 @@ type Prefetch struct {
 func (p *Prefetch) Asked() bool { return p.call != nil }
 
 // Pending reports whether the call has yet to end.
-func (p *Prefetch) Pending() bool { return p.call != nil && !p.call.ended() }
+func (p *Prefetch) Pending() bool { return p.call != nil && !isClosed(p.call.done) }
 
-// Take waits for the call, returns the version that it brought or nil, and empties p.
-func (p *Prefetch) Take(ctx context.Context) (doc *Document) {
+// Take waits for a prefetch, and empties it. If that brought a version, it replaces doc, which is the one that was asked with.
+func (c *Cache) Take(ctx context.Context, p *Prefetch, doc *Document) {
 	if p.Pending() {
 		wait.Before(ctx)
 		<-p.call.done
 	}
-	if p.Asked() {
-		doc = p.call.docs[p.index]
+	if p.Asked() && p.call.answers[p.index] != nil && doc.Version == p.Have {
+		if built, err := c.build(p.Shard, doc, p.call.answers[p.index]); err == nil { // a load will meet the same error
+			doc.Replace(built)
+		}
 	}
 	*p = Prefetch{}
-	return doc
 }
 
 // Prefetch has some shards fetched, and sends a token to fetched as each call ends.
@@ -94,10 +95,9 @@ func (c *Cache) Prefetch(wanted []*Prefetch, fetched chan<- struct{}) {
 		if !ok {
 			continue
 		}
-		have := w.Have.versionOrNone()
-		request := replica.ContentRequest{Shard: w.Shard, Have: have, Want: w.Want, AtLeast: have, MaxBytes: admission.SmallBytes}
+		request := replica.ContentRequest{Shard: w.Shard, Have: w.Have, Want: w.Want, AtLeast: w.Have, MaxBytes: admission.SmallBytes}
 		p := f.callTo(source)
-		w.call, w.index = p, p.add(request, w.Have)
+		w.call, w.index = p, p.add(request)
 		if fetched != nil && !slices.Contains(p.rounds, fetched) {
 			p.rounds = append(p.rounds, fetched)
 		}
@@ -148,41 +148,21 @@ func (c *Cache) NoteRound(took time.Duration) {
 }
 
 // add returns the index of a request, which it adds unless it is there.
-func (p *call) add(request replica.ContentRequest, have *Document) int {
+func (p *call) add(request replica.ContentRequest) int {
 	i := slices.Index(p.requests, request)
 	if i < 0 {
-		i, p.requests, p.docs = len(p.requests), append(p.requests, request), append(p.docs, have)
+		i, p.requests = len(p.requests), append(p.requests, request)
 	}
 	return i
 }
 
 func (p *call) run(c *Cache) {
-	for i, parts := range c.partitions.Contents(context.Background(), p.source, p.requests) {
-		p.docs[i] = c.buildAndKeep(p.requests[i].Shard, p.docs[i], parts)
-	}
+	p.answers = c.partitions.Contents(context.Background(), p.source, p.requests)
 	close(p.done)
 	for _, round := range p.rounds {
 		select {
 		case round <- struct{}{}:
 		default:
 		}
-	}
-}
-
-// buildAndKeep makes and caches a version. It returns nil if there are no parts, or they do not check out.
-func (c *Cache) buildAndKeep(shard readgate.ID, have *Document, parts *replica.Content) *Document {
-	if parts == nil {
-		return nil
-	}
-	doc, _ := c.build(shard, have, parts, new([]byte)) // a read will meet the same error
-	return c.Keep(shard, doc)
-}
-
-func (p *call) ended() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
 	}
 }

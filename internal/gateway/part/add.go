@@ -3,7 +3,6 @@ package part
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"readgate"
+	"readgate/internal/storage/delta"
 )
 
 // BoundsOf returns the question whether an addition breaks its bounds.
@@ -26,19 +26,35 @@ func AdditionOf(text string) *readgate.Addition {
 	return a
 }
 
-// Add returns a version's content with the digits of one integer changed, and every other byte as it was.
-// It returns neither content nor a refusal if the sum breaks a bound. A refusal quotes nothing of the content.
-func Add(shard string, doc readgate.Document, a *readgate.Addition) ([]byte, *readgate.Refusal) {
+// Numbers remembers where additions have found their integers in some content, so that the next ones need not parse it.
+// Any change but those that Add returns needs new Numbers. The zero value knows nothing.
+type Numbers struct {
+	valid bool // the content is JSON
+	found map[string]span
+}
+
+// Add returns the change to the digits of one integer. It returns neither that nor a refusal if
+// the sum breaks a bound. A refusal quotes nothing of the content.
+func (n *Numbers) Add(shard string, doc readgate.Document, a *readgate.Addition) (*delta.Splice, *readgate.Refusal) {
 	if !doc.Exists {
 		return nil, cannotAdd(readgate.EditMismatch, shard, a, `there is no such shard; check its name, or first write it with content such as {"count": 0}`)
 	}
 	t := newText(doc.Content)
-	digits, sum, refusal := t.sum(shard, a)
+	t.isJSON = n.valid
+	digits, sum, refusal := t.sum(shard, a, n.found)
+	n.valid = t.isJSON
 	//sim:plant ignored-bound false 2
 	if refusal != nil || breaks(a, sum) {
 		return nil, refusal
 	}
-	return slices.Concat(t.content[:digits.from], strconv.AppendInt(nil, sum, 10), t.content[digits.to:]), nil
+	text := strconv.AppendInt(nil, sum, 10)
+	if len(text) != digits.to-digits.from || n.found == nil { // what follows it moves
+		n.found = map[string]span{}
+	}
+	if len(text) == digits.to-digits.from {
+		n.found[a.Pointer] = digits
+	}
+	return &delta.Splice{From: digits.from, To: digits.to, Text: text}, nil
 }
 
 func breaks(a *readgate.Addition, sum int64) bool {
@@ -46,29 +62,39 @@ func breaks(a *readgate.Addition, sum int64) bool {
 }
 
 func (t *Text) bounds(a *readgate.Addition) Answer {
-	if _, sum, refusal := t.sum("", a); refusal == nil && breaks(a, sum) {
+	if _, sum, refusal := t.sum("", a, nil); refusal == nil && breaks(a, sum) {
 		return Answer{Status: OutOfBounds}
 	}
 	return Answer{}
 }
 
-// sum finds an addition's integer, and what that would become.
-func (t *Text) sum(shard string, a *readgate.Addition) (digits span, sum int64, _ *readgate.Refusal) {
+// find returns where an addition's value is.
+func (t *Text) find(shard string, a *readgate.Addition) (span, *readgate.Refusal) {
 	d := t.decoder()
 	if d == nil {
-		return span{}, 0, cannotAdd(readgate.WrongFormat, shard, a, "it is not one JSON value in UTF-8 without repeated keys; read it, and change it with edits")
+		return span{}, cannotAdd(readgate.WrongFormat, shard, a, "it is not one JSON value in UTF-8 without repeated keys; read it, and change it with edits")
+	}
+	for token := range jsontext.Pointer(a.Pointer).Tokens() {
+		if d.PeekKind() == '[' {
+			return span{}, cannotAdd(readgate.EditMismatch, shard, a, "the pointer leads through an array, whose items can shift; read the shard, and change it with edits")
+		} else if !enter(d, token) {
+			return span{}, cannotAdd(readgate.EditMismatch, shard, a, "there is no such member; read the shard to check the pointer, or to create the member")
+		}
+	}
+	return t.next(d), nil
+}
+
+// sum finds an addition's integer, unless that is among some known ones, and what it would become.
+func (t *Text) sum(shard string, a *readgate.Addition, known map[string]span) (digits span, sum int64, refusal *readgate.Refusal) {
+	digits, found := known[a.Pointer]
+	if !found {
+		if digits, refusal = t.find(shard, a); refusal != nil {
+			return span{}, 0, refusal
+		}
 	}
 	mismatch := func(why string) (span, int64, *readgate.Refusal) {
 		return span{}, 0, cannotAdd(readgate.EditMismatch, shard, a, why)
 	}
-	for token := range jsontext.Pointer(a.Pointer).Tokens() {
-		if d.PeekKind() == '[' {
-			return mismatch("the pointer leads through an array, whose items can shift; read the shard, and change it with edits")
-		} else if !enter(d, token) {
-			return mismatch("there is no such member; read the shard to check the pointer, or to create the member")
-		}
-	}
-	digits = t.next(d)
 	value, err := strconv.ParseInt(string(t.content[digits.from:min(digits.to, digits.from+maxDigits+1)]), 10, 64)
 	if err != nil {
 		return mismatch("its value is not an integer of 64 bits without quotes, fraction or exponent; read the shard, and change it with edits")

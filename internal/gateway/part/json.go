@@ -16,7 +16,8 @@ import (
 // decoder returns nil unless the text is one JSON value, in which no object has a key twice.
 func (t *Text) decoder() *jsontext.Decoder {
 	source := t.content[t.start:]
-	if t.notJSON = t.notJSON || !jsontext.Value(source).IsValid(); t.notJSON {
+	t.isJSON = t.isJSON || !t.notJSON && jsontext.Value(source).IsValid()
+	if t.notJSON = !t.isJSON; t.notJSON {
 		return nil
 	}
 	return jsontext.NewDecoder(bytes.NewBuffer(source)) // which it reads in place

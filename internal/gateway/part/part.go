@@ -107,9 +107,9 @@ type Text struct {
 	parsed   bool
 	headings []heading
 
-	notJSON  bool // once that is known
-	expected []readgate.Question
-	values   map[jsontext.Pointer]span // that have been looked for; an absent one's is empty
+	isJSON, notJSON bool // once that is known
+	expected        []readgate.Question
+	values          map[jsontext.Pointer]span // that have been looked for; an absent one's is empty
 }
 
 // Expect names the questions that will be asked, so that one walk can find all their JSON values.

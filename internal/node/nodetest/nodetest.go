@@ -104,7 +104,7 @@ func (c *Cluster) TryRestart(i int) (err error) {
 	}
 	cfg := node.Config{
 		ClusterID: "test", ID: cluster.NodeID(i), Address: Address(i),
-		FS: c.Disks[i], Dir: "/data", Note: func() []byte { return c.notes[i] }, Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20,
+		FS: c.Disks[i], Dir: "/data", Note: func() []byte { return c.notes[i] }, Network: c.Net.Attach(Address(i)), Logger: logger, MemoryBytes: 64 << 20, PoisonsBodies: true,
 	}
 	for j := range c.options.Nodes {
 		cfg.Seeds = append(cfg.Seeds, Address(j))

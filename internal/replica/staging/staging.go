@@ -58,6 +58,8 @@ type Config struct {
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Blobs     *blob.Store
+	// Arrived is called with each blob that a gateway sends, before it is stored.
+	Arrived func(blob.ID, []byte)
 	// Stored is called whenever a blob has reached this node's disk.
 	Stored func()
 }
@@ -90,6 +92,7 @@ func (a *ack) Fields(c *wire.Codec) { wire.Int(c, &a.incarnation) }
 func New(cfg Config) *Stager {
 	s := &Stager{Config: cfg}
 	rpc.OnCallAsync(s.RPC, rpc.Stage, func(b *Blob, answer func(wire.Message, error)) {
+		s.Arrived(b.id, b.data)
 		s.put(b, func(err error) { answer(&ack{s.Self.Incarnation}, err) })
 	})
 	rpc.OnCallAsync(s.RPC, rpc.Staged, func(id *blob.ID, answer func(wire.Message, error)) {

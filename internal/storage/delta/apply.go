@@ -10,37 +10,36 @@ import (
 // ErrMismatch is the error for a delta that is malformed, or was made from another base.
 var ErrMismatch = errors.New("delta: malformed, or made from another base")
 
-// Apply returns the body that a chain of deltas, oldest first, makes of b. The
-// result may share b's base, and shares no memory with the deltas.
+// Apply fills target with what a chain of deltas, oldest first, makes of base. It fails unless that has the target's size.
 //
 // The versions in between exist only as lists of pieces of the inputs.
-func (b Body) Apply(deltas ...[]byte) (Body, error) { return b.ApplyIn(new([]byte), deltas...) }
-
-// ApplyIn is Apply, but keeps what it has to make in room, which grows if need be.
-// The result is good until room is used again.
-func (b Body) ApplyIn(room *[]byte, deltas ...[]byte) (Body, error) {
-	if b.size > readgate.MaxShardBytes {
-		return Body{}, ErrMismatch
-	}
-	if len(deltas) == 0 {
-		return b, nil
+func Apply(target, base []byte, deltas ...[]byte) error {
+	if len(base) > readgate.MaxShardBytes {
+		return ErrMismatch
 	}
 	var lists [2][64][]byte
-	body, next := b.AppendPieces(lists[0][:0]), lists[1][:0]
+	body, next := append(lists[0][:0], base), lists[1][:0]
 	var h header
 	for _, d := range deltas {
 		c := wire.Reader(d)
 		h.Fields(&c)
 		next = patch(next[:0], body, &c)
 		if c.Finish() != nil || h.targetBytes > readgate.MaxShardBytes || length(next) != int(h.targetBytes) {
-			return Body{}, ErrMismatch
+			return ErrMismatch
 		}
 		body, next = next, body
 	}
-	if checksum(body...) != h.checksum {
-		return Body{}, ErrMismatch
+	if length(body) != len(target) {
+		return ErrMismatch
 	}
-	return join(room, b.base, body), nil
+	rest := target
+	for _, piece := range body {
+		rest = rest[copy(rest, piece):]
+	}
+	if len(deltas) > 0 && ChecksumOf(target) != h.checksum {
+		return ErrMismatch
+	}
+	return nil
 }
 
 // patch appends to out the pieces of body as edited by c. It uses body up, and

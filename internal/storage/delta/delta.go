@@ -13,17 +13,16 @@
 // What is left of the base after the last edit is kept.
 package delta
 
-import (
-	"hash/crc32"
+import "readgate/internal/net/wire"
 
-	"readgate/internal/net/wire"
+const (
+	formatVersion  = 1
+	maxHeaderBytes = 10
 )
-
-const formatVersion = 1
 
 type header struct {
 	targetBytes uint32
-	checksum    uint32
+	checksum    Checksum
 }
 
 func (h *header) Fields(c *wire.Codec) {
@@ -45,13 +44,4 @@ func (e *edit) Fields(c *wire.Codec) {
 	wire.Int(c, &e.keepBytes)
 	wire.Int(c, &e.dropBytes)
 	c.Bytes(&e.insert)
-}
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(pieces ...[]byte) (sum uint32) {
-	for _, p := range pieces {
-		sum = crc32.Update(sum, castagnoli, p)
-	}
-	return sum
 }

@@ -39,8 +39,16 @@ func scatter(rng *rand.Rand, text []byte, n int) []byte {
 }
 
 func applied(base []byte, deltas ...[]byte) ([]byte, error) {
-	body, err := Whole(base).Apply(deltas...)
-	return body.AppendTo(nil), err
+	size := len(base)
+	if len(deltas) > 0 {
+		last, _ := Parse(deltas[len(deltas)-1])
+		size = last.Size
+	}
+	target := make([]byte, size)
+	if err := Apply(target, base, deltas...); err != nil {
+		return nil, err
+	}
+	return target, nil
 }
 
 func mustMake(t testing.TB, base, target []byte, maxBytes int) []byte {
@@ -202,10 +210,10 @@ func BenchmarkMake(b *testing.B) {
 
 func BenchmarkApply(b *testing.B) {
 	for _, length := range []int{1, 16, 64} {
-		base, _, deltas := chain(b, length)
+		base, last, deltas := chain(b, length)
 		b.Run(fmt.Sprint(length, " deltas"), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Whole(base).Apply(deltas...); err != nil {
+				if err := Apply(last, base, deltas...); err != nil {
 					b.Fatal(err)
 				}
 			}

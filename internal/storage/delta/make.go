@@ -28,9 +28,8 @@ func Make(base, target []byte, maxBytes int) (d []byte, ok bool) {
 	if !m.diff(base, target) {
 		return nil, false
 	}
-	const maxHeaderBytes = 10
 	c := wire.Writer(make([]byte, 0, maxHeaderBytes+len(m.edits.Buffer())))
-	h := header{targetBytes: uint32(len(target)), checksum: checksum(target)}
+	h := header{targetBytes: uint32(len(target)), checksum: ChecksumOf(target)}
 	h.Fields(&c)
 	c.Array(m.edits.Buffer())
 	if len(c.Buffer()) > maxBytes {

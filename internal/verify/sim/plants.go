@@ -120,6 +120,11 @@ var plants = map[string]int{
 	"any-peer-is-deputy": 1, // a stop note counts on the word of a peer that it does not name
 	"trusted-stop-note":  1, // it counts on no word at all
 
+	// The arena.
+	"released-before-the-answer": 1, // a read lets go of its content before that has been written
+	"freed-under-a-reader":       1, // a body that leaves the table is overwritten, whoever reads it
+	"patched-under-a-reader":     1, // a delta is applied to a body that is being read
+
 	// Storage.
 	"skipped-log-sync":   1, // the log acknowledges what it has not synced
 	"skipped-blob-sync":  1, // the blob store does so

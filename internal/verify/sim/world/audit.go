@@ -91,6 +91,11 @@ func (w *world) auditDisks() {
 		if u.MissingBlobs > 0 || u.LogBytes > idleLogBytes || u.HistoryBytes > w.config.HistoryBytes || u.BlobBytes > blobBytes {
 			w.failf("%v has not come back within its budgets, or %d bytes of blobs: %+v", h, blobBytes, u)
 		}
+		h.call(time.Second, func(_ context.Context, n *node.Node) {
+			if pinned := n.Bodies().PinnedBytes(); pinned > 0 {
+				w.failf("%v is idle, and has not released %d bytes of its arena", h, pinned)
+			}
+		})
 	}
 	w.reach("disks audited")
 }

@@ -46,7 +46,8 @@ func newScenario() scenario {
 		settings: cluster.Settings{Replicas: shape[1], MaxReads: pick(6, 10_000, 10_000)},
 		config: node.Config{
 			ClusterID: "sim", Dir: dataDir,
-			MemoryBytes:        pick[int64](2<<20, 4<<20, 16<<20),
+			MemoryBytes: pick[int64](2<<20, 4<<20, 16<<20),
+			BodyBytes:   pick[int64](16<<10, 128<<10, 0), PoisonsBodies: true,
 			SessionBytes:       pick[int64](1<<10, 8<<10, 1<<30),
 			HistoryBytes:       pick[int64](1, 64<<10, 1<<30),
 			LogBytes:           pick[int64](64<<10, 256<<10, 1<<30),
@@ -91,8 +92,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes (keys %t, grown %t, soon large %t, ticks %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
+		"memory %d, bodies %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
 		s.nodes, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
-		c.MemoryBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
+		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults)
 }

@@ -1,0 +1,222 @@
+package replica
+
+// The node's arena has the current version of as many of its shards as fit. The log's follower applies each write
+// there before it says that it has come so far, so a read of a local shard needs neither a replica's lock nor a blob.
+// A write never displaces another shard for one that nobody reads. Reads do, in package content.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/storage/arena"
+	"readgate/internal/storage/blob"
+	"readgate/internal/storage/delta"
+	"readgate/internal/storage/pebbledb"
+)
+
+// Describe returns the version that a revision made, without its content.
+func Describe(version, asOf readgate.Position, rev *event.Revision) arena.Body {
+	return arena.Body{
+		Document: readgate.Document{Version: version, Exists: rev.Form != event.Deleted, ContentType: rev.ContentType},
+		AsOf:     asOf, Depth: rev.Depth, DeltaBytes: rev.DeltaBytes,
+	}
+}
+
+// followBody applies a revision to the arena.
+func (s *Store) followBody(e *event.Event) {
+	var rev outline
+	if rev.read(e.Body) != nil {
+		return // the replica reports it
+	}
+	next := Describe(e.Position, e.Position, &event.Revision{
+		Form: rev.form, ContentType: s.Bodies.Intern(rev.contentType), Depth: rev.depth, DeltaBytes: rev.deltaBytes,
+	})
+	if rev.form == event.Delta {
+		s.Bodies.Advance(e.Owner, rev.base, rev.data, next)
+		return
+	}
+	if rev.form != event.Staged {
+		next.Content = rev.data
+		s.Bodies.Put(e.Owner, next, s.urgency(e.Owner))
+	} else if o, ok := s.unnamed.take(rev.blob); ok {
+		if o.checksum == rev.checksum {
+			next.Content = o.Content
+			o.Document, o.AsOf = next.Document, next.AsOf
+			s.Bodies.Keep(e.Owner, &o.Body)
+		}
+		o.Release()
+	}
+	s.Bodies.Drop(e.Owner, e.Position) // an earlier chain is of no use
+}
+
+func (s *Store) urgency(shard readgate.ID) arena.Urgency { return arena.Urgency(s.Bodies.InUse(shard)) }
+
+// unnamedBlobs are the blobs that have lately been staged here, and that no revision has named yet. They are
+// copied as they arrive, which spares the follower a read of each. The zero value is empty.
+type unnamedBlobs struct {
+	mu           sync.Mutex
+	newer, older map[blob.ID]unnamedBlob
+	newerBytes   int64
+	aging        *time.Timer // nil while there are none
+}
+
+type unnamedBlob struct {
+	arena.Body
+	checksum uint64
+}
+
+// The older blobs are given up once the newer ones take this part of the arena, as a divisor, and after this time.
+const (
+	unnamedShare = 128
+	unnamedAge   = time.Second
+)
+
+// takeInBlob copies a blob that is being staged.
+func (s *Store) takeInBlob(id blob.ID, data []byte) {
+	var o unnamedBlob
+	if !s.Bodies.Allot(&o.Body, len(data), s.urgency(id.Shard)) {
+		return
+	}
+	copy(o.Content, data)
+	o.checksum = xxh3.Hash(data)
+	f := &s.unnamed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.aging == nil {
+		f.newer, f.aging = map[blob.ID]unnamedBlob{}, time.AfterFunc(unnamedAge, f.ageByTime)
+	} else if f.newerBytes > s.Bodies.LimitBytes()/unnamedShare {
+		f.age()
+	}
+	if _, twice := f.newer[id]; twice {
+		o.Release()
+		return
+	}
+	f.newer[id], f.newerBytes = o, f.newerBytes+int64(len(data))
+}
+
+// age gives up the older blobs. It requires f.mu.
+func (f *unnamedBlobs) age() {
+	for _, o := range f.older {
+		o.Release()
+	}
+	f.newer, f.older, f.newerBytes = map[blob.ID]unnamedBlob{}, f.newer, 0
+}
+
+func (f *unnamedBlobs) ageByTime() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.age(); len(f.older) > 0 {
+		f.aging.Reset(unnamedAge)
+	} else {
+		f.aging = nil
+	}
+}
+
+func (f *unnamedBlobs) take(id blob.ID) (o unnamedBlob, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if o, ok = f.newer[id]; ok {
+		delete(f.newer, id)
+		f.newerBytes -= int64(len(o.Content))
+	} else if o, ok = f.older[id]; ok {
+		delete(f.older, id)
+	}
+	return o, ok
+}
+
+func (f *unnamedBlobs) clear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.age()
+	f.age()
+}
+
+// Build fills target, which has the version's size, from the parts and the content of the version that was at hand.
+// It returns the checksum if it has found that out, and false if the content is not what was written.
+func (t *Content) Build(target, have []byte) (sum delta.Checksum, ok bool) {
+	if t.Whole || len(t.Deltas) == 0 {
+		have = t.Base
+	}
+	if delta.Apply(target, have, t.Deltas...) != nil { // which checks what deltas make
+		return 0, false
+	}
+	if len(t.Deltas) > 0 {
+		last, _ := delta.Parse(t.Deltas[len(t.Deltas)-1])
+		return last.Checksum, true
+	}
+	// A delta without its chain has come whole from a replica's arena, which has checked it.
+	form := t.Revision.Form
+	return 0, form == event.Deleted || form == event.Delta || xxh3.Hash(target) == t.Revision.Checksum
+}
+
+const (
+	// Filling rests for fillRest times as long as it has worked, after each fillStep of bytes.
+	fillRest = 3
+	fillStep = 4 << 20
+	// fillShards is how many shards are listed at a time.
+	fillShards = 256
+)
+
+// fillBodies loads the shards that the node had at its start into the arena, for as long as that has room to spare.
+// Without it the first read of each would wait for the disk. A replica that comes later is left to its reads.
+func (s *Store) fillBodies(ctx context.Context) {
+	began, bytes := time.Now(), 0
+	for _, r := range s.replicas() {
+		for shards := r.shardsAfter(nil); len(shards) > 0; shards = r.shardsAfter(shards[len(shards)-1][:]) {
+			for _, shard := range shards {
+				size, full := s.fillBody(r, shard)
+				if full || ctx.Err() != nil {
+					return
+				}
+				if bytes += size + 4<<10; bytes >= fillStep {
+					wait.For(ctx, fillRest*time.Since(began))
+					began, bytes = time.Now(), 0
+				}
+			}
+		}
+	}
+}
+
+// shardsAfter lists the next few shards that the replica has saved.
+func (r *replica) shardsAfter(last []byte) (shards []readgate.ID) {
+	if r.with(func() { r.readers.Add(1) }) != nil {
+		return nil
+	}
+	defer r.readers.Done()
+	lower := r.key(heads)
+	if last != nil {
+		lower = append(r.key(heads, last...), 0)
+	}
+	_ = pebbledb.Scan(r.store.db, lower, r.key(heads+1), func(key, _ []byte) bool { // whoever needs a head will meet the same error
+		shards = append(shards, readgate.ID(key[2:]))
+		return len(shards) < fillShards
+	})
+	return shards
+}
+
+func (s *Store) fillBody(r *replica, shard readgate.ID) (size int, full bool) {
+	if s.Bodies.InUse(shard) {
+		return 0, false
+	}
+	parts, err := (&contentQuery{ContentRequest: ContentRequest{Shard: shard}}).answer(r)
+	if err != nil || parts.Revision.Form == event.Deleted {
+		return 0, false
+	}
+	b, size := Describe(parts.Version, parts.AsOf, &parts.Revision.Revision), parts.Revision.Bytes
+	if !s.Bodies.Allot(&b, size, arena.IfSpare) {
+		return 0, s.Bodies.Bytes() > s.Bodies.LimitBytes()/2
+	}
+	defer b.Release()
+	var ok bool
+	if b.Checksum, ok = parts.Build(b.Content, nil); ok {
+		//sim:probe body loaded after a start
+		s.Bodies.Keep(shard, &b)
+	}
+	return size, false
+}
