@@ -24,6 +24,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,6 +135,14 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
 	options.Experimental.ReadSamplingMultiplier, options.Experimental.SpanPolicyFunc = -1, endOfSpan
+	// Nearly all that is written is deleted later, so deletions say nothing of which tables are worth compacting.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
+	// Values stay in the file of their flush, and only keys are compacted. A file goes once none of its values is left.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5,
+		}
+	}
 	// Pruning's scans take a third as long as with Pebble's blocks of 4 KiB, and a lookup no longer.
 	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize = bloom.FilterPolicy(10), 16<<10
 	// Tables are small while the database is, and large enough later for all to stay open.

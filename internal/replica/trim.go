@@ -83,7 +83,11 @@ func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, er
 		}
 		t := left[0]
 		key := t.next.Key()
-		if err := wire.Unmarshal(t.next.Value(), &chain); err != nil {
+		value, err := t.next.ValueAndErr()
+		if err != nil {
+			return false, pebbledb.Classify(err)
+		}
+		if err := wire.Unmarshal(value, &chain); err != nil {
 			return false, pebbledb.Damaged(err)
 		}
 		if t.logTime()-chain.ended < timing.MinHistoryAge || endOf(key) > held && excess <= heldBudgets*s.HistoryBytes {

@@ -72,7 +72,7 @@ func flushesBeside(env Env) (uint64, error) {
 	return binary.BigEndian.Uint64(found), nil
 }
 
-// checkFlushes fails if the database has lost a flush. It changes nothing.
+// checkFlushes fails if the database has lost a flush, or values. It changes nothing.
 func checkFlushes(env Env, options *pebble.Options) error {
 	made, err := flushesBeside(env)
 	if made == 0 {
@@ -88,7 +88,7 @@ func checkFlushes(env Env, options *pebble.Options) error {
 		return Classify(err)
 	}
 	kept, err := flushesIn(db)
-	if err = errors.Join(err, db.Close()); err == nil && kept < made {
+	if err = errors.Join(err, checkValueFiles(env, db), db.Close()); err == nil && kept < made {
 		return Damaged(fmt.Errorf("its manifest ends at flush %d, and had reached %d", kept, made))
 	}
 	return err

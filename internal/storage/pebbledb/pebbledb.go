@@ -77,20 +77,26 @@ func MakeDir(files vfs.FS, path string, permissions fs.FileMode) error {
 
 // Open opens the database in env.Dir, creating it if it has never been flushed by a Flusher.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = markersLast{fatalDirs{env.Gentle(), logger{env}}}, logger{env}
-	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.FS, options.Logger = checkedValues{markersLast{fatalDirs{env.Gentle(), logger{env}}}}, logger{env}
+	options.FormatMajorVersion = pebble.FormatValueSeparation
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
+	failed := func(err error) {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // which says nothing of the disk, and passes
+			env.Logger.Warn("the database cannot open a file, and will try again", "error", err)
+		} else {
+			env.Fatal(Classify(err))
+		}
+		// Pebble would try again at once, and spin.
+		select {
+		case <-time.After(retryAfter):
+		case <-env.Stopped:
+		}
+	}
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) {
-			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // which says nothing of the disk, and passes
-				env.Logger.Warn("the database cannot open a file, and will try again", "error", err)
-			} else {
-				env.Fatal(Classify(err))
-			}
-			// Pebble would try again at once, and spin.
-			select {
-			case <-time.After(retryAfter):
-			case <-env.Stopped:
+		BackgroundError: failed,
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+				failed(info.Err)
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) { env.Fatal(Damaged(info.Details)) },
@@ -153,32 +159,48 @@ func Get(from Getter, key []byte) (value []byte, found bool, err error) {
 	if err != nil {
 		return nil, false, Classify(err)
 	}
-	return bytes.Clone(value), true, closer.Close()
+	value = bytes.Clone(value)
+	if err := closer.Close(); err != nil { // only this tells that the file of a large value could not be read
+		return nil, false, Classify(err)
+	}
+	return value, true, nil
 }
 
 // Scan calls visit on each key from lower up to upper, until it returns false.
 // The key and the value are valid only during the call.
 func Scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
-	return scan(from, lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+	return scan(from, lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, withValue(visit))
 }
 
 // ScanBackward is Scan from the last key to the first.
 func ScanBackward(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
-	return scan(from, lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+	return scan(from, lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, withValue(visit))
 }
 
-func scan(from pebble.Reader, lower, upper []byte, start, step func(*pebble.Iterator) bool, visit func(key, value []byte) bool) error {
+// ScanKeys is Scan without reading the values, which may be in other files.
+func ScanKeys(from pebble.Reader, lower, upper []byte, visit func(key []byte, valueBytes int) bool) error {
+	return scan(from, lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next, func(it *pebble.Iterator) bool {
+		value := it.LazyValue()
+		return visit(it.Key(), value.Len())
+	})
+}
+
+func withValue(visit func(key, value []byte) bool) func(*pebble.Iterator) bool {
+	return func(it *pebble.Iterator) bool {
+		value, err := it.ValueAndErr() // Close returns the error too
+		return err == nil && visit(it.Key(), value)
+	}
+}
+
+func scan(from pebble.Reader, lower, upper []byte, start, step, visit func(*pebble.Iterator) bool) error {
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return Classify(err)
 	}
-	for ok := start(it); ok && visit(it.Key(), it.Value()); {
+	for ok := start(it); ok && visit(it); {
 		ok = step(it)
 	}
-	if err := it.Close(); err != nil {
-		return Classify(err)
-	}
-	return nil
+	return Classify(it.Close())
 }
 
 type logger struct{ env Env }

@@ -1,0 +1,79 @@
+package pebbledb
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Wherever a file of values is damaged, the value is right or the damage is named.
+func TestDamageToAFileOfValuesIsNeverTakenForAValue(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	key, value := []byte("key"), bytes.Repeat([]byte("value"), 4)
+	open := func(files vfs.FS) (Env, *pebble.DB, error) {
+		env := Env{FS: files, Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}}
+		options := &pebble.Options{DisableWAL: true, MemTableSize: 64 << 10}
+		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: len(value), MaxBlobReferenceDepth: 10}
+		}
+		db, err := Open(env, options)
+		return env, db, err
+	}
+	sound := vfs.NewCrashableMem()
+	env, db, err := open(sound)
+	must(err)
+	must(errors.Join(db.Set(key, value, pebble.NoSync), new(Flusher).Flush(env, db), db.Close()))
+	names, err := sound.List(env.Dir)
+	must(err)
+	path := sound.PathJoin(env.Dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".blob") })])
+	file, err := sound.Open(path)
+	must(err)
+	content, err := io.ReadAll(file)
+	must(errors.Join(err, file.Close()))
+
+	with := func(content []byte) (*pebble.DB, error) {
+		files := sound.CrashClone(vfs.CrashCloneCfg{})
+		if must(files.Remove(path)); content != nil {
+			file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+			must(err)
+			_, err = file.Write(bytes.Clone(content))
+			must(errors.Join(err, file.Close()))
+		}
+		_, db, err := open(files)
+		return db, err
+	}
+	for _, short := range [][]byte{nil, content[:len(content)-1]} {
+		if _, err := with(short); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with %d of %d bytes: %v", len(short), len(content), err)
+		}
+	}
+	for at := 0; at < len(content); at += 5 {
+		content[at] ^= 4
+		db, err := with(content)
+		must(err)
+		got, _, getErr := Get(db, key)
+		scanErr := Scan(db, nil, []byte{0xff}, func(_, scanned []byte) bool {
+			if !bytes.Equal(scanned, value) {
+				t.Errorf("with byte %d damaged, a scan shows %q", at, scanned)
+			}
+			return true
+		})
+		if (getErr != nil || !bytes.Equal(got, value)) && (!errors.Is(getErr, ErrDamaged) || !errors.Is(scanErr, ErrDamaged)) {
+			t.Errorf("with byte %d damaged: %q, %v, %v", at, got, getErr, scanErr)
+		}
+		must(db.Close())
+		content[at] ^= 4
+	}
+}
