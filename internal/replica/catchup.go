@@ -158,12 +158,21 @@ func (r *replica) decodeEvent(into *session.Event, e *event.Event) bool {
 // remember stores the outcome of a decision's key. Each decision comes here once, even if its session skips it.
 func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 	r.stored.add(decisionOf(e.Owner))
-	r.stored.add(d.Key)
 	r.scratch.outcome = heldOutcome{cluster.Stamp{Position: e.Position, Time: e.time}, d.Outcome}
-	r.put(outcomes, d.Key, &r.scratch.outcome)
+	r.pages.outcomes.Put(d.Key, uint64(e.time), r.encode(&r.scratch.outcome))
 	if d.Keyed() {
+		//sim:plant key-dropped-with-page skip
+		r.setTombstone(expiredKeys, d.Key) // so that the outcome's page can be dropped as it is
 		s.keys.add(d.Key, e.Position)
 	}
+}
+
+// outcome finds the outcome of a key, if that is still held.
+func (r *replica) outcome(key readgate.ID, into *heldOutcome) bool {
+	if value := r.pages.outcomes.Get(key); value != nil {
+		return r.decode(value, into)
+	}
+	return r.stored.mayHave(key) && r.get(r.idKey(outcomes, key), into)
 }
 
 // skipRetired takes a state past the events that no longer matter, and returns the others.

@@ -12,6 +12,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -55,16 +56,20 @@ func (s *Store) collect(r *replica) {
 	if err != nil {
 		s.Env.Fatal(err)
 	}
+	r.mergeIndex(&r.pages.sessions)
+	r.mergeIndex(&r.pages.outcomes)
 }
 
-// collectKeys shrinks the outcomes that are past the cluster's retention, if it is the partition's turn.
+// collectKeys drops the outcomes that are past the cluster's retention. Replicas need not
+// agree on when: with an outcome or with only its tombstone, a key is never run again.
 func (s *Store) collectKeys(r *replica, now time.Duration) error {
 	m := s.Directory.Map()
 	if m == nil || m.Settings.Rules.KeyRetention == 0 {
 		return nil
 	}
-	// Partitions take turns, so that the work is spread over the time between searches.
 	retention := max(m.Settings.Rules.KeyRetention, 2*timing.CommitLifetime)
+	r.dropOutcomes(now - retention)
+	// The tables have to be searched. Partitions take turns, so that the work is spread out.
 	every := retention / 4
 	search := int64((now + every/cluster.MaxPartitions*time.Duration(r.number)) / every)
 	if search == r.keySearch || now <= retention {
@@ -72,6 +77,14 @@ func (s *Store) collectKeys(r *replica, now time.Duration) error {
 	}
 	r.keySearch = search
 	return errors.Join(s.expireKeys(r, now-retention), s.expireAttachments(r, now-retention))
+}
+
+// dropOutcomes drops the pages whose outcomes were all decided before a log time. The caller does not hold mu.
+func (r *replica) dropOutcomes(before time.Duration) {
+	r.dropPages(&r.pages.outcomes, func(_ uint64, page paged.Page) bool {
+		//sim:plant outcome-dropped-early true
+		return time.Duration(page.Mark()) < before
+	})
 }
 
 // each decodes the records of a range of keys, one after the other into the same
@@ -92,8 +105,7 @@ func each[M any, P interface {
 	return err
 }
 
-// expireKeys shrinks the outcomes decided before a log time to tombstones.
-// Replicas need not agree on when: with either, the key is never run again.
+// expireKeys shrinks the table's outcomes that were decided before a log time to tombstones.
 func (s *Store) expireKeys(r *replica, before time.Duration) error {
 	type expiry struct {
 		key      readgate.ID

@@ -93,7 +93,7 @@ func (s *Store) fill(r *replica, f *filter, tables ...table) error {
 	}
 	found, room := make(bitmap, len(f.bitmap)), uselessPerWord*len(f.bitmap)
 	for _, t := range tables {
-		err := pebbledb.Scan(s.db, r.key(t), r.key(t+1), func(key, _ []byte) bool {
+		err := pebbledb.ScanKeys(s.db, r.key(t), r.key(t+1), func(key []byte, _ int) bool {
 			found.set(readgate.ID(key[2:]))
 			room--
 			return room > 0

@@ -23,9 +23,10 @@ func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
 		}
 		h.Time += 2 * timing.CommitLifetime
 		s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: idle}))
+		s.moveToTable()
 		s.save()
 		for at := idle + 1; at <= h.Position; at++ {
-			if !r.stored.mayHave(name(at)) {
+			if !r.mayHaveRecord(name(at)) {
 				t.Fatalf("it has lost session %d", at)
 			}
 		}
@@ -34,7 +35,7 @@ func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
 	s.save()
 	wrong := 0
 	for at := range readgate.Position(100) {
-		if r.stored.mayHave(name(h.Position + 1 + at)) {
+		if r.mayHaveRecord(name(h.Position + 1 + at)) {
 			wrong++
 		}
 	}

@@ -18,12 +18,12 @@ type table byte
 
 const (
 	checkpoints  table = 'c' // → checkpoint. A partition is on disk if and only if this is.
-	sessions     table = 's' // session ID → cachedSession
+	sessions     table = 's' // session ID → cachedSession, unless that is in a page; see records.go
 	sessionParts table = 'b' // session ID, number → a part; see parts.go
 	prunedNames  table = 'p' // session ID → nothing; before format 4, session.State
 	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
 	lossCutoffs  table = 'j' // → gaps: the cutoffs that prune even a session with no reads
-	outcomes     table = 'o' // key ID → heldOutcome
+	outcomes     table = 'o' // key ID → heldOutcome, from before format 7
 	attachments  table = 'a' // blob ID → heldAttachment
 	expiredKeys  table = 'x' // key ID → nothing
 	heads        table = 'h' // shard ID → head
@@ -33,6 +33,10 @@ const (
 	folders      table = 'f' // folder ID → folder
 	observed     table = 'v' // → observe.Report
 	names        table = 'n' // shard name → nothing
+
+	// These are laid out by package paged; see pages.go.
+	sessionPages table = 'S' // of cachedSession
+	outcomePages table = 'O' // of heldOutcome
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
 	allKeysListed table = 'l' // → nothing
@@ -69,8 +73,10 @@ func bounds(partition int) (lower, upper []byte) {
 type checkpoint struct {
 	index uint64
 	stamp cluster.Stamp
-	// The sizes of the sessions table, and of the chains in superseded.
+	// The sizes of the sessions, and of the chains in superseded.
 	sessionBytes, historyBytes int64
+	// pagedSessionBytes is that of the sessions whose records are in pages.
+	pagedSessionBytes int64
 }
 
 func (k *checkpoint) Fields(c *wire.Codec) {
@@ -78,6 +84,9 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 	k.stamp.Fields(c)
 	wire.Int(c, &k.sessionBytes)
 	wire.Int(c, &k.historyBytes)
+	if c.Added(1, true) {
+		wire.Int(c, &k.pagedSessionBytes)
+	}
 }
 
 // A head is a shard's current version. A deleted shard keeps one.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"readgate"
 	"readgate/internal/core/cluster"
@@ -31,8 +30,6 @@ import (
 const (
 	// A cutoff leaves this much of the budget in use. Each costs a pass over the sessions.
 	prunedToPercent = 80
-	// sampleSessions is how many a cutoff is chosen from, but minSampled for each partition.
-	sampleSessions, minSampled = 1024, 16
 	// maxShrunk bounds the records that one collection shrinks.
 	maxShrunk = 4096
 )
@@ -63,8 +60,10 @@ func (r *replica) prune(h *event.Header, e *event.Event) {
 
 // A shrinking is a pass over a replica's sessions.
 type shrinking struct {
-	cutoff cluster.Stamp // when it began
-	PageEnd
+	cutoff  cluster.Stamp // when it began
+	PageEnd               // in the table
+	// morePages is set while pages that the cutoff has reached are left.
+	morePages bool
 }
 
 // collectSessions goes on shrinking what has been pruned, or has a cutoff that is wanted put in the log.
@@ -76,8 +75,9 @@ func (s *Store) collectSessions(r *replica) error {
 		return nil
 	}
 	if !r.shrinking.More && r.shrinking.cutoff != cutoff {
-		r.shrinking = shrinking{cutoff, PageEnd{More: true}}
+		r.shrinking = shrinking{cutoff: cutoff, PageEnd: PageEnd{More: true}}
 	}
+	r.shrinking.morePages = r.dropSessionPages()
 	switch {
 	case r.shrinking.More:
 		return s.shrink(r, cutoff, checkpointed)
@@ -99,7 +99,7 @@ func (s *Store) planPruning() error {
 	var used int64
 	for _, r := range s.replicas() {
 		_ = r.with(func() { // a replica that has gone counts for nothing
-			if r.at.sessionBytes > 0 && !r.shrinking.More && r.shrinking.cutoff == r.cutoff && r.wantedCutoff <= r.cutoff.Position {
+			if r.at.sessionBytes > 0 && !r.shrinking.More && !r.shrinking.morePages && r.shrinking.cutoff == r.cutoff && r.wantedCutoff <= r.cutoff.Position {
 				settled, used = append(settled, r), used+r.at.sessionBytes
 			}
 		})
@@ -112,44 +112,6 @@ func (s *Store) planPruning() error {
 		r.wantedCutoff = idle
 	}
 	return err
-}
-
-// chooseCutoff returns a position that prunes about a fraction of some replicas' sessions' bytes, or 0.
-// IDs are hashes, so the first few of each are a fair sample.
-func (s *Store) chooseCutoff(replicas []*replica, fraction float64) (readgate.Position, error) {
-	type sampled struct {
-		active readgate.Position
-		bytes  float64
-	}
-	var sample []sampled
-	var excess float64
-	for _, r := range replicas {
-		left := max(minSampled, sampleSessions/len(replicas))
-		err := pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
-			if session.ActiveOf(value).Position <= r.shrinking.cutoff.Position {
-				return true // it has been shrunk, for the next checkpoint
-			}
-			var stored cachedSession
-			_ = stored.read(value) // damage is reported by whatever needs the record
-			bytes := float64(stored.storedBytes)
-			sample, excess = append(sample, sampled{stored.Active().Position, bytes}), excess+fraction*bytes
-			left--
-			return left > 0
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	if sample == nil {
-		return 0, nil
-	}
-	slices.SortFunc(sample, func(a, b sampled) int { return cmp.Compare(a.active, b.active) })
-	// One large session can outweigh the rest of a sample, so the fraction bounds their number too.
-	sample = sample[:min(len(sample), int(fraction*float64(len(sample)))+1)]
-	for ; len(sample) > 1 && excess > sample[0].bytes; sample = sample[1:] {
-		excess -= sample[0].bytes
-	}
-	return sample[0].active, nil
 }
 
 // shrink takes the next step of a pass. It reads without the lock, so it gives up
@@ -190,7 +152,7 @@ func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []idleSessi
 		} else if session.ActiveOf(value).Position <= cutoff.Position {
 			idle = append(idle, idleSession{id: id})
 			stored := &idle[len(idle)-1]
-			bad = stored.read(value)
+			bad = stored.read(value, inTable)
 			stored.Prune(cutoff.Position) // which frees its reads
 		}
 		return bad == nil && !end.More

@@ -19,6 +19,7 @@ import (
 	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -80,6 +81,18 @@ func (s *loneStore) save() {
 	s.checkpoint(s.replica())
 	s.must(s.collectFilters(s.replica()))
 	s.must(s.collectSessions(s.replica()))
+	s.replica().mergeIndex(&s.replica().pages.sessions)
+}
+
+// moveToTable drops all pages of sessions, as if most of their records had been replaced.
+func (s *loneStore) moveToTable() {
+	r := s.replica()
+	s.checkpoint(r)
+	r.dropPages(&r.pages.sessions, func(number uint64, page paged.Page) bool {
+		r.emptyPage(number, page)
+		return true
+	})
+	s.checkpoint(r)
 }
 
 func (s *loneStore) view(id readgate.ID, restored bool) session.View {
@@ -93,13 +106,16 @@ func (s *loneStore) view(id readgate.ID, restored bool) session.View {
 	return v.View
 }
 
-// stored adds up the table of sessions.
+// stored adds up the sessions' records and parts.
 func (s *loneStore) stored() (records int, bytes int64) {
 	r := s.replica()
 	s.must(pebbledb.Scan(s.db, r.key(sessions), r.key(sessions+1), func(_, value []byte) bool {
 		records, bytes = records+1, bytes+recordBytes(len(value))
 		return true
 	}))
+	for record := range r.pages.sessions.All {
+		records, bytes = records+1, bytes+recordBytes(len(record.Value))
+	}
 	s.must(pebbledb.Scan(s.db, r.key(sessionParts), r.key(sessionParts+1), func(_, value []byte) bool {
 		bytes += recordBytes(len(value))
 		return true
@@ -168,6 +184,7 @@ func TestACutoffPrunesAsIfAtOnce(t *testing.T) {
 			"lift":    func(*rapid.T) { h.Restored = h.Restored && h.Position%4 != 0 },
 			"restart": func(*rapid.T) { s.must(s.Close()); s.open() },
 			"save":    func(*rapid.T) { s.audit(); s.save() },
+			"outlive": func(*rapid.T) { s.moveToTable() },
 			"ask": func(t *rapid.T) {
 				id, state := draw(t)
 				got := s.view(id, h.Restored)
@@ -258,6 +275,7 @@ func TestPrunedSessionsAreShrunkAFewAtATime(t *testing.T) {
 		s.happen(&h, event.New(event.KindRead, readgate.SessionID(fmt.Sprint(h.Position)), readOf("a", h.Position)))
 	}
 	s.save()
+	s.moveToTable()
 	h.Time += 2 * timing.CommitLifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: pruned}))
 	for _, want := range []int{2*maxShrunk + 2, maxShrunk + 2, 2, 1, 1} {
@@ -277,6 +295,7 @@ func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 	r, h := s.replica(), event.Header{Stamp: cluster.Stamp{Position: 1}, MaxReads: 100}
 	s.happen(&h, event.New(event.KindRead, readgate.SessionID("agent"), readOf("a", 1)))
 	s.save()
+	s.moveToTable()
 	h.Position, h.Time = 2, 2*timing.CommitLifetime
 	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
 	if s.must(s.shrink(r, r.cutoff, r.checkpointed-1)); s.Usage().SessionBytes == 0 {

@@ -41,10 +41,11 @@ type replica struct {
 	fresh        writes // those after the batch's
 	sessions     index[*cachedSession]
 	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
-	stored       filter        // of the sessions and outcomes that it has, and of sessions' decisions since
+	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
 	tombstones   filter        // of pruned names, expired keys and sessions with lists of keys; in time it fills up, and stops helping
 	cutoff       cluster.Stamp // see prune.go
 	gaps         gaps
+	pages        pages
 	at           checkpoint // its index and stamp are those of the last one
 	checkpointed int        // times, in this incarnation
 	scratch      scratch
@@ -99,6 +100,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadAllKeysListed()
+	r.openPages()
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.tombstones = newFilter(filterBytes), newFilter(filterBytes)
@@ -268,6 +270,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		r.saveSessions()
 		r.saveHeads()
 		r.saveObserved()
+		r.pages.save()
 		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
 		r.set(r.key(checkpoints), r.encode(&r.at))
 		if r.err == nil {
@@ -317,7 +320,7 @@ func (r *replica) saveHeads() {
 
 // Store.MemoryBytes over these is the memory for each purpose. Heads get the most, since
 // each delta that is not with its head costs a read as much as a whole blob from the disk.
-const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare = 2, 8, 3, 24, 16, 4
+const headShare, sessionShare, loadedShare, filterShare, backlogShare, batchShare, pageFilterShare = 2, 8, 3, 24, 16, 4, 12
 
 // headBudget is the memory for all heads. They give way to the table of blobs, which cannot be evicted, down to a quarter of their share.
 func (s *Store) headBudget() int64 {
@@ -391,5 +394,6 @@ func (r *replica) close() {
 		r.check(r.batch.Close())
 	}
 	r.releaseLoaded()
+	r.pages.close()
 	r.batch, r.sessions, r.heads, r.fresh = nil, index[*cachedSession]{}, index[head]{}, writes{}
 }

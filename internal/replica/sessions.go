@@ -22,6 +22,7 @@ type cachedSession struct {
 	charged, unloading bool
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
 	storedBytes int64
+	place       place
 	// parts is set for a large session. Its State is then whole only if it is loaded.
 	parts *parts
 	keys  latestKeys
@@ -53,7 +54,7 @@ func (r *replica) findSession(id readgate.ID, restored bool, blank *cachedSessio
 		if s = blank; s == nil {
 			s = new(cachedSession)
 		}
-		found = r.stored.mayHave(id) && r.readSession(id, s)
+		found = r.readRecord(id, s)
 	}
 	r.applyCutoff(id, s)
 	if found && s.loaded() && s.Empty() && s.Forgettable(r.cutoff) {
@@ -96,17 +97,12 @@ func (s *cachedSession) forget() {
 	}
 }
 
-func (r *replica) readSession(id readgate.ID, into *cachedSession) bool {
-	value, found := r.lookUp(r.key(sessions, id[:]...))
-	return found && r.checkDecoded(into.read(value))
-}
-
 // read fills in a session from its record.
-func (s *cachedSession) read(record []byte) error {
+func (s *cachedSession) read(record []byte, from place) error {
 	c := wire.Reader(record)
 	s.Fields(&c)
 	s.keys.Fields(&c)
-	s.storedBytes = recordBytes(len(record)) + s.parts.bytes()
+	s.place, s.storedBytes = from, recordBytes(len(record))+s.parts.bytes()
 	return c.Finish()
 }
 
@@ -120,11 +116,10 @@ func (r *replica) saveSessions() {
 
 // saveSession puts a session in the batch, as the cutoff leaves it.
 func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
-	r.at.sessionBytes -= s.storedBytes
 	r.applyCutoff(id, s)
 	if s.Forgettable(r.cutoff) {
 		r.deleteParts(id, s)
-		if r.delete(r.idKey(sessions, id)); s.Pruned() {
+		if r.writeRecord(id, s, nil); s.Pruned() {
 			//sim:probe fingerprint of a session made
 			r.setTombstone(prunedNames, id)
 			r.dropLists(id, &s.keys)
@@ -136,19 +131,14 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 		}
 		return
 	}
-	if s.storedBytes == 0 {
-		r.stored.add(id)
-	}
 	if len(s.keys.hashes) > maxLatestKeys*keyHashBytes {
 		r.listKeys(id, &s.keys)
 	}
 	c := wire.Writer(r.saveParts(id, s))
 	//sim:plant forgotten-keys insert s.keys = latestKeys{}
 	s.keys.Fields(&c)
-	record := c.Buffer()
-	r.set(r.idKey(sessions, id), record)
-	s.dirty, s.storedBytes = false, recordBytes(len(record))+s.parts.bytes()
-	r.at.sessionBytes += s.storedBytes
+	r.writeRecord(id, s, c.Buffer())
+	s.dirty = false
 }
 
 // marked reports whether a session's name has a tombstone.

@@ -44,6 +44,7 @@ import (
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -79,6 +80,8 @@ type Store struct {
 	db      *pebble.DB
 	blobs   *blob.Store
 	flusher pebbledb.Flusher
+	// pageFilters is the memory for finding records in pages.
+	pageFilters paged.Budget
 
 	// live holds the replicas that follow the log and answer queries. A set is
 	// never changed: membership is held while it is replaced.
@@ -171,6 +174,7 @@ func Open(cfg Config) (*Store, error) {
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.listings = listings{pages: map[listing]keptPage{}, budgetBytes: cfg.MemoryBytes / listingShare}
 	s.round.Store(new(round))
+	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
 	var err error
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {

@@ -45,6 +45,7 @@ func (s *script) forgetAll() {
 	s.header.Time += time.Hour
 	s.next(event.KindPrune, readgate.ID{}, &event.Prune{Idle: s.header.Position})
 	s.save()
+	s.replica().dropOutcomes(s.header.Time)
 	s.must(s.expireKeys(s.replica(), s.header.Time))
 	s.audit()
 }
@@ -73,11 +74,11 @@ func TestOnlyTombstonesRemainOfPrunedSessionsAndExpiredKeys(t *testing.T) {
 		}
 	}
 	s.save()
-	if before := s.records(); before[usedKeys] < 2 || before[sessionParts] <= before[sessions] {
+	if before := s.records(); before[usedKeys] < 2 || before[sessionParts] <= len(lengths) {
 		t.Fatalf("there is too little to delete: %v", before)
 	}
 	s.forgetAll()
-	want := map[table]int{checkpoints: 1, cutoffs: 1, allKeysListed: 1, prunedNames: len(lengths), expiredKeys: attempts}
+	want := map[table]int{checkpoints: 1, cutoffs: 1, sessionPages: 1, outcomePages: 1, allKeysListed: 1, prunedNames: len(lengths), expiredKeys: attempts}
 	if got := s.records(); !maps.Equal(got, want) {
 		t.Errorf("the tables have %v records, not %v", got, want)
 	}

@@ -126,7 +126,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		} else {
 			v.View, kept = state.Between(q.Arrival(v.At), v.At)
 		}
-		if held := &r.scratch.outcome; r.stored.mayHave(q.Key) && r.get(r.key(outcomes, q.Key[:]...), held) {
+		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
 		} else {

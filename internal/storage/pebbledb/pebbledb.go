@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -77,7 +78,8 @@ func MakeDir(files vfs.FS, path string, permissions fs.FileMode) error {
 
 // Open opens the database in env.Dir, creating it if it has never been flushed by a Flusher.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = checkedValues{markersLast{fatalDirs{env.Gentle(), logger{env}}}}, logger{env}
+	// Pebble compares file systems, so this is a pointer.
+	options.FS, options.Logger = &checkedValues{markersLast{fatalDirs{env.Gentle(), logger{env}}}, env.Fatal, new(atomic.Pointer[error])}, logger{env}
 	options.FormatMajorVersion = pebble.FormatValueSeparation
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	failed := func(err error) {

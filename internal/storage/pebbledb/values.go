@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble can keep large values out of its tables, in files of their own. Version 2.1 panics if such a file is
-// missing, if its footer is damaged, or if it meets a damaged block while it rewrites one. A node would then
-// never note the damage, and would panic again after each start. So these are found here, before Pebble looks.
+// Pebble can keep large values out of its tables, in files of their own. Version 2.1 panics if such a file is missing,
+// if its footer is damaged, if it meets a damaged block while it rewrites one, or if it fails to finish one. A node would
+// then never note the damage, and would panic again after each start. So these are found here, before Pebble looks.
 
 const valuesSuffix = ".blob"
 
@@ -35,7 +36,11 @@ func checkValueFiles(env Env, db *pebble.DB) error {
 	return nil
 }
 
-type checkedValues struct{ vfs.FS }
+type checkedValues struct {
+	vfs.FS
+	fatal   func(error)
+	failure *atomic.Pointer[error]
+}
 
 func (c checkedValues) Unwrap() vfs.FS { return c.FS }
 
@@ -81,4 +86,51 @@ func (f valueFile) ReadAt(data []byte, offset int64) (int, error) {
 		return 0, damageIn(f.path, err)
 	}
 	return n, nil
+}
+
+// Create stops the node if a write to a file of values fails, and tells Pebble nothing. All later
+// writes to the database's other files fail in its place, so its manifest never names that file.
+func (c checkedValues) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := c.FS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return newFile{file, c, strings.HasSuffix(path, valuesSuffix)}, nil
+}
+
+type newFile struct {
+	vfs.File
+	files    checkedValues
+	ofValues bool
+}
+
+func (f newFile) do(operation func() error) error {
+	failure := f.files.failure.Load()
+	switch {
+	case f.ofValues:
+		if err := operation(); err != nil {
+			f.files.failure.Store(&err)
+			f.files.fatal(err)
+		}
+		return nil
+	case failure != nil:
+		return *failure
+	default:
+		return operation()
+	}
+}
+
+func (f newFile) Write(data []byte) (int, error) {
+	if err := f.do(func() (err error) { _, err = f.File.Write(data); return err }); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (f newFile) Sync() error     { return f.do(f.File.Sync) }
+func (f newFile) SyncData() error { return f.do(f.File.SyncData) }
+
+func (f newFile) Close() error {
+	err := f.File.Close()
+	return f.do(func() error { return err })
 }

@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // Wherever a file of values is damaged, the value is right or the damage is named.
@@ -24,11 +27,7 @@ func TestDamageToAFileOfValuesIsNeverTakenForAValue(t *testing.T) {
 	key, value := []byte("key"), bytes.Repeat([]byte("value"), 4)
 	open := func(files vfs.FS) (Env, *pebble.DB, error) {
 		env := Env{FS: files, Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}}
-		options := &pebble.Options{DisableWAL: true, MemTableSize: 64 << 10}
-		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-			return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: len(value), MaxBlobReferenceDepth: 10}
-		}
-		db, err := Open(env, options)
+		db, err := Open(env, separating())
 		return env, db, err
 	}
 	sound := vfs.NewCrashableMem()
@@ -76,4 +75,50 @@ func TestDamageToAFileOfValuesIsNeverTakenForAValue(t *testing.T) {
 		must(db.Close())
 		content[at] ^= 4
 	}
+}
+
+func TestAFailedWriteOfValuesStopsTheNodeAndIsNotKept(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+		sound, fatal, stopped := vfs.NewMem(), make(chan error, 1), make(chan struct{})
+		var failing atomic.Bool
+		env := Env{Dir: "/db", Logger: slog.New(slog.DiscardHandler), Stopped: stopped}
+		env.FS = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.HasSuffix(op.Path, valuesSuffix) && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		env.Fatal = func(err error) {
+			select {
+			case fatal <- err:
+			default:
+			}
+		}
+		db, err := Open(env, separating())
+		if err != nil {
+			t.Fatal(err)
+		}
+		failing.Store(true)
+		err = db.Set([]byte("key"), make([]byte, 100), pebble.NoSync)
+		if _, flushErr := db.AsyncFlush(); err != nil || flushErr != nil || !errors.Is(<-fatal, syscall.EIO) {
+			t.Fatal(err, flushErr)
+		}
+		close(stopped)
+		_ = db.Close()
+		env.FS = sound
+		if db, err = Open(env, separating()); err != nil {
+			t.Fatal(err)
+		}
+		if _, found, err := Get(db, []byte("key")); found || errors.Join(err, db.Close()) != nil {
+			t.Errorf("after a failed %v it is found: %t, %v", kind, found, err)
+		}
+	}
+}
+
+func separating() *pebble.Options {
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 64 << 10}
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 10, MaxBlobReferenceDepth: 10}
+	}
+	return options
 }

@@ -45,6 +45,8 @@ var probes = []string{
 	"fingerprint of a session made",
 	"fingerprint reset",
 	"filter renewed",
+	"session outlived its page",
+	"indexes of pages merged",
 	"retired reads skipped",
 	"session loaded from parts",
 	"session pruned",
