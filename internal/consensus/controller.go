@@ -281,6 +281,9 @@ func (o *leaderState) runningAmong(voters []cluster.MemberID) (running int) {
 // only durable copy of an event until a majority of its partition has saved it.
 // Within its budget it is also kept for the other holders, which would otherwise
 // have to copy the partition whole.
+//
+// A node that has to copy it anyway is spared only half of the budget. Its rebuild then does not
+// take the log over the budget, where the cut could pass the partitions that it has got so far.
 func (o *leaderState) cutIndex() uint64 {
 	saved := func(id cluster.NodeID, partition int) uint64 {
 		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {
@@ -288,14 +291,20 @@ func (o *leaderState) cutIndex() uint64 {
 		}
 		return 0
 	}
-	var byMajority, byAll uint64 = math.MaxUint64, math.MaxUint64
+	copying := func(id cluster.NodeID, partition int) bool {
+		r, ok := o.reports[id]
+		return ok && r.Node.Incarnation == o.current.Node(id).Incarnation && !r.Stored.Has(partition)
+	}
+	var byMajority, byStoring, byAll uint64 = math.MaxUint64, math.MaxUint64, math.MaxUint64
 	var indexes []uint64
 	for i := range o.current.Partitions {
 		p := &o.current.Partitions[i]
 		for _, replicas := range [][]cluster.NodeID{p.Replicas, p.Next()} {
 			indexes = indexes[:0]
 			for _, id := range replicas {
-				indexes = append(indexes, saved(id, i))
+				if indexes = append(indexes, saved(id, i)); !copying(id, i) {
+					byStoring = min(byStoring, saved(id, i))
+				}
 			}
 			slices.Sort(indexes)
 			byAll = min(byAll, indexes[0])
@@ -305,10 +314,14 @@ func (o *leaderState) cutIndex() uint64 {
 			}
 		}
 	}
-	if o.Log.DiskBytes() > o.LogBytes {
+	switch bytes := o.Log.DiskBytes(); {
+	case bytes > o.LogBytes:
 		return byMajority
+	case bytes > o.LogBytes/2:
+		return min(byMajority, byStoring)
+	default:
+		return byAll
 	}
-	return byAll
 }
 
 // amend returns the map that goes out with the next batch, for an operator's change.

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/replica"
 )
 
 // A node's health is one list of reasons. /readyz, /routez, the status, the dashboard
@@ -160,9 +164,25 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	lacking, lost := n.store.Lacking(at), n.store.Sourceless()
 	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node holds: put its directory back, or restore a backup.", id, len(lost))
 	add(known.MemberID != 0 && !n.peer.Voting() || !n.peer.Counted(), NotVoting, "Node %d has yet to take up, or give up, its vote in the sequencer.", id)
-	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.", id, len(lacking)-len(lost))
+	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.%s", id, len(lacking)-len(lost), describeRebuild(n.store.Rebuild()))
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
+}
+
+// describeRebuild returns a sentence with a space before it, or nothing.
+func describeRebuild(r *replica.Rebuild) string {
+	if r == nil {
+		return ""
+	}
+	size := func(bytes int64) string { return humanize.Bytes(uint64(max(0, bytes))) }
+	text := " It has fetched " + size(r.FetchedBytes)
+	if r.BytesLeft >= 0 {
+		text += " of about " + size(r.FetchedBytes+r.BytesLeft)
+	}
+	if text += ", now at " + size(r.BytesPerSecond) + "/s"; r.SecondsLeft >= 0 && r.SecondsLeft < math.MaxInt32 {
+		text += fmt.Sprint(", with about ", time.Duration(r.SecondsLeft)*time.Second, " left")
+	}
+	return text + "."
 }
 
 // Spared reports whether a load balancer should keep agents off the node. It serves any that come.

@@ -6,6 +6,7 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
+	"readgate/internal/replica"
 )
 
 // Status is the cluster as one node knows it.
@@ -32,6 +33,8 @@ type Status struct {
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
 	Usage  Usage    `json:"usage"`
+	// Rebuild is set while this node is fetching what it lacks.
+	Rebuild *replica.Rebuild `json:"rebuild,omitempty"`
 }
 
 // A Member is one node of a Status.
@@ -62,7 +65,7 @@ type Usage struct {
 func (n *Node) Status() Status {
 	u := n.store.Usage()
 	s := Status{
-		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(),
+		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
 		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
 	}
 	if leader, alive := n.directory.Leader(); alive {

@@ -1,17 +1,21 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/base/wait"
+	"readgate/internal/consensus/feed"
 	"readgate/internal/core/cluster"
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
@@ -20,11 +24,13 @@ import (
 
 // Recovery and rebalancing are one mechanism. A node that should hold a partition
 // and does not copies a checkpoint from any replica, applies the log from there,
-// and fetches the blobs that it lacks. No replica has to stop for it.
+// and fetches the blobs that it lacks. No replica has to stop for it, and the log does not wait; see spool.go.
 
 const (
 	copyWorkers = 4
 	copyIdle    = time.Minute
+	// copiesDir holds the tables that are being copied.
+	copiesDir = "copies"
 	// copiesPerFlush is how many new replicas wait for one flush.
 	copiesPerFlush = 64
 )
@@ -88,6 +94,9 @@ func (s *Store) place(ctx context.Context) {
 		if lacking != nil {
 			s.bells.place.ring() // so that it looks again
 		}
+		if s.held.Load() > 0 && s.lagging() {
+			continue // those come first: if the log were cut past them, they would have to be copied again
+		}
 		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 		s.acquireAll(ctx, lacking[:min(len(lacking), copiesPerFlush)])
 	}
@@ -144,9 +153,25 @@ func (s *Store) acquireAll(ctx context.Context, partitions []int) {
 // acquire copies a partition, catches it up and puts it in service. It returns
 // the replica and the index of the checkpoint that it copied.
 func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, error) {
+	var events *spool
+	var reached int64
+	into := recovery.Target{
+		Partition: number, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(),
+		Began: func(index uint64) {
+			s.erase(number)
+			events = s.startSpool(ctx, number, index)
+		},
+		Copied: func(bytes int64, had bool) {
+			reached += bytes
+			if s.headway.copied(number, reached); !had {
+				s.countFetched(bytes)
+			}
+		},
+	}
 	err := error(route.ErrNotHere)
-	into := recovery.Target{DB: s.db, Partition: number, Marker: (&replica{number: number}).key(checkpoints), Erase: s.erase, Copied: s.headway.copied}
 	for _, source := range s.router.Sources(number, false) {
+		events.finish()
+		reached = 0
 		if err = into.CopyFrom(ctx, s.RPC, source); err == nil {
 			break
 		}
@@ -155,52 +180,79 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	if err == nil {
 		r, err = s.loadReplica(number)
 	}
+	spooled := events.finish()
 	if err != nil {
 		return nil, 0, fmt.Errorf("partition %d: %w", number, err)
 	}
-	// It catches up alone first: the live replicas wait for the last of them.
-	copied, log := r.at.index, s.Peer.Feeds().Feed()
 	//sim:probe partition copied
-	var alone replicaSet
-	alone[number] = r
-	at := new(cursor)
-	at.point(&alone)
-	for more := s.applied.Get() > uint64(r.position()); more; {
-		stretch, err := log.Next(ctx, at.index(), &at.partitions)
-		if err != nil {
-			r.close()
-			return nil, 0, fmt.Errorf("partition %d: %w", number, err)
-		}
-		if !at.leadsTo(stretch) { // its source is about to stop for that
-			r.close()
+	copied := r.at.index
+	if err := s.catchUpCopy(ctx, r, spooled); err != nil {
+		if r.close(); errors.Is(err, errCopyDiverged) {
 			s.erase(number)
-			return nil, 0, fmt.Errorf("partition %d: the copy has entries that the log has lost", number)
 		}
-		s.apply(at, stretch)
-		more = stretch.More
+		return nil, 0, fmt.Errorf("partition %d: %w", number, err)
 	}
+	s.rebuild.partitionBytes.Add(reached + r.lackingBytes())
+	s.rebuild.partitions.Add(1)
 	s.publish(r)
 	s.stager.Orphans.SuspectAll()
 	return r, copied, nil
 }
 
-// beginCopy checkpoints a replica, and returns an iterator that sees it as it is then.
-func (s *Store) beginCopy(ctx context.Context, partition int) (*pebble.Iterator, error) {
+var errCopyDiverged = errors.New("the copy has entries that the log has lost")
+
+// catchUpCopy applies the log to a new replica alone, since the live replicas wait for the last of them.
+func (s *Store) catchUpCopy(ctx context.Context, r *replica, stretch *feed.Stretch) (err error) {
+	var alone replicaSet
+	alone[r.number] = r
+	at, log := new(cursor), s.Peer.Feeds().Feed()
+	at.point(&alone)
+	for spooled := true; ; spooled = false {
+		if !at.leadsTo(stretch) { // its source is about to stop for that
+			return errCopyDiverged
+		}
+		if s.apply(at, stretch); s.applied.Get() <= uint64(r.position()) || !spooled && !stretch.More {
+			return nil
+		}
+		if stretch, err = log.Next(ctx, at.index(), &at.partitions); errors.Is(err, feed.ErrCut) {
+			s.Env.Logger.Warn("copying a partition again, as its events came faster than this node could keep them; a larger --memory or --log-budget gives it more time", "partition", r.number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// prepareCopies deletes what an earlier process left of its copies.
+func (s *Store) prepareCopies() error {
+	dir := s.Env.In(copiesDir).Dir
+	return errors.Join(s.Env.FS.RemoveAll(dir), s.Env.FS.MkdirAll(dir, 0o700))
+}
+
+func (s *Store) tableOptions() sstable.WriterOptions {
+	options := databaseOptions(s.DatabaseBytes)
+	options.EnsureDefaults()
+	return options.MakeWriterOptions(0, s.db.TableFormat())
+}
+
+// pinForCopy pins a replica's files. For its records it first checkpoints it, and adds an iterator that sees it as it is then.
+func (s *Store) pinForCopy(ctx context.Context, partition int, records bool) (pin recovery.Pin, err error) {
 	r, err := s.replica(ctx, partition, 0)
 	if err != nil {
-		return nil, err
+		return pin, err
 	}
-	if s.checkpoint(r) == 0 {
-		return nil, route.ErrNotHere
+	if records && s.checkpoint(r) == 0 {
+		return pin, route.ErrNotHere
 	}
 	// While the replica is open, nothing but whole checkpoints reach its keys.
-	var iterator *pebble.Iterator
 	lower, upper := bounds(partition)
-	if lockErr := r.with(func() { iterator, err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}) }); lockErr != nil {
-		return nil, lockErr
-	}
-	if err != nil {
-		return nil, pebbledb.Classify(err)
-	}
-	return iterator, nil
+	lockErr := r.with(func() {
+		if records {
+			pin.Records, err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		}
+		if err == nil {
+			pin.Index, pin.Release = r.at.index, func() {}
+		}
+	})
+	return pin, cmp.Or(lockErr, pebbledb.Classify(err))
 }

@@ -15,8 +15,8 @@ type headway struct {
 	mu    sync.Mutex
 	last  time.Time // when a move got further, or none was waiting
 	stuck bool      // from then until one has come to its end
-	// pages is how far each move's copy has ever come. One that keeps starting again gets no further.
-	pages [cluster.MaxPartitions]int
+	// reached is how many bytes of each move's copy have ever come. One that keeps starting again gets no further.
+	reached [cluster.MaxPartitions]int64
 }
 
 func (h *headway) advance() {
@@ -25,11 +25,11 @@ func (h *headway) advance() {
 	h.last = time.Now()
 }
 
-func (h *headway) copied(partition, pages int) {
+func (h *headway) copied(partition int, bytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if pages > h.pages[partition] {
-		h.pages[partition], h.last = pages, time.Now()
+	if bytes > h.reached[partition] {
+		h.reached[partition], h.last = bytes, time.Now()
 	}
 }
 
@@ -41,7 +41,7 @@ func (h *headway) review(m *cluster.Map, self cluster.NodeID, whole cluster.Part
 	for i := range m.Partitions {
 		switch {
 		case m.Partitions[i].Incoming != self:
-			h.pages[i] = 0
+			h.reached[i] = 0
 		case whole.Has(i):
 			h.stuck, h.last = false, time.Now()
 		default:

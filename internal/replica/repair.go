@@ -125,6 +125,7 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 			left, denied, err = ids, false, failure
 		}
 		r.suspectUnwanted(ids)
+		p.countFetched(bytes * int64(len(fetched)) / int64(len(ids)))
 	}
 	left = slices.DeleteFunc(left, func(id blob.ID) bool {
 		_, err := p.blobs.Get(id)

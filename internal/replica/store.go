@@ -14,7 +14,7 @@
 //	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
-//	placing       copy.go, missing.go, repair.go, scrub.go
+//	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
 //	collecting    collect.go, prune.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
@@ -109,6 +109,7 @@ type Store struct {
 	stager  *staging.Stager
 	copies  recovery.Sender
 	headway headway
+	rebuild rebuildMeter
 	holds   holds
 	losses  losses
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
@@ -127,6 +128,10 @@ const (
 )
 
 func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
+	return pebbledb.Open(env.In(DatabaseDir), databaseOptions(memoryBytes))
+}
+
+func databaseOptions(memoryBytes int64) *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL:   true, // the sequencer's log is the write-ahead log
 		CacheSize:    memoryBytes,
@@ -151,7 +156,7 @@ func openDatabase(env pebbledb.Env, memoryBytes int64) (*pebble.DB, error) {
 	// Tables are small while the database is, and large enough later for all to stay open.
 	copy(options.TargetFileSizes[:], []int64{8 << 20, 8 << 20, 32 << 20, 128 << 20, 256 << 20, 256 << 20, 256 << 20})
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return pebbledb.Open(env.In(DatabaseDir), options)
+	return options
 }
 
 // partitionsPerSpan is how many partitions may share one of Pebble's tables.
@@ -199,17 +204,20 @@ func Open(cfg Config) (*Store, error) {
 			s.publish(r)
 		}
 	}
+	if err := s.prepareCopies(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	s.noteDisk() // before the first heartbeat, on which the node may be made a member
 	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()
-	s.copies.Serve(s.RPC, s.beginCopy)
+	s.copies.Serve(s.RPC, nil, s.pinForCopy)
 	return s, nil
 }
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.place, s.repair, s.scrub, s.countLosses, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }

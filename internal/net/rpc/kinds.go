@@ -30,8 +30,9 @@ const (
 	Names     // part of a listing
 	Stage     // store a blob
 	Staged    // whether a blob that was sent has been stored
-	Blob      // fetch a blob
-	Copy      // a page of a whole partition
+	Blob      // fetch blobs
+	Pin       // begin a partition's copy
+	Copy      // a page of that
 
 	Attachment // the lists of a long outcome
 

@@ -40,6 +40,7 @@ var kindNames = map[Kind]string{
 	Stage:          "stage",
 	Staged:         "staged",
 	Blob:           "blob",
+	Pin:            "pin",
 	Copy:           "copy",
 	Turn:           "turn",
 	TurnNews:       "turn_news",

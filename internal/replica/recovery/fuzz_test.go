@@ -6,4 +6,6 @@ import (
 	"readgate/internal/net/wire/wiretest"
 )
 
-func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(copyRequest), new(copyPage)) }
+func FuzzMessages(f *testing.F) {
+	wiretest.Fuzz(f, new(pinRequest), new(pinned), new(copyRequest), new(copyPage))
+}

@@ -1,19 +1,17 @@
-// Package recovery copies one partition's checkpoint from a node's database into another's,
-// a page at a time. It knows nothing of what the records mean.
+// Package recovery copies one partition from a node to another. It knows nothing of what the data means.
 //
-// All pages come from one iterator, and so from one checkpoint. If a page is lost, the copy
-// starts again. A page may end inside a record, since a session's can be larger than any frame.
+// A partition is some files that never change, which may be large, and a range of keys in a database. The files go first,
+// and a copy that starts again keeps those that it has. Only then does the source take a checkpoint, so the time for
+// which the log has to be kept does not grow with them. The copy takes the files that have come since, and then the records.
+//
+// All pages of records come from one iterator, and so from one checkpoint. They are written to one
+// table, which the database takes whole. A page may end inside a record, since a session's can be larger than any frame.
 package recovery
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"math/rand/v2"
-	"sync"
-	"time"
+	"io"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -26,165 +24,75 @@ const (
 	errCopyLost rpc.Error = "the copy is unknown, or a page of it was lost"
 )
 
-// A Target is the place for a copy.
-type Target struct {
-	DB        *pebble.DB
-	Partition int
-	// Marker is the key whose presence means that the partition is on disk.
-	Marker []byte
-	// Erase deletes all of a partition's keys.
-	Erase func(partition int)
-	// Copied is told how many of a partition's pages have come, after each.
-	Copied func(partition, pages int)
+// A File is one that never changes. Its name means the same bytes on every node.
+type File struct {
+	Name  string
+	Bytes int64
 }
 
-// CopyFrom replaces what the database has of a partition with a peer's checkpoint.
-// Batches reach the disk in order, and the checkpoint's own record goes last, so a
-// crash leaves the old replica, the new one or none.
-func (t *Target) CopyFrom(ctx context.Context, endpoint *rpc.Endpoint, source string) error {
-	var last, begun []byte // begun is the start of the record in which the page before ended
-	for request := (copyRequest{partition: t.Partition}); ; request.page++ {
-		var page copyPage
-		if err := endpoint.CallWatched(ctx, source, rpc.Copy, &request, &page); err != nil {
-			return err
-		}
-		if request.id = page.id; request.page == 0 {
-			t.Erase(t.Partition)
-		}
-		t.Copied(t.Partition, request.page+1)
-		batch := t.DB.NewBatch()
-		var err error
-		for i, record := range page.records {
-			if begun != nil {
-				record.value, begun = append(begun, record.value...), nil
-			}
-			switch {
-			case page.unfinished && i == len(page.records)-1:
-				begun = record.value
-			case bytes.Equal(record.key, t.Marker):
-				last = record.value
-			default:
-				err = errors.Join(err, batch.Set(record.key, record.value, nil))
-			}
-		}
-		if page.final {
-			err = errors.Join(err, batch.Set(t.Marker, last, nil))
-		}
-		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil || page.final {
-			return err
-		}
-	}
+// Fields implements wire.Message.
+func (f *File) Fields(c *wire.Codec) {
+	c.String(&f.Name)
+	wire.Int(c, &f.Bytes)
 }
 
-type copyRequest struct {
-	id        uint64 // from the first page, so that all come from one checkpoint
+// Files is a node's store of them.
+type Files interface {
+	// OpenFile opens one that is pinned.
+	OpenFile(partition int, name string) (vfs.File, error)
+	// Holds reports whether the node has a file, and Adopt checks and stores one.
+	Holds(partition int, f File) bool
+	Adopt(partition int, f File, from io.Reader) error
+}
+
+// A pinRequest asks a source to keep a partition as it is. It does not share a lane with pages: the log moves on while its answer is on the way.
+type pinRequest struct {
 	partition int
-	page      int
+	records   bool   // with a checkpoint, and not only its files
+	replaces  uint64 // an earlier pin, or 0
+}
+
+func (r *pinRequest) Fields(c *wire.Codec) {
+	wire.Int(c, &r.partition)
+	c.Bool(&r.records)
+	wire.Int(c, &r.replaces)
+}
+
+type pinned struct {
+	id    uint64
+	files []File
+	index uint64 // of the checkpoint, in the log
+}
+
+func (p *pinned) Fields(c *wire.Codec) {
+	wire.Int(c, &p.id)
+	wire.Slice(c, &p.files)
+	wire.Int(c, &p.index)
+}
+
+// A copyRequest asks for a page of a pinned file, or for the next page of records if it names none.
+type copyRequest struct {
+	id   uint64
+	file string
+	page int
 }
 
 func (r *copyRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.id)
-	wire.Int(c, &r.partition)
+	c.String(&r.file)
 	wire.Int(c, &r.page)
 }
 
 type copyPage struct {
-	id      uint64
-	records []copyRecord
+	// data is a file's bytes, or keys and values in turn, each in the encoding of package wire.
+	data []byte
 	// unfinished is set if the last record's value goes on in the next page's first record.
 	unfinished bool
 	final      bool
 }
 
-type copyRecord struct{ key, value []byte }
-
 func (p *copyPage) Fields(c *wire.Codec) {
-	wire.Int(c, &p.id)
-	for i := range wire.Len(c, &p.records) {
-		c.Bytes(&p.records[i].key)
-		c.Bytes(&p.records[i].value)
-	}
+	c.Bytes(&p.data)
 	c.Bool(&p.unfinished)
 	c.Bool(&p.final)
-}
-
-// A Sender holds the copies that peers are taking, between their pages.
-type Sender struct {
-	begin func(ctx context.Context, partition int) (*pebble.Iterator, error)
-
-	mu   sync.Mutex
-	open map[copyRequest]*openCopy // by the request expected next
-}
-
-type openCopy struct {
-	iterator *pebble.Iterator // it sees the database as it was when it was made
-	sent     int              // bytes of the iterator's value
-	used     time.Time
-}
-
-// Serve registers the sender's handler. For each new copy, begin returns an iterator over one checkpoint of the partition.
-func (s *Sender) Serve(endpoint *rpc.Endpoint, begin func(ctx context.Context, partition int) (*pebble.Iterator, error)) {
-	s.begin = begin
-	rpc.OnCall(endpoint, rpc.Copy, s.serveCopy)
-}
-
-func (s *Sender) serveCopy(ctx context.Context, request *copyRequest) (*copyPage, error) {
-	c := s.take(*request)
-	if c == nil {
-		if request.page != 0 {
-			return nil, errCopyLost
-		}
-		iterator, err := s.begin(ctx, request.partition)
-		if err != nil {
-			return nil, err
-		}
-		iterator.First()
-		c, request.id = &openCopy{iterator: iterator}, rand.Uint64()
-	}
-	page, size := &copyPage{id: request.id}, 0
-	for it := c.iterator; it.Valid() && size < copyPageBytes; it.Next() {
-		rest := it.Value()[c.sent:]
-		piece := rest[:min(len(rest), copyPageBytes-size)]
-		page.records = append(page.records, copyRecord{bytes.Clone(it.Key()), bytes.Clone(piece)})
-		if page.unfinished = len(piece) < len(rest); page.unfinished {
-			c.sent += len(piece)
-			break
-		}
-		c.sent, size = 0, size+len(it.Key())+len(piece)
-	}
-	if page.final = !c.iterator.Valid(); page.final {
-		return page, c.iterator.Close()
-	}
-	request.page++
-	s.keep(*request, c)
-	return page, nil
-}
-
-func (s *Sender) take(next copyRequest) *openCopy {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	open := s.open[next]
-	delete(s.open, next)
-	return open
-}
-
-func (s *Sender) keep(next copyRequest, open *openCopy) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open == nil {
-		s.open = map[copyRequest]*openCopy{}
-	}
-	open.used, s.open[next] = time.Now(), open
-}
-
-// CloseOlder ends the copies that nobody has asked about for a while.
-func (s *Sender) CloseOlder(idle time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for next, open := range s.open {
-		if time.Since(open.used) >= idle {
-			_ = open.iterator.Close() // it is not read from again
-			delete(s.open, next)
-		}
-	}
 }

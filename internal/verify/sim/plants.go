@@ -133,6 +133,7 @@ var plants = map[string]int{
 	"early-sweep":        2, // blobs that a commit may still name are deleted
 
 	// Rebuilds.
+	"spool-drops-events":          1, // a copy misses the events that came while it was on its way
 	"unlisted-blob-forgotten":     1, // a missing blob is never fetched if the list of them is full
 	"search-misses-unsaved-heads": 1, // the search for those looks only at the last checkpoint
 	// Pages of records.

@@ -3,6 +3,7 @@ package main
 const (
 	clusterPackage  = "readgate/internal/core/cluster"
 	replicaPackage  = "readgate/internal/replica"
+	recoveryPackage = "readgate/internal/replica/recovery"
 	blobPackage     = "readgate/internal/storage/blob"
 	schedulePackage = "readgate/internal/server/schedule"
 )
@@ -18,8 +19,9 @@ var thresholdEdits = []edit{
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
 
-	// A few blobs overflow a replica's list of those that it lacks, and take several pages, batches and open files.
+	// A few blobs overflow a replica's list of those that it lacks, and take several pages, batches and open files. A copy takes several pages too.
 	{replicaPackage, "searchPageBytes, searchPageRecords = 4 << 20, 16 << 10", "searchPageBytes, searchPageRecords = 8 << 10, 8"},
 	{replicaPackage, "recordsPerLock = 256", "recordsPerLock = 2"},
+	{recoveryPackage, "copyPageBytes = 256 << 10", "copyPageBytes = 4 << 10"},
 	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
 }

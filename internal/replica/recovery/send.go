@@ -1,0 +1,160 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// A Pin keeps a partition as it was at one moment.
+type Pin struct {
+	Files   []File
+	Release func() // lets the files go
+	// Records, if they were asked for, are those of the checkpoint that goes with the files. It reaches Index in the log.
+	Records *pebble.Iterator
+	Index   uint64
+}
+
+// A Sender holds the copies that peers are taking, between their pages.
+type Sender struct {
+	files Files
+	pin   func(ctx context.Context, partition int, records bool) (Pin, error)
+
+	mu   sync.Mutex
+	open map[uint64]*openCopy // without those that are being read
+}
+
+type openCopy struct {
+	Pin
+	partition int
+	pages     int // of records that have been sent
+	sent      int // bytes of the iterator's value
+	used      time.Time
+}
+
+// Serve registers the sender's handlers.
+func (s *Sender) Serve(endpoint *rpc.Endpoint, files Files, pin func(ctx context.Context, partition int, records bool) (Pin, error)) {
+	s.files, s.pin, s.open = files, pin, map[uint64]*openCopy{}
+	rpc.OnCall(endpoint, rpc.Pin, s.servePin)
+	rpc.OnCall(endpoint, rpc.Copy, s.serveCopy)
+}
+
+func (s *Sender) serveCopy(_ context.Context, request *copyRequest) (page *copyPage, err error) {
+	c := s.take(request.id)
+	switch {
+	case c == nil:
+		return nil, errCopyLost
+	case request.file != "":
+		page, err = s.readFile(c, request)
+	case c.Records == nil || request.page != c.pages:
+		err = errCopyLost
+	default:
+		if page, err = c.readRecords(); page.final {
+			c.close()
+			return page, err
+		}
+	}
+	s.keep(request.id, c)
+	return page, err
+}
+
+func (s *Sender) servePin(ctx context.Context, request *pinRequest) (*pinned, error) {
+	defer s.take(request.replaces).close()
+	pin, err := s.pin(ctx, request.partition, request.records)
+	if err != nil {
+		return nil, err
+	}
+	if pin.Records != nil {
+		pin.Records.First()
+	}
+	answer := &pinned{rand.Uint64(), pin.Files, pin.Index}
+	s.keep(answer.id, &openCopy{Pin: pin, partition: request.partition})
+	return answer, nil
+}
+
+func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) {
+	i := slices.IndexFunc(c.Files, func(f File) bool { return f.Name == request.file })
+	from := int64(request.page) * copyPageBytes
+	if i < 0 || from < 0 || from > c.Files[i].Bytes {
+		return nil, errCopyLost
+	}
+	file, err := s.files.OpenFile(c.partition, request.file)
+	if err != nil {
+		return nil, err
+	}
+	left := c.Files[i].Bytes - from
+	page := &copyPage{data: make([]byte, min(left, copyPageBytes)), final: left <= copyPageBytes}
+	_ = file.Prefetch(from, prefetchPages*copyPageBytes) // it is only a hint
+	_, err = io.ReadFull(io.NewSectionReader(file, from, left), page.data)
+	return page, errors.Join(err, file.Close())
+}
+
+// prefetchPages of a file are read from the disk while the first of them is on its way.
+const prefetchPages = 4
+
+func (c *openCopy) readRecords() (*copyPage, error) {
+	const usualOvershootBytes = 1 << 10
+	page, out, it := new(copyPage), wire.Writer(make([]byte, 0, copyPageBytes+usualOvershootBytes)), c.Records
+	for c.pages++; it.Valid() && len(out.Buffer()) < copyPageBytes; it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return &copyPage{final: true}, err
+		}
+		key, rest := it.Key(), value[c.sent:]
+		piece := rest[:min(len(rest), copyPageBytes-len(out.Buffer()))]
+		out.Bytes(&key)
+		out.Bytes(&piece)
+		if page.unfinished = len(piece) < len(rest); page.unfinished {
+			c.sent += len(piece)
+			break
+		}
+		c.sent = 0
+	}
+	page.data, page.final = out.Buffer(), !it.Valid()
+	return page, it.Error()
+}
+
+// close does nothing to a nil copy.
+func (c *openCopy) close() {
+	if c == nil {
+		return
+	}
+	if c.Release(); c.Records != nil {
+		_ = c.Records.Close() // a page has reported any failure that matters
+	}
+}
+
+func (s *Sender) take(id uint64) *openCopy {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	open := s.open[id]
+	delete(s.open, id)
+	return open
+}
+
+func (s *Sender) keep(id uint64, open *openCopy) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	open.used, s.open[id] = time.Now(), open
+}
+
+// CloseOlder ends the copies that nobody has asked about for a while.
+func (s *Sender) CloseOlder(idle time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, open := range s.open {
+		if time.Since(open.used) >= idle {
+			open.close()
+			delete(s.open, id)
+		}
+	}
+}
