@@ -136,11 +136,6 @@ func (s *soak) load(ctx context.Context) (err error) {
 		return err
 	}
 	defer cluster.Stop()
-	defer func() {
-		if s.wipe != nil {
-			s.wipe.stop()
-		}
-	}()
 	defer func() { err = errors.Join(err, s.keepLogs(cluster)) }()
 
 	log.Print("seeding")
