@@ -18,12 +18,12 @@ const (
 	maxBatchesUnanswered = 64
 )
 
-// An answer is the verdicts for one submission.
+// An answer is the verdicts for one parcel.
 type answer struct {
-	to       string
-	dated    readgate.Position // see protocol.Submission
-	verdicts protocol.Verdicts
-	memory   *decoded
+	to     string
+	stored bool
+	protocol.Returned
+	dated []readgate.Position // for each; see protocol.Submission
 }
 
 // An answerer sends the verdicts of committed batches, in order. A few are sent at once.
@@ -62,9 +62,11 @@ func (a *answerer) run(ctx context.Context) {
 
 func (a *answerer) send(answers []answer) {
 	for i := range answers {
-		next := &answers[i]
-		a.rpc.NotifyWith(hasteOfAnswer(answers, i), next.to, rpc.Verdicts, &next.verdicts)
-		decodedOps.Put(next.memory)
+		if next, haste := &answers[i], hasteOfAnswer(answers, i); next.stored {
+			a.rpc.NotifyWith(haste, next.to, rpc.Returned, &next.Returned)
+		} else {
+			a.rpc.NotifyWith(haste, next.to, rpc.Verdicts, &next.Verdicts[0])
+		}
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"readgate/internal/base/assert"
 	"readgate/internal/consensus/protocol"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 )
@@ -32,8 +32,8 @@ type applied struct {
 	cut         uint64
 	timeline    protocol.Timeline // in log time
 
-	// writes has seen every committed write. It is nil while the leaderState has it.
-	writes     *sequencer.Window
+	// windows have observed every committed entry. They are nil while the leaderState has them.
+	windows    *sequencer.Windows
 	windowSize int
 
 	// cutPoints are snapshots at which the log could start, oldest first. A
@@ -51,7 +51,7 @@ func restore(snapshot *pb.Snapshot, windowSize int) (*applied, error) {
 			return nil, err
 		}
 	}
-	a.writes = sequencer.NewWindow(windowSize, a.stamp.Position)
+	a.reclaimWindows()
 	a.timeline.Add(a.stamp)
 	return a, nil
 }
@@ -66,7 +66,10 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 	if len(e.GetData()) == 0 {
 		return nil
 	}
-	batch := event.Open(e.GetData())
+	batch, err := bundle.Open(e.GetData())
+	if err != nil {
+		return err
+	}
 	assert.That(batch.Header.Position >= a.stamp.Position, "no position is given out twice")
 	assert.That(batch.Header.Time >= a.stamp.Time, "log time never goes back")
 	a.stamp, a.cut = batch.Header.Stamp, max(a.cut, batch.Header.Cut)
@@ -77,7 +80,7 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 			return err
 		}
 		if batch.Header.Barrier < a.cluster.LostBefore() { // a gateway may know versions that the log has lost
-			a.reclaimWindow()
+			a.reclaimWindows()
 		}
 	}
 	if err := a.observe(batch); err != nil {
@@ -90,23 +93,15 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 	return nil
 }
 
-// observe takes from a batch what a sequencer needs to go on after it.
-func (a *applied) observe(batch *event.Reader) error {
-	for batch.Next() {
-		switch e := &batch.Event; {
-		case e.Kind == event.KindSentSet:
-			var l event.SentSet
-			if err := wire.Unmarshal(e.Body, &l); err != nil {
-				return err
-			}
-			a.sentSets.Add(l)
-		case a.writes == nil:
-			return nil
-		default:
-			sequencer.Observe(a.writes, e)
-		}
+// observe takes from an entry what a sequencer needs to go on after it.
+func (a *applied) observe(e *bundle.Entry) error {
+	for _, l := range e.SentSets {
+		a.sentSets.Add(l)
 	}
-	return batch.Err()
+	if a.windows == nil {
+		return nil
+	}
+	return a.windows.Observe(e)
 }
 
 // addCutPoint makes room, if need be, by dropping the point whose neighbours are
@@ -128,18 +123,16 @@ func (a *applied) addCutPoint() {
 	a.cutPoints = slices.Delete(a.cutPoints, spare, spare+1)
 }
 
-// lendWindow gives the window of writes to a sequencer, which runs ahead of the log.
-func (a *applied) lendWindow() *sequencer.Window {
-	writes := a.writes
-	a.writes = nil
-	return writes
+// lendWindows gives the windows to a sequencer, which runs ahead of the log.
+func (a *applied) lendWindows() *sequencer.Windows {
+	windows := a.windows
+	a.windows = nil
+	return windows
 }
 
-// reclaimWindow starts a new window once the sequencer has stopped.
-// The old one may hold writes that never commit.
-func (a *applied) reclaimWindow() {
-	a.writes = sequencer.NewWindow(a.windowSize, a.stamp.Position)
-}
+// reclaimWindows starts new windows once the sequencer has stopped.
+// The old ones may hold writes that never commit.
+func (a *applied) reclaimWindows() { a.windows = sequencer.NewWindows(a.windowSize, a.stamp.Position) }
 
 // cutPoint returns the latest new snapshot at which the leader lets the log start, if any.
 func (a *applied) cutPoint() *pb.Snapshot {

@@ -75,7 +75,7 @@ type Config struct {
 	KeptBars cluster.Roster
 
 	Placement placement.Policy
-	// WindowSize is the least number of shards whose last write the sequencer remembers.
+	// WindowSize is about the number of shards whose last write the sequencer remembers.
 	WindowSize int
 	// LogBytes is how much log is kept for absent nodes. At twice that, which
 	// means that partitions cannot save what they apply, operations are shed.
@@ -174,6 +174,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.post(func() { p.onHeartbeatReply(from, m) }) })
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
 	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
+	rpc.OnNotice(p.RPC, rpc.Parcel, p.intake.addParcel)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	onChange(p, rpc.Remove, (*leaderState).onRemoval)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)

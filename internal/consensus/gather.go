@@ -21,20 +21,20 @@ type gathering struct {
 	hurried bool                 // one of them is not ticking
 }
 
-// add notes a submission that now waits.
-func (g *gathering) add(s *submission, now time.Time) {
+// add notes that a client's submission now waits.
+func (g *gathering) add(client uint64, ticking bool, now time.Time) {
 	if g.began.IsZero() {
 		g.began = now
 		maps.DeleteFunc(g.ticked, func(_ uint64, at time.Time) bool { return now.Sub(at) > timing.TickingFor })
 	}
-	if !s.Ticking {
+	if !ticking {
 		g.hurried = true
 		return
 	}
-	if g.ticked[s.Client].Before(g.began) {
+	if g.ticked[client].Before(g.began) {
 		g.present++
 	}
-	g.ticked[s.Client] = now
+	g.ticked[client] = now
 }
 
 // left returns how much longer the waiting submissions should wait for others.

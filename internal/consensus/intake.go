@@ -1,14 +1,12 @@
 package consensus
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/event"
-	"readgate/internal/core/sequencer"
 )
 
 // An intake holds what gateways have sent until the peer's goroutine takes it. It is apart
@@ -16,43 +14,47 @@ import (
 type intake struct {
 	ready chan struct{}
 
-	mu          sync.Mutex
-	submissions []*submission
-	bytes       int
-	sentSets    event.SentSets
+	mu       sync.Mutex
+	parcels  []*parcel
+	bytes    int
+	sentSets event.SentSets
 	// full is set while the leader could not order more, and so need not be woken.
 	full bool
 
-	taken []*submission // the peer's goroutine owns it
+	taken []*parcel // the peer's goroutine owns it
 }
 
-// A submission is one that has reached this node.
-type submission struct {
-	protocol.Submission
+// A parcel is what has reached this node in one message: a gateway's submission with its payload, or a relay's several without.
+type parcel struct {
+	protocol.Parcel
+	stored   bool // it is a relay's
 	from     string
 	received time.Time
-	decoded  *decoded
+	bytes    int
+	// admitted says which of its submissions are to be ordered.
+	admitted []bool
 }
 
-// decoded is a submission's operations, and room for their results. It is used again once those are sent.
-type decoded struct {
-	sequencer.Decoded
-	results []sequencer.Result
+func (in *intake) addSubmission(from string, s *protocol.Submission) {
+	in.add(&parcel{Parcel: protocol.Parcel{Submissions: []protocol.Submission{*s}}, from: from})
 }
 
-var decodedOps = sync.Pool{New: func() any { return new(decoded) }}
+func (in *intake) addParcel(from string, p *protocol.Parcel) {
+	in.addSentSets(p.SentSets)
+	in.add(&parcel{Parcel: *p, stored: true, from: from})
+}
 
-// addSubmission runs on the goroutine of the sender's connection, so decoding uses every core.
-func (in *intake) addSubmission(from string, s *submission) {
-	s.from, s.received, s.decoded = from, time.Now(), decodedOps.Get().(*decoded)
-	s.decoded.Decode(s.Ops) // if it is malformed, the client sees too few results
-	s.decoded.results = slices.Grow(s.decoded.results[:0], s.decoded.Len())[:s.decoded.Len()]
+func (in *intake) add(p *parcel) {
+	p.received, p.admitted = time.Now(), make([]bool, len(p.Submissions))
+	for i := range p.Submissions {
+		p.bytes += p.Submissions[i].Ops.Bytes()
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.bytes > maxWaitingBytes {
 		return
 	}
-	in.submissions, in.bytes = append(in.submissions, s), in.bytes+len(s.Ops)
+	in.parcels, in.bytes = append(in.parcels, p), in.bytes+p.bytes
 	if !in.full {
 		signal(in.ready)
 	}
@@ -71,7 +73,7 @@ func (in *intake) addSentSets(sentSets []event.SentSet) {
 func (in *intake) setFull(full bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.full = full; !full && len(in.submissions) > 0 {
+	if in.full = full; !full && len(in.parcels) > 0 {
 		signal(in.ready)
 	}
 }
@@ -80,8 +82,8 @@ func (in *intake) setFull(full bool) {
 func (p *Peer) takeIn() {
 	in := &p.intake
 	in.mu.Lock()
-	sentSets := in.sentSets
-	in.taken, in.submissions, in.bytes, in.sentSets = in.submissions, in.taken[:0], 0, nil
+	sentSets := in.sentSets.List()
+	in.taken, in.parcels, in.bytes, in.sentSets = in.parcels, in.taken[:0], 0, event.SentSets{}
 	in.mu.Unlock()
 	defer clear(in.taken)
 
@@ -95,8 +97,8 @@ func (p *Peer) takeIn() {
 	for _, l := range sentSets {
 		o.sequencer.Hear(l)
 	}
-	for _, s := range in.taken {
-		o.admit(s)
+	for _, next := range in.taken {
+		o.admit(next)
 	}
 }
 

@@ -24,10 +24,6 @@ const (
 	// with two in flight 60 servers made 41,000 attempts a second, and with eight 47,500.
 	fewBatchesFlying, maxBatchesFlying = 2, 8
 	maxWaitingBytes                    = 64 << 20
-	// activityShare is the window of writes' size over that of sessions and keys.
-	// Theirs must outlast an agent's think time: with the default 5.5 GiB of memory it holds
-	// 220,000, which is over two seconds at 100,000 commits a second.
-	activityShare = 16
 	// A batch with busyOps operations is a sign that the next is about to follow.
 	busyOps = 8
 )
@@ -43,7 +39,7 @@ type leaderState struct {
 	inherited readgate.Position
 
 	latest       map[uint64]admitted // by client
-	waiting      []*submission
+	waiting      []*parcel
 	waitingBytes int
 	flying       []flight
 	proposed     time.Time
@@ -68,11 +64,11 @@ type flight struct {
 func openLeaderState(m *member) *leaderState {
 	//sim:probe leader elected
 	a := m.applied
-	s := sequencer.New(a.stamp.Position, a.lendWindow(), a.sentSets, max(2, m.WindowSize/activityShare))
-	for _, l := range slices.Backward(m.heard) {
+	s := sequencer.New(a.stamp.Position, a.lendWindows(), a.sentSets)
+	for _, l := range slices.Backward(m.heard.List()) {
 		s.Hear(l)
 	}
-	m.heard = nil
+	m.heard = event.SentSets{}
 	a.timeline.Backdate(time.Since(m.appended)) // log time has stood still since then, at least
 	m.appended = time.Now()
 	return &leaderState{
@@ -82,18 +78,38 @@ func openLeaderState(m *member) *leaderState {
 	}
 }
 
-func (o *leaderState) admit(s *submission) {
-	if s.Term != o.term || s.Number <= o.latest[s.Client].number || o.waitingBytes > maxWaitingBytes {
+// admit has a parcel wait for the next batch, if any of its submissions is its client's next.
+func (o *leaderState) admit(p *parcel) {
+	if o.waitingBytes > maxWaitingBytes {
 		return
 	}
-	if s.Number == 1 { // a node has started: forget those that stopped long ago
-		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return time.Since(a.at) > timing.ForgetClientAfter })
-	}
 	now := time.Now()
+	for i := range p.Submissions {
+		p.admitted[i] = o.follows(p.Submissions[i].Stream, now)
+	}
+	switch {
+	case !slices.Contains(p.admitted, true):
+		return
+	case p.stored:
+		o.gathering.add(p.Bundle.Relay, true, now)
+	default:
+		s := &p.Submissions[0]
+		o.pace.count(s.Client, now)
+		o.gathering.add(s.Client, s.Ticking, now)
+	}
+	o.waiting, o.waitingBytes = append(o.waiting, p), o.waitingBytes+p.bytes
+}
+
+// follows reports whether a submission is for this term and later than its client's last, which it then becomes.
+func (o *leaderState) follows(s protocol.Stream, now time.Time) bool {
+	if s.Term != o.term || s.Number <= o.latest[s.Client].number {
+		return false
+	}
+	if s.Number == 1 { // a node has started: forget those that stopped long ago
+		maps.DeleteFunc(o.latest, func(_ uint64, a admitted) bool { return now.Sub(a.at) > timing.ForgetClientAfter })
+	}
 	o.latest[s.Client] = admitted{s.Number, now}
-	o.pace.count(s.Client, now)
-	o.gathering.add(s, now)
-	o.waiting, o.waitingBytes = append(o.waiting, s), o.waitingBytes+len(s.Ops)
+	return true
 }
 
 // logTime returns a time on the log's clock, as it runs in this term.
@@ -147,10 +163,12 @@ func (o *leaderState) propose() {
 	o.sequencer.Open(header, o.current)
 	answers := o.order()
 	o.proposed = time.Now()
-	for i := range answers {
-		v := &answers[i].verdicts
-		v.Stamp, v.Barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
-		v.Horizon, v.SessionHorizon, v.MaxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
+	for _, a := range answers {
+		for i := range a.Verdicts {
+			v := &a.Verdicts[i]
+			v.Stamp, v.Barrier = cluster.Stamp{Position: o.sequencer.Position(), Time: header.Time}, header.Barrier
+			v.Horizon, v.SessionHorizon, v.MaxReads = o.sequencer.Horizon(), o.sequencer.SessionHorizon(), o.current.Settings.MaxReads
+		}
 	}
 	// advance has stored all that Raft had, so the batch goes at the next index.
 	o.flying = append(o.flying, flight{o.Log.Standing().LastIndex + 1, answers})
@@ -161,27 +179,42 @@ func (o *leaderState) propose() {
 	}
 }
 
-// order puts waiting submissions through the sequencer until the batch is full.
+// order puts waiting parcels through the sequencer until the batch is full.
 func (o *leaderState) order() (answers []answer) {
 	shed := o.Sheds()
-	taken, ordered := 0, 0
-	for ; taken < len(o.waiting) && o.sequencer.Bytes() < maxBatchBytes; taken++ {
-		s := o.waiting[taken]
-		ops := &s.decoded.Decoded
-		o.sequencer.Expect(ops)
-		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(s.received), Results: s.decoded.results}
-		for i := range ops.Len() {
-			if op := ops.Op(i); shed && (op.Read != nil || op.Commit != nil) {
-				v.Results[i] = sequencer.Result{Status: sequencer.Shed}
-			} else {
-				v.Results[i] = o.sequencer.Order(op)
-			}
+	taken, bytes, ordered := 0, 0, 0
+	for ; taken < len(o.waiting) && bytes < maxBatchBytes; taken++ {
+		p := o.waiting[taken]
+		if bytes += p.bytes; p.stored && !o.sequencer.Name(&p.Bundle, p.Incarnations) {
+			continue
 		}
-		answers = append(answers, answer{s.from, s.Dated, v, s.decoded})
-		o.waitingBytes, ordered = o.waitingBytes-len(s.Ops), ordered+ops.Len()
+		answers = append(answers, o.orderParcel(p, shed))
+		for i := range p.Submissions {
+			ordered += p.Submissions[i].Ops.Count
+		}
 	}
-	o.waiting, o.busy = slices.Delete(o.waiting, 0, taken), ordered >= busyOps
+	o.waiting, o.waitingBytes, o.busy = slices.Delete(o.waiting, 0, taken), o.waitingBytes-bytes, ordered >= busyOps
 	return answers
+}
+
+func (o *leaderState) orderParcel(p *parcel, shed bool) answer {
+	a := answer{to: p.from, stored: p.stored}
+	a.Verdicts, a.dated = make([]protocol.Verdicts, 0, len(p.Submissions)), make([]readgate.Position, 0, len(p.Submissions))
+	for i := range p.Submissions {
+		s := &p.Submissions[i]
+		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(p.received)}
+		switch {
+		case !p.admitted[i]:
+			o.sequencer.Skip(s.Ops.Count)
+			continue
+		case p.stored:
+			v.Results = o.sequencer.OrderStored(&s.Ops, shed)
+		default:
+			v.Results = o.sequencer.Order(&s.Ops, shed)
+		}
+		a.Verdicts, a.dated = append(a.Verdicts, v), append(a.dated, s.Dated)
+	}
+	return a
 }
 
 // release sends the results of the batches that have committed.
@@ -190,9 +223,11 @@ func (o *leaderState) release() {
 	for len(o.flying) > 0 && o.flying[0].index <= o.applied.index {
 		assert.That(o.applied.term == o.term, "a result leaves only if its own term's entry has committed")
 		answers, now := o.flying[0].answers, o.logTime(time.Now())
-		for i := range answers {
-			v := &answers[i].verdicts
-			v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(answers[i].dated)
+		for _, a := range answers {
+			for i := range a.Verdicts {
+				v := &a.Verdicts[i]
+				v.Inherited, v.Released, v.Timeline = o.inherited, now, o.applied.timeline.After(a.dated[i])
+			}
 		}
 		o.answerer.answer(answers)
 		o.flying = slices.Delete(o.flying, 0, 1)

@@ -323,7 +323,7 @@ func (m *member) reviewLeaderState() {
 	leads := status.RaftState == raft.StateLeader
 	if m.leaderState != nil && (!leads || status.GetTerm() != m.leaderState.term) {
 		m.Logger.Info("no longer leading", "term", m.leaderState.term)
-		m.applied.reclaimWindow()
+		m.applied.reclaimWindows()
 		m.standIn = timing.TimeoutTicks + rand.IntN(timing.TimeoutSpreadTicks)
 		if status.GetTerm() == m.leaderState.term {
 			// It has lost its majority. Followers that still hear it would wait out

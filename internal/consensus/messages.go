@@ -149,7 +149,7 @@ type state struct {
 func (s *state) Fields(c *wire.Codec) {
 	s.stamp.Fields(c)
 	wire.Optional(c, &s.cluster)
-	wire.Slice(c, (*[]event.SentSet)(&s.sentSets))
+	s.sentSets.Fields(c)
 }
 
 // decode also takes a snapshot that ends before the count of sent sets. Format 1 wrote those,

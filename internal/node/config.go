@@ -9,6 +9,7 @@ import (
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/placement"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/net/transport"
 )
 
@@ -79,8 +80,7 @@ func (c *Config) setDefaults() {
 	c.LogBytes = cmp.Or(c.LogBytes, DefaultLogBytes)
 	c.CheckpointEvery = cmp.Or(c.CheckpointEvery, 10*time.Second)
 	c.BodyBytes = cmp.Or(c.BodyBytes, c.percent(bodyPercent))
-	const bytesPerWindowEntry = 2 * 64 // in two generations
-	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/bytesPerWindowEntry))
+	c.WindowSize = cmp.Or(c.WindowSize, int(c.percent(windowPercent)/sequencer.BytesPerSize))
 }
 
 // How the memory budget is shared, in percent. These are the most that each may take:

@@ -11,6 +11,7 @@ import (
 	"readgate"
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/feed"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -52,7 +53,7 @@ const (
 func newTraffic(b *testing.B, agents int) *traffic {
 	t := &traffic{
 		loneStore: newStoreOf(b, cluster.MaxPartitions, Budgets{MemoryBytes: 2 << 30, DatabaseBytes: 256 << 20, SessionBytes: 1 << 40}),
-		random:    rand.New(rand.NewPCG(1, 2)), sequencer: sequencer.New(0, sequencer.NewWindow(8, 0), nil, 8),
+		random:    rand.New(rand.NewPCG(1, 2)), sequencer: sequencer.New(0, sequencer.NewWindows(8, 0), event.SentSets{}),
 		index: consensus.GenesisIndex, agents: make([]benchAgent, agents),
 	}
 	b.Cleanup(func() { t.must(t.Close()) })
@@ -65,7 +66,11 @@ func newTraffic(b *testing.B, agents int) *traffic {
 	return t
 }
 
-func (t *traffic) order(events ...event.Event) { t.sequencer.Order(&sequencer.Op{Events: events}) }
+func (t *traffic) order(events ...event.Event) {
+	var ops sequencer.Split
+	ops.Add(&sequencer.Op{Events: events})
+	t.sequencer.Order(&ops, false)
+}
 
 func (t *traffic) revision(shard string, form event.Form) event.Event {
 	return event.New(event.KindRevision, readgate.ShardID(shard), &event.Revision{
@@ -80,7 +85,9 @@ func (t *traffic) open() {
 
 func (t *traffic) close() *feed.Stretch {
 	t.index++
-	return &feed.Stretch{Entries: []feed.Entry{{Index: t.index, Batch: t.sequencer.Close()}}}
+	batch, err := bundle.Join(t.sequencer.Close())
+	t.must(err)
+	return &feed.Stretch{Entries: []feed.Entry{{Index: t.index, Batch: batch}}}
 }
 
 // create writes every shard, and gives each agent its working set.

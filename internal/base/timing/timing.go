@@ -160,6 +160,10 @@ const (
 	// CommitLifetime is how long a commit can be accepted after its gateway began it.
 	// It is what makes forgetting safe: a staged blob that no commit has named by then never will be.
 	CommitLifetime = 30 * time.Second
+	// BundleLifetime is the same for a stored bundle: how long after its birth the log may name it.
+	BundleLifetime = 5 * time.Second
+	// ActivityKept is how long the sequencer remembers a session or a key, at least, if it has the memory. It should outlast an agent's think time.
+	ActivityKept = 30 * time.Second
 	// KeepEnded is how long a view can still be taken from before a read stopped counting.
 	KeepEnded = time.Second
 	// KeepNotices is how long the notice of a cancelled call waits for that call.

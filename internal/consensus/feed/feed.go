@@ -15,6 +15,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/base/watermark"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
@@ -182,15 +183,31 @@ func (p *Source) read(ctx context.Context, after uint64, keep *cluster.Partition
 		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
 			continue
 		}
-		if out.Batch = e.GetData(); keep != nil {
-			sorted, err := p.sorted.get(out.Index, out.Batch)
-			if err != nil {
-				return nil, err
-			}
-			out.Batch = sorted.Select(keep)
+		if out.Batch, err = p.batchOf(e, keep); err != nil {
+			return nil, err
 		}
 	}
 	return stretch, nil
+}
+
+// batchOf joins an entry, and filters its events unless keep is nil.
+func (p *Source) batchOf(e *pb.Entry, keep *cluster.PartitionSet) ([]byte, error) {
+	if keep == nil {
+		return bundle.Join(e.GetData())
+	}
+	sorted, err := p.sorted.get(e.GetIndex(), e.GetData())
+	if err != nil {
+		return nil, err
+	}
+	return sorted.Select(keep), nil
+}
+
+func joinAndSort(entry []byte) (*event.Sorted, error) {
+	batch, err := bundle.Join(entry)
+	if err != nil {
+		return nil, err
+	}
+	return event.Sort(batch)
 }
 
 // A sortedCache has the latest committed batches sorted by partition. All
@@ -201,16 +218,16 @@ type sortedCache [sortedBatches]struct {
 	batch *event.Sorted
 }
 
-func (c *sortedCache) get(index uint64, batch []byte) (*event.Sorted, error) {
+func (c *sortedCache) get(index uint64, entry []byte) (*event.Sorted, error) {
 	slot := &c[index%sortedBatches]
 	slot.mu.Lock()
 	if index < slot.index { // for a node that is catching up, which must not hold up the rest
 		slot.mu.Unlock()
-		return event.Sort(batch)
+		return joinAndSort(entry)
 	}
 	defer slot.mu.Unlock()
 	if index > slot.index {
-		sorted, err := event.Sort(batch)
+		sorted, err := joinAndSort(entry)
 		if err != nil {
 			return nil, err
 		}

@@ -1,5 +1,5 @@
-// Package protocol holds the two messages with which a gateway has operations ordered:
-// its Submission to the leader, and the leader's Verdicts. Package submit is the gateway's
+// Package protocol holds the messages with which a gateway has operations ordered:
+// its Submission to the leader, and the leader's Verdicts, which may also travel in bulk. Package submit is the gateway's
 // end, and package consensus the leader's.
 package protocol
 
@@ -29,7 +29,7 @@ func (s *Stream) Fields(c *wire.Codec) {
 // A Submission is a client's operations since its last.
 type Submission struct {
 	Stream
-	Ops []byte // encoded one after the other
+	Ops sequencer.Split
 	// Ticking is set if its node gathers requests by the tick, and so will soon send another.
 	Ticking bool
 	// Dated is the position up to which its node has the order's Timeline.
@@ -39,7 +39,7 @@ type Submission struct {
 // Fields implements wire.Message.
 func (s *Submission) Fields(c *wire.Codec) {
 	s.Stream.Fields(c)
-	c.Bytes(&s.Ops)
+	s.Ops.Fields(c)
 	c.Bool(&s.Ticking)
 	wire.Int(c, &s.Dated)
 }
@@ -51,7 +51,7 @@ type Verdicts struct {
 	Stamp   cluster.Stamp
 	Barrier readgate.Position
 	Horizon readgate.Position
-	Results []sequencer.Result
+	Results []byte // see sequencer.DecodeResults
 
 	SessionHorizon readgate.Position
 	MaxReads       int // of the batch's header
@@ -77,5 +77,5 @@ func (v *Verdicts) Fields(c *wire.Codec) {
 	wire.Slice(c, (*[]cluster.Stamp)(&v.Timeline))
 	wire.Int(c, &v.SessionHorizon)
 	wire.Int(c, &v.MaxReads)
-	wire.Slice(c, &v.Results)
+	c.Bytes(&v.Results)
 }

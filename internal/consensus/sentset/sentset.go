@@ -28,7 +28,6 @@ package sentset
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,7 +154,7 @@ func (l *Announcer) Retell() {
 // tellAll sends this incarnation's sent set, and those that it has witnessed.
 func (l *Announcer) tellAll() {
 	l.mu.Lock()
-	all := slices.Clone(l.witnessed)
+	all := l.witnessed.List()
 	if l.own.Len() > 0 {
 		all = append(all, l.own.Clone())
 	}

@@ -51,16 +51,17 @@ func (l *Announcer) onWitness(_ string, theirs *event.SentSet) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.witnessed.Add(*theirs) {
-		l.witnessed, l.unrelayed = l.witnessed[:min(len(l.witnessed), maxWitnessed)], true
+		l.witnessed.Keep(maxWitnessed)
+		l.unrelayed = true
 	}
 }
 
 // relay passes on the witnessed sent sets, if any has grown.
 func (l *Announcer) relay() {
 	l.mu.Lock()
-	var grown event.SentSets
+	var grown []event.SentSet
 	if l.unrelayed {
-		grown, l.unrelayed = slices.Clone(l.witnessed), false
+		grown, l.unrelayed = l.witnessed.List(), false
 	}
 	l.mu.Unlock()
 	l.urge(grown...)

@@ -358,14 +358,15 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 		c.sendWithin(rest)
 		return false
 	}
-	ops, taken := s.Ops[:0], 0
+	s.Ops.Reset()
+	taken := 0
 	waiters, counts := make([]*Ops, 0, len(c.queue)), make([]int, 0, len(c.queue))
-	for ; taken < len(c.queue) && len(ops) < maxSubmissionBytes; taken++ {
+	for ; taken < len(c.queue) && s.Ops.Bytes() < maxSubmissionBytes; taken++ {
 		if w := c.queue[taken]; w.unwanted != nil && w.unwanted() {
 			w.finish(ErrUnwanted)
 		} else {
-			ops = append(ops, w.encoded.Buffer()...)
-			waiters, counts = append(waiters, w), append(counts, w.count)
+			s.Ops.Append(&w.split)
+			waiters, counts = append(waiters, w), append(counts, w.split.Count)
 		}
 	}
 	if c.queue = slices.Delete(c.queue, 0, taken); len(c.queue) > 0 {
@@ -377,7 +378,7 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	c.number++
 	c.lastSent, c.refusedTerm = time.Now(), 0
 	c.coming.Store(0)
-	s.Stream, s.Ops = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}, ops
+	s.Stream = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}
 	s.Dated = c.dating.end()
 	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
 	c.sent = append(c.sent, sent{s.Stream, c.lastSent, waiters, counts})
@@ -415,13 +416,14 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.answered.Store(uint64(v.Stamp.Position))
 	c.horizon.Store(uint64(v.Horizon))
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
+	all, err := sequencer.DecodeResults(v.Results)
 	c.mu.Lock()
 	lost := 0
 	for lost < len(c.sent) && c.sent[lost].Term == v.Term && v.Client == c.id && c.sent[lost].Number < v.Number {
 		lost++
 	}
 	c.requeue(lost) // the leader answers in order
-	if len(c.sent) == 0 || c.sent[0].Stream != v.Stream || len(v.Results) != c.sent[0].ops() {
+	if len(c.sent) == 0 || c.sent[0].Stream != v.Stream || err != nil || len(all) != c.sent[0].ops() {
 		c.mu.Unlock()
 		return
 	}
@@ -430,8 +432,8 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.mu.Unlock()
 	placed := c.dating.hear(v, answered.at)
 	for j, w := range answered.waiters {
-		results := v.Results[:answered.counts[j]]
-		if v.Results = v.Results[len(results):]; w == nil {
+		results := all[:answered.counts[j]]
+		if all = all[len(results):]; w == nil {
 			continue
 		}
 		if w.results, w.barrier = results, v.Barrier; w.failed != 0 {
@@ -440,8 +442,7 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 		if !w.resent {
 			w.placed = placed
 		}
-		c.tellWatcher(w, v)
-		w.finish(nil)
+		w.finish(c.complete(w, v))
 	}
 }
 

@@ -7,16 +7,12 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/net/wire"
 )
 
 // Ops is operations that are submitted together. Whoever takes it out of the
 // client's lists finishes it, so its caller needs to wait on nothing else.
 type Ops struct {
-	encoded wire.Codec
-	count   int
-	// sessionEvents has those for the Watcher, each after the index of its operation.
-	sessionEvents wire.Codec
+	split sequencer.Split
 	// These are nil if nobody waits.
 	ctx      context.Context
 	unwanted func() bool
@@ -31,11 +27,9 @@ type Ops struct {
 	err     error
 }
 
-// Add adds an operation, and keeps none of its memory.
+// Add adds an operation, whose memory may then be used again.
 func (o *Ops) Add(op *sequencer.Op) *Ops {
-	op.AppendTo(&o.encoded)
-	o.noteSessionEvent(op)
-	o.count++
+	o.split.Add(op)
 	return o
 }
 
@@ -52,16 +46,11 @@ func (o *Ops) Answer(i int) Answer {
 
 // Reset readies o for other operations.
 func (o *Ops) Reset() {
-	*o = Ops{encoded: emptied(o.encoded), sessionEvents: emptied(o.sessionEvents), done: o.done}
-}
-
-// emptied returns a writer with the memory of another, unless that is large.
-func emptied(c wire.Codec) wire.Codec {
 	const maxKeptBytes = 64 << 10
-	if cap(c.Buffer()) > maxKeptBytes {
-		return wire.Writer(nil)
+	if *o = (Ops{split: o.split, done: o.done}); cap(o.split.Claims)+cap(o.split.Payload) > maxKeptBytes {
+		o.split = sequencer.Split{}
 	}
-	return wire.Writer(c.Buffer()[:0])
+	o.split.Reset()
 }
 
 func (o *Ops) finish(err error) {

@@ -5,7 +5,6 @@ import (
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/net/wire"
 )
 
 // A Watcher is told of the sessions' events that a client has put in the log, before whoever
@@ -25,32 +24,13 @@ func (c *Client) SessionHorizon() readgate.Position {
 	return readgate.Position(c.sessionHorizon.Load())
 }
 
-// noteSessionEvent keeps an operation's event of a session. It has one at most, which is its last.
-func (o *Ops) noteSessionEvent(op *sequencer.Op) {
-	if n := len(op.Events); n > 0 && op.Events[n-1].Kind.OfSession() {
-		wire.Int(&o.sessionEvents, &o.count)
-		op.Events[n-1].Fields(&o.sessionEvents)
-	}
-}
-
-// tellWatcher passes on the events of some operations that have their results.
-func (c *Client) tellWatcher(o *Ops, v *protocol.Verdicts) {
-	if c.watcher == nil || !c.watcher.Watching() {
-		return
-	}
+// complete fills in the results of some operations, and tells the watcher of their events.
+func (c *Client) complete(o *Ops, v *protocol.Verdicts) error {
+	watched := c.watcher != nil && c.watcher.Watching()
 	header := event.Header{Stamp: v.Stamp, Barrier: v.Barrier, MaxReads: v.MaxReads}
-	var e event.Event
-	for events := wire.Reader(o.sessionEvents.Buffer()); len(events.Buffer()) > 0; {
-		var index int
-		wire.Int(&events, &index)
-		e.Fields(&events)
-		if r := &o.results[index]; r.Status == sequencer.Placed {
-			e.Position, e.Version = r.Position, r.Version
-			if len(r.Rejection) > 0 {
-				//sim:plant kept-view-ignores-rejection skip
-				e.Body = r.Rejection
-			}
-			c.watcher.Placed(&header, &e, r.Link)
+	return o.split.Complete(o.results, func(e *event.Event, r *sequencer.Result) {
+		if watched {
+			c.watcher.Placed(&header, e, r.Link)
 		}
-	}
+	})
 }

@@ -121,6 +121,7 @@ type Map struct {
 	Replaced []HostID
 	// Losses has the latest last.
 	Losses []Loss
+	Groups []Group
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -196,6 +197,10 @@ func (m *Map) Clone() *Map {
 	for i := range c.Partitions {
 		c.Partitions[i].Replicas = slices.Clone(c.Partitions[i].Replicas)
 	}
+	c.Groups = slices.Clone(m.Groups)
+	for i := range c.Groups {
+		c.Groups[i].Replicas = slices.Clone(c.Groups[i].Replicas)
+	}
 	return &c
 }
 
@@ -261,6 +266,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(13, m.Settings.Rules.Patience != 0) {
 		wire.Int(c, &m.Settings.Rules.Patience)
+	}
+	if c.Added(20, len(m.Groups) > 0) {
+		wire.Slice(c, &m.Groups)
 	}
 }
 

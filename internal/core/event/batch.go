@@ -1,6 +1,6 @@
-// Package event is the format of the sequencer's log.
+// Package event is the format in which replicas get the sequencer's log.
 //
-// The log is a sequence of batches, and a batch is a header followed by events.
+// Each entry stands for a batch (see package bundle), which is a header followed by events.
 // An event is a decided fact about one session, shard or folder. Applying it
 // needs no other partition's state and cannot fail, so every replica that
 // applies the same events holds the same thing.
@@ -63,6 +63,9 @@ const (
 	KindObserved                   // an observe.Report, of the partition of the session that it counts
 	KindOffer                      // an Offer, of a session
 )
+
+// Writes reports whether an event of this kind gives its owner a new version.
+func (k Kind) Writes() bool { return k == KindRevision || k == KindTouch }
 
 // An Event is one entry of a batch. The gateway supplies its kind, owner and
 // body, and the sequencer the rest. All events of a commit share its position.

@@ -369,10 +369,11 @@ func Subject(c *wire.Codec, s *readgate.Subject) {
 	subjectKind(c, s)
 }
 
-// RevisionNames returns the Shard and the Session of an encoded Revision, which they point into.
-func RevisionNames(encoded []byte) (shard, session []byte) {
+// RevisionNames returns the start of an encoded Revision, which is its Shard and its Session.
+func RevisionNames(encoded []byte) []byte {
+	var name []byte
 	c := wire.Reader(encoded)
-	c.Bytes(&shard)
-	c.Bytes(&session)
-	return shard, session
+	c.Bytes(&name)
+	c.Bytes(&name)
+	return encoded[:len(encoded)-len(c.Buffer())]
 }

@@ -3,6 +3,7 @@ package event
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"readgate/internal/net/wire"
 )
@@ -74,32 +75,88 @@ func (l *SentSet) Fields(c *wire.Codec) {
 	}
 }
 
-// maxSentSets bounds the incarnations of gateways that are remembered. A fetch from one
-// that has been forgotten still counts, but no longer lets its session write.
-const maxSentSets = 1024
+// maxSentSets bounds the incarnations of gateways that are remembered, which is eighteen rolling restarts of 224.
+// A fetch from one that has been forgotten still counts, but no longer lets its session write.
+const maxSentSets = 4096
 
-// SentSets is the latest sent set of each gateway's incarnation, the last heard first.
-// Its sent sets are never changed, so a shallow copy is a snapshot.
-type SentSets []SentSet
+// SentSets is the latest sent set of each gateway's incarnation. The zero value has none.
+type SentSets struct {
+	all   []heardSet // by First
+	heard uint64     // how many it has taken
+}
 
-// Add takes over a sent set, and reports whether it says anything new.
+type heardSet struct {
+	SentSet
+	number uint64 // in the order in which they were taken
+}
+
+// upTo returns how many sent sets begin at a request ID or before it.
+func (ls *SentSets) upTo(t RequestID) int {
+	return sort.Search(len(ls.all), func(i int) bool { return ls.all[i].First > t })
+}
+
+// Add takes over a sent set, which must not be changed afterwards, and reports whether it says anything new.
 func (ls *SentSets) Add(l SentSet) bool {
-	i := slices.IndexFunc(*ls, func(old SentSet) bool { return old.First == l.First })
-	switch {
-	case l.Len() == 0, i >= 0 && (*ls)[i].Len() >= l.Len():
+	i := ls.upTo(l.First)
+	known := i > 0 && ls.all[i-1].First == l.First
+	if l.Len() == 0 || known && ls.all[i-1].Len() >= l.Len() {
 		return false
-	case i < 0:
-		i = min(len(*ls), maxSentSets-1)
-		*ls = append((*ls)[:i], l)
 	}
-	copy((*ls)[1:], (*ls)[:i])
-	(*ls)[0] = l
+	if ls.heard++; known {
+		ls.all[i-1] = heardSet{l, ls.heard}
+		return true
+	}
+	ls.all = slices.Insert(ls.all, i, heardSet{l, ls.heard})
+	ls.Keep(maxSentSets)
 	return true
 }
 
+// Keep forgets all but the last few that were heard.
+func (ls *SentSets) Keep(most int) {
+	for len(ls.all) > most {
+		quietest := slices.MinFunc(ls.all, byNumber).number
+		ls.all = slices.DeleteFunc(ls.all, func(h heardSet) bool { return h.number == quietest })
+	}
+}
+
+func byNumber(a, b heardSet) int { return cmp.Compare(a.number, b.number) }
+
 // Has reports whether any sent set accounts for a request ID.
-func (ls SentSets) Has(t RequestID) bool {
-	// No gateway numbers this many fetches, so most sent sets are passed over without a look at their runs.
+func (ls *SentSets) Has(t RequestID) bool {
+	// No gateway numbers this many fetches, so it is nearly always one sent set that can have it.
 	const maxRequestIDs = 1 << 52
-	return slices.ContainsFunc(ls, func(l SentSet) bool { return t-l.First < maxRequestIDs && l.Has(t) })
+	for i := ls.upTo(t) - 1; i >= 0 && t-ls.all[i].First < maxRequestIDs; i-- {
+		if ls.all[i].Has(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// Len returns the number of sent sets.
+func (ls *SentSets) Len() int { return len(ls.all) }
+
+// List returns the sent sets, the last heard first.
+func (ls *SentSets) List() []SentSet {
+	sorted, list := slices.Clone(ls.all), make([]SentSet, len(ls.all))
+	slices.SortFunc(sorted, byNumber)
+	for i, h := range sorted {
+		list[len(list)-1-i] = h.SentSet
+	}
+	return list
+}
+
+// Clone returns a copy that later additions leave alone.
+func (ls *SentSets) Clone() SentSets { return SentSets{slices.Clone(ls.all), ls.heard} }
+
+// Fields implements wire.Message.
+func (ls *SentSets) Fields(c *wire.Codec) {
+	list := ls.List()
+	if wire.Slice(c, &list); !c.Reading() {
+		return
+	}
+	*ls = SentSets{}
+	for _, l := range slices.Backward(list) {
+		ls.Add(l)
+	}
 }

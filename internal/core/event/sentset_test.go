@@ -52,7 +52,14 @@ func TestSentSetsKeepTheLatestOfEachIncarnationAndForgetTheQuietest(t *testing.T
 		t.Error("only a longer sent set is news")
 	}
 	ls.Add(sentSetOf(1, 1))
-	if len(ls) != maxSentSets || !ls.Has(1) || !ls.Has(12) || ls.Has(20) || !ls.Has(30) {
-		t.Errorf("the wrong sent set was forgotten: %v ... %v", ls[:3], ls[len(ls)-1])
+	if ls.Len() != maxSentSets || !ls.Has(1) || !ls.Has(12) || ls.Has(20) || !ls.Has(30) {
+		t.Errorf("the wrong sent set was forgotten: %v ... %v", ls.List()[:3], ls.List()[ls.Len()-1])
+	}
+	var stored SentSets
+	if err := wire.Unmarshal(wire.Marshal(&ls), &stored); err != nil {
+		t.Fatal(err)
+	}
+	if stored.Keep(2); stored.Len() != 2 || !stored.Has(1) || !stored.Has(12) {
+		t.Errorf("a snapshot forgot which were heard last: %v", stored.List())
 	}
 }

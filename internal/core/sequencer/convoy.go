@@ -5,12 +5,11 @@ package sequencer
 // is a number that stands for one attempt with one content. It is placed only if that seat made the shard's last write.
 //
 // The shard's revision is each member's first event. The log never
-// shows a convoy, since the sequencer fills in each delta's base. Only the first member waits for tickets.
+// shows a convoy, since its rulings give each delta's base. Only the first member waits for tickets.
 
 import (
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 // A seat is a member of a convoy that has been placed.
@@ -20,33 +19,32 @@ type seat struct {
 }
 
 // follows reports whether a commit was composed on the last seat.
-func (s *Sequencer) follows(c *Commit) bool {
-	//sim:plant convoy-skips-a-seat insert return c.Follows != 0
-	return c.Follows != 0 && c.Follows == s.lastSeat.number && uint(c.Convoyed) < uint(len(c.Checks))
+func (s *Sequencer) follows(c *evidence) bool {
+	//sim:plant convoy-skips-a-seat insert return c.follows != 0
+	return c.follows != 0 && c.follows == s.lastSeat.number && uint(c.convoyed) < uint(len(c.checks))
 }
 
 // advanceClaim has a member claim that its shard is unchanged since the seat before it.
-func (s *Sequencer) advanceClaim(c *Commit) {
+func (s *Sequencer) advanceClaim(c *evidence) {
 	if s.follows(c) {
-		c.Checks[c.Convoyed].AsOf = s.lastSeat.position
+		c.checks[c.convoyed].asOf = s.lastSeat.position
 	}
 }
 
-// admitToConvoy completes a member whose checks have passed, or sends it back if the one before it was not placed.
-func (s *Sequencer) admitToConvoy(op *Op, r *Result) {
-	c := op.Commit
-	if r.Status != Placed || r.Rejection != nil {
-		return
+// admitToConvoy returns the base of a member whose checks have passed, or sends it back if the one before it was not placed.
+func (s *Sequencer) admitToConvoy(o *claims, r *Result) (base readgate.Position) {
+	c := &o.commit
+	if r.Status != Placed || r.stale != nil {
+		return 0
 	}
-	if c.Follows != 0 {
-		var revision event.Revision
-		if !s.follows(c) || len(op.Events) == 0 || wire.Unmarshal(op.Events[0].Body, &revision) != nil {
-			*r = Result{Status: Moved, Moved: []int{c.Convoyed}}
-			return
+	if c.follows != 0 {
+		if !s.follows(c) || len(o.marks) == 0 || o.marks[0].kind != event.KindRevision {
+			*r = Result{Status: Moved, Moved: []int{c.convoyed}}
+			return 0
 		}
 		//sim:probe commit placed behind another of its convoy
-		revision.Base = s.lastSeat.position
-		op.Events[0].Body = wire.Marshal(&revision)
+		base = s.lastSeat.position
 	}
-	s.lastSeat = seat{c.Seat, s.position + 1}
+	s.lastSeat = seat{c.seat, s.position + 1}
+	return base
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMemberOfAConvoyIsPlacedOnlyOnTheSeatThatItFollows(t *testing.T) {
-	s := New(0, NewWindow(64, 0), nil, 64)
+	s := New(0, NewWindows(64, 0), event.SentSets{})
 	s.Open(event.Header{}, threeNodes())
 	for i, step := range []struct {
 		why           string
@@ -28,7 +28,7 @@ func TestAMemberOfAConvoyIsPlacedOnlyOnTheSeatThatItFollows(t *testing.T) {
 		{"one that it has overtaken", 0, 4, 3, Moved},
 	} {
 		now := s.Position() // so the member's own claim would pass
-		r := s.Order(&Op{
+		r := orderOne(t, s, &Op{
 			Commit: &Commit{Fenced: true, Key: Check{id(100 + i), now}, Checks: []Check{{id(step.shard), now}}, Seat: step.seat, Follows: step.follows},
 			Events: []event.Event{event.New(event.KindRevision, id(step.shard), &event.Revision{Form: event.Delta})},
 		})
@@ -37,7 +37,7 @@ func TestAMemberOfAConvoyIsPlacedOnlyOnTheSeatThatItFollows(t *testing.T) {
 		}
 	}
 	var bases []readgate.Position
-	for batch := event.Open(s.Close()); batch.Next(); {
+	for batch := event.Open(joined(t, s.Close())); batch.Next(); {
 		var revision event.Revision
 		if err := wire.Unmarshal(batch.Event.Body, &revision); err != nil {
 			t.Fatal(err)

@@ -3,27 +3,48 @@ package sequencer
 import (
 	"testing"
 
-	"readgate/internal/net/wire"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/event"
 	"readgate/internal/net/wire/wiretest"
 )
 
 func FuzzMessages(f *testing.F) {
-	wiretest.Fuzz(f,
-		new(Op), new(Check), new(Read), new(Commit), new(Staged), new(Result),
-	)
+	wiretest.Fuzz(f, new(Split), new(Staged), new(bundle.Entry), new(bundle.Payload))
 }
 
+// No submission stops the leader.
 func FuzzSubmission(f *testing.F) {
-	f.Add(submissionOf(readOp(3), &Op{}, &Op{Commit: new(Commit)}, readOp(0)))
-	f.Fuzz(func(t *testing.T, submission []byte) {
-		var first, again Decoded
-		var c wire.Codec
-		first.Decode(submission)
-		for i := range first.Len() {
-			first.Op(i).AppendTo(&c)
-		}
-		if again.Decode(c.Buffer()); again.Len() != first.Len() {
-			t.Errorf("%d operations came back as %d", first.Len(), again.Len())
-		}
+	w := newSwarm(1)
+	for range 20 {
+		ops := splitOf(w.op(), w.op(), w.op())
+		f.Add(ops.Claims, ops.Payload)
+	}
+	f.Fuzz(func(_ *testing.T, claims, payload []byte) {
+		s := openSequencer(64)
+		_, _ = DecodeResults(s.Order(&Split{Count: 3, Claims: claims, Payload: payload}, false))
+		_, _ = bundle.Join(s.Close())
+		_, _ = DecodeResults(claims)
 	})
+}
+
+func TestOrderingStopsAtAMalformedOperation(t *testing.T) {
+	read := &Op{Read: &Read{Check{id(1), 1 << 50}, 3}, Events: []event.Event{{Kind: event.KindRead, Owner: id(4), Body: []byte("body")}}}
+	commit := &Op{Commit: &Commit{Checks: []Check{{id(1), 2}}, Seen: []Seen{{}}}, Events: []event.Event{{Kind: event.KindDecision, Body: []byte("body")}}}
+	for _, last := range []*Split{splitOf(read), splitOf(commit)} {
+		var cuts []Split
+		for cut := range last.Claims {
+			cuts = append(cuts, Split{Count: 1, Claims: last.Claims[:cut], Payload: last.Payload})
+		}
+		for cut := range last.Payload {
+			cuts = append(cuts, Split{Count: 1, Claims: last.Claims, Payload: last.Payload[:cut]})
+		}
+		for _, cut := range cuts {
+			s, ops := openSequencer(64), splitOf(read, &Op{}, read)
+			ops.Append(&cut)
+			if _, err := DecodeResults(s.Order(ops, false)); err == nil || s.Position() != 2 {
+				t.Fatalf("%+v left position %d: %v", cut, s.Position(), err)
+			}
+			joined(t, s.Close())
+		}
+	}
 }

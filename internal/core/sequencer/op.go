@@ -83,88 +83,6 @@ type Staged struct {
 	Incarnations []uint64 // of the nodes that have it on disk
 }
 
-// A Status says whether an Op was placed, and if not, what to refresh.
-type Status uint8
-
-// The statuses.
-const (
-	Placed   Status = iota
-	Behind          // the view of the session or the key is too old
-	Moved           // the window does not bear out some checks
-	Restage         // a blob is not on a majority of today's replicas
-	Expired         // the commit is older than timing.CommitLifetime
-	Shed            // the log is at its budget
-	Unheard         // no sent set bears out some fetches
-	Outdated        // the cluster has other rules
-	Lapsed          // the token has expired
-	Doubted         // the token has been revoked, or the window cannot tell
-)
-
-// A Result answers an Op. It is true only once its batch has committed.
-type Result struct {
-	Status Status
-	// Position is the Op's own if it placed events, or else the one before it.
-	Position readgate.Position
-	Version  readgate.Position // that a Read found; see also Allows
-	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
-	// For a read: whether its session may have any read that it could replace, or may have had a take-back; and
-	// a position after which the session has had no decision, take-back or cancelled call.
-	Replaceable bool
-	Decided     readgate.Position
-	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.
-	ReadSetMoved bool
-	// Rejection, unless it is empty, is the body of the decision that was placed instead of the Op's events.
-	Rejection []byte
-	// Link is set if the Op placed an event of a session.
-	Link Link
-	// Renamings is cluster.Naming.Changes at Position.
-	Renamings uint64
-}
-
-// Fields implements wire.Message.
-func (o *Op) Fields(c *wire.Codec) {
-	wire.Optional(c, &o.Read)
-	wire.Optional(c, &o.Commit)
-	wire.Slice(c, &o.Events)
-}
-
-// Fields implements wire.Message.
-func (k *Check) Fields(c *wire.Codec) {
-	c.Array(k.Subject[:])
-	wire.Int(c, &k.AsOf)
-}
-
-// Fields implements wire.Message.
-func (r *Read) Fields(c *wire.Codec) {
-	r.Check.Fields(c)
-	wire.Int(c, &r.Version)
-}
-
-// Fields implements wire.Message.
-func (m *Commit) Fields(c *wire.Codec) {
-	wire.Int(c, &m.Began)
-	m.Session.Fields(c)
-	c.Bool(&m.Fenced)
-	m.Key.Fields(c)
-	wire.Slice(c, &m.Checks)
-	wire.Slice(c, &m.Seen)
-	wire.Optional(c, &m.ReadSet)
-	wire.Slice(c, &m.Fetches)
-	wire.Slice(c, &m.Staged)
-	c.Bool(&m.Retires)
-	c.Bool(&m.Divides)
-	c.Bool(&m.Insists)
-	if wire.Int(c, &m.Seat); m.Seat != 0 {
-		wire.Int(c, &m.Follows)
-		wire.Int(c, &m.Convoyed)
-	} else if c.Reading() {
-		m.Follows, m.Convoyed = 0, 0
-	}
-	wire.Int(c, &m.Rules)
-	m.Right.Fields(c)
-	wire.Slice(c, &m.Revokes)
-}
-
 // Fields implements wire.Message.
 func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.RequestIDs) }
 
@@ -172,20 +90,4 @@ func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.RequestIDs) }
 func (s *Staged) Fields(c *wire.Codec) {
 	c.Array(s.Shard[:])
 	wire.Ints(c, &s.Incarnations)
-}
-
-// Fields implements wire.Message.
-func (r *Result) Fields(c *wire.Codec) {
-	wire.Int(c, &r.Status)
-	wire.Int(c, &r.Position)
-	wire.Int(c, &r.Version)
-	wire.Ints(c, &r.Moved)
-	c.Bool(&r.Replaceable)
-	wire.Int(c, &r.Decided)
-	r.Link.Fields(c)
-	if r.Status == Moved {
-		c.Bool(&r.ReadSetMoved)
-	}
-	c.Bytes(&r.Rejection)
-	wire.Int(c, &r.Renamings)
 }

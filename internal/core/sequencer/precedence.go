@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"readgate"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
 )
 
@@ -30,25 +30,25 @@ const (
 type ticket struct {
 	number         uint64
 	renewed, until time.Duration // in log time
-	shards         []readgate.ID
+	shards         []bundle.Tag
 }
 
 // precedence has the tickets. The zero value has none.
 type precedence struct {
 	issued  uint64
-	byKey   map[readgate.ID]*ticket
-	byShard map[readgate.ID][]*ticket
+	byKey   map[bundle.Tag]*ticket
+	byShard map[bundle.Tag][]*ticket
 }
 
 // giveWay sends a commit back that would write ahead of an earlier ticket, and then issues, renews or ends its own.
-func (s *Sequencer) giveWay(op *Op, r *Result) {
-	p, c := &s.precedence, op.Commit
-	if len(p.byKey) == 0 && !c.Insists {
+func (s *Sequencer) giveWay(o *claims, r *Result) {
+	p, c := &s.precedence, &o.commit
+	if len(p.byKey) == 0 && !c.insists {
 		return
 	}
-	own := p.byKey[c.Key.Subject]
+	own := p.byKey[c.key.tag]
 	if r.Status == Placed {
-		if reserved := p.reserved(op, own); reserved != nil {
+		if reserved := p.reserved(o, own); reserved != nil {
 			//sim:probe commit gave way to a ticket
 			*r = Result{Status: Moved, Moved: reserved}
 		}
@@ -56,24 +56,24 @@ func (s *Sequencer) giveWay(op *Op, r *Result) {
 	switch {
 	case r.Status == Placed && own != nil:
 		p.release(own)
-		delete(p.byKey, c.Key.Subject)
-	case r.Status == Moved && c.Insists:
+		delete(p.byKey, c.key.tag)
+	case r.Status == Moved && c.insists:
 		for _, i := range r.Moved {
-			check := c.Checks[i]
-			if written, _ := s.writes.last(check.Subject); written > check.AsOf || p.byShard[check.Subject] != nil {
-				p.reserve(c.Key.Subject, check.Subject, s.header.Time)
+			check := c.checks[i]
+			if s.writes.last(check.tag) > check.asOf || p.byShard[check.tag] != nil {
+				p.reserve(c.key.tag, check.tag, s.header.Time)
 			}
 		}
 	}
 }
 
 // reserved returns the checks of the shards that an operation writes, and that a ticket ahead of its own has.
-func (p *precedence) reserved(op *Op, own *ticket) (checks []int) {
+func (p *precedence) reserved(o *claims, own *ticket) (checks []int) {
 	ahead := func(t *ticket) bool { return own == nil || t.number < own.number }
-	for i := range op.Events {
-		if e := &op.Events[i]; e.Kind == event.KindRevision && slices.ContainsFunc(p.byShard[e.Owner], ahead) {
-			if check := slices.IndexFunc(op.Commit.Checks, func(c Check) bool { return c.Subject == e.Owner }); check >= 0 {
-				checks = append(checks, check)
+	for i := range o.marks {
+		if m := &o.marks[i]; m.kind == event.KindRevision && slices.ContainsFunc(p.byShard[m.owner], ahead) {
+			if j := slices.IndexFunc(o.commit.checks, func(c check) bool { return c.tag == m.owner }); j >= 0 {
+				checks = append(checks, j)
 			}
 		}
 	}
@@ -81,14 +81,14 @@ func (p *precedence) reserved(op *Op, own *ticket) (checks []int) {
 }
 
 // reserve adds a shard to a commit's ticket, as far as there is room.
-func (p *precedence) reserve(key, shard readgate.ID, now time.Duration) {
+func (p *precedence) reserve(key, shard bundle.Tag, now time.Duration) {
 	t := p.byKey[key]
 	if t == nil {
 		if len(p.byKey) >= maxTickets {
 			return
 		}
 		if p.byKey == nil {
-			p.byKey, p.byShard = map[readgate.ID]*ticket{}, map[readgate.ID][]*ticket{}
+			p.byKey, p.byShard = map[bundle.Tag]*ticket{}, map[bundle.Tag][]*ticket{}
 		}
 		p.issued++
 		t = &ticket{number: p.issued, renewed: now}

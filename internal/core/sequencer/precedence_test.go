@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"readgate"
+	"readgate/internal/core/bundle"
 )
 
 func TestASlowCommitGetsALongerLease(t *testing.T) {
 	var p precedence
-	key, board := readgate.ID{1}, readgate.ID{2}
+	key, board := bundle.Tag{Head: 1}, bundle.Tag{Head: 2}
 	for _, step := range []struct {
 		millis          time.Duration
 		comes, reserved bool

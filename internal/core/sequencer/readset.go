@@ -1,11 +1,11 @@
 package sequencer
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 
 	"readgate"
+	"readgate/internal/core/bundle"
 	"readgate/internal/net/wire"
 )
 
@@ -36,7 +36,7 @@ func NewReadSet(since readgate.Position, shards int) *ReadSet {
 
 // Add adds a shard to the claim.
 func (s *ReadSet) Add(shard readgate.ID) {
-	hash, step := s.hashes(shard)
+	hash, step := s.hashes(bundle.TagOf(shard))
 	for range filterProbes {
 		cell, mask := s.bit(hash)
 		*cell |= mask
@@ -44,7 +44,7 @@ func (s *ReadSet) Add(shard readgate.ID) {
 	}
 }
 
-func (s *ReadSet) mayHave(shard readgate.ID) bool {
+func (s *ReadSet) mayHave(shard bundle.Tag) bool {
 	hash, step := s.hashes(shard)
 	for range filterProbes {
 		if cell, mask := s.bit(hash); *cell&mask == 0 {
@@ -55,9 +55,9 @@ func (s *ReadSet) mayHave(shard readgate.ID) bool {
 	return true
 }
 
-func (s *ReadSet) hashes(shard readgate.ID) (first, step uint64) {
+func (s *ReadSet) hashes(shard bundle.Tag) (first, step uint64) {
 	odd := s.seed | 1
-	return binary.LittleEndian.Uint64(shard[:8]) * odd, binary.LittleEndian.Uint64(shard[8:]) * odd
+	return shard.Head * odd, (bits.RotateLeft64(shard.Head, 32) ^ uint64(shard.Tail)) * odd
 }
 
 func (s *ReadSet) bit(hash uint64) (cell *byte, mask byte) {

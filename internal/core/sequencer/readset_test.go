@@ -6,17 +6,16 @@ import (
 
 	"readgate"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 func openSequencer(size int) *Sequencer {
-	s := New(0, NewWindow(size, 0), nil, size)
+	s := New(0, NewWindows(size, 0), event.SentSets{})
 	s.Open(event.Header{}, threeNodes())
 	return s
 }
 
-func writeShard(s *Sequencer, n int) {
-	s.Order(&Op{Events: []event.Event{event.New(event.KindRevision, id(n), &event.Revision{Shard: fmt.Sprint(n), Session: "writer"})}})
+func writeShard(t testing.TB, s *Sequencer, n int) {
+	orderOne(t, s, &Op{Events: []event.Event{event.New(event.KindRevision, id(n), &event.Revision{Shard: fmt.Sprint(n), Session: "writer"})}})
 }
 
 func claimOf(s *Sequencer, since readgate.Position, shards int) *Op {
@@ -30,17 +29,17 @@ func claimOf(s *Sequencer, since readgate.Position, shards int) *Op {
 
 func TestReadSetIsSentBackOnlyIfItWasWrittenSince(t *testing.T) {
 	const shards = 300
-	s := openSequencer(1 << 14)
+	s := openSequencer(1 << 18)
 	for n := range shards { // these come to cross the ends of blocks
 		before := s.Position()
-		writeShard(s, n)
+		writeShard(t, s, n)
 		for other := range 7 {
-			writeShard(s, shards+7*n+other)
+			writeShard(t, s, shards+7*n+other)
 		}
-		if r := s.Order(claimOf(s, before, shards)); r.Status != Moved || !r.ReadSetMoved {
+		if r := orderOne(t, s, claimOf(s, before, shards)); r.Status != Moved || !r.ReadSetMoved {
 			t.Fatalf("the write of shard %d was missed: %+v", n, r)
 		}
-		if r := s.Order(claimOf(s, before+1, shards)); r.Status != Placed {
+		if r := orderOne(t, s, claimOf(s, before+1, shards)); r.Status != Placed {
 			t.Fatalf("after the write of shard %d: %+v", n, r)
 		}
 	}
@@ -49,9 +48,9 @@ func TestReadSetIsSentBackOnlyIfItWasWrittenSince(t *testing.T) {
 func TestReadSetOlderThanTheListIsSentBack(t *testing.T) {
 	s := openSequencer(2)
 	for n := range 3 * writesPerBlock {
-		writeShard(s, n)
+		writeShard(t, s, n)
 	}
-	if r := s.Order(claimOf(s, 0, 1)); !r.ReadSetMoved {
+	if r := orderOne(t, s, claimOf(s, 0, 1)); !r.ReadSetMoved {
 		t.Errorf("%+v", r)
 	}
 }
@@ -61,7 +60,7 @@ func BenchmarkLargeReadSet(b *testing.B) {
 	const shards, written = 7000, 500_000
 	s := openSequencer(1 << 20)
 	for n := range written {
-		writeShard(s, shards+n)
+		writeShard(b, s, shards+n)
 	}
 	listed := &Op{Commit: &Commit{Fenced: true, Key: Check{AsOf: s.Position()}}}
 	for n := range shards {
@@ -73,16 +72,13 @@ func BenchmarkLargeReadSet(b *testing.B) {
 	}
 	for name, op := range ops {
 		b.Run(name, func(b *testing.B) {
-			encoded := wire.Marshal(op)
-			var d Decoded
+			ops := splitOf(op)
 			for b.Loop() {
-				d.Decode(encoded)
-				s.Expect(&d)
-				if r := s.Order(d.Op(0)); r.Status != Placed {
+				if r := resultsOf(b, ops, s.Order(ops, false))[0]; r.Status != Placed {
 					b.Fatal(r)
 				}
 			}
-			b.ReportMetric(float64(len(encoded)), "bytes/op")
+			b.ReportMetric(float64(len(ops.Claims)), "bytes/op")
 		})
 	}
 }

@@ -1,30 +1,31 @@
 package sequencer
 
 import (
-	"cmp"
-	"slices"
+	"sort"
 
 	"readgate"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 // recentWrites lists the latest writes of shards in their order, with who made each.
 // Its invariant: it has every one after the horizon.
 type recentWrites struct {
-	blocks    []*writeBlock // oldest first, and none is empty
+	blocks    []writeBlock // oldest first, and none is empty
 	maxBlocks int
 	horizon   readgate.Position
+	needless  readgate.Position // as in a window
 }
 
 // A writeBlock is some consecutive writes. Blocks are used again, so a full list allocates nothing.
 type writeBlock struct {
-	writes []recentWrite
-	names  []byte
+	first, last readgate.Position
+	writes      []recentWrite
+	names       []byte
 }
 
 type recentWrite struct {
-	shard readgate.ID
+	shard bundle.Tag
 	at    readgate.Position
 	names int // where the names of its shard and its session begin
 }
@@ -38,42 +39,50 @@ func newRecentWrites(size int, horizon readgate.Position) recentWrites {
 	return recentWrites{maxBlocks: max(2, size/writesPerBlock), horizon: horizon}
 }
 
-func (b *writeBlock) last() readgate.Position { return b.writes[len(b.writes)-1].at }
+// after returns the index of its first write after a position, which is before its last. Writes come at about even distances, so a
+// guess is close, where a binary search would wait for memory seven times.
+func (b *writeBlock) after(position readgate.Position) int {
+	if position < b.first {
+		return 0
+	}
+	i := int(float64(len(b.writes)-1) * float64(position-b.first) / float64(b.last-b.first))
+	for i > 0 && b.writes[i-1].at > position {
+		i--
+	}
+	for b.writes[i].at <= position {
+		i++
+	}
+	return i
+}
 
 func (b *writeBlock) full() bool {
 	return len(b.writes) == writesPerBlock || len(b.names) >= nameBytesPerBlock
 }
 
-// add notes an event of KindRevision.
-func (r *recentWrites) add(e *event.Event) {
+// add notes a revision.
+func (r *recentWrites) add(m *mark, at readgate.Position) {
 	if len(r.blocks) == 0 || r.blocks[len(r.blocks)-1].full() {
-		r.blocks = append(r.blocks, r.emptyBlock())
+		r.blocks = append(r.blocks, r.emptyBlock(at))
 	}
-	b := r.blocks[len(r.blocks)-1]
-	b.writes = append(b.writes, recentWrite{e.Owner, e.Position, len(b.names)})
-	shard, session := event.RevisionNames(e.Body)
-	names := wire.Writer(b.names)
-	names.Bytes(&shard)
-	names.Bytes(&session)
-	b.names = names.Buffer()
+	b := &r.blocks[len(r.blocks)-1]
+	b.last = at
+	b.writes, b.names = append(b.writes, recentWrite{m.owner, at, len(b.names)}), append(b.names, m.names...)
 }
 
-func (r *recentWrites) emptyBlock() *writeBlock {
-	if len(r.blocks) < r.maxBlocks {
-		return &writeBlock{writes: make([]recentWrite, 0, writesPerBlock)}
+func (r *recentWrites) emptyBlock(first readgate.Position) writeBlock {
+	if len(r.blocks) < 2 || len(r.blocks) < r.maxBlocks && r.blocks[0].last > r.needless {
+		return writeBlock{first: first, writes: make([]recentWrite, 0, writesPerBlock)}
 	}
 	b := r.blocks[0]
-	r.horizon, r.blocks = b.last(), slices.Delete(r.blocks, 0, 1)
-	b.writes, b.names = b.writes[:0], b.names[:0]
-	return b
+	r.horizon, r.blocks = max(r.horizon, b.last), r.blocks[1:]
+	return writeBlock{first: first, writes: b.writes[:0], names: b.names[:0]}
 }
 
 // after calls visit for the listed writes after a position, in order, until it returns false.
 func (r *recentWrites) after(position readgate.Position, visit func(*writeBlock, *recentWrite) bool) {
-	first, _ := slices.BinarySearchFunc(r.blocks, position+1, func(b *writeBlock, at readgate.Position) int { return cmp.Compare(b.last(), at) })
-	for _, b := range r.blocks[first:] {
-		i, _ := slices.BinarySearchFunc(b.writes, position+1, func(w recentWrite, at readgate.Position) int { return cmp.Compare(w.at, at) })
-		for ; i < len(b.writes); i++ {
+	for n := sort.Search(len(r.blocks), func(n int) bool { return r.blocks[n].last > position }); n < len(r.blocks); n++ {
+		b := &r.blocks[n]
+		for i := b.after(position); i < len(b.writes); i++ {
 			if !visit(b, &b.writes[i]) {
 				return
 			}
@@ -81,15 +90,13 @@ func (r *recentWrites) after(position readgate.Position, visit func(*writeBlock,
 	}
 }
 
-// names returns the name of a shard and of the session that made one of its versions, if that is listed.
-func (r *recentWrites) names(id readgate.ID, version readgate.Position) (shard, session string, found bool) {
+// names returns those of a shard and of the session that made one of its versions, as in a mark, or nil if that is not listed.
+func (r *recentWrites) names(shard bundle.Tag, version readgate.Position) (names []byte) {
 	r.after(version-1, func(b *writeBlock, w *recentWrite) bool {
-		if found = w.shard == id && w.at == version; found {
-			names := wire.Reader(b.names[w.names:])
-			names.String(&shard)
-			names.String(&session)
+		if w.shard == shard && w.at == version {
+			names = event.RevisionNames(b.names[w.names:])
 		}
-		return !found && w.at == version
+		return names == nil && w.at == version
 	})
-	return shard, session, found
+	return names
 }

@@ -8,7 +8,7 @@ import (
 // A change may wait in a node, or in the network, for longer than the token that allowed it lasts.
 // Only the sequencer knows what comes before the change in the order, so it has the last word on the token.
 
-// revokedSize is how many revocations the sequencer is sure to remember.
+// revokedSize is how many revocations the sequencer remembers.
 const revokedSize = 1 << 12
 
 // A Right claims that a token, its Subject, was in force at a position. With an AsOf of 0 it claims nothing.
@@ -33,9 +33,8 @@ func (s *Sequencer) Allows(r Right, wallMillis int64) Result {
 	case r.AsOf == 0:
 	case r.ExpiresMillis != 0 && wallMillis >= r.ExpiresMillis:
 		return Result{Status: Lapsed}
-	case !s.revoked.proves(r.Check):
-		revoked, _ := s.revoked.last(r.Subject)
-		return Result{Status: Doubted, Version: max(revoked, s.revoked.horizon)}
+	case !s.revoked.proves(r.tagged()):
+		return Result{Status: Doubted, Version: max(s.revoked.last(r.tagged().tag), s.revoked.horizon)}
 	}
 	return Result{}
 }

@@ -9,11 +9,11 @@ import (
 
 func TestACommitIsPlacedOnlyWhileItsTokenLasts(t *testing.T) {
 	const termBegan, wallMillis = 100, 5000
-	s := New(termBegan, NewWindow(4, termBegan), nil, 4)
+	s := New(termBegan, NewWindows(4, termBegan), event.SentSets{})
 	s.Open(event.Header{WallMillis: wallMillis}, threeNodes())
 	order := func(c Commit) Result {
 		c.Fenced, c.Key.AsOf = true, s.Position()
-		return s.Order(&Op{Commit: &c, Events: []event.Event{{Kind: event.KindDecision}}})
+		return orderOne(t, s, &Op{Commit: &c, Events: []event.Event{{Kind: event.KindDecision}}})
 	}
 	revoked := order(Commit{Revokes: []Token{Token(id(1))}}).Position
 	for name, c := range map[string]struct {

@@ -1,12 +1,15 @@
 // Package sequencer gives operations their positions in the one total order.
 //
-// It is a pure function from operations to results and a batch of events: it
+// It is a pure function from operations to results and an entry of the log: it
 // has no network, disk or clock. Checking a commit and placing it are one step,
 // so nothing can come between them.
 //
 // It keeps no table of versions, only bounded windows of recent activity. A
 // gateway brings claims of the form "unchanged since position p". What a window
 // cannot prove goes back to the gateway for a newer p, and never through.
+//
+// It decides by claims alone, and reads no event. A gateway splits each operation (see Split),
+// and package bundle later joins the payload with the sequencer's ruling.
 //
 // Only the Raft leader runs it, ahead of the log. That is sound because a leader
 // starts from the end of the committed log, its entries commit in order or not
@@ -19,20 +22,16 @@ import (
 	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 // A Sequencer serves one leader for one term.
 type Sequencer struct {
-	writes   *Window // shards and folders
-	keys     *Window
-	revoked  *Window // tokens
-	sessions *window[past]
-	recent   recentWrites
-	// pruned has each partition's last prune in this term.
-	pruned   [cluster.MaxPartitions]readgate.Position
+	*Windows
+	keys     *plainWindow
+	revoked  *plainWindow // tokens
 	position readgate.Position
 	// news is what sentSets has that the log does not.
 	sentSets, news event.SentSets
@@ -40,23 +39,24 @@ type Sequencer struct {
 	lastSeat       seat
 
 	// The open batch.
-	header  event.Header
-	cluster *cluster.Map
-	events  wire.Codec
+	header     event.Header
+	cluster    *cluster.Map
+	partitions int
+	entry      bundle.Writer
 
-	// Expect reuses the first, and sets the second so that the compiler keeps its loads.
-	expected []*readgate.Position
-	loaded   readgate.Position
+	// These are memory that is used again.
+	chunk   [chunkOps]claims
+	payload bundle.Payload
+	moved   []int
+	stale   []byte
 }
 
-// New returns a sequencer that goes on from a position. It takes over writes,
-// which must have seen every write up to there; see Observe.
-func New(position readgate.Position, writes *Window, sentSets event.SentSets, activitySize int) *Sequencer {
-	assert.That(writes.youngEnd <= position, "a new leader's window has no write from beyond the log")
+// New returns a sequencer that goes on from a position. It takes over windows that have observed every entry up to there.
+func New(position readgate.Position, windows *Windows, sentSets event.SentSets) *Sequencer {
+	assert.That(max(windows.writes.latest, windows.sessions.latest) <= position, "a new leader's windows have nothing from beyond the log")
 	return &Sequencer{
-		writes: writes, keys: NewWindow(activitySize, position), sessions: newWindow[past](activitySize, position),
-		recent: newRecentWrites(activitySize/2, position), position: position, sentSets: slices.Clone(sentSets),
-		revoked: NewWindow(revokedSize, position),
+		Windows: windows, keys: newWindow[struct{}](max(2, windows.size/activityShare), windows.sessions.horizon), revoked: newWindow[struct{}](revokedSize, position),
+		position: position, sentSets: sentSets.Clone(),
 	}
 }
 
@@ -68,15 +68,7 @@ func (s *Sequencer) Hear(l event.SentSet) {
 }
 
 // HasNews reports whether the next batch has something to say, even with no operations.
-func (s *Sequencer) HasNews() bool { return len(s.news) > 0 }
-
-// Observe adds a committed event to a window of writes. Followers keep one, so
-// that a new leader need not send every check back.
-func Observe(writes *Window, e *event.Event) {
-	if e.Kind == event.KindRevision || e.Kind == event.KindTouch {
-		writes.Write(e.Owner, e.Position)
-	}
-}
+func (s *Sequencer) HasNews() bool { return s.news.Len() > 0 }
 
 // Position returns the last position given out.
 func (s *Sequencer) Position() readgate.Position { return s.position }
@@ -89,102 +81,94 @@ func (s *Sequencer) Open(header event.Header, m *cluster.Map) {
 	assert.That(header.Time >= s.header.Time, "log time never goes back")
 	header.MaxReads, header.Restored = m.Settings.MaxReads, m.Settings.Restored
 	s.position = max(s.position, m.Settings.Floor)
-	s.header, s.cluster, s.events = header, m, wire.Writer(s.events.Buffer()[:0])
+	s.header, s.cluster, s.partitions = header, m, len(m.Partitions)
 	s.precedence.expire(header.Time)
-	for i := range s.news {
-		e := event.New(event.KindSentSet, readgate.ID{}, &s.news[i])
-		e.Fields(&s.events)
-	}
-	s.news = s.news[:0]
+	s.age(header.Time)
+	s.keys.needless = s.aged
+	s.entry.Open(s.partitions, s.news.List())
+	s.news = event.SentSets{}
 }
 
-// Bytes returns the size of the open batch's events.
-func (s *Sequencer) Bytes() int { return len(s.events.Buffer()) }
+// Bytes returns the size of the open batch's bundles.
+func (s *Sequencer) Bytes() int { return s.entry.Bytes() }
 
-// Close ends the batch and returns its encoding.
+// Close ends the batch and returns its entry.
 func (s *Sequencer) Close() []byte {
 	s.header.Position = s.position
-	return append(wire.Marshal(&s.header), s.events.Buffer()...)
+	return s.entry.Close(s.header)
 }
 
-// Order decides one operation and, if it passes, adds its events to the batch.
-func (s *Sequencer) Order(op *Op) Result {
-	var r Result
-	switch {
-	case op.Read != nil:
-		r = s.read(op.Read)
-	case op.Commit != nil:
-		s.advanceClaim(op.Commit)
-		r = s.check(op.Commit)
+// decide checks one operation's claims and, if they hold, gives it the next position.
+func (s *Sequencer) decide(o *claims, r *Result) (ruling bundle.Ruling) {
+	switch c := &o.commit; {
+	case o.reads:
+		if r.Version = s.writes.last(o.read.tag); r.Version == 0 && o.read.asOf < s.writes.horizon {
+			//sim:probe read older than the window
+			r.Status = Moved
+		}
+	case o.commits:
+		s.advanceClaim(c)
+		*r = s.check(c)
 		if len(r.Moved) > 0 && r.Status == Moved {
-			if rejection := s.reject(op, r.Moved); rejection != nil {
-				r = Result{Rejection: rejection}
+			if stale := s.reject(o, r.Moved); stale != nil {
+				*r = Result{stale: stale}
 			}
 		}
-		if op.Commit.Follows == 0 {
-			s.giveWay(op, &r)
+		if c.follows == 0 {
+			s.giveWay(o, r)
 		}
-		if op.Commit.Seat != 0 {
-			s.admitToConvoy(op, &r)
+		if c.seat != 0 {
+			ruling.Base = s.admitToConvoy(o, r)
 		}
 	}
-	if r.Status == Placed && len(op.Events) > 0 {
-		s.place(op, &r)
+	if r.Status == Placed && len(o.marks) > 0 {
+		s.place(o, r)
+		ruling.Placed, ruling.Version, ruling.Stale = true, r.Version, r.stale
 	}
-	r.Position, r.Renamings = s.position, s.cluster.Settings.Rules.Naming.Changes
-	return r
+	return ruling
 }
 
-func (s *Sequencer) read(r *Read) Result {
-	if version, ok := s.writes.last(r.Subject); ok {
-		return Result{Version: version}
-	}
-	if r.AsOf < s.writes.horizon {
-		//sim:probe read older than the window
-		return Result{Status: Moved}
-	}
-	return Result{Version: r.Version}
-}
-
-func (s *Sequencer) check(c *Commit) Result {
-	if s.header.Time-c.Began > timing.CommitLifetime {
+// check tests a commit's evidence. The result's list is good until the next call.
+func (s *Sequencer) check(c *evidence) Result {
+	if s.header.Time-c.began > timing.CommitLifetime {
 		return Result{Status: Expired}
 	}
 	// The view must hold all that the session was told before the commit arrived.
 	// It must also show every failed fetch that it rests on, since sent sets account for those too.
 	//sim:plant unchecked-view true
-	complete := c.Fenced || c.Session.AsOf >= s.header.Barrier || s.undisturbed(c.Session)
+	complete := c.fenced || c.session.asOf >= s.header.Barrier || s.undisturbed(c.session)
+	p := s.pastOf(c.session.tag)
 	//sim:plant unchecked-key false 3
-	if !complete || s.pastOf(c.Session.Subject).failed > c.Key.AsOf || !s.keys.proves(c.Key) || s.missesSetback(c) {
+	if !complete || p.failed > c.key.asOf || !s.keys.proves(check{shared(c.key.tag), c.key.asOf}) || s.missesSetback(c, &p) {
 		return Result{Status: Behind}
 	}
 	// This comes after that, because a gateway takes any status but Behind to vouch for its view.
-	if c.Rules != 0 && c.Rules != Under(&s.cluster.Settings.Rules) {
+	if c.rules != 0 && c.rules != Under(&s.cluster.Settings.Rules) {
 		return Result{Status: Outdated}
 	}
-	if r := s.Allows(c.Right, s.header.WallMillis); r.Status != Placed {
+	if r := s.Allows(c.right, s.header.WallMillis); r.Status != Placed {
 		return r
 	}
-	var moved []int
-	for i, check := range c.Checks {
+	s.moved = s.moved[:0]
+	for i, check := range c.checks {
 		if !s.writes.proves(check) {
-			moved = append(moved, i)
+			s.moved = append(s.moved, i)
 		}
 	}
-	readSetMoved := c.ReadSet != nil && !s.recent.proves(c.ReadSet)
-	if moved != nil || readSetMoved {
-		return Result{Status: Moved, Moved: moved, ReadSetMoved: readSetMoved}
+	readSetMoved := c.readSet != nil && !s.recent.proves(c.readSet)
+	if len(s.moved) > 0 || readSetMoved {
+		return Result{Status: Moved, Moved: s.moved, ReadSetMoved: readSetMoved}
 	}
-	for i, fetch := range c.Fetches {
+	for i, fetch := range c.fetches {
 		//sim:plant unannounced-fetch skip if len(fetch.RequestIDs) > 0
 		if !slices.ContainsFunc(fetch.RequestIDs, s.sentSets.Has) {
-			moved = append(moved, i)
+			s.moved = append(s.moved, i)
 		}
 	}
-	if moved != nil {
-		return Result{Status: Unheard, Moved: moved}
+	if len(s.moved) > 0 {
+		return Result{Status: Unheard, Moved: s.moved}
 	}
-	for _, staged := range c.Staged {
+	for _, staged := range c.staged {
 		if !s.cluster.Quorum(s.cluster.PartitionOf(staged.Shard), staged.Incarnations) {
 			return Result{Status: Restage}
 		}
@@ -192,63 +176,23 @@ func (s *Sequencer) check(c *Commit) Result {
 	return Result{}
 }
 
-// undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
-func (s *Sequencer) undisturbed(session Check) bool {
-	return s.pastOf(session.Subject).active <= session.AsOf && s.pruned[s.cluster.PartitionOf(session.Subject)] <= session.AsOf
-}
-
 // place gives an operation's events the next position, and adds to its result what their session's past shows.
-func (s *Sequencer) place(op *Op, r *Result) {
+func (s *Sequencer) place(o *claims, r *Result) {
 	s.position++
-	if c := op.Commit; c != nil {
-		s.keys.Write(c.Key.Subject, s.position)
-		p := s.amend(c.Session.Subject)
-		// A decision since the commit's view may have marked reads that it does not retire.
-		p.emptied, p.decided = c.Retires && p.decided <= c.Session.AsOf, s.position
-		if c.Divides {
-			p.failed = s.position
-		}
-		for _, token := range c.Revokes {
-			s.revoked.Write(readgate.ID(token), s.position)
+	if c := &o.commit; o.commits {
+		s.keys.write(shared(c.key.tag), s.position, struct{}{})
+		for _, token := range c.revokes {
+			s.revoked.write(bundle.TagOf(readgate.ID(token)), s.position, struct{}{})
 		}
 	}
-	for i := range op.Events {
-		e := &op.Events[i]
-		e.Partition, e.Position, e.Version = s.cluster.PartitionOf(e.Owner), s.position, r.Version
-		e.Fields(&s.events)
-		switch {
-		case e.Kind.OfSession():
-			s.placeInSession(e, r)
-		case e.Kind == event.KindRevision:
-			Observe(s.writes, e)
-			s.recent.add(e)
-		case e.Kind == event.KindPrune:
-			s.pruned[e.Partition] = s.position
-		default:
-			Observe(s.writes, e)
+	for i := range o.marks {
+		m := &o.marks[i]
+		if m.kind.OfSession() {
+			s.placeInSession(o, m, r)
+			continue
 		}
-	}
-}
-
-func (s *Sequencer) placeInSession(e *event.Event, r *Result) {
-	p := s.amend(e.Owner)
-	r.Link = s.link(p, e)
-	switch e.Kind {
-	case event.KindRead:
-		p.active, r.Replaceable, r.Decided = s.position, !p.emptied, p.decided
-	case event.KindDelivered:
-		// A view that misses this shows the read as unsettled, and the gateway
-		// waits for it where it matters.
-	case event.KindWithdrawn:
-		p.failed = s.position
-	case event.KindCancel:
-		p.failed, p.decided = s.position, s.position
-	case event.KindBroken:
-		s.noteSetback(p, e)
-	case event.KindLate:
-		p.active = s.position
-		s.noteSetback(p, e)
-	default:
-		p.active = s.position
+		if s.placeOutsideSessions(m, s.position, m.owner.Partition(s.partitions)); m.kind.Writes() {
+			s.entry.Wrote(m.owner, s.position)
+		}
 	}
 }

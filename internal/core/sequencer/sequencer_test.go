@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
 func id(n int) readgate.ID { return readgate.ShardID(fmt.Sprint(n)) }
@@ -26,10 +24,10 @@ func threeNodes() *cluster.Map {
 
 // Whatever its size, and across changes of leader, the sequencer passes no claim
 // that a full table of versions refutes. It passes every true one that is recent.
-func TestSequencerAgreesWithAFullTable(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+func TestSequencerAgreesWithAFullTable(outer *testing.T) {
+	rapid.Check(outer, func(t *rapid.T) {
 		size := rapid.IntRange(1, 6).Draw(t, "size")
-		s, follower := New(0, NewWindow(size, 0), nil, size), NewWindow(size, 0)
+		s, follower := New(0, NewWindows(size, 0), event.SentSets{}), NewWindows(size, 0)
 		s.Open(event.Header{}, threeNodes())
 		type write struct {
 			shard readgate.ID
@@ -57,7 +55,7 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"read": func(t *rapid.T) {
 				claim := claims.Draw(t, "claim")
-				r := s.Order(&Op{Read: &Read{claim, version(claim.Subject, claim.AsOf)}})
+				r := orderOne(outer, s, &Op{Read: &Read{claim, version(claim.Subject, claim.AsOf)}})
 				if r.Status == Placed && r.Version != version(claim.Subject, r.Position) || r.Status != Placed && recent(claim.AsOf) {
 					t.Fatalf("%+v", r)
 				}
@@ -68,7 +66,7 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 				for _, shard := range rapid.SliceOfNDistinct(shards, 1, 3, rapid.ID).Draw(t, "writes") {
 					op.Events = append(op.Events, event.Event{Kind: event.KindRevision, Owner: shard})
 				}
-				r := s.Order(op)
+				r := orderOne(outer, s, op)
 				for i, claim := range op.Commit.Checks {
 					holds, sentBack := version(claim.Subject, before) <= claim.AsOf, slices.Contains(r.Moved, i)
 					if !holds && !sentBack || holds && sentBack && recent(claim.AsOf) {
@@ -84,16 +82,16 @@ func TestSequencerAgreesWithAFullTable(t *testing.T) {
 				}
 			},
 			"change of leader": func(*rapid.T) {
-				for batch := event.Open(s.Close()); batch.Next(); {
-					Observe(follower, &batch.Event)
+				if err := follower.Observe(opened(outer, s.Close())); err != nil {
+					t.Fatal(err)
 				}
 				at := s.Position()
-				s, known = New(at, follower, nil, size), followerKnown
-				follower, followerKnown = NewWindow(size, at), at
+				s, known = New(at, follower, event.SentSets{}), followerKnown
+				follower, followerKnown = NewWindows(size, at), at
 				s.Open(event.Header{}, threeNodes())
 			},
 			"": func(t *rapid.T) {
-				if held := s.writes.young.used + s.writes.old.used; held > 2*size {
+				if held := s.writes.slots(); held > 2*size {
 					t.Fatalf("the window holds %d", held)
 				}
 			},
@@ -156,65 +154,24 @@ func TestCommitIsPlacedOnlyOnCompleteEvidence(t *testing.T) {
 		"or on one node, twice":               {nil, 100, staged(10, 10), Restage},
 		"or in an earlier life of one":        {nil, 100, staged(10, 2), Restage},
 	} {
-		s := New(100, NewWindow(8, 100), event.SentSets{sentSet(10)}, 8)
+		var logged event.SentSets
+		logged.Add(sentSet(10))
+		s := New(100, NewWindows(8, 100), logged)
 		s.Hear(sentSet(20))
 		s.Open(event.Header{Barrier: c.barrier}, threeNodes())
 		for _, op := range c.earlier {
-			s.Order(op)
+			orderOne(t, s, op)
 		}
 		commit := &Commit{Session: Check{session, 100}, Key: Check{key, 100}}
 		if c.change != nil {
 			c.change(commit)
 		}
 		op, before := &Op{Commit: commit, Events: []event.Event{{Kind: event.KindDecision, Owner: session}}}, s.Bytes()
-		if got := s.Order(op).Status; got != c.want || (got == Placed) != (s.Bytes() > before) {
+		if got := orderOne(t, s, op).Status; got != c.want || (got == Placed) != (s.Bytes() > before) {
 			t.Errorf("%s: got status %d, want %d", name, got, c.want)
 		}
-		if s.Order(op).Status == Placed {
+		if orderOne(t, s, op).Status == Placed {
 			t.Errorf("%s: it was placed when sent again", name)
 		}
 	}
-}
-
-// BenchmarkTenReadCommits decodes, checks and places commits that each rest on ten
-// of 200,000 shards and write a 300-byte delta, with windows of the default size.
-func BenchmarkTenReadCommits(b *testing.B) {
-	const shards, windowSize, batchOps = 200_000, 268_000, 64
-	random := rand.New(rand.NewPCG(1, 2))
-	shard := func() readgate.ID { return id(random.IntN(shards)) }
-	// The encodings are used over and over, so their claims are dated far ahead.
-	const current = 1 << 34
-	submissions := make([][]byte, 1<<10)
-	for i := range batchOps * len(submissions) {
-		session := readgate.SessionID(fmt.Sprint(i % 5000))
-		op := Op{
-			Commit: &Commit{Session: Check{session, current}, Key: Check{readgate.KeyID(session, fmt.Sprint(i)), current}},
-			Events: []event.Event{
-				{Kind: event.KindRevision, Owner: shard(), Body: make([]byte, 380)},
-				{Kind: event.KindDecision, Owner: session, Body: make([]byte, 80)},
-			},
-		}
-		for range 10 {
-			op.Commit.Checks = append(op.Commit.Checks, Check{shard(), current})
-		}
-		submissions[i/batchOps] = wire.Append(submissions[i/batchOps], &op)
-	}
-	writes := NewWindow(windowSize, 0)
-	for i := range shards {
-		writes.Write(id(i), 1)
-	}
-	s, m := New(1, writes, nil, windowSize/32), threeNodes()
-	var decoded Decoded
-	for n := 0; b.Loop(); n++ {
-		s.Open(event.Header{}, m)
-		decoded.Decode(submissions[n%len(submissions)])
-		s.Expect(&decoded)
-		for i := range decoded.Len() {
-			if s.Order(decoded.Op(i)).Status != Placed {
-				b.Fatal("a commit was not placed")
-			}
-		}
-		s.Close()
-	}
-	b.ReportMetric(float64(s.Position()-1)/b.Elapsed().Seconds(), "commits/s")
 }

@@ -1,17 +1,16 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
-	"strconv"
 
 	"readgate"
+	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
-	"readgate/internal/net/wire"
 )
 
-// A past is what the sequencer knows of a session. Each position is one after which the session
-// has had no event of some sort. It is that of the last such event, or else the window's horizon
-// when the session entered it. With its slot it fills one line of the processor's cache.
+// A past is what the sequencer knows of a session. Each position is one after which the session has had no
+// event of some sort. It is that of the last such event, or a later one, such as the horizon when the session entered the window.
 type past struct {
 	// active is for the events that a commit's view must have.
 	active readgate.Position
@@ -26,52 +25,104 @@ type past struct {
 	linked readgate.Position
 }
 
-// unknownPast returns the past of a session that the window does not have.
-func (s *Sequencer) unknownPast() past {
-	horizon := s.sessions.horizon
-	return past{active: horizon, failed: horizon, decided: horizon, linked: horizon}
+// A pastNote is a past in its slot, whose position is linked. The two fill half a line of the processor's cache.
+type pastNote struct {
+	// These say how much earlier each is, at least.
+	active, failed, decided uint32
+	emptied                 bool
 }
 
-func (s *Sequencer) pastOf(session readgate.ID) past {
-	if slot := s.sessions.get(session); slot != nil {
-		return slot.note
+// pastOf returns a session's past.
+func (w *Windows) pastOf(session bundle.Tag) past {
+	s := w.sessions.after(shared(session), 0)
+	if s == nil {
+		horizon := w.sessions.horizon
+		return past{active: horizon, failed: horizon, decided: horizon, linked: horizon}
 	}
-	return s.unknownPast()
+	at, n := s.at(), &s.note
+	return past{at - readgate.Position(n.active), at - readgate.Position(n.failed), at - readgate.Position(n.decided), n.emptied, true, at}
+}
+
+// setPast stores a session's past as of its latest event.
+func (w *Windows) setPast(session bundle.Tag, p *past, at readgate.Position) {
+	ago := func(then readgate.Position) uint32 { return uint32(min(at-then, math.MaxUint32)) }
+	w.sessions.write(shared(session), at, pastNote{ago(p.active), ago(p.failed), ago(p.decided), p.emptied})
+}
+
+// shared returns the tag under which a session or a key is kept. Two that share one see each other's
+// activity, which sends commits back needlessly. The simulation makes that common.
+func shared(tag bundle.Tag) bundle.Tag { return tag.Short() }
+
+// undisturbed reports whether a session is sure to have had no event, and not to have been pruned.
+func (s *Sequencer) undisturbed(session check) bool {
+	return s.pastOf(session.tag).active <= session.asOf && s.pruned[session.tag.Partition(s.partitions)] <= session.asOf
+}
+
+// A Link ties a session's event to the one before it. A gateway that knows the session up to
+// Previous, and then applies this event, has missed nothing. See package views.
+type Link struct {
+	// Previous is a position after which the session had no other event, and was not pruned.
+	Previous readgate.Position
+	// Recent is set if the window had an earlier event of the session. It is only a hint.
+	Recent bool
+}
+
+// SessionHorizon returns the oldest position from which a view of an idle session can be confirmed.
+func (s *Sequencer) SessionHorizon() readgate.Position {
+	return max(s.keys.horizon, s.sessions.horizon)
+}
+
+// placeInSession takes an operation's event of a session, and adds to its result what that session's past shows.
+func (s *Sequencer) placeInSession(o *claims, m *mark, r *Result) {
+	p, at := s.pastOf(m.owner), s.position
+	r.Link = Link{p.linked, p.recent}
+	//sim:plant kept-view-outlives-prune skip
+	r.Link.Previous = max(p.linked, s.pruned[m.owner.Partition(s.partitions)])
+	if c := &o.commit; o.commits {
+		// A decision since the commit's view may have marked reads that it does not retire.
+		p.emptied, p.decided = c.retires && p.decided <= c.session.asOf, at
+		if c.divides {
+			p.failed = at
+		}
+	}
+	switch m.kind {
+	case event.KindRead:
+		p.active, r.Replaceable, r.Decided = at, !p.emptied, p.decided
+	case event.KindDelivered:
+		// A view that misses this shows the read as unsettled, and the gateway
+		// waits for it where it matters.
+	case event.KindWithdrawn:
+		p.failed = at
+	case event.KindCancel:
+		p.failed, p.decided = at, at
+	case event.KindBroken:
+		if s.noteSetback(m); m.takesBack { // a view may have it as delivered, and so make no claim
+			p.failed, p.decided, p.emptied = at, at, false
+		}
+	case event.KindLate:
+		p.active = at
+		s.noteSetback(m)
+	default:
+		p.active = at
+	}
+	s.setPast(m.owner, &p, at)
 }
 
 // An answer that breaks or is late matters only to a commit that rests on that very fetch. The
 // others must not be sent back for it, or a session's downloads could keep them from ever being decided.
 
-// fetchID stands for a fetch in the window of keys.
-func fetchID(session readgate.ID, fetch event.RequestID) readgate.ID {
-	return readgate.KeyID(session, "\x00"+strconv.FormatUint(uint64(fetch), 36))
+// fetchTag stands for a fetch in the window of keys.
+func fetchTag(session bundle.Tag, fetch event.RequestID) bundle.Tag {
+	return shared(bundle.Tag{Head: session.Head ^ uint64(fetch)*0x9e3779b97f4a7c15})
 }
 
 // noteSetback takes an event which says that an answer broke or was late.
-func (s *Sequencer) noteSetback(p *past, e *event.Event) {
-	var receipt event.Receipt
-	if wire.Unmarshal(e.Body, &receipt) == nil {
-		s.keys.Write(fetchID(e.Owner, receipt.RequestID), s.position)
-	}
-	if e.Kind == event.KindBroken && receipt.Again != nil { // a view may have it as delivered, and so make no claim
-		p.failed, p.decided, p.emptied = s.position, s.position, false
-	}
+func (s *Sequencer) noteSetback(m *mark) {
+	s.keys.write(fetchTag(m.owner, m.fetch), s.position, struct{}{})
 }
 
 // missesSetback reports whether a commit rests on a fetch that may have had such an event since its view.
-func (s *Sequencer) missesSetback(c *Commit) bool {
-	missed := func(id event.RequestID) bool {
-		return !s.keys.proves(Check{fetchID(c.Session.Subject, id), c.Key.AsOf})
-	}
-	return s.pastOf(c.Session.Subject).linked > c.Key.AsOf &&
-		slices.ContainsFunc(c.Fetches, func(f Fetch) bool { return slices.ContainsFunc(f.RequestIDs, missed) })
-}
-
-// amend returns a session's past, for the event at the latest position to change.
-func (s *Sequencer) amend(session readgate.ID) *past {
-	p, known := s.sessions.annotate(session, s.position)
-	if !known {
-		*p = s.unknownPast()
-	}
-	return p
+func (s *Sequencer) missesSetback(c *evidence, p *past) bool {
+	missed := func(id event.RequestID) bool { return !s.keys.proves(check{fetchTag(c.session.tag, id), c.key.asOf}) }
+	return p.linked > c.key.asOf && slices.ContainsFunc(c.fetches, func(f Fetch) bool { return slices.ContainsFunc(f.RequestIDs, missed) })
 }

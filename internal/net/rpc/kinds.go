@@ -68,6 +68,9 @@ const (
 
 	Tokens // a request to fetch the table of tokens again
 
+	Parcel   // the claims of a stored bundle's submissions, from its relay to the leader
+	Returned // their results
+
 	kinds
 )
 
@@ -82,7 +85,7 @@ func (k Kind) IsReply() bool { return k&reply != 0 }
 
 func (k Kind) lane() transport.Lane {
 	switch k {
-	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts:
+	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts, Parcel, Returned:
 		return transport.Control
 	case Stage, Staged, Blob, Copy, Attachment:
 		return transport.Bulk

@@ -60,5 +60,7 @@ var kindNames = map[Kind]string{
 	Pasts:          "pasts",
 	Versions:       "versions",
 	Observed:       "observed",
+	Parcel:         "parcel",
+	Returned:       "returned",
 	Tokens:         "tokens",
 }

@@ -96,12 +96,15 @@ var plants = map[string]int{
 	"unsifted-read-set":           1, // the gateway claims a large read set whatever the replicas say
 	"unchecked-read-set":          1, // the leader does not test the writes since then
 	"leader-rejects-parallel":     1, // it rejects a commit for the session's own parallel write
-	"kept-view-ignores-rejection": 1, // a copy applies the decision that the gateway sent, and not the one placed
+	"kept-view-ignores-rejection": 2, // a copy applies the decision that the gateway sent, and not the one placed
 
 	// The sequencer.
-	"trusting-window": 1, // what the window has forgotten passes
-	"unchecked-key":   1, // a key may have got an outcome since the gateway looked
-	"unchecked-view":  1, // a session may have read more since the gateway looked
+	"trusting-window":              1, // what the window has forgotten passes
+	"unchecked-key":                1, // a key may have got an outcome since the gateway looked
+	"unchecked-view":               1, // a session may have read more since the gateway looked
+	"dropped-write-leaves-horizon": 1, // a full window drops a write, and still vouches for its time
+	"follower-misses-a-read":       1, // a new leader does not know of its sessions' last reads
+	"follower-misses-a-key":        1, // or that they have used keys
 
 	// Consensus.
 	"early-verdict":        1, // a commit is answered before its batch has committed

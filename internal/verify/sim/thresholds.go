@@ -1,11 +1,12 @@
 package main
 
 const (
-	clusterPackage  = "readgate/internal/core/cluster"
-	replicaPackage  = "readgate/internal/replica"
-	recoveryPackage = "readgate/internal/replica/recovery"
-	blobPackage     = "readgate/internal/storage/blob"
-	schedulePackage = "readgate/internal/server/schedule"
+	clusterPackage   = "readgate/internal/core/cluster"
+	replicaPackage   = "readgate/internal/replica"
+	recoveryPackage  = "readgate/internal/replica/recovery"
+	blobPackage      = "readgate/internal/storage/blob"
+	schedulePackage  = "readgate/internal/server/schedule"
+	sequencerPackage = "readgate/internal/core/sequencer"
 )
 
 // thresholdEdits let a seed reach what otherwise takes more nodes or more load than a run can have.
@@ -14,6 +15,11 @@ var thresholdEdits = []edit{
 	{clusterPackage, "const leastNodes, nodesPerMember = 12, 4\n",
 		"leastNodes, nodesPerMember := 12, 4; if SimSoonLarge { leastNodes, nodesPerMember = 4, 2 }\n"},
 	{clusterPackage, "func (m *Map) staying()", "var SimSoonLarge bool; func (m *Map) staying()"},
+
+	// Sessions and keys have tags of three bits, so most share theirs. That a session has no read left is the
+	// one thing that the leader cannot tell of two at once, and so here it never says it.
+	{sequencerPackage, "{ return tag.Short() }", "{ if SimShortTags { tag.Head >>= 61 }; return tag.Short() }; var SimShortTags bool"},
+	{sequencerPackage, "c.retires && p.decided", "!SimShortTags && c.retires && p.decided"},
 
 	// A node keeps a tick, however few requests that gathers.
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},

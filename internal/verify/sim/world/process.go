@@ -21,8 +21,8 @@ var (
 	// enter moves the goroutine, and those that it starts, to a process, or to none.
 	// It returns once that process may run.
 	enter func(*process) (old *process)
-	// soonLarge and alwaysTicks point to the switches of thresholds.go in command sim.
-	soonLarge, alwaysTicks *bool
+	// These point to the switches of thresholds.go in command sim.
+	soonLarge, alwaysTicks, shortTags *bool
 	// seedRuntime restarts all randomness, that of math/rand/v2 included.
 	seedRuntime func(uint64)
 	// beforeLock points to a function that runs before any mutex is taken.

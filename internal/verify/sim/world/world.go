@@ -74,7 +74,7 @@ func run(seed uint64, trace bool) {
 	w.logger = w.newLogger()
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
-	*soonLarge, *alwaysTicks = w.soonLarge, w.alwaysTicks
+	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
 	kernel.Start()
 	w.sharedPool = w.newPool()
 	w.found()

@@ -1,4 +1,4 @@
-package sequencer
+package former
 
 import (
 	"readgate"
@@ -25,7 +25,6 @@ func (l *Link) Fields(c *wire.Codec) {
 func (s *Sequencer) link(p *past, e *event.Event) Link {
 	previous, recent := p.linked, p.recent
 	p.linked, p.recent = e.Position, true
-	//sim:plant kept-view-outlives-prune skip
 	previous = max(previous, s.pruned[e.Partition])
 	return Link{previous, recent}
 }

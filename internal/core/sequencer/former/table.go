@@ -1,4 +1,4 @@
-package sequencer
+package former
 
 import (
 	"encoding/binary"

@@ -1,0 +1,81 @@
+package bundle
+
+import (
+	"bytes"
+	"errors"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// Errors of joining.
+var (
+	// ErrStored means that an entry names a bundle, and so cannot be joined by itself.
+	ErrStored = errors.New("the log's entry names a bundle that it does not carry")
+	// ErrMismatch means that the sequencer ruled on claims which are not those of the payloads.
+	ErrMismatch = errors.New("a bundle does not fit its rulings")
+)
+
+// Join returns the batch of an entry that carries all its bundles.
+func Join(data []byte) ([]byte, error) {
+	if !bytes.HasPrefix(data, prefix) {
+		return data, nil
+	}
+	e, err := Open(data)
+	if err != nil {
+		return nil, err
+	}
+	batch := wire.Writer(make([]byte, 0, len(data)+len(data)/8))
+	e.Header.Fields(&batch)
+	for i := range e.SentSets {
+		sentSet := event.New(event.KindSentSet, readgate.ID{}, &e.SentSets[i])
+		sentSet.Fields(&batch)
+	}
+	for i := range e.Bundles {
+		r := &e.Bundles[i]
+		if r.Name != nil {
+			return nil, ErrStored
+		}
+		if err := r.Join(r.Carried, e.Partitions, func(next *event.Event) { next.Fields(&batch) }); err != nil {
+			return nil, err
+		}
+	}
+	return batch.Buffer(), nil
+}
+
+// Join calls visit for each event that the rulings make of a bundle, in order. After an error, those events are void.
+//
+// It checks that there is one ruling for each payload, and that the events write just what the sequencer took them to.
+// A write that its window had not seen would let a stale commit through.
+func (r *Ruled) Join(bundle []byte, partitions int, visit func(*event.Event)) error {
+	payloads, rulings, writes := wire.Reader(bundle), wire.Reader(r.rulings), wire.Reader(r.writes)
+	var p Payload
+	var ruling Ruling
+	at := r.After
+	for len(payloads.Buffer()) > 0 {
+		p.Fields(&payloads)
+		if ruling.fields(&rulings, at); !ruling.Placed {
+			continue
+		}
+		if at++; p.Apply(&ruling, at) != nil {
+			return ErrMismatch
+		}
+		for i := range p.Events {
+			e := &p.Events[i]
+			tag := TagOf(e.Owner)
+			if e.Kind.Writes() {
+				var w write
+				if w.fields(&writes, r.After); w != (write{tag, at}) {
+					return ErrMismatch
+				}
+			}
+			e.Partition = tag.Partition(partitions)
+			visit(e)
+		}
+	}
+	if at != r.Through || payloads.Finish() != nil || rulings.Finish() != nil || writes.Finish() != nil {
+		return ErrMismatch
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package bundle
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Payload is what one operation asks to have in the log, as its gateway made it.
+// A bundle is payloads one after the other, so two bundles are joined without a look at either.
+type Payload struct {
+	// Guess is the version that a read has found, unless its ruling names another.
+	Guess readgate.Position
+	// Events have only a kind, an owner and a body.
+	Events []event.Event
+}
+
+// Fields implements wire.Message.
+func (p *Payload) Fields(c *wire.Codec) {
+	wire.Int(c, &p.Guess)
+	for i := range wire.Len(c, &p.Events) {
+		e := &p.Events[i]
+		wire.Int(c, &e.Kind)
+		c.Array(e.Owner[:])
+		c.Bytes(&e.Body)
+	}
+}
+
+// A Ruling is what the sequencer did with a payload. The zero value says that it placed nothing.
+type Ruling struct {
+	Placed bool
+	// Version, unless it is 0, is what a read found in place of its guess.
+	Version readgate.Position
+	// Base, unless it is 0, is the version that the first event's delta follows. It is given in a convoy.
+	Base readgate.Position
+	// Stale, unless it is empty, is the reads for which the commit was rejected, as AppendStale codes them.
+	// Only the last event is then placed, as that rejection.
+	Stale []byte
+}
+
+// A ruling opens with one of these. A code from foundCode up also says how long ago the version was made.
+const notPlacedCode, placedCode, rejectedCode, rebasedCode, foundCode = 0, 1, 2, 3, 4
+
+// fields codes the ruling of an operation that follows a position.
+func (r *Ruling) fields(c *wire.Codec, after readgate.Position) {
+	var code readgate.Position
+	switch {
+	case c.Reading(), !r.Placed:
+	case len(r.Stale) > 0:
+		code = rejectedCode
+	case r.Base != 0:
+		code = rebasedCode
+	case r.Version != 0:
+		code = foundCode + after - r.Version
+	default:
+		code = placedCode
+	}
+	if wire.Int(c, &code); c.Reading() {
+		*r = Ruling{Placed: code != notPlacedCode}
+	}
+	switch {
+	case code == rejectedCode:
+		c.Bytes(&r.Stale)
+	case code == rebasedCode:
+		wire.Int(c, &r.Base)
+	case code >= foundCode && c.Reading():
+		r.Version = after - (code - foundCode)
+	}
+}
+
+// Apply makes the payload's events those that a ruling placed at a position. It leaves their partitions as they are.
+func (p *Payload) Apply(r *Ruling, at readgate.Position) (err error) {
+	switch last := len(p.Events) - 1; {
+	case last < 0:
+		return wire.ErrMalformed
+	case len(r.Stale) > 0:
+		p.Events[0], p.Events = p.Events[last], p.Events[:1]
+		err = reject(&p.Events[0], r.Stale)
+	case r.Base != 0:
+		err = rebase(&p.Events[0], r.Base)
+	}
+	version := r.Version
+	if version == 0 {
+		version = p.Guess
+	}
+	for i := range p.Events {
+		p.Events[i].Position, p.Events[i].Version = at, version
+	}
+	return err
+}
+
+func rebase(e *event.Event, base readgate.Position) error {
+	var revision event.Revision
+	if e.Kind != event.KindRevision || wire.Unmarshal(e.Body, &revision) != nil {
+		return wire.ErrMalformed
+	}
+	revision.Base = base
+	e.Body = wire.Marshal(&revision)
+	return nil
+}
+
+// reject turns a decision into the rejection that its gateway would have made, had it known of some more stale reads.
+func reject(e *event.Event, staleReads []byte) error {
+	var decision event.Decision
+	var outcome event.Outcome
+	if e.Kind != event.KindDecision || wire.Unmarshal(e.Body, &decision) != nil || wire.Unmarshal(decision.Outcome, &outcome) != nil || outcome.Attached != nil {
+		return wire.ErrMalformed
+	}
+	list := wire.Reader(staleReads)
+	for len(list.Buffer()) > 0 {
+		var stale readgate.Stale
+		list.String(&stale.Name)
+		list.String(&stale.By)
+		staleFields(&list, &stale)
+		// The gateway may have known of some stale reads, and of this one at an earlier version.
+		i, known := slices.BinarySearchFunc(outcome.Stale, stale.Subject, func(a readgate.Stale, b readgate.Subject) int { return a.Compare(b) })
+		if known {
+			outcome.Stale[i] = stale
+		} else {
+			outcome.Stale = slices.Insert(outcome.Stale, i, stale)
+		}
+	}
+	outcome.Verdict, outcome.Shards, outcome.Taken, outcome.Fact = readgate.StaleRead, nil, "", nil
+	decision = event.Decision{Effect: event.Rejected, View: decision.View, Key: decision.Key, Outcome: wire.Marshal(&outcome), Echoed: decision.Echoed}
+	e.Body = wire.Marshal(&decision)
+	return list.Finish()
+}
+
+// AppendStale adds a stale read to a Ruling's list. Its shard and its writer are in names, as the body of a revision begins with them.
+func AppendStale(list, names []byte, stale readgate.Stale) []byte {
+	c := wire.Writer(append(list, names...))
+	staleFields(&c, &stale)
+	return c.Buffer()
+}
+
+func staleFields(c *wire.Codec, s *readgate.Stale) {
+	wire.Int(c, &s.Version)
+	c.Bool(&s.Carried)
+	wire.Int(c, &s.Current)
+}

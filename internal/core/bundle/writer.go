@@ -1,0 +1,89 @@
+package bundle
+
+import (
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Writer makes entries, and keeps its memory from one to the next.
+type Writer struct {
+	entry Entry
+	open  *Ruled // the last of its bundles
+	bytes int    // of the others
+}
+
+// Open starts an entry.
+func (w *Writer) Open(partitions int, sentSets []event.SentSet) {
+	*w = Writer{entry: Entry{Partitions: partitions, SentSets: sentSets, Bundles: w.entry.Bundles[:0]}}
+}
+
+// Begin starts the rulings on a bundle, which follow a position. One with no name is carried, and is made one with any such before it.
+func (w *Writer) Begin(name *Name, after readgate.Position) {
+	if name == nil && w.open != nil && w.open.Name == nil {
+		return
+	}
+	w.bytes = w.Bytes()
+	all := &w.entry.Bundles
+	if len(*all) < cap(*all) {
+		*all = (*all)[:len(*all)+1]
+	} else {
+		*all = append(*all, Ruled{})
+	}
+	r := &(*all)[len(*all)-1]
+	*r = Ruled{Name: name, Carried: r.Carried[:0], After: after, Through: after, rulings: r.rulings[:0], writes: r.writes[:0]}
+	w.open = r
+}
+
+// Rule adds the ruling on a stored bundle's next payload.
+func (w *Writer) Rule(ruling *Ruling) {
+	r := w.open
+	c := wire.Writer(r.rulings)
+	ruling.fields(&c, r.Through)
+	if r.rulings = c.Buffer(); ruling.Placed {
+		r.Through++
+	}
+}
+
+// Carry adds a payload and its ruling to a carried bundle. Events that are not placed are left out,
+// so a commit that is sent back takes no room in the log.
+func (w *Writer) Carry(ruling *Ruling, p *Payload) {
+	if !ruling.Placed {
+		return
+	}
+	kept := *p
+	if len(ruling.Stale) > 0 {
+		kept.Events = p.Events[len(p.Events)-1:]
+	}
+	if ruling.Version != 0 {
+		kept.Guess = 0
+	}
+	c := wire.Writer(w.open.Carried)
+	kept.Fields(&c)
+	w.open.Carried = c.Buffer()
+	w.Rule(ruling)
+}
+
+// Wrote notes a write of an operation that is being placed.
+func (w *Writer) Wrote(tag Tag, at readgate.Position) {
+	c := wire.Writer(w.open.writes)
+	(&write{tag, at}).fields(&c, w.open.After)
+	w.open.writes = c.Buffer()
+}
+
+// Bytes returns the size of the entry's bundles.
+func (w *Writer) Bytes() int {
+	if w.open == nil {
+		return 0
+	}
+	return w.bytes + len(w.open.Carried) + len(w.open.rulings) + len(w.open.writes)
+}
+
+// Close returns the entry's encoding.
+func (w *Writer) Close(header event.Header) []byte {
+	const headerBytes, bytesPerPart = 64, 64
+	e := &w.entry
+	e.Header = header
+	room := headerBytes + len(header.Map) + bytesPerPart*(len(e.Bundles)+len(e.SentSets)) + w.Bytes()
+	return wire.Append(append(make([]byte, 0, room), prefix...), e)
+}

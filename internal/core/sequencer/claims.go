@@ -1,0 +1,188 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// claims are all that the sequencer knows of an Op. They have tags in place of IDs, and marks in place of events.
+type claims struct {
+	// opens is set if their positions do not go on from those of the claims before.
+	opens          bool
+	reads, commits bool
+	read           check
+	commit         evidence
+	marks          []mark
+}
+
+// A check is a Check with a tag.
+type check struct {
+	tag  bundle.Tag
+	asOf readgate.Position
+}
+
+// evidence is a Commit with tags.
+type evidence struct {
+	began        time.Duration
+	session, key check
+	checks       []check
+	seen         []Seen
+	readSet      *ReadSet
+	fetches      []Fetch
+	staged       []Staged
+
+	fenced, retires, divides, insists bool
+
+	seat, follows uint64
+	convoyed      int
+	rules         uint64
+	right         Right
+	revokes       []Token
+}
+
+// A mark stands for an event.
+type mark struct {
+	kind event.Kind
+	// takesBack and fetch are for an answer that broke or was late.
+	takesBack bool
+	fetch     event.RequestID
+	owner     bundle.Tag
+	// names are those of a revision's shard and session, as its body begins with them.
+	names []byte
+}
+
+// A claimCodec codes the claims of operations, one after the other. It gives each position by its distance from the one before.
+type claimCodec struct {
+	wire.Codec
+	last readgate.Position
+}
+
+func (c *claimCodec) claims(o *claims) {
+	const flags = 3
+	head := bit(o.opens, 0) | bit(o.reads, 1) | bit(o.commits, 2) | uint64(len(o.marks))<<flags
+	if wire.Int(&c.Codec, &head); c.Reading() {
+		if head>>flags > uint64(len(c.Buffer())) {
+			c.Fail()
+			head = 0
+		}
+		o.opens, o.reads, o.commits = has(head, 0), has(head, 1), has(head, 2)
+		o.marks = resized(o.marks, int(head>>flags))
+	}
+	if o.opens {
+		c.last = 0
+	}
+	if o.reads {
+		c.check(&o.read)
+	}
+	if o.commits {
+		c.evidence(&o.commit)
+	}
+	for i := range o.marks {
+		c.mark(&o.marks[i])
+	}
+}
+
+func (c *claimCodec) evidence(e *evidence) {
+	w := &c.Codec
+	rare := e.readSet != nil || len(e.staged) > 0 || e.seat != 0 || len(e.revokes) > 0
+	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4)
+	if wire.Int(w, &flags); c.Reading() {
+		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
+		e.readSet, e.staged, e.seat, e.follows, e.convoyed, e.revokes = nil, nil, 0, 0, 0, nil
+	}
+	wire.Int(w, &e.began)
+	wire.Int(w, &e.rules)
+	e.right.Fields(w)
+	e.session.tag.ShortFields(w)
+	c.position(&e.session.asOf)
+	e.key.tag.ShortFields(w)
+	c.position(&e.key.asOf)
+	for i := range wire.Len(w, &e.checks) {
+		c.check(&e.checks[i])
+	}
+	if wire.Len(w, &e.seen); len(e.seen) > len(e.checks) {
+		c.Fail()
+		return
+	}
+	for i := range e.seen {
+		e.seen[i].fields(w, e.checks[i].asOf)
+	}
+	fetches := len(e.fetches)
+	if wire.Int(w, &fetches); c.Reading() { // wire.Len would drop the memory of each
+		e.fetches = resized(e.fetches, max(0, min(fetches, len(c.Buffer()))))
+	}
+	for i := range e.fetches {
+		e.fetches[i].Fields(w)
+	}
+	if rare {
+		wire.Optional(w, &e.readSet)
+		wire.Slice(w, &e.staged)
+		wire.Int(w, &e.seat)
+		wire.Int(w, &e.follows)
+		wire.Int(w, &e.convoyed)
+		wire.Slice(w, &e.revokes)
+	}
+}
+
+func (c *claimCodec) check(k *check) {
+	k.tag.Fields(&c.Codec)
+	c.position(&k.asOf)
+}
+
+func (c *claimCodec) mark(m *mark) {
+	w := &c.Codec
+	switch wire.Int(w, &m.kind); {
+	case m.kind == event.KindRevision:
+		m.owner.Fields(w)
+		c.Bytes(&m.names)
+	case m.kind.Writes():
+		m.owner.Fields(w)
+	default:
+		m.owner.ShortFields(w)
+	}
+	if m.kind == event.KindBroken || m.kind == event.KindLate {
+		m.fetch.Fields(w)
+		c.Bool(&m.takesBack)
+	}
+}
+
+// position codes 0, which a read with no guess has, without losing its place.
+func (c *claimCodec) position(p *readgate.Position) {
+	var code uint64
+	if !c.Reading() && *p != 0 {
+		code = 1 + fold(*p-c.last)
+	}
+	if wire.Int(&c.Codec, &code); code != 0 {
+		c.last += unfold(code - 1)
+	}
+	if !c.Reading() {
+		return
+	}
+	if *p = c.last; code == 0 {
+		*p = 0
+	}
+}
+
+// fold makes a small number of a small difference, whatever its sign.
+func fold(difference readgate.Position) uint64 {
+	return uint64(difference)<<1 ^ uint64(int64(difference)>>63)
+}
+
+func unfold(folded uint64) readgate.Position { return readgate.Position(folded>>1 ^ -(folded & 1)) }
+
+func bit(set bool, place int) uint64 {
+	if set {
+		return 1 << place
+	}
+	return 0
+}
+
+func has(flags uint64, place int) bool { return flags&(1<<place) != 0 }
+
+// resized returns a slice of a length, whose elements keep what they last held, and so the memory of their slices.
+func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

@@ -1,0 +1,191 @@
+package former
+
+import (
+	"time"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// An Op asks for events to be given a position. A read or a commit sets the
+// conditions on which they get one; an Op with neither always does. One with no
+// events changes nothing, but is checked all the same.
+//
+// An Op has at most one event of a session, and that comes last.
+// Every Op may be submitted again when its result is lost.
+type Op struct {
+	Read   *Read
+	Commit *Commit
+	Events []event.Event
+}
+
+// A Check claims that a subject has not been written since a position.
+type Check struct {
+	Subject readgate.ID
+	AsOf    readgate.Position
+}
+
+// A Read asks for a subject's current version, and gives the sequencer the one
+// that stood at AsOf in case the window shows no later write.
+type Read struct {
+	Check
+	Version readgate.Position
+}
+
+// A Commit is the evidence on which a gateway made a decision.
+type Commit struct {
+	// Began is a log time before the gateway looked at anything.
+	Began time.Duration
+	// Session claims that the gateway's view missed nothing of the session. Once
+	// the sequencer has fixed the view's position it is Fenced, and later
+	// activity no longer matters.
+	Session Check
+	Fenced  bool
+	// Key claims that the idempotency key has no outcome.
+	Key    Check
+	Checks []Check
+	// Seen, which may be left out, describes the reads behind the first few checks. With it the
+	// sequencer may place a rejection in place of the Op's events; see reject.go.
+	Seen []Seen
+	// ReadSet, if not nil, stands for many more checks.
+	ReadSet *ReadSet
+	// Fetches are what lets it write, where no receipt has settled that.
+	Fetches []Fetch
+	Staged  []Staged
+	// Retires is set if the decision retires every read in the view.
+	Retires bool
+	// Divides is set if it changes what counts as the session's own: it is a reset, or came before one.
+	Divides bool
+	// Insists is set if the commit has been sent back before; see precedence.go.
+	Insists bool
+	// Seat, unless it is 0, names this attempt within a convoy, and Follows the one that it was composed on; see convoy.go.
+	Seat, Follows uint64
+	Convoyed      int // the index of the check of the convoy's shard
+	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
+	Rules uint64
+	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.
+	Right   Right
+	Revokes []Token
+}
+
+// Under returns the claim that some rules are in force.
+func Under(rules *cluster.Rules) uint64 { return rules.Version + 1 }
+
+// A Fetch claims that a gateway has accounted for at least one of a session's
+// fetches of a shard, none of which had failed, or been recorded again, as of Commit.Key.AsOf.
+type Fetch struct{ RequestIDs []event.RequestID }
+
+// Staged says which nodes have acknowledged one blob.
+type Staged struct {
+	Shard        readgate.ID
+	Incarnations []uint64 // of the nodes that have it on disk
+}
+
+// A Status says whether an Op was placed, and if not, what to refresh.
+type Status uint8
+
+// The statuses.
+const (
+	Placed   Status = iota
+	Behind          // the view of the session or the key is too old
+	Moved           // the window does not bear out some checks
+	Restage         // a blob is not on a majority of today's replicas
+	Expired         // the commit is older than timing.CommitLifetime
+	Shed            // the log is at its budget
+	Unheard         // no sent set bears out some fetches
+	Outdated        // the cluster has other rules
+	Lapsed          // the token has expired
+	Doubted         // the token has been revoked, or the window cannot tell
+)
+
+// A Result answers an Op. It is true only once its batch has committed.
+type Result struct {
+	Status Status
+	// Position is the Op's own if it placed events, or else the one before it.
+	Position readgate.Position
+	Version  readgate.Position // that a Read found; see also Allows
+	Moved    []int             // indexes into Commit.Checks, or Commit.Fetches if Unheard
+	// For a read: whether its session may have any read that it could replace, or may have had a take-back; and
+	// a position after which the session has had no decision, take-back or cancelled call.
+	Replaceable bool
+	Decided     readgate.Position
+	// ReadSetMoved is set, with the status Moved, if Commit.ReadSet is not borne out.
+	ReadSetMoved bool
+	// Rejection, unless it is empty, is the body of the decision that was placed instead of the Op's events.
+	Rejection []byte
+	// Link is set if the Op placed an event of a session.
+	Link Link
+	// Renamings is cluster.Naming.Changes at Position.
+	Renamings uint64
+}
+
+// Fields implements wire.Message.
+func (o *Op) Fields(c *wire.Codec) {
+	wire.Optional(c, &o.Read)
+	wire.Optional(c, &o.Commit)
+	wire.Slice(c, &o.Events)
+}
+
+// Fields implements wire.Message.
+func (k *Check) Fields(c *wire.Codec) {
+	c.Array(k.Subject[:])
+	wire.Int(c, &k.AsOf)
+}
+
+// Fields implements wire.Message.
+func (r *Read) Fields(c *wire.Codec) {
+	r.Check.Fields(c)
+	wire.Int(c, &r.Version)
+}
+
+// Fields implements wire.Message.
+func (m *Commit) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Began)
+	m.Session.Fields(c)
+	c.Bool(&m.Fenced)
+	m.Key.Fields(c)
+	wire.Slice(c, &m.Checks)
+	wire.Slice(c, &m.Seen)
+	wire.Optional(c, &m.ReadSet)
+	wire.Slice(c, &m.Fetches)
+	wire.Slice(c, &m.Staged)
+	c.Bool(&m.Retires)
+	c.Bool(&m.Divides)
+	c.Bool(&m.Insists)
+	if wire.Int(c, &m.Seat); m.Seat != 0 {
+		wire.Int(c, &m.Follows)
+		wire.Int(c, &m.Convoyed)
+	} else if c.Reading() {
+		m.Follows, m.Convoyed = 0, 0
+	}
+	wire.Int(c, &m.Rules)
+	m.Right.Fields(c)
+	wire.Slice(c, &m.Revokes)
+}
+
+// Fields implements wire.Message.
+func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.RequestIDs) }
+
+// Fields implements wire.Message.
+func (s *Staged) Fields(c *wire.Codec) {
+	c.Array(s.Shard[:])
+	wire.Ints(c, &s.Incarnations)
+}
+
+// Fields implements wire.Message.
+func (r *Result) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Status)
+	wire.Int(c, &r.Position)
+	wire.Int(c, &r.Version)
+	wire.Ints(c, &r.Moved)
+	c.Bool(&r.Replaceable)
+	wire.Int(c, &r.Decided)
+	r.Link.Fields(c)
+	if r.Status == Moved {
+		c.Bool(&r.ReadSetMoved)
+	}
+	c.Bytes(&r.Rejection)
+	wire.Int(c, &r.Renamings)
+}

@@ -1,0 +1,121 @@
+package former
+
+// A commit that rests on parts of a shard is not rejected when the shard moves. It is sent back, judged again,
+// and submitted again. If the shard is written in every round, a commit from a distant gateway would lose each
+// such race until its deadline. So a commit that has been sent back before may insist. If it loses again, it takes
+// a ticket, and the shards that it lost on are written by no commit with a later ticket, or with none, until it is placed.
+//
+// Tickets are in one order, so no two commits wait for each other. This only ever sends a commit back,
+// so no promise rests on it, and a new leader starts without tickets.
+
+import (
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+const (
+	// ticketLease is how long a ticket lasts if its commit is not submitted again. A gateway
+	// that dies holds up the writers of those shards for so long. A commit that has taken longer to
+	// come back, as it does if it parses a large shard, gets twice that time, up to maxTicketLease.
+	ticketLease    = 100 * time.Millisecond
+	maxTicketLease = time.Second
+
+	maxTickets         = 4096
+	maxShardsPerTicket = 16
+)
+
+type ticket struct {
+	number         uint64
+	renewed, until time.Duration // in log time
+	shards         []readgate.ID
+}
+
+// precedence has the tickets. The zero value has none.
+type precedence struct {
+	issued  uint64
+	byKey   map[readgate.ID]*ticket
+	byShard map[readgate.ID][]*ticket
+}
+
+// giveWay sends a commit back that would write ahead of an earlier ticket, and then issues, renews or ends its own.
+func (s *Sequencer) giveWay(op *Op, r *Result) {
+	p, c := &s.precedence, op.Commit
+	if len(p.byKey) == 0 && !c.Insists {
+		return
+	}
+	own := p.byKey[c.Key.Subject]
+	if r.Status == Placed {
+		if reserved := p.reserved(op, own); reserved != nil {
+			*r = Result{Status: Moved, Moved: reserved}
+		}
+	}
+	switch {
+	case r.Status == Placed && own != nil:
+		p.release(own)
+		delete(p.byKey, c.Key.Subject)
+	case r.Status == Moved && c.Insists:
+		for _, i := range r.Moved {
+			check := c.Checks[i]
+			if written, _ := s.writes.last(check.Subject); written > check.AsOf || p.byShard[check.Subject] != nil {
+				p.reserve(c.Key.Subject, check.Subject, s.header.Time)
+			}
+		}
+	}
+}
+
+// reserved returns the checks of the shards that an operation writes, and that a ticket ahead of its own has.
+func (p *precedence) reserved(op *Op, own *ticket) (checks []int) {
+	ahead := func(t *ticket) bool { return own == nil || t.number < own.number }
+	for i := range op.Events {
+		if e := &op.Events[i]; e.Kind == event.KindRevision && slices.ContainsFunc(p.byShard[e.Owner], ahead) {
+			if check := slices.IndexFunc(op.Commit.Checks, func(c Check) bool { return c.Subject == e.Owner }); check >= 0 {
+				checks = append(checks, check)
+			}
+		}
+	}
+	return checks
+}
+
+// reserve adds a shard to a commit's ticket, as far as there is room.
+func (p *precedence) reserve(key, shard readgate.ID, now time.Duration) {
+	t := p.byKey[key]
+	if t == nil {
+		if len(p.byKey) >= maxTickets {
+			return
+		}
+		if p.byKey == nil {
+			p.byKey, p.byShard = map[readgate.ID]*ticket{}, map[readgate.ID][]*ticket{}
+		}
+		p.issued++
+		t = &ticket{number: p.issued, renewed: now}
+		p.byKey[key] = t
+	}
+	t.renewed, t.until = now, max(t.until, now+min(max(ticketLease, 2*(now-t.renewed)), maxTicketLease))
+	if len(t.shards) < maxShardsPerTicket && !slices.Contains(t.shards, shard) {
+		t.shards, p.byShard[shard] = append(t.shards, shard), append(p.byShard[shard], t)
+	}
+}
+
+func (p *precedence) release(t *ticket) {
+	for _, shard := range t.shards {
+		if p.byShard[shard] = slices.DeleteFunc(p.byShard[shard], func(other *ticket) bool { return other == t }); len(p.byShard[shard]) == 0 {
+			delete(p.byShard, shard)
+		}
+	}
+	t.shards = nil
+}
+
+// expire releases the shards of tickets whose leases have run out. Each keeps its number for a while, in case its commit is only slow.
+func (p *precedence) expire(now time.Duration) {
+	for key, t := range p.byKey {
+		if t.until < now {
+			p.release(t)
+		}
+		if t.renewed+maxTicketLease < now {
+			delete(p.byKey, key)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/assert"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Split is some operations, each in two halves: the claims that the sequencer checks, and the payload that goes into a bundle.
+// Only Add makes either half, so the two agree. The zero value is empty and ready.
+type Split struct {
+	Count           int
+	Claims, Payload []byte
+
+	last    readgate.Position // see claimCodec
+	scratch claims
+}
+
+// Fields implements wire.Message.
+func (s *Split) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Count)
+	c.Bytes(&s.Claims)
+	c.Bytes(&s.Payload)
+	if c.Reading() && (s.Count < 0 || s.Count > len(s.Claims)) {
+		c.Fail()
+	}
+}
+
+// Add adds an operation, whose memory may then be used again.
+func (s *Split) Add(op *Op) {
+	o, payload := &s.scratch, bundle.Payload{Events: op.Events}
+	o.opens, o.reads, o.commits = s.Count == 0, op.Read != nil, op.Commit != nil
+	if o.reads {
+		o.read, payload.Guess = op.Read.tagged(), op.Read.Version
+	}
+	if o.commits {
+		o.commit.take(op)
+		if n := len(op.Events); n > 0 && op.Events[n-1].Kind.OfSession() {
+			assert.That(op.Events[n-1].Owner == op.Commit.Session.Subject, "a commit's evidence is of the session that gets its event")
+		}
+	}
+	o.marks = resized(o.marks, len(op.Events))
+	for i := range op.Events {
+		o.marks[i] = markOf(&op.Events[i])
+	}
+	claims, events := claimCodec{wire.Writer(s.Claims), s.last}, wire.Writer(s.Payload)
+	claims.claims(o)
+	payload.Fields(&events)
+	s.Count, s.Claims, s.Payload, s.last = s.Count+1, claims.Buffer(), events.Buffer(), claims.last
+	clear(o.marks)
+	o.commit = evidence{checks: o.commit.checks}
+}
+
+// Append adds the operations of another.
+func (s *Split) Append(other *Split) {
+	if other.Count > 0 {
+		s.Count, s.Claims, s.Payload, s.last = s.Count+other.Count, append(s.Claims, other.Claims...), append(s.Payload, other.Payload...), other.last
+	}
+}
+
+// Bytes returns the size of both halves.
+func (s *Split) Bytes() int { return len(s.Claims) + len(s.Payload) }
+
+// Reset removes the operations, and keeps the memory.
+func (s *Split) Reset() { s.Count, s.Claims, s.Payload = 0, s.Claims[:0], s.Payload[:0] }
+
+func (k Check) tagged() check { return check{bundle.TagOf(k.Subject), k.AsOf} }
+
+// take fills the evidence in from an operation's Commit.
+func (e *evidence) take(op *Op) {
+	c := op.Commit
+	*e = evidence{
+		began: c.Began, session: c.Session.tagged(), key: c.Key.tagged(), checks: resized(e.checks, len(c.Checks)),
+		readSet: c.ReadSet, fetches: c.Fetches, staged: c.Staged,
+		fenced: c.Fenced, retires: c.Retires, divides: c.Divides, insists: c.Insists,
+		seat: c.Seat, follows: c.Follows, convoyed: c.Convoyed, rules: c.Rules, right: c.Right, revokes: c.Revokes,
+	}
+	for i := range c.Checks {
+		e.checks[i] = c.Checks[i].tagged()
+	}
+	// Only a decision can be made a rejection, and not if the stale reads that it knows of are in an attachment.
+	attaches := slices.ContainsFunc(op.Events, func(e event.Event) bool { return e.Kind == event.KindAttachment })
+	if n := len(op.Events); n > 0 && op.Events[n-1].Kind == event.KindDecision && !attaches {
+		e.seen = c.Seen[:min(len(c.Seen), len(c.Checks))]
+	}
+}
+
+func markOf(e *event.Event) mark {
+	m := mark{kind: e.Kind, owner: bundle.TagOf(e.Owner)}
+	switch e.Kind {
+	case event.KindRevision:
+		m.names = event.RevisionNames(e.Body)
+	case event.KindBroken, event.KindLate:
+		var receipt event.Receipt
+		if wire.Unmarshal(e.Body, &receipt) == nil {
+			m.fetch, m.takesBack = receipt.RequestID, e.Kind == event.KindBroken && receipt.Again != nil
+		}
+	}
+	return m
+}
+
+// Complete adds to the operations' results what the sequencer leaves to their payloads. It calls placed for each event of a session.
+func (s *Split) Complete(results []Result, placed func(*event.Event, *Result)) error {
+	var p bundle.Payload
+	payloads := wire.Reader(s.Payload)
+	for i := range results {
+		r := &results[i]
+		if p.Fields(&payloads); r.Status != Placed {
+			continue
+		}
+		ruling := bundle.Ruling{Placed: true, Version: r.Version, Stale: r.stale}
+		if r.Version == 0 {
+			r.Version = p.Guess
+		}
+		if len(p.Events) == 0 {
+			continue
+		}
+		//sim:plant kept-view-ignores-rejection insert submitted := p.Events[len(p.Events)-1].Body
+		if err := p.Apply(&ruling, r.Position); err != nil {
+			return err
+		}
+		e := &p.Events[len(p.Events)-1]
+		if len(r.stale) > 0 {
+			r.Rejection, r.stale = e.Body, nil
+		}
+		//sim:plant kept-view-ignores-rejection insert e.Body = submitted
+		if e.Kind.OfSession() {
+			placed(e, r)
+		}
+	}
+	return payloads.Finish()
+}
