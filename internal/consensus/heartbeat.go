@@ -11,8 +11,7 @@ import (
 	"readgate/internal/net/transport"
 )
 
-// sendHeartbeats reports to the members. A node that has no leader also tries every
-// other address that it knows.
+// sendHeartbeats reports to the members. A node that has no leader also tries other addresses.
 func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
@@ -43,21 +42,48 @@ func (p *Peer) sendHeartbeats() {
 		p.Log.SetContacts(members)
 		targets = append(targets, leader.Address)
 	} else {
-		targets = slices.Concat(targets, p.Seeds, p.Log.Contacts())
-		for _, n := range known.AllNodes() {
-			targets = append(targets, n.Address)
-		}
-		for _, last := range p.addresses { // a peer may have moved
-			targets = append(targets, last.address)
-		}
-		for _, e := range p.search.replies { // and so may this node, so that neither can call the other
-			targets = append(targets, e.heardAt...)
-		}
+		targets = slices.Concat(targets, p.Log.Contacts(), p.whereToLook(known))
 	}
 	slices.Sort(targets)
 	for _, address := range slices.Compact(targets) {
 		p.RPC.NotifyWith(transport.Whenever, address, rpc.Heartbeat, m)
 	}
+}
+
+// A node that has no part in an election asks only othersAsked of the others, and the next few after othersTicks. Any one
+// can tell it of a newer map. If all asked all, 350 nodes would open 60,000 connections in the middle of an outage.
+const othersAsked, othersTicks = 8, 30 * timing.ReportTicks
+
+// whereToLook returns more addresses at which to look for a leader.
+func (p *Peer) whereToLook(known *cluster.Map) (addresses []string) {
+	others := slices.Clone(p.Seeds)
+	for _, n := range known.AllNodes() {
+		others = append(others, n.Address)
+	}
+	for id, last := range p.addresses { // a peer may have moved
+		if others = append(others, last.address); p.mayVote(known, id) {
+			addresses = append(addresses, last.address)
+		}
+	}
+	for _, e := range p.search.replies { // and so may this node, so that neither can call the other
+		addresses = append(addresses, e.heardAt...)
+	}
+	if p.mayVote(known, p.Self.ID) { // its disk may be old, and any node may know that
+		return append(addresses, others...)
+	}
+	slices.Sort(others)
+	others = slices.Compact(others)
+	own, _ := slices.BinarySearch(others, p.Self.Address)
+	for i := range min(othersAsked, len(others)) {
+		addresses = append(addresses, others[(own+1+i+p.ticks/othersTicks*othersAsked)%len(others)])
+	}
+	return addresses
+}
+
+// mayVote is false for a node that is neither a member in a map, nor among the voters.
+func (p *Peer) mayVote(known *cluster.Map, id cluster.NodeID) bool {
+	voters := p.rejoin.Voters()
+	return known == nil || known.Node(id) == nil || known.Node(id).MemberID != 0 || rejoin.MemberOf(id, slices.Concat(voters.Members, voters.Outgoing)) != 0
 }
 
 func (p *Peer) onHeartbeat(m *heartbeat) {
@@ -122,7 +148,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID && p.logMoves()
 	}
 	if o := p.leaderState(); o != nil {
-		e.leads, e.silent = o.term, o.silent()
+		e.leads, e.silent = o.term, o.silentAsOfTick(to.ID)
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -132,6 +158,15 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 		}
 	}
 	return e
+}
+
+// silentAsOfTick is silent, but looks at all nodes only once in a tick, or for one that has just come back.
+// To look for each heartbeat took 7% of the ordering goroutine on 350 nodes.
+func (o *leaderState) silentAsOfTick(asker cluster.NodeID) []cluster.NodeID {
+	if o.silentUntil <= o.ticks || slices.Contains(o.silentNodes, asker) {
+		o.silentNodes, o.silentUntil = o.silent(), o.ticks+1
+	}
+	return o.silentNodes
 }
 
 func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {

@@ -47,6 +47,11 @@ type leaderState struct {
 	pace         pace
 	gathering    gathering
 	gathered     *time.Timer // wakes the peer at its end
+	// notBefore keeps positions behind the clock; see cluster.TimeOwed.
+	notBefore time.Time
+
+	silentNodes []cluster.NodeID // see silentAsOfTick
+	silentUntil int
 }
 
 // admitted is a client's last submission.
@@ -136,6 +141,9 @@ func (o *leaderState) propose() {
 	case o.full(), o.Log.Backlogged(),
 		status.LeadTransferee != raft.None: // Raft would drop it
 		return
+	case time.Now().Before(o.notBefore):
+		o.gathered.Reset(time.Until(o.notBefore))
+		return
 	case o.next != nil, since >= timing.IdleBatchEvery:
 	case len(o.waiting) > 0:
 		left := o.gathering.left(time.Now())
@@ -161,7 +169,9 @@ func (o *leaderState) propose() {
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)
 	}
 	o.sequencer.Open(header, o.current)
+	first, began := o.sequencer.Position(), time.Now()
 	answers := o.order()
+	o.notBefore = began.Add(cluster.TimeOwed(first, o.sequencer.Position(), header.WallMillis))
 	o.proposed = time.Now()
 	for _, a := range answers {
 		for i := range a.Verdicts {

@@ -198,8 +198,15 @@ func (c *Client) HotShards(ctx context.Context) ([]HotShard, error) {
 	return described, err
 }
 
+// tell sends the keeper a step. One that concerns no hot shard holds nobody up, and goes with the node's next submission.
+// The session's next commit there is such a submission, so the news of that cannot overtake it.
 func (c *Client) tell(r Request) {
-	if leader, alive := c.directory.Leader(); alive {
+	leader, alive := c.directory.Leader()
+	switch {
+	case !alive:
+	case (r.Step == Lost || r.Step == Won) && !slices.ContainsFunc(r.Writes, c.isHot) && !slices.ContainsFunc(r.Reads, c.isHot):
+		c.rpc.Urge(leader.Address, rpc.TurnNews, &r)
+	default:
 		c.rpc.Notify(leader.Address, rpc.TurnNews, &r)
 	}
 }
