@@ -193,7 +193,10 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 		}
 		if now.version != 0 {
 			key := append(binary.BigEndian.AppendUint64(r.key(superseded), uint64(e.Position)), e.Owner[:]...)
-			r.set(key, r.encode(&oldChain{now.chain, h.Time}))
+			old := r.encode(&oldChain{now.chain, h.Time})
+			r.set(key, old)
+			//sim:plant past-chain-unlisted skip
+			r.set(r.pastChainKey(e.Owner, now.start()), old)
 			r.at.historyBytes += now.bytes
 		}
 		now.exists, now.chain = rev.form != event.Deleted, chain{links: now.links[:0]}
@@ -206,11 +209,9 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	}
 	now.only = now.version == 0
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
-	r.set(r.revisionKey(e.Owner, e.Position), now.extend(e.Position, h.WallMillis, e.Body))
+	r.addRevision(e.Owner, &now.chain, e.Position, now.extend(e.Position, h.WallMillis, e.Body))
 	r.linkBytes += now.linkBytes()
-	if !now.dirty {
-		now.dirty, r.dirtyHeads = true, append(r.dirtyHeads, e.Owner)
-	}
+	r.changeHead(e.Owner, now)
 
 	if now.exists != existed && !readgate.IsSystemShard(string(rev.shard)) {
 		r.createOrDelete(nameChange{cluster.Stamp{Position: e.Position, Time: h.Time}, string(rev.shard), now.exists})

@@ -56,6 +56,7 @@ func (s *Store) collect(r *replica) {
 	if err != nil {
 		s.Env.Fatal(err)
 	}
+	r.dropRevisionPages()
 	r.mergeIndex(&r.pages.sessions)
 	r.mergeIndex(&r.pages.outcomes)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"readgate"
@@ -27,7 +28,8 @@ const (
 	attachments  table = 'a' // blob ID → heldAttachment
 	expiredKeys  table = 'x' // key ID → nothing
 	heads        table = 'h' // shard ID → head
-	revisions    table = 'r' // shard ID, version → Revision
+	revisions    table = 'r' // shard ID, version → Revision, unless that is in a page; see revisions.go
+	pastChains   table = 'e' // shard ID, first version → oldChain
 	superseded   table = 'q' // position, shard ID → oldChain
 	horizon      table = 't' // → trimmed
 	folders      table = 'f' // folder ID → folder
@@ -35,8 +37,9 @@ const (
 	names        table = 'n' // shard name → nothing
 
 	// These are laid out by package paged; see pages.go.
-	sessionPages table = 'S' // of cachedSession
-	outcomePages table = 'O' // of heldOutcome
+	sessionPages  table = 'S' // of cachedSession
+	outcomePages  table = 'O' // of heldOutcome
+	revisionPages table = 'R' // of Revision
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
 	allKeysListed table = 'l' // → nothing
@@ -53,6 +56,10 @@ func (r *replica) idKey(t table, id readgate.ID) []byte {
 
 func (r *replica) revisionKey(shard readgate.ID, version readgate.Position) []byte {
 	return binary.BigEndian.AppendUint64(r.idKey(revisions, shard), uint64(version))
+}
+
+func (r *replica) pastChainKey(shard readgate.ID, start readgate.Position) []byte {
+	return binary.BigEndian.AppendUint64(r.idKey(pastChains, shard), uint64(start))
 }
 
 // versionOf returns the version in a revision's key.
@@ -77,6 +84,11 @@ type checkpoint struct {
 	sessionBytes, historyBytes int64
 	// pagedSessionBytes is that of the sessions whose records are in pages.
 	pagedSessionBytes int64
+	// The kept revisions take revisionBytes, and those after pagedAfter are in pages.
+	revisionBytes int64
+	pagedAfter    readgate.Position
+	// unpaged is set in one from before format 7.
+	unpaged bool
 }
 
 func (k *checkpoint) Fields(c *wire.Codec) {
@@ -87,13 +99,19 @@ func (k *checkpoint) Fields(c *wire.Codec) {
 	if c.Added(1, true) {
 		wire.Int(c, &k.pagedSessionBytes)
 	}
+	if k.unpaged = !c.Added(7, true); !k.unpaged {
+		wire.Int(c, &k.revisionBytes)
+		wire.Int(c, &k.pagedAfter)
+	}
 }
 
 // A head is a shard's current version. A deleted shard keeps one.
 type head struct {
 	version readgate.Position
-	exists  bool
-	only    bool // the shard has had no earlier version; formats 4 and 5 do not say
+	// The versions before keptFrom have been trimmed. It is 0 unless that was last done in format 7 or later.
+	keptFrom readgate.Position
+	exists   bool
+	only     bool // the shard has had no earlier version; formats 4 and 5 do not say
 	// These are not stored. A dirty head is in replica.dirtyHeads, and an evicted one is about to leave memory.
 	dirty, evicted bool
 	chain
@@ -106,6 +124,12 @@ func (h *head) Fields(c *wire.Codec) {
 	if c.Added(1, h.only) {
 		c.Bool(&h.only)
 	}
+	if c.Added(2, true) {
+		wire.Int(c, &h.keptFrom)
+		wire.Int(c, &h.recordBytes)
+	} else {
+		h.keptFrom, h.recordBytes = 0, 0
+	}
 }
 
 // A chain is a whole revision and the deltas after it.
@@ -113,7 +137,9 @@ type chain struct {
 	staged bool // it starts with blob
 	blob   blob.ID
 	bytes  int64
-	links  []link
+	// recordBytes is the chain's part of checkpoint.revisionBytes.
+	recordBytes int64
+	links       []link
 	// cached holds the revisions that were applied while the chain was in memory,
 	// one after the other. It is not stored: it spares a read the database. As one
 	// slice it is also one object for the garbage collector to mark.
@@ -134,12 +160,21 @@ func (ch *chain) extend(version readgate.Position, wallMillis int64, revision []
 	return ch.cached[from:]
 }
 
+// start returns the chain's first version.
+func (ch *chain) start() readgate.Position { return ch.links[0].version }
+
+// link returns nil if the chain does not have a version.
+func (ch *chain) link(version readgate.Position) *link {
+	if after := sort.Search(len(ch.links), func(i int) bool { return ch.links[i].version > version }); after > 0 && ch.links[after-1].version == version {
+		return &ch.links[after-1]
+	}
+	return nil
+}
+
 // revision returns an encoded Revision, or nil if it is not cached. Its bytes never change.
 func (ch *chain) revision(version readgate.Position) []byte {
-	for i := len(ch.links) - 1; i >= 0; i-- {
-		if l := ch.links[i]; l.version == version && l.from < l.to {
-			return ch.cached[l.from:l.to]
-		}
+	if l := ch.link(version); l != nil && l.from < l.to {
+		return ch.cached[l.from:l.to]
 	}
 	return nil
 }
@@ -163,7 +198,7 @@ func (ch *chain) Fields(c *wire.Codec) {
 }
 
 // bytesPerHead is roughly the memory that a head takes without its links.
-const bytesPerHead = 176
+const bytesPerHead = 192
 
 func (ch *chain) linkBytes() int { return cap(ch.cached) + 16*cap(ch.links) }
 
@@ -188,6 +223,11 @@ type oldChain struct {
 func (o *oldChain) Fields(c *wire.Codec) {
 	o.chain.Fields(c)
 	wire.Int(c, &o.ended)
+	if c.Added(1, true) {
+		wire.Int(c, &o.recordBytes)
+	} else {
+		o.recordBytes = 0
+	}
 }
 
 // A folder is the last create or delete beneath a prefix, and the last by any

@@ -11,6 +11,7 @@ import (
 // The few that outlive their page move to a table that is sorted by ID. Before format 7 all records were there.
 type pages struct {
 	sessions, outcomes paged.Table
+	revisions          paged.Sequence
 }
 
 const (
@@ -47,11 +48,17 @@ func (r *replica) openPages() {
 	}
 	open(&r.pages.sessions, sessionPages)
 	open(&r.pages.outcomes, outcomePages)
+	r.pages.revisions = paged.Sequence{Store: pageStore{r}, Prefix: r.key(revisionPages), PageBytes: r.store.pageBytes()}
+	r.check(pebbledb.ScanKeys(r.store.db, r.key(revisionPages), r.key(revisionPages+1), func(key []byte, bytes int) bool {
+		r.pages.revisions.Found(key, bytes)
+		return true
+	}))
 }
 
 func (p *pages) save() {
 	p.sessions.Save()
 	p.outcomes.Save()
+	p.revisions.Save()
 }
 
 func (p *pages) close() {

@@ -100,7 +100,9 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadAllKeysListed()
-	r.openPages()
+	if r.openPages(); r.at.unpaged {
+		r.adoptRevisions()
+	}
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
 	r.stored, r.tombstones = newFilter(filterBytes), newFilter(filterBytes)
@@ -305,6 +307,13 @@ func (r *replica) emptyBatch() {
 // batchBytesPerWrite is more than a Pebble batch usually takes for a write, apart from its key and value.
 const batchBytesPerWrite = 8
 
+// changeHead has the next checkpoint save a head.
+func (r *replica) changeHead(shard readgate.ID, h *head) {
+	if !h.dirty {
+		h.dirty, r.dirtyHeads = true, append(r.dirtyHeads, shard)
+	}
+}
+
 func (r *replica) saveHeads() {
 	dirty := make([]*head, len(r.dirtyHeads))
 	// Lookups that nothing waits for overlap, so this is quicker than one loop.
@@ -358,32 +367,6 @@ func (r *replica) evict() {
 		}
 	}
 	r.heads.keep(func(_ readgate.ID, h *head) bool { return !h.evicted })
-}
-
-// revision reads one version of a shard whose head is h, and reports whether it is kept.
-func (r *replica) revision(shard readgate.ID, h *head, version readgate.Position, into *Revision) bool {
-	if cached := h.revision(version); cached != nil {
-		return r.decode(cached, into)
-	}
-	return r.get(r.revisionKey(shard, version), into)
-}
-
-// storedRevision returns the encoding of a version that is not with its head, or nil. The caller does not hold mu.
-//
-// Just after a start that is every version, and each may take the disk. Under mu they would
-// hold up the log for all partitions. A revision never changes, so the database can be
-// read without it; only one that is not found there may be waiting for a checkpoint.
-func (r *replica) storedRevision(shard readgate.ID, version readgate.Position) (encoded []byte, err error) {
-	if err := r.with(func() { r.readers.Add(1) }); err != nil {
-		return nil, err
-	}
-	key := r.revisionKey(shard, version)
-	encoded, kept, err := pebbledb.Get(r.store.db, key)
-	if r.readers.Done(); kept && err == nil {
-		return encoded, nil
-	}
-	err = r.with(func() { encoded, _ = r.lookUp(key) }) // which also reports any failure
-	return encoded, err
 }
 
 // close makes the replica unusable.

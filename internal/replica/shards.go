@@ -12,7 +12,6 @@ import (
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
-	"readgate/internal/storage/pebbledb"
 )
 
 // A Head is a subject's version as of a position.
@@ -115,18 +114,16 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 // lookBehindOwnWrites fills in what rule 12 needs, unless the history and the lineage are both too short to tell.
 // History is trimmed from its old end, so the versions that are kept have no gaps.
 func (q *headQuery) lookBehindOwnWrites(r *replica, h *Head) {
-	lower, upper := r.revisionKey(q.subject, 0), r.revisionKey(q.subject, h.Version)
 	h.OwnWrites = []readgate.Position{h.Version}
-	r.check(pebbledb.ScanBackward(r.reader(), lower, upper, func(key, value []byte) bool {
+	r.revisionsBefore(q.subject, r.head(q.subject), h.Version, func(version readgate.Position, value []byte) bool {
 		var rev Revision
-		version := versionOf(key)
 		if r.decode(value, &rev) && (rev.Session != q.asking.Session || version <= q.asking.Arrival) {
 			h.Own, h.Before, h.Existed = true, version, rev.Form != event.Deleted
 		} else {
 			h.OwnWrites = append(h.OwnWrites, version)
 		}
 		return !h.Own
-	}))
+	})
 	h.Own = h.Own || r.lineage.lookBehind(q.subject, q.asking, h)
 	slices.Reverse(h.OwnWrites)
 	if !h.Own { // the asker created the shard, unless an earlier version has been trimmed

@@ -7,15 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
-	"readgate/internal/storage/pebbledb"
 )
 
 // A snapshot is every shard as it stood at one position. Nothing is copied to
@@ -161,23 +158,28 @@ func (q *snapshotQuery) answer(r *replica) (*SnapshotPage, error) {
 	return page, err
 }
 
-// fill seeks each shard's version, since one shard may have millions.
 func (q *snapshotQuery) fill(r *replica, page *SnapshotPage) {
-	it, err := r.reader().NewIter(&pebble.IterOptions{LowerBound: r.key(revisions, q.from[:]...), UpperBound: r.key(revisions + 1)})
-	if !r.check(pebbledb.Classify(err)) {
-		return
-	}
-	defer func() { r.check(pebbledb.Classify(it.Close())) }()
-	for shards, more := 0, it.First(); more; shards++ {
-		shard := readgate.ID(it.Key()[2:])
-		if shards == snapshotPageShards {
+	r.saveHeads() // so that the table has every shard
+	shards := 0
+	r.scan(r.reader(), r.key(heads, q.from[:]...), r.key(heads+1), func(key, value []byte) bool {
+		shard := readgate.ID(key[2:])
+		if shards++; shards > snapshotPageShards {
 			page.More, page.Next = true, shard
-			return
+			return false
 		}
-		var rev Revision
-		if versionOf(it.Key()) <= q.atLeast && it.SeekLT(r.revisionKey(shard, q.atLeast+1)) && r.decode(it.Value(), &rev) {
-			page.Entries = append(page.Entries, Entry{rev.Shard, versionOf(it.Key()), rev.Bytes, rev.Form == event.Deleted})
+		h := r.heads.get(shard)
+		if h == nil {
+			if h = new(head); !r.decode(value, h) {
+				return false
+			}
 		}
-		more = it.Error() == nil && it.SeekGE(r.revisionKey(shard, afterAll)) // a seek forgets an error
-	}
+		r.revisionsBefore(shard, h, q.atLeast+1, func(version readgate.Position, encoded []byte) bool {
+			var rev Revision
+			if r.decode(encoded, &rev) {
+				page.Entries = append(page.Entries, Entry{rev.Shard, version, rev.Bytes, rev.Form == event.Deleted})
+			}
+			return false
+		})
+		return true
+	})
 }

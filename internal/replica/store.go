@@ -145,10 +145,11 @@ func databaseOptions(memoryBytes int64) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier, options.Experimental.SpanPolicyFunc = -1, endOfSpan
 	// Nearly all that is written is deleted later, so deletions say nothing of which tables are worth compacting.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
-	// Values stay in the file of their flush, and only keys are compacted. A file goes once none of its values is left.
+	// Pages stay in the file of their flush, and only their keys are compacted. A file goes once none of its pages is left.
+	// The emptiest are rewritten only if over half of all these files is garbage.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.5,
+			Enabled: true, MinimumSize: int(min(maxPageBytes/4, 1+memoryBytes>>10)), MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 0.5,
 		}
 	}
 	// Pruning's scans take a third as long as with Pebble's blocks of 4 KiB, and a lookup no longer.

@@ -11,7 +11,6 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/net/wire"
-	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -26,9 +25,12 @@ type trimming struct {
 	*replica
 	next *pebble.Iterator // at its oldest chain that stays
 
-	keys  [][]byte // the last is a chain's
-	blobs []blob.ID
-	freed int64
+	chosen []trimmedChain
+}
+
+type trimmedChain struct {
+	key []byte
+	oldChain
 }
 
 // trimHistory brings the node's history back within its budget, as far as checkpoints have saved it.
@@ -76,13 +78,13 @@ func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, er
 	held := s.holds.oldest()
 	left := slices.DeleteFunc(slices.Clone(trimmings), func(t *trimming) bool { return !t.next.Valid() })
 	slices.SortFunc(left, byOldest)
-	var chain oldChain
 	for chosen := 0; excess > 0 && len(left) > 0; chosen++ {
 		if chosen == maxTrimmed {
 			return true, nil
 		}
 		t := left[0]
 		key := t.next.Key()
+		var chain oldChain
 		value, err := t.next.ValueAndErr()
 		if err != nil {
 			return false, pebbledb.Classify(err)
@@ -94,13 +96,7 @@ func (s *Store) chooseOldest(trimmings []*trimming, excess int64) (more bool, er
 			break
 		}
 		//sim:probe history trimmed
-		for _, l := range chain.links {
-			t.keys = append(t.keys, t.revisionKey(shardOf(key), l.version))
-		}
-		if chain.staged {
-			t.blobs = append(t.blobs, chain.blob)
-		}
-		t.keys, t.freed, excess = append(t.keys, bytes.Clone(key)), t.freed+chain.bytes, excess-chain.bytes
+		t.chosen, excess = append(t.chosen, trimmedChain{bytes.Clone(key), chain}), excess-chain.bytes
 		if left = slices.Delete(left, 0, 1); t.next.Next() {
 			i, _ := slices.BinarySearchFunc(left, t, byOldest)
 			left = slices.Insert(left, i, t)
@@ -113,20 +109,34 @@ func byOldest(a, b *trimming) int { return cmp.Compare(endOf(a.next.Key()), endO
 
 // drop deletes the chosen chains, in the batch for the next checkpoint.
 func (t *trimming) drop() {
-	if t.keys == nil {
-		return
+	for chains := range slices.Chunk(t.chosen, revisionsPerLock) {
+		t.lastTrimmed = chains[len(chains)-1].key
+		_ = t.with(func() { // if it has gone, the sweep finds its blobs
+			for i := range chains {
+				t.dropChain(&chains[i])
+			}
+			t.set(t.key(horizon), wire.Marshal(&trimmed{endOf(t.lastTrimmed)}))
+		})
 	}
-	t.lastTrimmed = t.keys[len(t.keys)-1]
-	_ = t.with(func() { // if it has gone, the sweep finds its blobs
-		for _, key := range t.keys {
-			t.delete(key)
+}
+
+// dropChain leaves the revisions that are in pages to go with those.
+func (r *replica) dropChain(old *trimmedChain) {
+	shard := shardOf(old.key)
+	h := r.head(shard)
+	h.keptFrom = endOf(old.key)
+	r.changeHead(shard, h)
+	r.delete(old.key)
+	r.delete(r.pastChainKey(shard, old.start()))
+	for _, l := range old.links {
+		if l.version <= r.at.pagedAfter && l.version < h.keptFrom {
+			r.delete(r.revisionKey(shard, l.version))
 		}
-		t.at.historyBytes -= t.freed
-		t.set(t.key(horizon), wire.Marshal(&trimmed{endOf(t.lastTrimmed)}))
-		for _, id := range t.blobs {
-			delete(t.missing, id)
-			delete(t.shelved, id)
-			t.store.blobs.Delete(id)
-		}
-	})
+	}
+	r.at.historyBytes, r.at.revisionBytes = r.at.historyBytes-old.bytes, r.at.revisionBytes-old.recordBytes
+	if old.staged {
+		delete(r.missing, old.blob)
+		delete(r.shelved, old.blob)
+		r.store.blobs.Delete(old.blob)
+	}
 }

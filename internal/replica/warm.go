@@ -2,9 +2,9 @@ package replica
 
 import (
 	"context"
-	"slices"
 
 	"readgate"
+	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -23,47 +23,42 @@ func (s *Store) warmAll(ctx context.Context) {
 
 // warm reads without the replica's lock, and stops at half of its memory for heads.
 func (s *Store) warm(r *replica) {
-	var shard readgate.ID
-	var stored chain // all of the shard's revisions, those of its history too
 	room := int(s.share(s.headBudget() / 2))
-	adopt := func() (more bool) {
+	more := true
+	adopt := func(shard readgate.ID, version readgate.Position, encoded []byte) bool {
+		more = false
 		_ = r.with(func() { // if it has gone, so has the need
 			if h := r.heads.get(shard); h != nil {
 				r.linkBytes -= h.linkBytes()
-				h.adopt(&stored)
+				h.adopt(version, encoded)
 				r.linkBytes += h.linkBytes()
 			}
 			more = r.headBytes() < room
 		})
-		stored.links, stored.cached = stored.links[:0], stored.cached[:0]
 		return more
 	}
-	err := pebbledb.Scan(s.db, r.key(revisions), r.key(revisions+1), func(key, value []byte) bool {
-		if next := readgate.ID(key[2:]); next != shard {
-			if !adopt() {
-				return false
+	err := pebbledb.Scan(s.db, r.key(revisionPages), r.key(revisionPages+1), func(_, page []byte) bool {
+		for record := range paged.Page(page).Records() {
+			if version, encoded := record.Split(); !adopt(record.ID, version, encoded) {
+				break
 			}
-			shard = next
 		}
-		from, version := len(stored.cached), versionOf(key)
-		stored.cached = append(stored.cached, value...)
-		stored.links = append(stored.links, link{version, int32(from), int32(len(stored.cached))})
-		return true
+		return more
 	})
+	if err == nil && more {
+		err = pebbledb.Scan(s.db, r.key(revisions), r.key(revisions+1), func(key, encoded []byte) bool {
+			return adopt(readgate.ID(key[2:]), versionOf(key), encoded)
+		})
+	}
 	if err != nil {
 		s.Env.Fatal(err)
-		return
 	}
-	adopt()
 }
 
-// adopt caches those of the chain's revisions that it lacks and another has.
-func (ch *chain) adopt(other *chain) {
-	for _, o := range other.links {
-		if i := slices.IndexFunc(ch.links, func(l link) bool { return l.version == o.version && l.from == l.to }); i >= 0 {
-			from := len(ch.cached)
-			ch.cached = append(slices.Grow(ch.cached, len(other.cached)-int(o.from)), other.cached[o.from:o.to]...)
-			ch.links[i].from, ch.links[i].to = int32(from), int32(len(ch.cached))
-		}
+// adopt caches a revision, if the chain has that version and lacks it.
+func (ch *chain) adopt(version readgate.Position, encoded []byte) {
+	if l := ch.link(version); l != nil && l.from == l.to {
+		l.from, ch.cached = int32(len(ch.cached)), append(ch.cached, encoded...)
+		l.to = int32(len(ch.cached))
 	}
 }

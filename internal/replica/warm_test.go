@@ -7,10 +7,12 @@ import (
 
 func TestChainAdoptsOnlyWhatItLacks(t *testing.T) {
 	// Version 1 is history, and version 4 was applied after the database was read.
-	stored := chain{links: []link{{1, 0, 3}, {2, 3, 6}, {3, 6, 11}}, cached: []byte("onetwothree")}
 	ch := chain{links: []link{{version: 2}, {version: 3}, {4, 0, 4}}, cached: []byte("four")}
-	ch.adopt(&stored)
-	ch.adopt(&stored)
+	for range 2 {
+		ch.adopt(1, []byte("one"))
+		ch.adopt(2, []byte("two"))
+		ch.adopt(3, []byte("three"))
+	}
 	var got []string
 	for _, l := range ch.links {
 		got = append(got, string(ch.cached[l.from:l.to]))

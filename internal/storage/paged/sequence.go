@@ -19,6 +19,8 @@ type Sequence struct {
 	saved int // of those, by the last Save
 	bytes int64
 	open  Page
+	// last is the page that was read last. A shard that is busy has many records in it.
+	last Page
 }
 
 // Found tells a new sequence of the next page that the store has.
@@ -48,7 +50,7 @@ func (s *Sequence) closePage() {
 // Save gives the store all that it lacks.
 func (s *Sequence) Save() {
 	s.closePage()
-	s.saved = len(s.ends)
+	s.saved, s.last = len(s.ends), nil
 }
 
 // Split returns the position and the value of a record of a Sequence.
@@ -73,7 +75,10 @@ func (p Page) At(id readgate.ID, at readgate.Position) (found []byte) {
 func (s *Sequence) Get(id readgate.ID, at readgate.Position) []byte {
 	page := s.open
 	if i, _ := slices.BinarySearch(s.ends, at); i < len(s.ends) {
-		page = s.Store.Read(numbered(s.Prefix, uint64(s.ends[i])))
+		if s.last.Mark() != uint64(s.ends[i]) {
+			s.last = s.Store.Read(numbered(s.Prefix, uint64(s.ends[i])))
+		}
+		page = s.last
 	}
 	return slices.Clone(page.At(id, at))
 }

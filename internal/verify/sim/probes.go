@@ -46,6 +46,7 @@ var probes = []string{
 	"fingerprint reset",
 	"filter renewed",
 	"session outlived its page",
+	"revision outlived its page",
 	"indexes of pages merged",
 	"retired reads skipped",
 	"session loaded from parts",
