@@ -108,6 +108,7 @@ func (c *comparison) run(ctx context.Context) error {
 	if err := c.Build(ctx); err != nil {
 		return err
 	}
+	defer c.Close()
 	groups, err := c.groups()
 	if err != nil {
 		return err

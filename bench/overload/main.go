@@ -63,6 +63,7 @@ func (b *bench) run(ctx context.Context) error {
 	if err := b.Build(ctx); err != nil {
 		return err
 	}
+	defer b.Close()
 	// This process sends some of the loads, so it keeps off the servers' CPUs.
 	if output, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", b.AgentCPUs, fmt.Sprint(os.Getpid())).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)

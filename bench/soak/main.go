@@ -101,6 +101,7 @@ func (s *soak) run(ctx context.Context) error {
 	if err := s.Build(ctx); err != nil {
 		return err
 	}
+	defer s.Close()
 	summary, err := os.Create(s.path("summary.txt"))
 	if err != nil {
 		return err

@@ -119,12 +119,12 @@ func scrape(ctx context.Context, member swarm.Member) (node, error) {
 	}
 	n := node{
 		residentBytes: gauge("process_resident_memory_bytes"), diskBytes: float64(rig.DiskBytes(member.Dir)),
-		freeBytes: gauge("readgate_disk_free_bytes"), databaseBytes: gauge("readgate_database_bytes"),
+		freeBytes: gauge("readgate_disk_free_bytes"), databaseBytes: gauge("readgate_database_bytes") + gauge("readgate_tombstone_bytes"),
 		blobBytes: gauge("readgate_blob_bytes"), sessionBytes: gauge("readgate_session_bytes"),
 	}
 	entries, listErr := os.ReadDir(member.Dir)
 	for _, entry := range entries {
-		if name := entry.Name(); name != "partitions" && name != "blobs" {
+		if name := entry.Name(); name != "partitions" && name != "blobs" && name != "tombstones" {
 			n.logBytes += float64(rig.DiskBytes(filepath.Join(member.Dir, name)))
 		}
 	}

@@ -58,6 +58,7 @@ func (b *bench) run(ctx context.Context) error {
 	if err := b.Build(ctx); err != nil {
 		return err
 	}
+	defer b.Close()
 	cluster, err := b.Start(ctx, "up", func(dir string) []string { return append(b.Up(b.Program, dir), b.serverFlags...) })
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/core/event"
 	"readgate/internal/replica"
 )
 
@@ -87,7 +88,7 @@ func (s *Snapshot) eachEntry(ctx context.Context, match func(string) bool, visit
 
 // EachSpent calls visit on the idempotency keys that had been used, and perhaps
 // on some that were used later, from many goroutines.
-func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, keys []readgate.ID) error) error {
+func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, spent *event.Spent) error) error {
 	return s.eachPage(ctx, func(ctx context.Context, cursor *replica.Cursor) (bool, error) {
 		page, err := patiently(ctx, func(ctx context.Context) (*replica.SpentPage, error) {
 			return s.gateway.Partitions.Spent(ctx, *cursor, s.Position)
@@ -95,8 +96,8 @@ func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, keys
 		if err != nil {
 			return false, err
 		}
-		if cursor.From = page.Next; len(page.Keys) > 0 {
-			err = visit(cursor.Partition, page.Keys)
+		if cursor.From = page.Next; page.Count() > 0 {
+			err = visit(cursor.Partition, &page.Spent)
 		}
 		return page.More, err
 	})

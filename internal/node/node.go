@@ -26,6 +26,7 @@ import (
 	"readgate/internal/storage/meter"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
+	"readgate/internal/storage/tombstone"
 )
 
 // A Node is a running gateway, its share of the partitions and, if the map says
@@ -205,6 +206,9 @@ func (n *Node) KnownBars() cluster.Roster { return n.peer.KnownBars() }
 
 // Gateway returns the node's gateway.
 func (n *Node) Gateway() *gateway.Gateway { return n.gateway }
+
+// Tombstones returns what the node has of them.
+func (n *Node) Tombstones() tombstone.Usage { return n.store.TombstoneUsage() }
 
 // Written returns the count of what the node has written to its disk.
 func (n *Node) Written() *meter.FS { return n.written }

@@ -120,6 +120,12 @@ func TestReplicasAgreeOnSessionsAndKeys(t *testing.T) {
 				s.collect(s.replica())
 				s.replica().untidy.Store(false)
 			},
+			"file": func(t *rapid.T) { one(t).fileTombstones() },
+			"damage": func(t *rapid.T) {
+				i := rapid.IntRange(0, 1).Draw(t, "replica")
+				stores[i].loseTombstones()
+				stores[i].mendFrom(stores[1-i])
+			},
 			"restart": func(t *rapid.T) { s := one(t); s.must(s.Close()); s.open() },
 			"ask": func(t *rapid.T) {
 				id, _ := draw(t)

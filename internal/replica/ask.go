@@ -122,6 +122,7 @@ func (s *Store) serveQueries() {
 	serve[historyQuery, history](s, rpc.History)
 	serve[snapshotQuery, SnapshotPage](s, rpc.Snapshot)
 	serve[spentQuery, SpentPage](s, rpc.Spent)
+	serve[marksQuery, marksPage](s, rpc.Marks)
 	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(*h) })
 	serve[namesQuery, namesPage](s, rpc.Names)
 	rpc.OnCall(s.RPC, rpc.NodeNames, s.serveNodeNames)

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
+	"readgate/internal/storage/tombstone"
 )
 
 // A workspace is room in which to apply events. It comes from a pool, which
@@ -144,7 +145,7 @@ func (r *replica) applyEvents(s *cachedSession, events []deferred, decoded *sess
 			return
 		}
 		if d.Kind == event.KindDecision && d.effect == event.Reset {
-			r.unmark(d.Owner, s)
+			r.revive(d.Owner, s, d.Position)
 		}
 		h := d.header()
 		s.Apply(&h, decoded)
@@ -162,8 +163,9 @@ func (r *replica) remember(s *cachedSession, e *deferred, d *event.Decision) {
 	r.pages.outcomes.Put(d.Key, uint64(e.time), r.encode(&r.scratch.outcome))
 	if d.Keyed() {
 		//sim:plant key-dropped-with-page skip
-		r.setTombstone(expiredKeys, d.Key) // so that the outcome's page can be dropped as it is
 		s.keys.add(d.Key, e.Position)
+		//sim:plant key-without-tombstone skip
+		r.tombstones.Add(d.Key, tombstone.UsedKey) // so that the outcome's page can be dropped as it is
 	}
 }
 

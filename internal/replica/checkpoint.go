@@ -97,7 +97,7 @@ func (s *Store) checkpoint(r *replica) uint64 {
 
 // flush makes all checkpoints so far durable.
 func (s *Store) flush() bool {
-	err := s.flusher.Flush(s.Env.In(DatabaseDir), s.db)
+	err := s.tombstones.Flush(func() error { return s.flusher.Flush(s.Env.In(DatabaseDir), s.db) })
 	if err != nil {
 		s.Env.Fatal(err)
 	}

@@ -10,7 +10,6 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
@@ -49,6 +48,7 @@ func (s *Store) collect(r *replica) {
 	if r.with(func() {}) != nil {
 		return
 	}
+	r.checkRevivals()
 	err := cmp.Or(s.collectFilters(r), s.collectSessions(r))
 	if err == nil {
 		err = s.collectKeys(r, r.logTime())
@@ -106,26 +106,19 @@ func each[M any, P interface {
 	return err
 }
 
-// expireKeys shrinks the table's outcomes that were decided before a log time to tombstones.
+// expireKeys drops the table's outcomes that were decided before a log time. Their keys have tombstones.
 func (s *Store) expireKeys(r *replica, before time.Duration) error {
-	type expiry struct {
-		key      readgate.ID
-		internal bool
-	}
-	var expired []expiry
-	var outcome event.Outcome
+	var expired []readgate.ID
 	err := each(s, r.key(outcomes), r.key(outcomes+1), func(key []byte, held *heldOutcome) bool {
 		if held.Time < before {
-			expired = append(expired, expiry{readgate.ID(key[2:]), wire.Unmarshal(held.outcome, &outcome) == nil && outcome.Internal})
+			expired = append(expired, readgate.ID(key[2:]))
 		}
 		return true
 	})
 	for chunk := range slices.Chunk(expired, 512) {
 		_ = r.with(func() { // a replica that has gone needs no collecting
-			for _, e := range chunk {
-				if r.delete(r.key(outcomes, e.key[:]...)); !e.internal {
-					r.setTombstone(expiredKeys, e.key)
-				}
+			for _, key := range chunk {
+				r.delete(r.key(outcomes, key[:]...))
 			}
 		})
 	}

@@ -85,9 +85,10 @@ func (s *Store) place(ctx context.Context) {
 				lacking = append(lacking, number)
 			case r != nil:
 				s.withdraw(r)
-				s.erase(number)
+				fallthrough
 			case !erased[number]:
 				s.erase(number)
+				s.tombstones.Drop(number)
 			}
 			erased[number] = !holds
 		}
@@ -156,7 +157,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	var events *spool
 	var reached int64
 	into := recovery.Target{
-		Partition: number, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(),
+		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(),
 		Began: func(index uint64) {
 			s.erase(number)
 			events = s.startSpool(ctx, number, index)
@@ -251,7 +252,8 @@ func (s *Store) pinForCopy(ctx context.Context, partition int, records bool) (pi
 			pin.Records, err = s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		}
 		if err == nil {
-			pin.Index, pin.Release = r.at.index, func() {}
+			pin.Index = r.at.index
+			pin.Files, pin.Release = r.tombstones.Pin()
 		}
 	})
 	return pin, cmp.Or(lockErr, pebbledb.Classify(err))

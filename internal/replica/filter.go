@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 
 	"readgate"
@@ -74,7 +73,7 @@ const (
 // A checkpoint comes between that and the filling, so the database then has all that the former had.
 func (s *Store) collectFilters(r *replica) error {
 	if !r.stored.complete { // only this goroutine sets it
-		return errors.Join(s.fill(r, &r.stored, sessions, outcomes), s.fill(r, &r.tombstones, prunedNames, expiredKeys, usedKeys))
+		return s.fill(r, &r.stored, sessions, outcomes)
 	}
 	_ = r.with(func() { // if it has gone, nothing asks
 		// Partitions wear at different times, so that the work is spread out.

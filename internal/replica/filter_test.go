@@ -43,21 +43,3 @@ func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
 		t.Errorf("its one word takes %d of 100 new sessions for old", wrong)
 	}
 }
-
-func TestFilterWithTooManyIDsToLoadDeniesNone(t *testing.T) {
-	s := newLoneStore(t)
-	defer func() { s.must(s.Close()) }()
-	var spent event.Spent
-	for i := range 2 * uselessPerWord {
-		spent.Keys = append(spent.Keys, readgate.SessionID(fmt.Sprint(i)))
-	}
-	s.happen(&event.Header{}, event.New(event.KindSpent, readgate.ID{}, &spent))
-	s.must(s.Close())
-	s.open()
-	s.save()
-	for _, key := range spent.Keys {
-		if !s.replica().hasTombstone(expiredKeys, key) {
-			t.Fatalf("key %x would run again", key)
-		}
-	}
-}

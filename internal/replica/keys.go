@@ -21,12 +21,10 @@ const (
 	checkpoints  table = 'c' // → checkpoint. A partition is on disk if and only if this is.
 	sessions     table = 's' // session ID → cachedSession, unless that is in a page; see records.go
 	sessionParts table = 'b' // session ID, number → a part; see parts.go
-	prunedNames  table = 'p' // session ID → nothing; before format 4, session.State
 	cutoffs      table = 'i' // → cluster.Stamp; see prune.go
 	lossCutoffs  table = 'j' // → gaps: the cutoffs that prune even a session with no reads
 	outcomes     table = 'o' // key ID → heldOutcome, from before format 7
 	attachments  table = 'a' // blob ID → heldAttachment
-	expiredKeys  table = 'x' // key ID → nothing
 	heads        table = 'h' // shard ID → head
 	revisions    table = 'r' // shard ID, version → Revision, unless that is in a page; see revisions.go
 	pastChains   table = 'e' // shard ID, first version → oldChain
@@ -43,6 +41,12 @@ const (
 
 	usedKeys      table = 'k' // decisionOf(session ID), position → key hashes; see usedkeys.go
 	allKeysListed table = 'l' // → nothing
+
+	tombstoneRecords table = 'y' // what package tombstone stores
+	revivedNames     table = 'w' // epoch, session ID → revival; see revive.go
+	uncheckedResets  table = 'u' // → revivalList
+	oldPrunedNames   table = 'p' // up to format 6: session ID → nothing; before format 4, session.State
+	oldExpiredKeys   table = 'x' // up to format 6: key ID → nothing
 )
 
 func (r *replica) key(t table, rest ...byte) []byte {

@@ -95,6 +95,7 @@ func (s *Store) pastsHere(ctx context.Context, requests pastRequests) pasts {
 
 // past returns nil for a session whose standing depends on more than its state and its events.
 func (r *replica) past(request PastRequest) (past *Past) {
+	var name nameProbe
 	err := r.with(func() {
 		if m := r.store.Directory.Map(); r.inQuarantine(m) || m.Settings.Awaits != 0 {
 			return
@@ -102,16 +103,21 @@ func (r *replica) past(request PastRequest) (past *Past) {
 		at := r.position()
 		s := r.session(request.Session, false)
 		defer r.keepOrUnload(request.Session, s)
-		//sim:plant kept-view-ignores-tombstone false
-		if r.marked(request.Session, s) {
-			return
-		}
+		name = r.probeName(request.Session, s)
 		// In the middle of a batch the state is ahead of the replica's position.
 		past = &Past{At: max(at, s.Active().Position), State: wire.Marshal(&s.State)}
 		past.Keys, past.KeysListed = r.keysSince(request.Session, &s.keys, request.KeysAfter)
 	})
-	if err != nil {
+	if err != nil || past == nil {
 		return nil
+	}
+	standing, err := r.standingOf(&name)
+	//sim:plant kept-view-ignores-tombstone false 2
+	if err != nil || standing.pruned {
+		return nil
+	}
+	if standing.unlistedKeys {
+		past.Keys, past.KeysListed = nil, false
 	}
 	return past
 }

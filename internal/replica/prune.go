@@ -20,7 +20,7 @@ import (
 //  1. A session loses all of its reads or none, and one that has lost any cannot commit until it is reset.
 //  2. Whether a session is pruned at a position depends only on the log, so all replicas agree.
 //  3. A pruned session's record is replaced by its tombstone in one checkpoint, and only a reset
-//     removes a tombstone. So a pruned session never passes for a new one, which could commit.
+//     overrides a tombstone. So a pruned session never passes for a new one, which could commit.
 //
 // Each replica could drop sessions when its own disk is full. But any one replica may judge a commit,
 // so the same commit would pass on one and get 410 on the next. Dropping only a session's oldest

@@ -79,6 +79,7 @@ func (s *loneStore) happen(h *event.Header, e event.Event) {
 // save takes a checkpoint, and then collects.
 func (s *loneStore) save() {
 	s.checkpoint(s.replica())
+	s.replica().checkRevivals()
 	s.must(s.collectFilters(s.replica()))
 	s.must(s.collectSessions(s.replica()))
 	s.replica().mergeIndex(&s.replica().pages.sessions)
@@ -258,7 +259,7 @@ func TestATombstoneOutlastsNewReadsUntilAReset(t *testing.T) {
 		t.Fatalf("only the fingerprint should show it to be pruned: %+v", v)
 	}
 	next(event.KindDecision, id, &event.Decision{Effect: event.Reset, View: 3})
-	if _, err := (&viewQuery{ViewRequest: ViewRequest{Key: readgate.ID{1}, Session: id, Fenced: true, At: 3}}).answer(s.replica()); !errors.Is(err, ErrGone) {
+	if _, err := (&viewQuery{ViewRequest: ViewRequest{Key: readgate.KeyID(id, "new"), Session: id, Fenced: true, At: 3}}).answer(s.replica()); !errors.Is(err, ErrGone) {
 		t.Errorf("a commit from before the reset would be judged by only some of its reads: %v", err)
 	}
 	if s.view(id, false).Pruned {

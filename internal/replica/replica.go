@@ -17,6 +17,7 @@ import (
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/tombstone"
 )
 
 // A replica is this node's copy of one partition.
@@ -42,7 +43,6 @@ type replica struct {
 	sessions     index[*cachedSession]
 	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
 	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
-	tombstones   filter        // of pruned names, expired keys and sessions with lists of keys; in time it fills up, and stops helping
 	cutoff       cluster.Stamp // see prune.go
 	gaps         gaps
 	pages        pages
@@ -57,11 +57,15 @@ type replica struct {
 	unlisted     unlisted                // see missing.go
 	loaded       byte                    // keeps the compiler from dropping the loads that only fill the cache
 
-	allKeysListed   bool             // see usedkeys.go
+	allKeysListed   bool // see usedkeys.go
+	revivals        revivals
+	changedNames    uint64           // counts the changes to sessions' standings; see tombstones.go
 	unsavedObserved *observe.Counter // nil unless it has changed since the last checkpoint
 
 	// The mutex does not guard the rest.
-	backlog backlog
+	backlog       backlog
+	tombstones    *tombstone.Set
+	hadTombstones bool // the set was on disk; see migrate.go
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
 	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
@@ -105,7 +109,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	}
 	r.nameLog.floor = r.at.stamp.Position
 	filterBytes := s.MemoryBytes / filterShare / cluster.MaxPartitions
-	r.stored, r.tombstones = newFilter(filterBytes), newFilter(filterBytes)
+	r.stored, r.hadTombstones = newFilter(filterBytes), r.loadTombstones()
 	// Heads that are in memory from the start spare a replay of the log a lookup for each write.
 	room := int(s.headBudget() / cluster.MaxPartitions / 2)
 	r.scan(s.db, r.key(heads), r.key(heads+1), func(key, value []byte) bool {
@@ -276,9 +280,7 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		r.at.index, r.at.stamp = r.progress.Load().index, cluster.Stamp{Position: r.position(), Time: r.logTime()}
 		r.set(r.key(checkpoints), r.encode(&r.at))
 		if r.err == nil {
-			r.fresh.shrink()
-			all := r.store.db.NewBatchWithSize(r.batch.Len() + len(r.fresh.data) + batchBytesPerWrite*len(r.fresh.list))
-			r.check(errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all), all.Commit(pebble.NoSync), all.Close()))
+			r.check(r.saveTombstones(r.commitBatch))
 			r.emptyBatch()
 			index = r.at.index
 			r.checkpointed++
@@ -289,6 +291,12 @@ func (r *replica) checkpoint() (index uint64, err error) {
 		}
 	})
 	return index, err
+}
+
+func (r *replica) commitBatch() error {
+	r.fresh.shrink()
+	all := r.store.db.NewBatchWithSize(r.batch.Len() + len(r.fresh.data) + batchBytesPerWrite*len(r.fresh.list))
+	return errors.Join(all.Apply(r.batch, nil), r.fresh.moveTo(all), all.Commit(pebble.NoSync), all.Close())
 }
 
 // emptyBatch forgets the writes that a checkpoint has saved. It keeps their memory only within the replica's share.
@@ -376,6 +384,7 @@ func (r *replica) close() {
 	if r.readers.Wait(); r.batch != nil {
 		r.check(r.batch.Close())
 	}
+	r.tombstones.Close()
 	r.releaseLoaded()
 	r.pages.close()
 	r.batch, r.sessions, r.heads, r.fresh = nil, index[*cachedSession]{}, index[head]{}, writes{}

@@ -6,18 +6,13 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A session is pruned if its state says so, or if its name has a tombstone.
-//
-// A tombstone is all that is left of a pruned session a while later. There is no bound on
-// their number, so only a view or a reset looks for one. Other events are applied to a new
-// state without looking, and that state does not count until a reset removes the tombstone.
+// A session is pruned if its state says so, or if its name has a tombstone: see tombstones.go.
 
 // A cachedSession is a session's state in memory.
 type cachedSession struct {
 	session.State
-	dirty bool
-	// unmarked is set once its name is known to have no tombstone.
-	unmarked bool
+	dirty    bool
+	standing standing
 	// charged is set once its memory is part of a budget, and unloading while there is no room for it: see loaded.go.
 	charged, unloading bool
 	// storedBytes is what its record takes of the budget, or 0 if it has none.
@@ -62,8 +57,9 @@ func (r *replica) findSession(id readgate.ID, restored bool, blank *cachedSessio
 		found = false
 	}
 	if found && s.Pruned() && s.Forgettable(r.cutoff) { // another replica may have only its tombstone, and must judge a reset alike
+		r.markPruned(id, s)
 		s.forget()
-		s.LoseEarlier()
+		found = false
 	}
 	if !found && restored {
 		s.State = session.Lost()
@@ -119,59 +115,19 @@ func (r *replica) saveSession(id readgate.ID, s *cachedSession) {
 	r.applyCutoff(id, s)
 	if s.Forgettable(r.cutoff) {
 		r.deleteParts(id, s)
-		if r.writeRecord(id, s, nil); s.Pruned() {
-			//sim:probe fingerprint of a session made
-			r.setTombstone(prunedNames, id)
-			r.dropLists(id, &s.keys)
-		} else {
-			r.listKeys(id, &s.keys)
-		}
+		r.writeRecord(id, s, nil)
+		r.bury(id, s)
 		if cached := r.sessions.get(id); cached != nil {
 			*cached = nil // the next checkpoint drops the item
 		}
 		return
 	}
 	if len(s.keys.hashes) > maxLatestKeys*keyHashBytes {
-		r.listKeys(id, &s.keys)
+		r.listKeys(id, s)
 	}
 	c := wire.Writer(r.saveParts(id, s))
 	//sim:plant forgotten-keys insert s.keys = latestKeys{}
 	s.keys.Fields(&c)
 	r.writeRecord(id, s, c.Buffer())
 	s.dirty = false
-}
-
-// marked reports whether a session's name has a tombstone.
-func (r *replica) marked(id readgate.ID, s *cachedSession) bool {
-	s.unmarked = s.unmarked || !r.hasTombstone(prunedNames, id)
-	return !s.unmarked
-}
-
-// unmark readies a session for a reset, by moving any tombstone into its state.
-func (r *replica) unmark(id readgate.ID, s *cachedSession) {
-	if r.marked(id, s) {
-		//sim:probe fingerprint reset
-		s.LoseEarlier()
-		s.unmarked = true
-		key := r.key(prunedNames, id[:]...)
-		// Before format 4 it was a whole state, whose last reset may be recent enough to refuse this one.
-		if old, _ := r.lookUp(key); len(old) > 0 {
-			r.decode(old, &s.State)
-		}
-		r.delete(key)
-		r.noteDroppedKeys(id, &s.keys)
-	}
-}
-
-func (r *replica) setTombstone(t table, id readgate.ID) {
-	r.tombstones.add(id)
-	r.set(r.key(t, id[:]...), nil)
-}
-
-func (r *replica) hasTombstone(t table, id readgate.ID) bool {
-	if !r.tombstones.mayHave(id) {
-		return false
-	}
-	_, found := r.lookUp(r.key(t, id[:]...))
-	return found
 }

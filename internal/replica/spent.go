@@ -1,75 +1,80 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
+	"readgate/internal/storage/tombstone"
 )
 
 // A key is spent once it has had an outcome. A backup takes the tombstones of
 // spent keys, so that the restored cluster refuses to run them again.
 
-// spentPageKeys bounds what a page reads of each table, under the replica's lock.
-const spentPageKeys = 2048
+// spentPageMarks is about how many tombstones a page looks at. A restore puts each page in the log as one event.
+const spentPageMarks = 8192
 
 // A SpentPage is some of a partition's spent keys, perhaps none.
 type SpentPage struct {
-	event.Spent
 	PageEnd
+	event.Spent
 }
 
 // Fields implements wire.Message.
 func (p *SpentPage) Fields(c *wire.Codec) {
-	p.Spent.Fields(c)
 	p.PageEnd.Fields(c)
+	p.Spent.Fields(c)
 }
 
 // Spent returns a page of the keys that clients have spent: all up to atLeast,
-// and perhaps some later.
+// and perhaps some later. It leaves out those of retired epochs.
 func (s *Store) Spent(ctx context.Context, cursor Cursor, atLeast readgate.Position) (*SpentPage, error) {
 	return ask[SpentPage](ctx, s, rpc.Spent, &spentQuery{cursor.query(atLeast)})
 }
 
+// In a spentQuery, from is an epoch in its first half and a mark in its second.
 type spentQuery struct{ pageQuery }
 
-// answer takes the same range from both tables under one lock, since a key moves
-// from one to the other when it expires. A key may be on two pages.
 func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	page := new(SpentPage)
-	return page, r.with(func() {
-		r.catchUpAll()
-		for _, t := range []table{outcomes, expiredKeys} {
-			read := 0
-			r.scan(r.reader(), r.key(t, q.from[:]...), r.key(t+1), func(key, value []byte) bool {
-				id := readgate.ID(key[2:])
-				if page.More && bytes.Compare(id[:], page.Next[:]) >= 0 {
-					return false
-				}
-				if read++; read > spentPageKeys {
-					page.More, page.Next = true, id
-					return false
-				}
-				var held heldOutcome
-				var outcome event.Outcome
-				if t == expiredKeys || r.decode(value, &held) && r.decode(held.outcome, &outcome) && !outcome.Internal {
-					page.Keys = append(page.Keys, id)
-				}
-				return true
-			})
+	if err := r.with(r.catchUpAll); err != nil {
+		return nil, err
+	}
+	span, found := r.tombstones.From(readgate.Epoch(binary.BigEndian.Uint64(q.from[:])), tombstone.Mark(binary.BigEndian.Uint64(q.from[8:])))
+	if !found {
+		return page, nil
+	}
+	span = r.tombstones.FirstPart(span, spentPageMarks)
+	marks, err := r.tombstones.Read(span)
+	if err != nil {
+		return nil, route.ErrNotHere
+	}
+	page.Epoch = span.Epoch
+	for _, m := range marks {
+		if m.Kind() == tombstone.UsedKey {
+			page.Marks = binary.BigEndian.AppendUint64(page.Marks, uint64(m))
 		}
-	})
+	}
+	next := uint64(span.Epoch)
+	if span.Last == math.MaxUint64 {
+		next++
+	}
+	page.More = next <= math.MaxUint16
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(page.Next[:0], next), uint64(span.Last+1))
+	return page, nil
 }
 
 // Spend marks keys of one partition as expired, through the log.
-func (s *Store) Spend(ctx context.Context, partition int, keys []readgate.ID) error {
-	answer, err := s.Sequencer.Submit(ctx, opFor(partition, event.KindSpent, &event.Spent{Keys: keys}), nil)
+func (s *Store) Spend(ctx context.Context, partition int, spent *event.Spent) error {
+	answer, err := s.Sequencer.Submit(ctx, opFor(partition, event.KindSpent, spent), nil)
 	if err == nil && answer.Status != sequencer.Placed {
 		return errors.New("the log is at its budget")
 	}
@@ -90,9 +95,15 @@ func ownerOf(partition int) (owner readgate.ID) {
 func (r *replica) spend(e *event.Event) {
 	r.noteUnlistedKeys()
 	var spent event.Spent
-	if r.decode(e.Body, &spent) {
-		for _, key := range spent.Keys {
-			r.setTombstone(expiredKeys, key)
-		}
+	if !r.decode(e.Body, &spent) {
+		return
 	}
+	for _, key := range spent.Keys {
+		r.tombstones.Add(key, tombstone.UsedKey)
+	}
+	var marks tombstone.Marks
+	for m := range slices.Chunk(spent.Marks, event.MarkBytes) {
+		marks = append(marks, tombstone.Mark(binary.BigEndian.Uint64(m)))
+	}
+	r.tombstones.AddMarks(spent.Epoch, marks...)
 }

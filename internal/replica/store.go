@@ -11,7 +11,8 @@
 //
 // This package has all that needs a replica's lock:
 //
-//	its state     replica.go, keys.go, sessions.go, parts.go, usedkeys.go, names.go
+//	its state     replica.go, keys.go, sessions.go, parts.go, names.go
+//	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, mend.go, migrate.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
@@ -46,6 +47,7 @@ import (
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/paged"
 	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/tombstone"
 )
 
 // Config is what a Store needs.
@@ -82,6 +84,8 @@ type Store struct {
 	flusher pebbledb.Flusher
 	// pageFilters is the memory for finding records in pages.
 	pageFilters paged.Budget
+
+	tombstones *tombstone.Store
 
 	// live holds the replicas that follow the log and answer queries. A set is
 	// never changed: membership is held while it is replaced.
@@ -182,7 +186,10 @@ func Open(cfg Config) (*Store, error) {
 	s.round.Store(new(round))
 	s.pageFilters.Bytes = cfg.MemoryBytes / pageFilterShare
 	s.router = &route.Router{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Silent: cfg.Peer.Silent, Local: s.answersFor}
-	var err error
+	err := s.openTombstones()
+	if err != nil {
+		return nil, err
+	}
 	if s.db, err = openDatabase(cfg.Env, cfg.DatabaseBytes); err != nil {
 		return nil, err
 	}
@@ -205,20 +212,20 @@ func Open(cfg Config) (*Store, error) {
 			s.publish(r)
 		}
 	}
-	if err := s.prepareCopies(); err != nil {
+	if err := errors.Join(s.prepareCopies(), s.migrateTombstones()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.noteDisk() // before the first heartbeat, on which the node may be made a member
 	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()
-	s.copies.Serve(s.RPC, nil, s.pinForCopy)
+	s.copies.Serve(s.RPC, s.tombstones, s.pinForCopy)
 	return s, nil
 }
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep} {
 		s.workers.Go(func() { work(s.running) })
 	}
 }
@@ -341,7 +348,7 @@ func (s *Store) Holdings(report *cluster.Report) {
 // vouches reports whether a newcomer has all that was staged without it, or another replica all that it knows of.
 func (r *replica) vouches(p *cluster.Partition) bool {
 	t, self := r.tenure.Load(), r.store.Self.ID
-	return t.answers(p, self) && r.whole(t.since) && (p.Incoming == self || r.whole(r.position()))
+	return t.answers(p, self) && r.tombstones.Whole() && r.whole(t.since) && (p.Incoming == self || r.whole(r.position()))
 }
 
 // whole reports whether the replica has every event and blob up to a position.

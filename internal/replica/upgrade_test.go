@@ -19,7 +19,8 @@ func TestAnOldPrunedNameStillRefusesALateReset(t *testing.T) {
 	old.Decide(&h, 2, &event.Decision{Effect: event.Reset, View: 1})
 	old.Read(&h, 3, 0, readOf("a", 3))
 	old.Read(&h, 4, 0, readOf("b", 4))
-	r.set(r.key(prunedNames, id[:]...), wire.Marshal(&old))
+	s.asFormat6(map[string][]byte{string(r.idKey(oldPrunedNames, id)): wire.Marshal(&old)})
+	s.open()
 
 	late := &event.Decision{Effect: event.Reset, View: 1}
 	h.Position = 5

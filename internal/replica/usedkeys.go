@@ -9,16 +9,17 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/tombstone"
 )
 
 // An outcome is stored under its key's ID, so the outcomes cannot tell which keys a session has
 // used. A gateway that keeps a session's view must know that, to prove that a key is new. So a
 // session's record ends with the hashes of its latest keys. They move to a list in the table
-// usedKeys when they are many, or when the record of an empty session goes.
+// usedKeys when they are many.
 //
-// A pruned session makes no commits, so all of its hashes go when it gets its tombstone. A reset
-// makes the name usable again, though its old keys are still refused. It therefore leaves an empty
-// list, which says that the others are incomplete. Gateways then look up each key of that session.
+// All of a session's hashes go with its record, or once there are too many to send. Its name then has a
+// tombstone, as pruned or for its unlisted keys, which says that any later ones are incomplete.
+// Each key of that session is then looked up.
 //
 // The lists are complete only in a partition that has had them from its founding, and has not been
 // given the keys of a backup. Such a partition has a record in the table allKeysListed.
@@ -27,8 +28,8 @@ import (
 type latestKeys struct {
 	hashes []byte
 	last   readgate.Position // of the newest
-	// listed is set if the session has been given a list since its record was made.
-	listed bool
+	// listed counts the keys that have moved to lists since the record was made. Up to format 6 it was at most 1.
+	listed int
 }
 
 const (
@@ -45,15 +46,27 @@ const (
 
 // Fields implements wire.Message.
 func (k *latestKeys) Fields(c *wire.Codec) {
-	if !c.Added(keysGroup, len(k.hashes) > 0 || k.listed) {
+	if !c.Added(keysGroup, k.any()) {
 		return
 	}
 	c.Bytes(&k.hashes)
 	wire.Int(c, &k.last)
-	c.Bool(&k.listed)
+	wire.Int(c, &k.listed)
 	if c.Reading() {
 		k.hashes = bytes.Clone(k.hashes)
 	}
+}
+
+func (k *latestKeys) any() bool { return len(k.hashes) > 0 || k.listed > 0 }
+
+// ruleOut reports whether the session has surely not used a key since its record was made.
+func (k *latestKeys) ruleOut(key event.KeyHash) bool {
+	for hash := range slices.Chunk(k.hashes, keyHashBytes) {
+		if event.KeyHash(binary.LittleEndian.Uint32(hash)) == key {
+			return false
+		}
+	}
+	return k.listed == 0
 }
 
 func (k *latestKeys) add(key readgate.ID, at readgate.Position) {
@@ -61,26 +74,27 @@ func (k *latestKeys) add(key readgate.ID, at readgate.Position) {
 }
 
 func (r *replica) usedKeysKey(session readgate.ID, last readgate.Position) []byte {
-	id := decisionOf(session) // which is what the filter has
+	id := decisionOf(session)
 	return binary.BigEndian.AppendUint64(r.key(usedKeys, id[:]...), uint64(last))
 }
 
-func (r *replica) setList(session readgate.ID, last readgate.Position, hashes []byte) {
-	r.tombstones.add(decisionOf(session))
-	r.set(r.usedKeysKey(session, last), hashes)
-}
-
-// listKeys moves a session's latest keys to a list.
-func (r *replica) listKeys(session readgate.ID, k *latestKeys) {
-	if len(k.hashes) > 0 {
-		r.setList(session, k.last, k.hashes)
-		k.hashes, k.listed = k.hashes[:0], true
+// listKeys moves a session's latest keys to a list, or gives up listing them.
+func (r *replica) listKeys(session readgate.ID, s *cachedSession) {
+	k := &s.keys
+	switch listed := k.listed + len(k.hashes)/keyHashBytes; {
+	case listed <= maxListedKeys:
+		r.set(r.usedKeysKey(session, k.last), k.hashes)
+		k.listed = listed
+	case k.listed <= maxListedKeys:
+		r.mark(session, s, tombstone.UnlistedKeys)
+		r.dropLists(session, k)
+		k.listed = listed
 	}
+	k.hashes = k.hashes[:0]
 }
 
-// dropLists deletes the lists of a session that has been given a tombstone.
 func (r *replica) dropLists(session readgate.ID, k *latestKeys) {
-	if !k.listed {
+	if k.listed == 0 {
 		return
 	}
 	r.scan(r.reader(), r.usedKeysKey(session, 0), r.usedKeysKey(session, endOfLog), func(key, _ []byte) bool {
@@ -89,30 +103,22 @@ func (r *replica) dropLists(session readgate.ID, k *latestKeys) {
 	})
 }
 
-// noteDroppedKeys records that a session which has lost its tombstone has keys that are in no list.
-func (r *replica) noteDroppedKeys(session readgate.ID, k *latestKeys) {
-	r.setList(session, endOfLog-1, nil)
-	k.listed = true
-}
-
 // keysSince returns the keys that a session has used after a position, and perhaps some
-// others, or reports that it cannot. The session's events must have been applied.
+// others, or reports that it cannot. The session's events must have been applied. Its standing may tell of more.
 func (r *replica) keysSince(session readgate.ID, k *latestKeys, after readgate.Position) (hashes []event.KeyHash, complete bool) {
 	take := func(list []byte) {
 		for hash := range slices.Chunk(list, keyHashBytes) {
 			hashes = append(hashes, event.KeyHash(binary.LittleEndian.Uint32(hash)))
 		}
 	}
-	complete = r.allKeysListed
-	if complete && r.tombstones.mayHave(decisionOf(session)) {
+	if !r.allKeysListed {
+		return nil, false
+	}
+	if k.listed > 0 {
 		r.scan(r.reader(), r.usedKeysKey(session, after+1), r.usedKeysKey(session, endOfLog), func(_, list []byte) bool {
 			take(list)
-			complete = len(list) > 0 && len(hashes) <= maxListedKeys
-			return complete
+			return true
 		})
-	}
-	if !complete {
-		return nil, false
 	}
 	if k.last > after {
 		take(k.hashes)

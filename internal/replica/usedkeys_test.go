@@ -40,10 +40,15 @@ func (s *script) attempt(session readgate.ID, effect event.Effect) {
 	s.keys[session] = append(s.keys[session], event.HashOfKey(key))
 }
 
-// forgetAll lets an hour pass, prunes every session and expires every key.
-func (s *script) forgetAll() {
+// cutOffAll lets an hour pass, and prunes every session.
+func (s *script) cutOffAll() {
 	s.header.Time += time.Hour
 	s.next(event.KindPrune, readgate.ID{}, &event.Prune{Idle: s.header.Position})
+}
+
+// forgetAll also shrinks their records, and expires every key.
+func (s *script) forgetAll() {
+	s.cutOffAll()
 	s.save()
 	s.replica().dropOutcomes(s.header.Time)
 	s.must(s.expireKeys(s.replica(), s.header.Time))
@@ -51,7 +56,7 @@ func (s *script) forgetAll() {
 }
 
 // records counts what the database has in each table.
-func (s *script) records() map[table]int {
+func (s *loneStore) records() map[table]int {
 	counts := map[table]int{}
 	lower, upper := bounds(0)
 	s.must(pebbledb.Scan(s.db, lower, upper, func(key, _ []byte) bool {
@@ -77,21 +82,24 @@ func TestOnlyTombstonesRemainOfPrunedSessionsAndExpiredKeys(t *testing.T) {
 	if before := s.records(); before[usedKeys] < 2 || before[sessionParts] <= len(lengths) {
 		t.Fatalf("there is too little to delete: %v", before)
 	}
-	s.forgetAll()
-	want := map[table]int{checkpoints: 1, cutoffs: 1, sessionPages: 1, outcomePages: 1, allKeysListed: 1, prunedNames: len(lengths), expiredKeys: attempts}
-	if got := s.records(); !maps.Equal(got, want) {
-		t.Errorf("the tables have %v records, not %v", got, want)
+	onlyTombstones := func(marks int) {
+		t.Helper()
+		s.forgetAll()
+		s.fileTombstones()
+		s.audit()
+		want := map[table]int{checkpoints: 1, cutoffs: 1, sessionPages: 1, outcomePages: 1, allKeysListed: 1, tombstoneRecords: 1}
+		found, err := s.replica().tombstones.Read(allMarks)
+		if got := s.records(); !maps.Equal(got, want) || len(found) != marks || err != nil {
+			t.Errorf("the tables have %v records, not %v, and there are %d tombstones, not %d: %v", got, want, len(found), marks, err)
+		}
 	}
+	onlyTombstones(len(lengths) + attempts)
 
 	// A reset takes the place of a tombstone until the name is pruned again.
 	again := readgate.SessionID("1")
 	s.attempt(again, event.Reset)
 	s.attempt(again, event.Accepted)
-	s.forgetAll()
-	want[expiredKeys] += 2
-	if got := s.records(); !maps.Equal(got, want) {
-		t.Errorf("after a second pruning the tables have %v records, not %v", got, want)
-	}
+	onlyTombstones(len(lengths) + attempts + 2)
 }
 
 func TestAPastHasEveryKeyOrSaysThatItHasNot(t *testing.T) {
@@ -114,12 +122,31 @@ func TestAPastHasEveryKeyOrSaysThatItHasNot(t *testing.T) {
 		hasAll(pruned)
 	}
 	s.forgetAll()
-	hasAll(emptied)
 	s.attempt(pruned, event.Reset)
 	for range 2 {
-		if past := s.replica().past(PastRequest{Session: pruned}); past.KeysListed {
-			t.Fatalf("it takes %v for all the keys of a name that was pruned", past.Keys)
+		for _, session := range []readgate.ID{emptied, pruned} {
+			if past := s.replica().past(PastRequest{Session: session}); past.KeysListed {
+				t.Fatalf("it takes %v for all the keys of a name whose record has gone", past.Keys)
+			}
 		}
 		s.forgetAll() // which forgets the empty session
+	}
+}
+
+func TestASessionStopsListingItsKeysOnceTheyAreTooManyToSend(t *testing.T) {
+	s, name := newScript(t), readgate.SessionID("busy")
+	first := s.keyOfAttempt(name, event.AcceptedOnly)
+	for i := range 2 * maxListedKeys / 1024 {
+		s.must(s.replica().with(func() {
+			busy := s.replica().session(name, false)
+			busy.keys.hashes, busy.keys.last = append(busy.keys.hashes, make([]byte, 1024*keyHashBytes)...), readgate.Position(i+10)
+			s.replica().saveSession(name, busy)
+		}))
+	}
+	s.audit()
+	s.replica().dropOutcomes(time.Hour)
+	s.expect(name, first, "pruned false, 0 reads, expired true, outcome false")
+	if lists := s.records()[usedKeys]; lists > 0 || s.replica().past(PastRequest{Session: name}).KeysListed {
+		t.Errorf("it has %d lists, or takes its keys for listed", lists)
 	}
 }

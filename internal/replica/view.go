@@ -78,7 +78,7 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 
 // expectView loads at once what a view would otherwise wait for piece by piece.
 func (r *replica) expectView(session, key readgate.ID) byte {
-	return byte(r.stored.word(session) + r.stored.word(key) + r.tombstones.word(key) + r.sessions.home(session))
+	return byte(r.stored.word(session) + r.stored.word(key) + r.sessions.home(session))
 }
 
 type viewQuery struct {
@@ -108,6 +108,9 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		return nil, route.ErrBehind
 	}
 	v, kept := new(View), false
+	var name nameProbe
+	var key keyProbe
+	var ifPruned session.View
 	err := r.with(func() {
 		r.loaded = r.expectView(q.Session, q.Key)
 		v.KeyAt, v.Cutoff = r.position(), r.cutoff.Position
@@ -120,19 +123,28 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.Quarantined = r.inQuarantine(m) && s.Active().Position == 0; v.Quarantined {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
-		//sim:plant ignored-fingerprint false
-		if r.marked(q.Session, s) {
-			v.Pruned, v.Lost, v.Changed, kept = true, s.NewestLost(), s.Changed(), true
-		} else {
-			v.View, kept = state.Between(q.Arrival(v.At), v.At)
-		}
+		v.View, kept = state.Between(q.Arrival(v.At), v.At)
+		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position
 			r.decode(held.outcome, v.Outcome)
 		} else {
-			v.Expired = r.hasTombstone(expiredKeys, q.Key)
+			key = r.probeKey(q.Key, s)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	standing, err := r.standingOf(&name)
+	//sim:plant ignored-fingerprint false
+	if standing.pruned {
+		v.View, kept = ifPruned, true
+	} else if q.Arrival(v.At) < standing.revivedAt && !v.Pruned {
+		kept = false // the session then had reads that it has lost
+	}
+	if err == nil {
+		v.Expired, err = key.used(standing)
+	}
 	switch {
 	case err != nil || kept || v.Outcome != nil || v.Expired:
 		return v, err

@@ -35,6 +35,12 @@ type Rig struct {
 
 	Program string // the readgate that runs the swarm: this checkout's after Build, unless a flag named another
 
+	// AgeDays is how long each cluster seems to have run at the peak. If Cold, its tombstones are kept out of the page cache.
+	AgeDays float64
+	Cold    bool
+
+	ageGB       float64
+	past        *past
 	serverCores int
 	used        bool // whether a cluster has run
 }
@@ -49,6 +55,9 @@ func (r *Rig) AddFlags(f *pflag.FlagSet) {
 	f.IntVar(&r.Port, "port", 7000, "the first of 400 free ports")
 	f.StringVar(&r.OutDir, "out", "bench/results", "`folder` for the results and logs")
 	f.StringVar(&r.DataDir, "data", os.TempDir(), "`folder` under which the servers keep their data, on the disk to measure")
+	f.Float64Var(&r.AgeDays, "age", 0, "begin with the tombstones of so many `days` at the peak")
+	f.Float64Var(&r.ageGB, "age-disk", 4, "`GB` of disk for those; past that, partitions share files")
+	f.BoolVar(&r.Cold, "cold", false, "keep them out of the page cache")
 }
 
 // Build chooses the rig's CPUs, makes its folders and compiles Program.
@@ -84,6 +93,8 @@ type Cluster struct {
 	swarm.Cluster
 	Dir  string
 	Halt func() // ends its processes
+	// ReadyAfter is how long its last start took.
+	ReadyAfter time.Duration
 }
 
 // Stop ends the cluster's processes and deletes its data.
@@ -101,22 +112,38 @@ func (r *Rig) Up(program, dir string) []string {
 }
 
 // Start runs a command on an empty folder, and waits for it to write cluster.json there.
+// If the rig has an age, it then ages the cluster and starts it again; the caller ends with Close.
 func (r *Rig) Start(ctx context.Context, name string, command func(dir string) []string) (*Cluster, error) {
 	if r.used {
 		syscall.Sync() // or this system pays for the last one's dirty pages
 	}
 	r.used = true
+	dir, err := os.MkdirTemp(r.DataDir, "readgate-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c, err := r.startIn(ctx, name, dir, command(dir))
+	if err != nil || r.AgeDays == 0 {
+		return c, err
+	}
+	if err := r.age(ctx, c); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return r.startIn(ctx, name, dir, command(dir))
+}
+
+func (r *Rig) startIn(ctx context.Context, name, dir string, argv []string) (*Cluster, error) {
 	logFile, err := r.Log(name)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	dir, err := os.MkdirTemp(r.DataDir, "readgate-bench-")
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	cmd := Pinned(ctx, r.ServerCPUs, command(dir)...)
+	if r.Cold && r.past != nil {
+		go r.past.keepCold(ctx)
+	}
+	cmd, began := Pinned(ctx, r.ServerCPUs, argv...), time.Now()
 	cmd.Stdout, cmd.Stderr = logFile, logFile
 	exited := make(chan struct{})
 	var exitErr error
@@ -138,7 +165,7 @@ func (r *Rig) Start(ctx context.Context, name string, command func(dir string) [
 			err = errors.New("it never became ready")
 		case <-time.After(100 * time.Millisecond):
 			if described, err := swarm.ReadCluster(c.File()); err == nil {
-				c.Cluster = described
+				c.Cluster, c.ReadyAfter = described, time.Since(began)
 				return c, nil
 			}
 		}

@@ -114,7 +114,7 @@ func eachRecord(in *archive.Reader, visit func(archive.Record) error) (Contents,
 		}
 		switch r := record.(type) {
 		case *archive.Keys:
-			contents.Keys += len(r.Keys)
+			contents.Keys += r.Count()
 		case *archive.Shard:
 			id := readgate.ShardID(r.Name)
 			if names[id] {
@@ -228,7 +228,7 @@ func Restore(ctx context.Context, client *admin.Client, file string, trustClock 
 			case *archive.Shard:
 				size += len(r.Content)
 			case *archive.Keys:
-				size += len(r.Keys) * len(readgate.ID{})
+				size += len(r.Keys)*len(readgate.ID{}) + len(r.Marks)
 			}
 			if size >= batchBytes || len(next.records) == batchShards {
 				flush()

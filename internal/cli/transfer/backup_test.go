@@ -2,11 +2,13 @@ package transfer_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/transfer"
+	"readgate/internal/core/event"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
@@ -22,6 +25,7 @@ import (
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
+	"readgate/internal/storage/tombstone"
 )
 
 func (s *site) backup() (file string, contents transfer.Contents) {
@@ -234,33 +238,33 @@ func TestASnapshotHasEverySpentKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := nodetest.Start(t, nodetest.Options{}).Nodes[0].Gateway()
 		time.Sleep(15 * time.Second) // every replica's filter of known keys is now in use
-		session, want := readgate.SessionID("a"), map[readgate.ID]bool{}
+		session, want := readgate.SessionID("a"), map[tombstone.Mark]bool{}
 		commit := func(key string) error {
 			_, err := g.Commit(t.Context(), gateway.CommitRequest{Session: "a", Key: key, Writes: []readgate.Write{{Shard: "plan"}}})
 			return err
 		}
 		// Several pages of keys that have expired, mixed with two of keys that have outcomes.
 		var expired []readgate.ID
-		for i := range 7500 {
+		for i := range 20_000 {
 			id := readgate.KeyID(session, fmt.Sprint(i))
-			if want[id] = true; i < 5000 {
+			if want[tombstone.MarkOf(id, tombstone.UsedKey)] = true; i < 17_500 {
 				expired = append(expired, id)
 			} else {
 				must(t, commit(fmt.Sprint(i)))
 			}
 		}
 		must(t, commit("")) // no client can send this one again
-		must(t, g.Partitions.Spend(t.Context(), g.Directory.Map().PartitionOf(session), expired))
+		must(t, g.Partitions.Spend(t.Context(), g.Directory.Map().PartitionOf(session), &event.Spent{Keys: expired}))
 		equal(t, "a spent key", api.ProblemOf(commit("0")).Code, readgate.KeyExpired)
 
 		ctx, release := context.WithCancel(t.Context())
 		defer release()
 		snapshot, err := g.Snapshot(ctx)
 		must(t, err)
-		got := map[readgate.ID]bool{} // one partition has them all, so one goroutine writes it
-		must(t, snapshot.EachSpent(ctx, func(_ int, keys []readgate.ID) error {
-			for _, key := range keys {
-				got[key] = true
+		got := map[tombstone.Mark]bool{} // one partition has them all, so one goroutine writes it
+		must(t, snapshot.EachSpent(ctx, func(_ int, spent *event.Spent) error {
+			for mark := range slices.Chunk(spent.Marks, event.MarkBytes) {
+				got[tombstone.Mark(binary.BigEndian.Uint64(mark))] = true
 			}
 			return nil
 		}))

@@ -354,12 +354,30 @@ type Touch struct{ Session string }
 func (t *Touch) Fields(c *wire.Codec) { c.String(&t.Session) }
 
 // Spent lists idempotency keys that the cluster behind a backup had used.
-type Spent struct{ Keys []readgate.ID }
+type Spent struct {
+	// Keys are whole IDs, as up to format 6.
+	Keys []readgate.ID
+	// Marks are the tombstones of keys of one epoch, each of MarkBytes; see package tombstone.
+	Epoch readgate.Epoch
+	Marks []byte
+}
+
+// MarkBytes is the size of a tombstone in a Spent.
+const MarkBytes = 8
+
+// Count returns the number of keys.
+func (s *Spent) Count() int { return len(s.Keys) + len(s.Marks)/MarkBytes }
 
 // Fields implements wire.Message.
 func (s *Spent) Fields(c *wire.Codec) {
 	for i := range wire.Len(c, &s.Keys) {
 		c.Array(s.Keys[i][:])
+	}
+	if c.Added(1, len(s.Marks) > 0) {
+		wire.Int(c, &s.Epoch)
+		if c.Bytes(&s.Marks); len(s.Marks)%MarkBytes != 0 {
+			c.Fail()
+		}
 	}
 }
 

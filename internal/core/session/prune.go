@@ -51,8 +51,15 @@ func (s *State) Prune(idle readgate.Position) {
 // Lose makes the session a pruned one, and drops whatever reads it has.
 func (s *State) Lose() { s.dropThrough(s.changed) }
 
-// LoseEarlier says that the session was pruned before the first of the events that this state has had.
-func (s *State) LoseEarlier() { s.pruned = true }
+// AsPruned returns the view of a session that was pruned before the first of the events that this state has had.
+// Those reads are too old for any reset to doubt, so it has lost only what the state itself has.
+func (s *State) AsPruned() View {
+	v := View{Pruned: true, Changed: s.changed}
+	if s.pruned {
+		v.Lost = s.NewestLost()
+	}
+	return v
+}
 
 // NewestLost returns the position of the newest read that the session does not keep, if it is pruned.
 func (s *State) NewestLost() readgate.Position { return max(s.lost, s.beforeNewest(keptWhenPruned)) }

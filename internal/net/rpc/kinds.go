@@ -67,6 +67,7 @@ const (
 	alive   // the answer to that, on the control lane
 
 	Tokens // a request to fetch the table of tokens again
+	Marks  // the tombstones that a damaged replica lacks
 
 	Parcel   // the claims of a stored bundle's submissions, from its relay to the leader
 	Returned // their results

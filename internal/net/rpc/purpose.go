@@ -50,6 +50,7 @@ var kindNames = map[Kind]string{
 	Hold:           "hold",
 	Snapshot:       "snapshot",
 	Spent:          "spent",
+	Marks:          "marks",
 	Advance:        "advance",
 	Witness:        "witness",
 	Survey:         "survey",

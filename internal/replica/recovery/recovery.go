@@ -15,6 +15,7 @@ import (
 
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/storage/tombstone"
 )
 
 const (
@@ -25,16 +26,7 @@ const (
 )
 
 // A File is one that never changes. Its name means the same bytes on every node.
-type File struct {
-	Name  string
-	Bytes int64
-}
-
-// Fields implements wire.Message.
-func (f *File) Fields(c *wire.Codec) {
-	c.String(&f.Name)
-	wire.Int(c, &f.Bytes)
-}
+type File = tombstone.File
 
 // Files is a node's store of them.
 type Files interface {

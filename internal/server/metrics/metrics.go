@@ -53,6 +53,7 @@ func Handler(cfg Config) http.Handler {
 			s.holdings(&status)
 			s.peers(cfg.Traffic)
 			s.disk(cfg.FS, cfg.Dir)
+			s.tombstones(&cfg)
 			cfg.Node.Written().Each(s.written)
 			s.certificate(cfg.CertificateExpiry)
 		}),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/storage/archive"
 )
 
@@ -55,10 +56,8 @@ func (o *routes) dump(ctx context.Context, w http.ResponseWriter, prefix string,
 		return out.Write(&archive.Shard{Name: name, ContentType: doc.ContentType, Content: doc.Content, Deleted: !doc.Exists})
 	})
 	if err == nil && backup {
-		err = snapshot.EachSpent(ctx, func(partition int, keys []readgate.ID) error {
-			record := archive.Keys{Partition: partition}
-			record.Keys = keys
-			return out.Write(&record)
+		err = snapshot.EachSpent(ctx, func(partition int, spent *event.Spent) error {
+			return out.Write(&archive.Keys{Partition: partition, Spent: *spent})
 		})
 	}
 	_ = out.End(err) // without an end, the reader knows that it is cut short

@@ -75,7 +75,7 @@ func (o *routes) restoreBatch(r *http.Request) (any, error) {
 	}
 	var spending errgroup.Group // so that they share rounds
 	for _, k := range b.keys {
-		spending.Go(func() error { return o.Partitions.Spend(r.Context(), k.Partition, k.Keys) })
+		spending.Go(func() error { return o.Partitions.Spend(r.Context(), k.Partition, &k.Spent) })
 	}
 	if err := spending.Wait(); err != nil {
 		return nil, err

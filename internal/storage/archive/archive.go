@@ -26,9 +26,9 @@ import (
 
 const (
 	magic = "readgate archive "
-	// Version 2 added the header's settings, and 3 deleted shards. Only a backup has
-	// either, and it always has settings. Any other archive is still written as version 1.
-	firstVersion, secondVersion, version = "1\n", "2\n", "3\n"
+	// Version 2 added the header's settings, 3 deleted shards, and 4 short tombstones. Only a backup has
+	// any of those, and it always has settings. Any other archive is still written as version 1.
+	firstVersion, secondVersion, thirdVersion, version = "1\n", "2\n", "3\n", "4\n"
 
 	maxBodyBytes = readgate.MaxShardBytes + 4<<10
 	frameBytes   = 1 + 4
@@ -129,7 +129,7 @@ func update(sum uint32, p []byte) uint32 {
 
 // firstSum returns the checksum before the first record. From version 3 it covers the first line, so that no damage makes that another version's.
 func firstSum(line string) uint32 {
-	if line != magic+version {
+	if line == magic+firstVersion || line == magic+secondVersion {
 		return 0
 	}
 	return update(0, []byte(line))
@@ -208,7 +208,7 @@ func NewReader(in io.Reader) (*Reader, error) {
 		return nil, err
 	case !ok:
 		return nil, ErrFormat
-	case got != firstVersion && got != secondVersion && got != version:
+	case got != firstVersion && got != secondVersion && got != thirdVersion && got != version:
 		return nil, fmt.Errorf("the archive is in format %.20q, and this version of Readgate reads formats up to %s", strings.TrimSpace(got), strings.TrimSpace(version))
 	}
 	r.sum = firstSum(string(line))

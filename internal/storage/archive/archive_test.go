@@ -19,7 +19,7 @@ var (
 		&archive.Shard{Name: "a/é", ContentType: "image/png", Content: []byte{0, 255, 1}},
 		&archive.Shard{Name: "b", Content: []byte("x")},
 		&archive.Shard{Name: "c", Deleted: true, Content: []byte{}},
-		&archive.Keys{Partition: 3, Spent: event.Spent{Keys: []readgate.ID{{1}, {2}}}},
+		&archive.Keys{Partition: 3, Spent: event.Spent{Keys: []readgate.ID{{1}, {2}}, Epoch: 9, Marks: []byte("one mark")}},
 	}
 )
 
@@ -74,7 +74,7 @@ func TestNoDamageGoesUnseenOrYieldsAWrongRecord(t *testing.T) {
 func TestAReaderSaysWhy(t *testing.T) {
 	for want, file := range map[string][]byte{
 		"no quorum":              write(errors.New("no quorum")),
-		`is in format "4"`:       bytes.Replace(write(nil), []byte("3\n"), []byte("4\n"), 1),
+		`is in format "5"`:       bytes.Replace(write(nil), []byte("4\n"), []byte("5\n"), 1),
 		"not a Readgate archive": []byte("hello\n"),
 	} {
 		if _, _, err := read(file); err == nil || !strings.Contains(err.Error(), want) {

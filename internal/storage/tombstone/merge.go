@@ -112,5 +112,6 @@ func (p place) install(m merge, made *run, holes []Range) {
 		//sim:plant damaged-tombstones-forgotten skip
 		sh.addHoles(holes)
 		s.losses++
+		s.noteHoles()
 	}
 }

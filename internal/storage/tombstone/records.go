@@ -120,6 +120,7 @@ func (s *Store) Load(partition int, records []Record) (*Set, error) {
 	for _, sh := range set.shelves {
 		sh.pending()
 	}
+	set.noteHoles()
 	set.named = set.files()
 	s.hold(slices.Concat(set.named, set.named))
 	s.enter(set)

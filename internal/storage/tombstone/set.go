@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"readgate"
 )
@@ -12,6 +13,8 @@ import (
 type Set struct {
 	store     *Store
 	partition int
+
+	holed atomic.Bool
 
 	mu sync.Mutex
 	manifest
@@ -49,7 +52,10 @@ func (s *Set) shelf(epoch readgate.Epoch) *shelf {
 }
 
 // Add gives an ID a mark. Lookups see it at once, and it is in what Save gives next.
-func (s *Set) Add(id readgate.ID, kind Kind) { s.AddMarks(id.Epoch(), MarkOf(id, kind)) }
+func (s *Set) Add(id readgate.ID, kind Kind) {
+	s.AddMarks(id.Epoch(), MarkOf(id, kind))
+	s.store.growth.added.Add(1)
+}
 
 // AddMarks is Add for marks that another set has given.
 func (s *Set) AddMarks(epoch readgate.Epoch, marks ...Mark) {
@@ -73,6 +79,7 @@ func (s *Set) Retire(epoch readgate.Epoch) {
 		s.forgetChunks(s.shelves[i])
 		s.release(s.shelves[i].runs)
 		s.shelves = slices.Delete(s.shelves, i, i+1)
+		s.noteHoles()
 	}
 }
 

@@ -34,30 +34,38 @@ func (s *Set) From(epoch readgate.Epoch, first Mark) (_ Span, found bool) {
 	return Span{}, false
 }
 
-// Read returns all the marks in the first part of a span, sorted, and that part. It is chosen to have about limit.
-// It reads files. It fails with ErrDamaged if the epoch is retired: the marks have been dropped.
-func (s *Set) Read(span Span, limit int) (_ Marks, part Span, err error) {
+// FirstPart returns the start of a span that has about limit marks.
+func (s *Set) FirstPart(span Span, limit int) Span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, found := s.shelfFrom(span.Epoch); found {
+		span.Range = span.firstPart(countOf(s.shelves[i].runs)+int64(s.shelves[i].pendingCount()), limit)
+	}
+	return span
+}
+
+// Read returns all the marks in a span, sorted. It reads files. It fails with ErrDamaged if they have been dropped, too.
+func (s *Set) Read(span Span) (Marks, error) {
 	var marks Marks
 	var runs []*run
 	s.mu.Lock()
 	lost := s.closed || s.isRetired(span.Epoch)
 	if i, found := s.shelfFrom(span.Epoch); found {
 		sh := s.shelves[i]
-		span.Range = span.firstPart(countOf(sh.runs)+int64(sh.pendingCount()), limit)
 		marks, runs, lost = slices.Clone(sh.pending().within(span.Range)), sh.runs, lost || sh.hasHoleIn(span.Range)
 	}
 	s.mu.Unlock()
 	if lost {
-		return nil, span, ErrDamaged
+		return nil, ErrDamaged
 	}
 	for _, r := range slices.Backward(runs) {
 		more, err := s.readWhole(nil, r, span.Range)
 		if err != nil {
-			return nil, span, err
+			return nil, err
 		}
 		marks = union(nil, marks, more)
 	}
-	return marks, span, nil
+	return marks, nil
 }
 
 // firstPart returns the start of a range that has about limit marks, if there are so many in all.
@@ -86,6 +94,13 @@ func (s *Set) Holes() (holes []Hole) {
 	return holes
 }
 
+// Whole reports whether the set has no hole. It takes no lock.
+func (s *Set) Whole() bool { return !s.holed.Load() }
+
+func (s *Set) noteHoles() {
+	s.holed.Store(slices.ContainsFunc(s.shelves, func(sh *shelf) bool { return len(sh.holes) > 0 }))
+}
+
 // Mend fills a part of a hole with what Read has given at another replica. That must include every mark
 // that this set had been given when it reported the hole. It does nothing if the set has lost more since.
 func (s *Set) Mend(hole Hole, part Range, marks Marks) {
@@ -96,6 +111,7 @@ func (s *Set) Mend(hole Hole, part Range, marks Marks) {
 		//sim:plant hole-closed-unfilled skip
 		sh.add(marks...)
 		sh.mend(part)
+		s.noteHoles()
 		s.changed = true
 		s.store.wake()
 	}

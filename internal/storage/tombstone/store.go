@@ -19,8 +19,6 @@ type Options struct {
 	pebbledb.Env
 	// MemoryBytes is for all sets' pending marks and filters. The more there is, the less often old runs are rewritten.
 	MemoryBytes int64
-	// Damaged is called when a set may have a hole. It must not block.
-	Damaged func()
 }
 
 // A Store has a node's files of tombstones, and merges them.
@@ -38,12 +36,14 @@ type Store struct {
 	// naming is held while files are deleted. It is taken before mu.
 	naming sync.Mutex
 
-	reads, writtenBytes atomic.Int64
+	reads  atomic.Int64
+	growth growth
 }
 
 // Open lists the store's files. It reads none, so it takes no longer as they grow.
 func Open(options Options) (*Store, error) {
 	s := &Store{Options: options, woken: make(chan struct{}, 1), holds: map[string]int{}, parked: map[int][]File{}}
+	s.growth.begin()
 	return s, s.list()
 }
 
@@ -76,12 +76,15 @@ func (s *Store) leave(set *Set, named []File) {
 	s.parked[set.partition] = append(s.parked[set.partition], named...)
 }
 
+func (s *Store) allSets() []*Set {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sets
+}
+
 // eachShelf calls visit on every set's shelves, under that set's mutex.
 func (s *Store) eachShelf(visit func(*Set, *shelf)) {
-	s.mu.Lock()
-	sets := s.sets
-	s.mu.Unlock()
-	for _, set := range sets {
+	for _, set := range s.allSets() {
 		set.mu.Lock()
 		for _, sh := range set.shelves {
 			visit(set, sh)
@@ -103,8 +106,8 @@ const (
 	retryAfter  = time.Second
 )
 
-// Run tidies and scrubs the store until ctx ends.
-func (s *Store) Run(ctx context.Context) {
+// Run tidies and scrubs the store until ctx ends. It calls damaged, which must not block, while a set has a hole.
+func (s *Store) Run(ctx context.Context, damaged func()) {
 	var scrubbing sync.WaitGroup
 	defer scrubbing.Wait()
 	scrubbing.Go(func() { s.scrub(ctx) })
@@ -114,7 +117,11 @@ func (s *Store) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		rest = restBetween
-		switch err := s.Tidy(ctx); {
+		err := s.Tidy(ctx)
+		if slices.ContainsFunc(s.allSets(), func(set *Set) bool { return !set.Whole() }) {
+			damaged()
+		}
+		switch {
 		case err == nil || ctx.Err() != nil:
 		case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			s.Logger.Warn("tombstones cannot be filed for now", "error", err)
@@ -125,27 +132,4 @@ func (s *Store) Run(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// Usage is what a store holds and has done.
-type Usage struct {
-	Marks, DiskBytes int64
-	// Holes counts the ranges of marks that are lost, and the damaged files that will become some.
-	Holes int
-	// Reads counts the pages that lookups have read, and WrittenBytes all that has been written, since the start.
-	Reads, WrittenBytes int64
-}
-
-// Usage returns the store's present size.
-func (s *Store) Usage() Usage {
-	u := Usage{Reads: s.reads.Load(), WrittenBytes: s.writtenBytes.Load()}
-	s.eachShelf(func(_ *Set, sh *shelf) {
-		u.Marks, u.Holes = u.Marks+countOf(sh.runs)+int64(sh.pendingCount()), u.Holes+len(sh.holes)
-		for _, r := range sh.runs {
-			if u.DiskBytes += r.pages * pageBytes; r.damaged.Load() {
-				u.Holes++
-			}
-		}
-	})
-	return u
 }

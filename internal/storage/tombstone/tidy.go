@@ -57,7 +57,6 @@ func (s *Store) nextTask() func(context.Context) error {
 	var salvage, unfiltered func(context.Context) error
 	var young, pending, ofSet largest
 	var current *Set
-	holes := false
 	s.eachShelf(func(set *Set, sh *shelf) {
 		p := place{set, sh}
 		if set != current {
@@ -67,7 +66,6 @@ func (s *Store) nextTask() func(context.Context) error {
 			pending.note(ofSet.place, ofSet.sum)
 		}
 		young.note(p, countOf(sh.young()))
-		holes = holes || len(sh.holes) > 0
 		for _, r := range sh.runs {
 			if r.damaged.Load() {
 				salvage = func(ctx context.Context) error { return p.merge(ctx, merge{runs: []*run{r}, old: r.old}) }
@@ -76,9 +74,6 @@ func (s *Store) nextTask() func(context.Context) error {
 			}
 		}
 	})
-	if holes {
-		s.Damaged()
-	}
 	switch {
 	case salvage != nil:
 		return salvage

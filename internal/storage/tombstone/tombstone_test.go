@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/storage/meter"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -43,7 +44,7 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) open() {
-	store, err := Open(Options{pebbledb.Env{FS: r.files, Dir: r.dir, Logger: slog.New(slog.DiscardHandler)}, r.memoryBytes, func() {}})
+	store, err := Open(Options{pebbledb.Env{FS: r.files, Dir: r.dir, Logger: slog.New(slog.DiscardHandler)}, r.memoryBytes})
 	r.must(err)
 	r.stored = maps.Clone(r.durable)
 	r.load(store)
@@ -194,6 +195,9 @@ func TestALookupReadsOnePageAndAMarkTakesUnderEightBytes(t *testing.T) {
 func TestRewritingGrowsWithTheRootOfTheAge(t *testing.T) {
 	const merges, each = 300, 500
 	r := newRig(t, 0)
+	written := meter.New(r.files, "/")
+	r.files = written
+	r.open()
 	for range merges {
 		r.addSome(0, each)
 		if r.settle(); len(r.shelves[0].runs) > 2 {
@@ -201,8 +205,10 @@ func TestRewritingGrowsWithTheRootOfTheAge(t *testing.T) {
 		}
 	}
 	// Rewriting all each time would make that 150.
-	if u := r.store.Usage(); u.WrittenBytes > 22*u.DiskBytes {
-		t.Fatalf("%+v", u)
+	var all int64
+	written.Each(func(_ string, bytes, _ int64) { all += bytes })
+	if u := r.store.Usage(); all < u.DiskBytes || all > 22*u.DiskBytes {
+		t.Fatalf("%d bytes were written for %+v", all, u)
 	}
 }
 
@@ -236,11 +242,12 @@ func TestDamageIsNeverReadAsAbsentAndIsMended(t *testing.T) {
 					t.Fatalf("%d lookups failed", failed)
 				}
 			}
-			if _, _, err := r.Read(Span{3, everything}, 1<<20); !errors.Is(err, ErrDamaged) {
+			if _, err := r.Read(Span{3, everything}); !errors.Is(err, ErrDamaged) || r.Whole() {
 				t.Fatal("a hole was given to a peer:", err)
 			}
 			for holes := r.Holes(); len(holes) > 0; holes = r.Holes() {
-				marks, part, err := peer.Read(holes[0].Span, 500)
+				part := peer.FirstPart(holes[0].Span, 500)
+				marks, err := peer.Read(part)
 				r.must(err)
 				r.Mend(holes[0], part.Range, marks)
 			}
@@ -369,7 +376,8 @@ func TestAnImportCanBeReadBack(t *testing.T) {
 	r.losePower()
 	got := map[Mark]readgate.Epoch{}
 	for span, more := r.From(0, 0); more; {
-		marks, part, err := r.Read(span, 300)
+		part := r.FirstPart(span, 300)
+		marks, err := r.Read(part)
 		r.must(err)
 		for _, m := range marks {
 			got[m] = span.Epoch

@@ -32,7 +32,6 @@ func (s *Store) newDraft(name string) (*draft, error) {
 
 func (d *draft) write(pages []byte) error {
 	n, err := d.file.Write(pages)
-	d.store.writtenBytes.Add(int64(n))
 	if d.unsynced += n; err == nil && d.unsynced >= syncBytes {
 		d.unsynced, err = 0, d.file.SyncData()
 	}

@@ -65,6 +65,18 @@ var plants = map[string]int{
 	"pruning-does-not-spread": 1, // a pruned session passes for one that has read nothing
 	"kept-reads-end":          1, // a reset ends the reads that it was told to keep
 
+	// Tombstones.
+	"key-without-tombstone":          1, // a key whose outcome has gone is run again
+	"forgotten-session-has-no-keys":  1, // an empty session takes the list of its keys with it
+	"unlisted-key-taken-for-new":     1, // a key is not looked up though its session's list is incomplete
+	"revival-outlasts-pruning":       1, // a name that has been reset is never again pruned
+	"revival-dropped":                1, // a name that has been reset is soon pruned again
+	"tombstones-lost-while-filing":   1, // those that come while a file is written are in neither place
+	"tombstones-deleted-early":       1, // a file goes while the checkpoint on disk still names it
+	"damaged-tombstones-forgotten":   1, // a damaged page is dropped, and leaves no hole
+	"lost-tombstones-read-as-absent": 1, // a lookup in a hole finds nothing
+	"hole-closed-unfilled":           1, // a peer's tombstones are not stored
+
 	// Appends, adds and takes.
 	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides": 1, // a fetch after it replaces older reads

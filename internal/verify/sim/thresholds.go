@@ -7,6 +7,7 @@ const (
 	blobPackage      = "readgate/internal/storage/blob"
 	schedulePackage  = "readgate/internal/server/schedule"
 	sequencerPackage = "readgate/internal/core/sequencer"
+	tombstonePackage = "readgate/internal/storage/tombstone"
 )
 
 // thresholdEdits let a seed reach what otherwise takes more nodes or more load than a run can have.
@@ -20,6 +21,11 @@ var thresholdEdits = []edit{
 	// one thing that the leader cannot tell of two at once, and so here it never says it.
 	{sequencerPackage, "{ return tag.Short() }", "{ if SimShortTags { tag.Head >>= 61 }; return tag.Short() }; var SimShortTags bool"},
 	{sequencerPackage, "c.retires && p.decided", "!SimShortTags && c.retires && p.decided"},
+
+	// A few dozen tombstones fill a page, and the memory for them.
+	{tombstonePackage, "pageBytes    = 4096", "pageBytes = 128"},
+	{tombstonePackage, "s := &Store{Options: options,", "options.MemoryBytes >>= 11; s := &Store{Options: options,"},
+	{tombstonePackage, "const maxRewrite = 32", "const maxRewrite = 2"},
 
 	// A node keeps a tick, however few requests that gathers.
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},

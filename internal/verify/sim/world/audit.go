@@ -24,6 +24,7 @@ func (w *world) audit() {
 				return op
 			})
 		}
+		w.auditTombstones(h)
 		w.await("a listing", func() bool { return c.list("", 100) })
 		shard := w.unique("audit/")
 		p := plan{session: w.unique("auditor"), key: "key", writes: []readgate.Write{{Shard: shard, Content: text(nil, 2000)}}}

@@ -80,9 +80,9 @@ func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
 }
 
-// corrupt flips a bit, or zeroes a run of bytes, in some file, and returns its path.
-func (d *disk) corrupt() string {
-	paths := d.paths(dataDir)
+// corrupt flips a bit, or zeroes a run of bytes, in some file beneath dir, and returns its path.
+func (d *disk) corrupt(dir string) string {
+	paths := d.paths(dir)
 	if len(paths) == 0 {
 		return ""
 	}

@@ -37,6 +37,7 @@ var faults = []fault{
 	{"full disks and an empty one", (*world).loseOnlyRoom},
 	{"failed sync", func(w *world) { w.victim().disk.failNextSync = true }},
 	{"corrupt file", (*world).corruptFile},
+	{"corrupt tombstones", (*world).corruptTombstones},
 	{"empty disk", func(w *world) { w.loseDisks((*host).wipe) }},
 	{"old disk", func(w *world) { w.loseDisks((*host).rewind) }},
 	{"old disk behind a partition", (*world).rewindUnseen},

@@ -85,13 +85,15 @@ func (w *world) loser() *host {
 	return nil
 }
 
-func (w *world) corruptFile() {
+func (w *world) corruptFile() { w.corruptFileIn(dataDir) }
+
+func (w *world) corruptFileIn(dir string) {
 	h := w.loser()
 	if h == nil {
 		return
 	}
 	h.tainted = true
-	w.logf("%v has a corrupt %s", h, h.disk.corrupt())
+	w.logf("%v has a corrupt %s", h, h.disk.corrupt(dir))
 	if chance(0.7) {
 		w.outage([]*host{h}, (*host).kill)
 	}

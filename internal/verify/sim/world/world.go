@@ -95,6 +95,9 @@ func run(seed uint64, trace bool) {
 	for range pick(0, 2, 3) {
 		w.background.Go(w.runWorker)
 	}
+	for i := 0; w.lingers && i < 6; i++ {
+		w.background.Go(w.runElder)
+	}
 	w.torment()
 	w.heal()
 	if w.endsInDisaster {
