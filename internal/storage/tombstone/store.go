@@ -55,9 +55,9 @@ func (s *Store) pendingLimit() int {
 	return int(min(32<<10, s.MemoryBytes/pendingShare/8/cluster.MaxPartitions))
 }
 
-// youngLimit is how many marks the filters have room for.
+// youngLimit is how many marks the filters have room for, with an eighth to spare.
 func (s *Store) youngLimit() int64 {
-	return (s.MemoryBytes - s.MemoryBytes/pendingShare) * 8 / filterBitsPerMark
+	return (s.MemoryBytes - s.MemoryBytes/pendingShare) * 7 / filterBitsPerMark
 }
 
 func (s *Store) enter(set *Set) {

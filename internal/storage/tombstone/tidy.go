@@ -54,7 +54,8 @@ func (l *largest) note(p place, n int64) {
 
 // nextTask returns the most urgent work, or nil.
 func (s *Store) nextTask() func(context.Context) error {
-	var salvage, unfiltered func(context.Context) error
+	var salvage, filter func(context.Context) error
+	var filtered, toFilter int64
 	var young, pending, ofSet largest
 	var current *Set
 	s.eachShelf(func(set *Set, sh *shelf) {
@@ -69,8 +70,10 @@ func (s *Store) nextTask() func(context.Context) error {
 		for _, r := range sh.runs {
 			if r.damaged.Load() {
 				salvage = func(ctx context.Context) error { return p.merge(ctx, merge{runs: []*run{r}, old: r.old}) }
-			} else if !r.old && r.filter.Load() == nil {
-				unfiltered = func(ctx context.Context) error { return set.makeFilter(ctx, r) }
+			} else if r.filter.Load() != nil {
+				filtered += r.count
+			} else if !r.old && (filter == nil || r.count < toFilter) {
+				toFilter, filter = r.count, func(ctx context.Context) error { return set.makeFilter(ctx, r) }
 			}
 		}
 	})
@@ -79,10 +82,12 @@ func (s *Store) nextTask() func(context.Context) error {
 		return salvage
 	case pending.set != nil:
 		return func(ctx context.Context) error { return pending.merge(ctx, pending.planFiling(nil)) }
+	case filter != nil && filtered+toFilter <= s.youngLimit()*9/8: // the excess is for the time that a merge takes
+		return filter
 	case young.sum > s.youngLimit():
 		return func(ctx context.Context) error { return young.merge(ctx, young.planAgeing()) }
 	}
-	return unfiltered
+	return nil
 }
 
 // planFiling returns the merge that makes a young run of the pending marks, and of some more sorted ones.
