@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/delivery"
 )
 
@@ -40,6 +41,9 @@ func (d *Delivery) Add(r Receipt) {
 		d.answer.RequireProof()
 	}
 }
+
+// Prefetch begins to load the room for its reads into the processor's cache.
+func (d *Delivery) Prefetch() { prefetch.Room(d.receipts) }
 
 // Pending reports whether the answer shows a read that has been neither settled nor withheld.
 func (d *Delivery) Pending() bool { return len(d.receipts) > 0 }

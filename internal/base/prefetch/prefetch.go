@@ -8,3 +8,11 @@ import "unsafe"
 
 // Object prefetches all of *p, to be written. It never faults, so p may be nil.
 func Object[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Room prefetches a slice up to its capacity, but no more than its first KiB.
+func Room[T any](s []T) {
+	const mostBytes = 1 << 10
+	if first := unsafe.SliceData(s); first != nil {
+		lines(unsafe.Pointer(first), min(uintptr(cap(s))*unsafe.Sizeof(*first), mostBytes))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"readgate/internal/base/prefetch"
 	"readgate/internal/net/socket"
 )
 
@@ -21,6 +22,9 @@ type Answer struct {
 
 // To makes this an empty answer to a request.
 func (a *Answer) To(r *Request) { *a = Answer{request: r, head: a.head[:0]} }
+
+// Prefetch begins to load the answer's buffer into the processor's cache.
+func (a *Answer) Prefetch() { prefetch.Room(a.head) }
 
 // Start begins the head, in place of any that has not been sent. lines are whole headers, each with its CRLF.
 func (a *Answer) Start(status int, lines string, date []byte) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"readgate/internal/base/assert"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -35,7 +36,8 @@ const maxBatch = 64
 type batch struct {
 	server *Server
 	parser *http1.Parser
-	parts  [][]byte // of one write
+	parts  [][]byte  // of one write
+	spare  *exchange // for the next request
 
 	work
 	announcement gateway.Announcement
@@ -137,12 +139,18 @@ func (b *batch) Serve() {
 
 // begin takes the request that has come on a connection as far as it can go without the sequencer.
 func (b *batch) begin(c readyConn) {
+	if b.spare == nil {
+		b.spare = exchanges.Get().(*exchange)
+		prefetch.Object(b.spare) // which has come by the time that the system call returns
+	}
 	if !c.Receive(b.parser) {
 		c.unread.Read()
 		return
 	}
 	b.server.ticker.CountConn(&c.window)
-	x := newExchange(c.conn)
+	x := b.spare
+	b.spare = nil
+	x.init(c.conn)
 	b.turnTo(x)
 	x.filing.unread = c.unread
 	p := x.readHead(b.parser)

@@ -50,8 +50,8 @@ type exchange struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func newExchange(c *conn) *exchange {
-	x := exchanges.Get().(*exchange)
+// init readies an exchange from the pool for the request that has begun on a connection.
+func (x *exchange) init(c *conn) {
 	x.server, x.conn, c.exchange = c.server, c, x
 	x.ctx = x.pass.In(x.budget.init(&c.server.clock, x))
 	x.answer.To(&x.req)
@@ -60,7 +60,6 @@ func newExchange(c *conn) *exchange {
 	if quiet := c.QuietSince(); !quiet.IsZero() && c.Arrived().Sub(quiet) > minQuiet {
 		x.caller.Quiet = c
 	}
-	return x
 }
 
 func (x *exchange) readHead(parser *http1.Parser) *api.Problem {

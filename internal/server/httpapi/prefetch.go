@@ -15,6 +15,10 @@ func prefetchExchanges(exchanges []*exchange) {
 	for _, x := range exchanges {
 		prefetch.Object(x)
 	}
+	for _, x := range exchanges {
+		x.answer.Prefetch()
+		x.caller.Delivery.Prefetch()
+	}
 	prefetchConns(exchanges, func(x *exchange) *conn { return x.conn })
 }
 
