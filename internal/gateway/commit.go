@@ -52,7 +52,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 	c := begun.commit
 	outcome, err := c.run(ctx)
 	err = refusal(err)
-	c.noteEnd(err)
+	if c.noteEnd(err); c.Echo != 0 {
+		c.unechoed.noteEcho(c.allowedBy)
+	}
 	c.bill.pass.Rest() // a rejection may now be held
 	c.report(ctx, &outcome, err)
 	return outcome, err

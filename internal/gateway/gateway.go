@@ -55,6 +55,7 @@ type Gateway struct {
 	held           atomic.Bool // see HoldCommits
 	observedQueues queues.ByShard
 	convoys        convoys
+	unechoed       unechoed
 }
 
 // New returns a gateway. Call it before the node's endpoint starts.

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"readgate"
@@ -19,7 +20,6 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
-	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
 	"readgate/internal/replica"
 )
@@ -45,7 +45,7 @@ type Change struct {
 
 // An OfferRequest asks for a rejection to show what has changed.
 type OfferRequest struct {
-	// Unasked is set if the agent may know nothing of offers. Once it has ignored one, it gets no more until its next accept.
+	// Unasked is set if the agent may know nothing of offers. Once it has ignored one, it gets no more until its next accept; and see unechoed.
 	Unasked bool
 	// Render is given a change for each stale read, which is good until it returns. It reports whether it can show them all.
 	Render func([]Change) bool
@@ -71,7 +71,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 		return 0
 	}
 	o := &offering{commit: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
-	if o.awaitsTurn() || !o.findReads() {
+	if o.awaitsTurn() || !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
 		return 0
 	}
 	wait.Before(ctx)
@@ -91,6 +91,19 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 	}
 	return 0
 }
+
+// unechoed counts, by token, the unasked offers that have been due on this node since it last saw an echo.
+// A fleet of programs that ignore them would otherwise pay for one in each session, in work and in rejections.
+type unechoed [256]atomic.Uint32
+
+// allows counts an offer, and reports whether to make it. Tokens that share a count only get more offers.
+func (u *unechoed) allows(token sequencer.Right) bool {
+	const patience = 64 // offers; after so many, one in so many is made
+	n := u[token.Subject[0]].Add(1)
+	return n <= patience || n%patience == 0
+}
+
+func (u *unechoed) noteEcho(token sequencer.Right) { u[token.Subject[0]].Store(0) }
 
 // hasMargin reports whether a request has time for work that it can do without.
 func hasMargin(ctx context.Context) bool {
@@ -158,14 +171,11 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 		return readgate.Document{}, err
 	}
 	defer doc.Release()
-	if doc.Size() > MaxComparedBytes {
+	if doc.Withheld() || doc.Size() > MaxComparedBytes {
 		return readgate.Document{}, errNotShown
 	}
 	o.work += CompareWorkPerByte * doc.Size()
-	if err = charge(ctx, o.work); err == nil && doc.Withheld() {
-		doc, err = o.cache.Version(ctx, shard, version, content.AnySize)
-	}
-	if err != nil {
+	if err := charge(ctx, o.work); err != nil {
 		return readgate.Document{}, err
 	}
 	whole := doc.Owned()

@@ -75,7 +75,7 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 	if p := x.filing.recallFirstCopy(x, body); p != nil {
 		return p
 	}
-	x.caller.Wish = x.wish(api.Wish{})
+	x.caller.Wish = x.wish(api.Wish{Bytes: api.DefaultChangeBytes, Unasked: true}) // a model learns of receipts from the tools' schemas
 	answer := mcpapi.Serve(x.ctx, mcpapi.Post{
 		Caller: &x.caller, Body: body, Headers: x.req.Header, Key: x.change.key, Client: x.req.Header.Peek(mcpClientHeader), Arrive: x.arriveInBatch,
 		Round: &x.batch.round, Reading: &x.fetch.reading, Committing: &x.change.committing,

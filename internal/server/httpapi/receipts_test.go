@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -74,4 +75,30 @@ func TestAHiddenShardHasNoChanges(t *testing.T) {
 	s.do("PUT", annsShards+"budget", "secret", asAdmin).ok()
 	a := s.do("PUT", "/s/bob/v1/shards/d/x", "", narrow, wantDiffs).want(409, api.StaleRead)
 	equal(t, a.body, strings.Contains(a.body, "secret") || a.problem.Receipt != "", false)
+}
+
+func TestAModelEchoesAReceiptAsAnArgument(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	reject := func(tool, arguments string, headers ...string) (p api.Problem) {
+		equal(t, "error", json.Unmarshal([]byte(s.call(1, tool, arguments, api.StaleRead, headers...)), &p), nil)
+		return p
+	}
+	s.do("PUT", "/s/cat/v1/shards/open/task", "").ok()
+	for tool, arguments := range map[string]string{
+		"write": `"shard": "budget", "content": "3"`, "delete": `"shard": "none"`, "append": `"shard": "log", "append": "x"`,
+		"edit": `"shard": "budget", "edits": [{"old": "2", "new": "3"}]`, "add": `"shard": "budget", "pointer": "/a", "amount": 1`,
+		"commit": `"writes": [{"shard": "budget", "content": "3"}]`, "take": `"from": "open/", "to": "bob/"`,
+	} {
+		s.do("DELETE", "/s/ann/v1/session", "").want(204, "")
+		s.do("GET", annsShards+"budget", "")
+		s.outdate(`{"a": 1}`, `{"a": 2}`)
+		call := func(key, more string) string {
+			return `{` + arguments + `, "idempotency_key": "` + tool + key + `"` + more + `}`
+		}
+		equal(t, "receipt if declined", reject(tool, call("0", ""), "Prefer: diffs=0").Receipt, "")
+		p := reject(tool, call("1", `, "receipt": ""`))
+		// No wrapper can echo it by a header, and a client that ignores changes is shown no more.
+		equal(t, "second receipt", reject(tool, call("2", `, "receipt": null`), "Rejection-Receipt: "+p.Receipt).Receipt, "")
+		s.call(1, tool, call("3", `, "receipt": "`+p.Receipt+`"`), "")
+	}
 }

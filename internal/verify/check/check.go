@@ -133,6 +133,7 @@ func (c *checker) run() *Report {
 	c.explainVersions()
 	inParallel(c.shards, c.replay)
 	c.buildFolders()
+	c.handOver()
 	inParallel(c.sessions, c.checkSession)
 	return c.report()
 }

@@ -82,7 +82,8 @@ func (m *memory) mayBeForgotten(sub *subject, cm *commit) bool {
 	// A fetch that is marked as no help to this commit may still have replaced the read for later ones.
 	fetched := func(g *read) bool { return g.whole || g.sure && m.row(g.op).kind == history.Get && m.row(g.op).flag }
 	ended := m.retiring.has(inFlight, func(d *commit) bool { return d != cm }) || m.resets.has(inFlight, anything) ||
-		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, fetched)
+		sub.writes.has(inFlight, anything) || sub.reads.has(inFlight, fetched) ||
+		m.deciding.has(inFlight, func(d *commit) bool { return d != cm && d.Echo != "" })
 	return ended && m.mayBePartial(cm)
 }
 

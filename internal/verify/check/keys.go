@@ -59,6 +59,7 @@ type commit struct {
 type reset struct {
 	span
 	earliest, arrivedBy int64
+	kept                selection
 }
 
 // everywhere returns the commit's span by the reference clock.
@@ -102,7 +103,7 @@ func (c *checker) verdictOf(id opID) verdict {
 // gatherCommits folds the session's attempts into commits and resets.
 func (c *checker) gatherCommits(s *session) {
 	var attempts, prunings []*commit
-	var resets []opID
+	var resets, copies []opID
 	for _, id := range s.ops {
 		c.checkForm(id)
 		switch r := c.row(id); r.kind {
@@ -116,9 +117,11 @@ func (c *checker) gatherCommits(s *session) {
 			}
 		case history.Reset:
 			resets = append(resets, id)
+		case history.Copy:
+			copies = append(copies, id)
 		}
 	}
-	s.resets, s.pruned = newTimeline(c.foldResets(s, resets)), newTimeline(prunings)
+	s.resets, s.pruned, s.copies = newTimeline(c.foldResets(s, resets)), newTimeline(prunings), c.foldCopies(s, copies)
 
 	slices.SortFunc(attempts, func(a, b *commit) int {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.start, b.start))
@@ -141,7 +144,7 @@ func (c *checker) foldResets(s *session, ids []opID) (resets []reset) {
 		if r := c.row(id); r.status != http.StatusNoContent && !r.unknown() {
 			continue
 		}
-		this, key := reset{span: c.spanOf(s, id)}, c.detail(id).key
+		this, key := reset{span: c.spanOf(s, id), kept: c.detail(id).named}, c.detail(id).key
 		this.earliest, _ = c.earliestOf(s, id)
 		this.arrivedBy = min(c.pendingOf(s, id).end, this.end)
 		if i, ok := byKey[key]; ok && key != "" {
@@ -224,6 +227,9 @@ func (c *checker) checkOneOutcome(attempts []*commit) (decided *commit) {
 }
 
 func (cm *commit) sameRequest(o *commit) bool {
+	if cm.Echo != o.Echo {
+		return false
+	}
 	if cm.take != nil || o.take != nil {
 		return cm.take != nil && o.take != nil && cm.take.Take == o.take.Take
 	}
@@ -262,6 +268,8 @@ func (c *checker) checkForm(id opID) {
 			fault = "the status does not go with the code"
 		case v == staleRead && len(d.stale)+len(d.staleParts) == 0, v.rejection() && v != staleRead && len(d.shards) == 0:
 			fault = "a rejection names nothing"
+		case (d.Receipt != "" || d.Shown != nil) && (d.Receipt == "" || v != staleRead || len(d.Shown) != len(d.stale)+len(d.staleParts)):
+			fault = "a receipt does not come with a change for each stale read"
 		}
 	}
 	if fault != "" {

@@ -233,11 +233,11 @@ func lastGap(gaps []gap) (last *gap) {
 // commit may have been accepted since the listing.
 func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	between := span{listing.start, cm.end}.widen(m.clock.uncertaintyNanos)
-	if m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
-		between.start = dawn // a replay records the read that the first answer made
+	if listing.copied || m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
+		between.start = dawn // a copy is as old as its original, and a replay records the read that the first answer made
 	}
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
 		return ch.by.session != m.session || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
-			m.deciding.has(span{listing.start, cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })
+			m.deciding.has(span{min(listing.start, between.start), cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })
 	})
 }

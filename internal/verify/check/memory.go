@@ -46,6 +46,9 @@ type read struct {
 	write *commit
 	// advanced marks the read of a narrow write, which permits no more than the session's reads before it did.
 	advanced, permitsNothing bool
+	// unshown marks a change that a rejection may have recorded, and copied a read from a fork or a join. If that is sure, it has its original.
+	unshown, copied bool
+	original        *read
 }
 
 func (c *checker) buildMemory(s *session) *memory {
@@ -58,6 +61,7 @@ func (c *checker) buildMemory(s *session) *memory {
 			reads = append(reads, m.takeReads(id)...)
 		}
 	}
+	reads = append(reads, s.heritage.reads...)
 	var deciding, retiring []*commit
 	for _, cm := range s.commits {
 		if cm.verdict != unknown {
@@ -82,6 +86,7 @@ func (c *checker) buildMemory(s *session) *memory {
 	slices.SortFunc(m.judged, func(a, b *commit) int { return cmp.Compare(a.end, b.end) })
 	plain := len(reads)
 	for _, cm := range deciding {
+		reads = append(reads, m.unshownReads(cm, m.subjects)...)
 		if m.weigh(cm); s.scope != readgate.ScopeCommit && (cm.verdict == accepted || cm.verdict == unknown) {
 			reads = append(reads, m.advancedReads(cm)...)
 		}
@@ -155,19 +160,29 @@ func (m *memory) mustCount(sub *subject, r *read, stale step, cm *commit) bool {
 			d.verdict == unknown && d.start <= stale.nanos
 	}
 	replaces := func(g *read) bool {
-		return g != r && g.whole && !m.tooLate(g, cm) && m.mayReach(sub, g, r, between.end) &&
-			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool { return d != cm && (!d.noDecision || d == r.write) })
+		return g != r && (g.whole || m.mayBeEchoed(g.op, cm)) && !m.tooLate(g, cm) && m.mayReach(sub, g, r, between.end) &&
+			m.deciding.has(span{r.start, min(g.end, between.end)}, func(d *commit) bool {
+				return d != cm && (!d.noDecision || d == r.write) && !m.showed(d, r.op)
+			})
+	}
+	mayEnd := func(x reset) bool { // a write that crosses with a reset may leave no read to keep
+		return r.write != nil && r.end >= x.earliest || !x.kept.has(sub.id) && (r.write != nil || r.start <= x.arrivedBy)
 	}
 	return !m.retiring.has(between, validated) && // rule 8
 		!sub.writes.has(between, func(w *read) bool { return validated(w.write) }) && // rule 5
 		!sub.reads.has(between, replaces) && // rule 4
 		!m.mayBeRetaken(r, span{r.start, cm.end}) &&
-		!m.resets.has(span{r.start, cm.end}, func(x reset) bool { return r.write != nil || r.start <= x.arrivedBy }) // rule 7
+		!m.resets.has(span{r.start, cm.end}, mayEnd) // rule 7
 }
 
 // unretired returns the span that a read of the subject must touch if it is to
 // count for cm. Those that ended earlier were surely reset or retired.
-func (m *memory) unretired(sub *subject, cm *commit) span {
+func (m *memory) unretired(sub *subject, cm *commit) span { return m.since(ends(sub.id), sub, cm) }
+
+// unreset is unretired for a read that is to permit a write, which no reset keeps.
+func (m *memory) unreset(sub *subject, cm *commit) span { return m.since(anything, sub, cm) }
+
+func (m *memory) since(resets func(reset) bool, sub *subject, cm *commit) span {
 	// Each ends only what came before its own arrival. Doubt can justify a rejection, and never an accept.
 	from := func(earliest, start int64) int64 {
 		if cm.verdict == accepted {
@@ -176,7 +191,7 @@ func (m *memory) unretired(sub *subject, cm *commit) span {
 		return min(earliest, start)
 	}
 	s, arrival := span{dawn, cm.end}, from(cm.earliest, cm.start)
-	if x, ok := m.resets.lastBefore(arrival, anything); ok {
+	if x, ok := m.resets.lastBefore(arrival, resets); ok {
 		s.start = from(x.earliest, x.start)
 	}
 	if d, ok := m.retiring.lastBefore(arrival, anything); ok {

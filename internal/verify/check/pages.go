@@ -5,7 +5,7 @@ package check
 
 // unfinished reports whether a read is a page that was answered, and said that more would follow.
 func (m *memory) unfinished(r *read) bool {
-	return r.subject.listing() && r.sure && m.row(r.op).flag && !m.byTake(r)
+	return r.subject.listing() && r.sure && m.row(r.op).flag && !m.byTake(r) && !r.copied
 }
 
 // mayReach reports whether the listing that begins with the read g may have come as far as the read r did, by a time.

@@ -31,25 +31,34 @@ func permitsEdits(q history.Question) bool {
 
 // gatherParts collects the reads of parts that the session made or may have made.
 func (c *checker) gatherParts(s *session) {
+	var reads []partRead
 	for _, id := range s.ops {
 		for _, r := range c.partReadsOf(id) {
 			r.span, r.op, r.sure = c.spanOf(s, id), id, !c.row(id).unknown()
-			if s.parts == nil {
-				s.parts = map[nameID]partReads{}
-			}
-			if s.parts[r.shard] == nil {
-				s.parts[r.shard] = partReads{}
-			}
-			if s.parts[r.shard][r.Question] == nil {
-				s.parts[r.shard][r.Question] = &timeline[*partRead]{}
-			}
-			all := s.parts[r.shard][r.Question]
-			all.closed = append(all.closed, &r)
+			reads = append(reads, r)
 		}
+	}
+	s.addParts(reads)
+}
+
+func (s *session) addParts(reads []partRead) {
+	for i := range reads {
+		r := &reads[i]
+		if s.parts == nil {
+			s.parts = map[nameID]partReads{}
+		}
+		if s.parts[r.shard] == nil {
+			s.parts[r.shard] = partReads{}
+		}
+		if s.parts[r.shard][r.Question] == nil {
+			s.parts[r.shard][r.Question] = &timeline[*partRead]{}
+		}
+		all := s.parts[r.shard][r.Question]
+		all.open = append(all.open, r) // until it is sorted
 	}
 	for _, questions := range s.parts {
 		for _, all := range questions {
-			*all = newTimeline(all.closed)
+			*all = newTimeline(slices.Concat(all.closed, all.open))
 		}
 	}
 }
@@ -87,7 +96,7 @@ var anyLine = history.Question{Kind: "any line"}
 
 func (c *checker) answerOf(id opID) answer {
 	switch r := c.row(id); {
-	case r.status == http.StatusOK:
+	case r.status == http.StatusOK && r.digest() != history.Digest{}:
 		return answer{found, r.digest()}
 	case r.status == http.StatusNotFound:
 		return answer{outcome: missing}
@@ -191,21 +200,24 @@ func (m *memory) partMayBeGone(r *partRead, cm *commit, advancedBy map[*commit]b
 		repeats := q == r.Question && r.shown.outcome == findingOf(q)
 		return repeats || d != cm && (d.verdict == accepted || d.verdict == unknown) && (!advancedBy[d] || d.end >= cm.start)
 	}
-	followsDecision := func(g span) bool {
-		return g.start <= cm.arrivedBy() &&
-			m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm && !d.noDecision })
+	replaces := func(g span, op opID, whole bool) bool {
+		return (whole || m.mayBeEchoed(op, cm)) && g.start <= cm.arrivedBy() &&
+			m.deciding.has(span{r.start, min(g.end, cm.end)}, func(d *commit) bool { return d != cm && !d.noDecision && !m.showed(d, r.op) })
 	}
-	return m.resets.has(between, anything) || // rule 7
+	return m.resets.has(between, ends(subjectOf(r.shard, false))) || // rule 7
 		m.retiring.has(between, func(d *commit) bool { return d != cm }) || // rule 8
 		m.deciding.has(between, moves) || // rules 5 and 12
-		m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && g.whole && followsDecision(g.span) }) || // rule 4
-		m.subject(subjectOf(r.shard, false)).reads.has(between, func(g *read) bool { return g.whole && followsDecision(g.span) })
+		m.parts[r.shard][r.Question].has(between, func(g *partRead) bool { return g != r && replaces(g.span, g.op, g.whole) }) || // rule 4
+		m.subject(subjectOf(r.shard, false)).reads.has(between, func(g *read) bool { return replaces(g.span, g.op, g.whole) })
 }
 
 // mayCountPart reports whether a read of a question that passes the test may count for a commit, as far as resets go.
 func (m *memory) mayCountPart(shard nameID, q history.Question, cm *commit, test func(*partRead) bool) bool {
-	reads, counted := m.parts[shard][q], m.unretired(&subject{}, cm)
-	if cm.verdict != accepted && m.mayCarryOver(counted) {
+	reads, sub := m.parts[shard][q], &subject{id: subjectOf(shard, false)}
+	counted := m.unretired(sub, cm)
+	if cm.verdict == accepted {
+		counted = m.unreset(sub, cm)
+	} else if m.mayCarryOver(counted) {
 		counted.start = dawn
 	}
 	return reads != nil && reads.has(counted, test)
@@ -217,7 +229,7 @@ func (m *memory) permittedByPart(cm *commit, w write) bool {
 		return false
 	}
 	permits := func(r *partRead) bool {
-		return r.whole && r.start <= cm.arrivedBy() && (r.shown.outcome == found || r.shown.outcome == untold)
+		return (r.whole || m.mayBeEchoed(r.op, cm)) && r.start <= cm.arrivedBy() && (r.shown.outcome == found || r.shown.outcome == untold)
 	}
 	old := m.shards[w.shard].met(cm)
 	for q := range m.parts[w.shard] {

@@ -9,11 +9,13 @@ type session struct {
 	clock clock
 	scope readgate.Scope
 
-	commits []*commit
-	resets  timeline[reset]
-	pruned  timeline[*commit] // attempts refused with session_pruned
-	parts   map[nameID]partReads
-	counts  Counts
+	commits  []*commit
+	resets   timeline[reset]
+	pruned   timeline[*commit] // attempts refused with session_pruned
+	copies   []*commit         // its forks and joins
+	heritage heritage
+	parts    map[nameID]partReads
+	counts   Counts
 }
 
 // A clock is that of one source, or the reference that all are compared by.
@@ -82,7 +84,9 @@ func (c *checker) checkSession(s *session) {
 	for _, questions := range s.parts {
 		for _, reads := range questions {
 			for _, r := range reads.closed {
-				m.checkPartRead(r)
+				if r.sure {
+					m.checkPartRead(r)
+				}
 			}
 		}
 	}

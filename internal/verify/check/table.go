@@ -4,6 +4,7 @@ import (
 	"iter"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 
 	"readgate"
@@ -28,12 +29,13 @@ type table struct {
 	pending  map[opID]int64 // PendingNanos, of the few ops that have it
 	asked    map[opID]asked // of each partFetch
 	takes    []opID
+	shownBy  map[opID]opID // the commit in whose answer a row was; see receipts.go
 
 	names, sessionNames, codes dictionary
 }
 
 // partFetch is the kind of a row that asked for a part, by GET or by HEAD.
-const partFetch = history.Reset + 1
+const partFetch = history.Copy + 1
 
 type asked struct {
 	history.Question
@@ -67,6 +69,9 @@ type detail struct {
 	take       *take
 
 	notBeforeNanos int64
+
+	history.Recovery
+	named selection
 }
 
 type write struct {
@@ -184,7 +189,7 @@ func (d *dictionary) idsOf(ops []history.Op, text func(*history.Op) string) []na
 }
 
 func newTable() table {
-	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}}
+	t := table{pending: map[opID]int64{}, asked: map[opID]asked{}, shownBy: map[opID]opID{}}
 	for _, d := range []*dictionary{&t.names, &t.sessionNames, &t.codes} {
 		d.ids = map[string]nameID{}
 	}
@@ -208,6 +213,9 @@ func (t *table) addAll(source uint32, ops []history.Op) {
 	for i, session := range sessions {
 		t.row(first + opID(i)).session = session
 	}
+	for i := range ops {
+		t.addShown(first+opID(i), ops[i].Shown)
+	}
 }
 
 // add leaves the row's session to its caller.
@@ -227,7 +235,7 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 	default:
 		r.version, r.flag, r.extra = op.Position, op.Replayed, t.addDetail(op.Key, op)
 	}
-	if op.PendingNanos != 0 {
+	if op.PendingNanos != 0 && op.Kind != history.Copy {
 		t.pending[opID(t.rowCount)] = op.PendingNanos
 	}
 	if t.rowCount%chunkRows == 0 {
@@ -239,6 +247,8 @@ func (t *table) add(source uint32, shard nameID, op *history.Op) {
 
 func (t *table) addDetail(key string, op *history.Op) uint32 {
 	d := &detail{key: key, notBeforeNanos: op.NotBeforeNanos, shards: convert(op.Shards, t.names.id), writes: convert(op.Writes, t.writeOf)}
+	d.Recovery, d.named = op.Recovery, t.selectionOf(op.Handoff)
+	d.Shown = slices.Clone(d.Shown)
 	for _, s := range op.Stale {
 		if entry := (staleEntry{subjectOf(t.names.id(s.Shard), s.Listing), s.Read, s.Current}); s.Part.Kind == "" {
 			d.stale = append(d.stale, entry)
@@ -264,6 +274,9 @@ func (t *table) writeOf(recorded history.Write) write {
 
 // op undoes add, for a report.
 func (t *table) op(id opID) history.Op {
+	if by, shown := t.shownBy[id]; shown {
+		id = by
+	}
 	r := t.row(id)
 	op := history.Op{
 		Kind: r.kind, Session: t.sessionNames.text[r.session], StartNanos: r.start, EndNanos: r.end,
@@ -283,6 +296,7 @@ func (t *table) op(id opID) history.Op {
 	}
 	d := t.detail(id)
 	op.NotBeforeNanos, op.Shards = d.notBeforeNanos, convert(d.shards, t.name)
+	op.Recovery, op.Handoff = d.Recovery, d.named.Handoff
 	op.Writes = convert(d.writes, func(w write) history.Write {
 		return history.Write{Shard: t.name(w.shard), Delete: w.presence == absent, Partial: w.partial, After: w.content, Named: w.named, RestsOn: w.restsOn, Change: w.change}
 	})

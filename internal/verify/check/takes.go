@@ -138,7 +138,9 @@ func (m *memory) takeReads(id opID) (reads []read) {
 }
 
 // byTake reports whether a read is the answer to a take.
-func (m *memory) byTake(r *read) bool { return r.write == nil && m.row(r.op).kind == history.Commit }
+func (m *memory) byTake(r *read) bool {
+	return r.write == nil && !r.unshown && m.row(r.op).kind == history.Commit
+}
 
 // mayBeRetaken reports whether a read is that of an empty folder, and a take from that folder may have ended it within a span.
 func (m *memory) mayBeRetaken(r *read, within span) bool {

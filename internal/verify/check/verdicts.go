@@ -13,7 +13,9 @@ func (m *memory) checkRead(sub *subject, r *read) {
 	}
 	if sub.id.listing() {
 		var missed *change
-		if m.byTake(r) {
+		if r.copied {
+			missed = m.firstChangeAfter(r.original, beyond)
+		} else if m.byTake(r) {
 			missed = m.firstChangeAfter(r, beyond)
 		} else {
 			missed = m.checkPage(r)
@@ -23,7 +25,7 @@ func (m *memory) checkRead(sub *subject, r *read) {
 		}
 		return
 	}
-	if r.write == nil && !m.byTake(r) {
+	if r.write == nil && !m.byTake(r) && !r.copied {
 		m.checkCurrent(sub, r.version, r.span, r.op)
 	}
 	if moves := m.shards[sub.id.name()].since(r.version); len(moves) > 0 {
@@ -81,6 +83,7 @@ func (m *memory) checkVerdict(cm *commit) {
 	case staleRead:
 		wholes, parts := m.checkStaleList(cm), m.checkStaleParts(cm)
 		needless = !wholes && !parts
+		m.checkEcho(cm)
 	case outOfBounds, nothingToTake:
 		m.checkFinding(cm)
 	case unreadTarget:
@@ -99,7 +102,7 @@ func (m *memory) checkVerdict(cm *commit) {
 	if needless {
 		m.counts.Needless++
 	}
-	if p, ok := m.pruned.lastBefore(cm.start, anything); ok && !m.resets.has(span{p.start, cm.end}, anything) {
+	if p := m.refusedBefore(cm); p != nil {
 		m.violation(PrunedJudged, ops(p.op, cm.op), "a pruned session's commit was not refused")
 	}
 }
@@ -119,10 +122,10 @@ func (m *memory) checkTargetsRead(cm *commit) {
 		}
 		permits := func(r *read) bool {
 			// An edit can be made on top of a parallel commit's write (rule 12).
-			return r.write != cm && entitles(r) && (!m.tooLate(r, cm) || w.partial && r.write != nil)
+			return r.write != cm && m.mayEntitle(r, cm) && (!m.tooLate(r, cm) || w.partial && r.write != nil)
 		}
 		sub := m.subject(subjectOf(w.shard, false))
-		counted := m.unretired(sub, cm)
+		counted := m.unreset(sub, cm)
 		r, ok := sub.reads.find(counted, permits)
 		if !ok {
 			m.violation(UnreadAccepted, ops(old.witness, cm.op), "a commit changed %q without a counted GET of it", m.name(w.shard))
@@ -176,7 +179,7 @@ func (m *memory) checkStaleList(cm *commit) (needed bool) {
 			m.violation(UnjustifiedRejection, ops(lastRead(sub, cm), cm.op), "the read of %q that is named had been replaced", name)
 		}
 		// A failed fetch may count, but the agent cannot be relying on it.
-		needed = needed || m.mayCount(sub, cm, func(r *read) bool { return (r.sure || r.write != nil) && isStale(r) })
+		needed = needed || m.mayCount(sub, cm, func(r *read) bool { return (r.sure || r.write != nil || r.copied) && isStale(r) })
 	}
 	if bySelf && !needed {
 		m.counts.BySelf++
@@ -258,7 +261,8 @@ func (m *memory) checkUnreadNamed(cm *commit) {
 			continue
 		}
 		sub := m.subject(subjectOf(w.shard, false))
-		if !sub.reads.has(m.unretired(sub, cm), entitles) && m.presenceDuring(&m.shards[w.shard], cm.span, m.clock) == present {
+		permits := func(r *read) bool { return m.mayEntitle(r, cm) }
+		if !sub.reads.has(m.unreset(sub, cm), permits) && m.presenceDuring(&m.shards[w.shard], cm.span, m.clock) == present {
 			m.violation(IncompleteRejection, ops(cm.op), "the answer omits that %q was not read", m.name(w.shard))
 		}
 	}

@@ -38,7 +38,8 @@ const (
 	Head               // HEAD /v1/shards/{name}, or of a part
 	List               // GET /v1/shards?prefix=
 	Commit             // POST /v1/commits or /v1/takes, or PUT, POST or DELETE of a shard
-	Reset              // DELETE /v1/session
+	Reset              // DELETE /v1/session, or POST /v1/session/reset
+	Copy               // POST /v1/session/fork or /v1/session/join
 )
 
 // NoAnswer is the status of a request whose answer did not arrive whole.
@@ -79,7 +80,7 @@ type Op struct {
 	Cursor string
 	More   bool
 
-	// Key is the idempotency key of a Commit or a Reset, if any.
+	// Key is the idempotency key of a Commit, a Reset or a Copy, if any.
 	Key      string
 	Writes   []Write
 	Position readgate.Position // of an accepted Commit
@@ -93,6 +94,10 @@ type Op struct {
 	Take *Take
 	// Taken is what an accepted take answered: the shard's new name, or the new line.
 	Taken string
+
+	Recovery
+	// Handoff is set for a Copy, and for a Reset that keeps reads.
+	Handoff *Handoff
 }
 
 // A Write is one shard's part of a commit.
@@ -169,7 +174,7 @@ func (op *Op) Fields(c *wire.Codec) {
 		wire.Slice(c, &op.Stale)
 		c.Strings(&op.Shards)
 		c.Bool(&op.Replayed)
-	case Reset:
+	case Reset, Copy:
 		c.String(&op.Key)
 		c.Bool(&op.Replayed)
 	default:
@@ -203,6 +208,15 @@ func (op *Op) Fields(c *wire.Codec) {
 		wire.Optional(c, &op.Take)
 		c.String(&op.Taken)
 		op.Content.Fields(c)
+	}
+	if c.Added(6, op.Asks || op.Echo != "") {
+		op.Recovery.Fields(c)
+	}
+	if c.Added(7, op.Handoff != nil) {
+		wire.Optional(c, &op.Handoff)
+	}
+	if c.Reading() && op.Kind == Copy && op.Handoff == nil {
+		c.Fail()
 	}
 }
 

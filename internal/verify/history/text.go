@@ -31,6 +31,11 @@ func (op *Op) request() string {
 		text = "commit " + some("%v", op.Writes)
 	case Reset:
 		text = "reset"
+	case Copy:
+		text = "copy"
+	}
+	if op.Handoff != nil {
+		text += " " + op.Handoff.String()
 	}
 	if op.Take != nil {
 		text = op.Take.String()
@@ -43,6 +48,9 @@ func (op *Op) request() string {
 	}
 	if op.Key != "" {
 		text += fmt.Sprintf(" key %q", op.Key)
+	}
+	if op.Echo != "" {
+		text += fmt.Sprintf(" echoing %q", op.Echo)
 	}
 	if op.NotBeforeNanos != 0 {
 		text += fmt.Sprintf(" dated from -%v", time.Duration(op.StartNanos-op.NotBeforeNanos))
@@ -70,6 +78,9 @@ func (op *Op) answer() string {
 	add(op.Taken != "", "took %q", op.Taken)
 	add(len(op.Stale) > 0, "%s", some("%v", op.Stale))
 	add(len(op.Shards) > 0, "%s", some("%q", op.Shards))
+	add(len(op.Shown) > 0, "shows %s", some("%v", op.Shown))
+	add(op.Receipt != "", "receipt %q", op.Receipt)
+	add(op.Handoff != nil && op.Handoff.Pruned, "%s", "pruned")
 	add(op.More, "%s", "and more")
 	add(op.Unseen, "%s", "unseen")
 	add(op.Replayed, "%s", "replayed")

@@ -37,6 +37,9 @@ type agent struct {
 	listed string          // the folder that each attempt lists, if any
 	drafts []draft
 	writes []history.Write
+	// If it echoes: the texts that its drafts are made on, and the receipt for the changes that it has taken in.
+	bases   map[string]string
+	receipt string
 }
 
 // An ending says how an attempt left its task. Each is worse than the one before.
@@ -95,7 +98,7 @@ func (a *agent) close() {
 
 func (a *agent) attempt() ending {
 	switch {
-	case !a.readAll():
+	case a.receipt == "" && !a.readAll():
 		return abandoned
 	case len(a.drafts) == 0:
 		return finished
@@ -129,6 +132,9 @@ func (a *agent) chooseTask() {
 		rng = rand.New(rand.NewPCG(a.seed, uint64(2+a.tasks%g.WorkingSet)))
 	}
 	a.shards, a.names, a.named, a.stale = a.shards[:0], a.names[:0], a.named[:0], a.stale[:0]
+	if a.receipt = ""; g.Echo {
+		a.bases = map[string]string{}
+	}
 	add := func(s shard) bool {
 		if slices.Contains(a.shards, s) {
 			return false
@@ -222,7 +228,9 @@ func (a *agent) fetchWith(c *client, r *request) bool {
 }
 
 func (a *agent) revise(d *draft, s shard, base []byte) {
-	d.existed = true
+	if d.existed = true; a.bases != nil {
+		a.bases[s.name()] = string(base)
+	}
 	switch kind := a.habits.Write; {
 	case kind == writeDelete:
 	case kind == writeAppend:
@@ -249,8 +257,35 @@ func (a *agent) commit() ending {
 		return a.commitInParallel()
 	}
 	s := a.prepare(0, len(a.drafts))
+	if a.habits.Echo {
+		s.baseOf = func(shard string) (string, bool) {
+			text, known := a.bases[shard]
+			return text, known
+		}
+	}
 	a.submit(&a.client, &s)
+	a.takeChanges(&s.request)
 	return a.conclude(&s.op)
+}
+
+// takeChanges revises the drafts by what a rejection shows, so that the next attempt needs no read.
+func (a *agent) takeChanges(r *request) {
+	if a.receipt = ""; r.changed == nil {
+		return
+	}
+	a.receipt = r.op.Receipt
+	for i, shown := range r.op.Shown {
+		j := slices.Index(a.names[:len(a.drafts)], shown.Shard)
+		if j < 0 {
+			continue
+		}
+		d := &a.drafts[j]
+		if d.version, d.existed = shown.Version, false; shown.Absent {
+			d.rewrite(a.corpus, a.rng, a.shards[j].bytes())
+		} else {
+			a.revise(d, a.shards[j], []byte(r.changed[i]))
+		}
+	}
 }
 
 // commitInParallel shares the drafts out among commits that are all sent at once, each on a
@@ -362,8 +397,8 @@ func (a *agent) commitRequest(from, to int) request {
 		a.writes = append(a.writes, w)
 	}
 	r := postRequest(a.session, key, a.writes[from:to], a.drafts[from].text)
-	if a.habits.MCP {
-		r.callTool("commit", object{"writes": a.jsonWrites(from, to), "idempotency_key": key})
+	if r.op.Echo = a.receipt; a.habits.MCP {
+		r.callTool("commit", r.echo(a.receipt, object{"writes": a.jsonWrites(from, to), "idempotency_key": key}))
 	} else if kind != writePost || to-from > 1 {
 		r.path, r.shard, r.contentType, r.body = "/v1/commits", "", "application/json", marshal(object{"writes": a.jsonWrites(from, to)})
 	}

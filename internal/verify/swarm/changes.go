@@ -22,7 +22,7 @@ func changing(shard string, change history.Change) history.Write {
 }
 
 // changesRequest is a commit of deletes, and of writes that have a Change.
-func changesRequest(session, key string, writes []history.Write, mcp bool) request {
+func changesRequest(session, key, receipt string, writes []history.Write, mcp bool) request {
 	list := make([]object, len(writes))
 	for i, w := range writes {
 		list[i] = object{"shard": w.Shard}
@@ -44,7 +44,7 @@ func changesRequest(session, key string, writes []history.Write, mcp bool) reque
 		}
 	}
 	r := request{op: history.Op{Kind: history.Commit, Session: session, Key: key, Writes: writes}}
-	r.post("/v1/commits", "commit", object{"writes": list}, mcp)
+	r.post("/v1/commits", "commit", r.echo(receipt, object{"writes": list}), mcp)
 	return r
 }
 
@@ -56,6 +56,32 @@ func takeRequest(session, key string, take history.Take, mcp bool) request {
 	}
 	r.post("/v1/takes", "take", body, mcp)
 	return r
+}
+
+func forkRequest(child, key string, h history.Handoff) request {
+	r := request{op: history.Op{Kind: history.Copy, Session: child, Key: key, Handoff: &h}}
+	r.post("/v1/session/fork", "", object{"from": h.From, "only": h.Names}, false)
+	return r
+}
+
+// echo adds any receipt to a commit, and to its body or arguments.
+func (r *request) echo(receipt string, body object) object {
+	if r.op.Echo = receipt; receipt != "" {
+		body["receipt"] = receipt
+	}
+	return body
+}
+
+// takeChanges records those in a rejection. If the agent wants them, it works out the texts that they show.
+func (r *request) takeChanges(changes []history.JSONChange, receipt string) {
+	r.op.NoteChanges(changes, receipt)
+	r.changed = nil
+	for i := 0; i < len(changes) && r.baseOf != nil; i++ {
+		base, known := r.baseOf(changes[i].Shard)
+		if r.changed = append(r.changed, changes[i].On(base)); known && changes[i].Diff != "" {
+			r.op.Shown[i].Content = history.Sum([]byte(r.changed[i]))
+		}
+	}
 }
 
 // post addresses a request that has a key to a path, or to the MCP tool that does the same.

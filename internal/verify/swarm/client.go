@@ -30,6 +30,9 @@ type request struct {
 	hangUp      bool                 // close the connection in place of reading the first answer
 	drop        bool                 // reset the connection after the answer, and make no use of it
 	onContent   func(content []byte) // sees the body of a GET's 200 or the content that a take got, and must not keep it
+	// baseOf, if set, asks for the changes in a rejection, and returns the text that a diff is made on. The texts that result are in changed.
+	baseOf  func(shard string) (text string, known bool)
+	changed []string
 }
 
 // A client sends one request at a time, and records every try.
@@ -120,7 +123,10 @@ func (c *client) firstUp(i int) int {
 
 func (c *client) try(n *node, r *request) {
 	op := &r.op
-	*op = history.Op{Kind: op.Kind, Session: op.Session, Shard: op.Shard, Part: r.part, Key: op.Key, Writes: op.Writes, Take: op.Take}
+	*op = history.Op{
+		Kind: op.Kind, Session: op.Session, Shard: op.Shard, Part: r.part, Key: op.Key, Writes: op.Writes, Take: op.Take, Handoff: op.Handoff,
+		Recovery: history.Recovery{Asks: op.Kind == history.Commit && (r.mcp || r.baseOf != nil), Echo: op.Echo},
+	}
 	c.retryAfter = 0
 	if c.lastErr = c.connect(n); c.lastErr != nil {
 		n.down.Store(true)
@@ -250,6 +256,12 @@ func (c *client) write(r *request) error {
 	if r.op.Key != "" {
 		h = appendAll(h, "\r\nIdempotency-Key: ", r.op.Key)
 	}
+	if r.baseOf != nil && !r.mcp {
+		h = append(h, "\r\nPrefer: diffs"...)
+		if r.op.Echo != "" {
+			h = appendAll(h, "\r\nRejection-Receipt: ", r.op.Echo)
+		}
+	}
 	if c.habits.NewConnections {
 		h = append(h, "\r\nConnection: close"...)
 	}
@@ -320,6 +332,8 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 		Shard, Line string
 		Shards      []string
 		Next        string
+		Changes     []history.JSONChange
+		Receipt     string
 	}
 	_ = json.Unmarshal(text, &body)
 	op.More = body.Next != ""
@@ -337,6 +351,7 @@ func (c *client) interpret(r *request, answer *fasthttp.Response) {
 		}
 		op.Stale = append(op.Stale, stale)
 	}
+	r.takeChanges(body.Changes, body.Receipt)
 	// A tool's result does not say whether it is a replay. To call it one leaves open which try was decided.
 	op.Replayed = string(answer.Header.Peek("Idempotent-Replayed")) == "true" || r.mcp && r.doubtful && op.Key != ""
 	if op.Status >= http.StatusBadRequest {

@@ -28,7 +28,7 @@ func (a *agent) meddle(o *office) {
 		if filing {
 			w = o.file("from a person")
 		}
-		r = changesRequest(a.session, a.newKey(), []history.Write{w}, false)
+		r = changesRequest(a.session, a.newKey(), "", []history.Write{w}, false)
 		if a.send(&r); r.op.Status == http.StatusOK {
 			o.noteAccept(r.op.Position, nil, []passage{subject})
 		}

@@ -136,7 +136,40 @@ func (p *planner) work(line string) bool {
 			return false
 		}
 	}
+	if o.Delegate != "" && !p.delegate(j) {
+		return false
+	}
 	return p.untilAccepted(p.deliberate, func() plan { return p.draft(j) })
+}
+
+// delegate has the agent write a brief, and go on as its sub-agent. That is told the source, and reads for itself what it will change.
+func (p *planner) delegate(j job) bool {
+	if !p.deliberate() {
+		return false
+	}
+	parent, read := p.session, p.views
+	p.newSession()
+	p.views = map[topic]view{}
+	var toRead []topic
+	for t, seen := range read {
+		switch o := p.office; {
+		case t.shard == j.source.shard:
+			p.views[t] = seen
+		case t == topic{shard: j.target.shard}, t == sectionTopic(j.target), !strings.HasPrefix(t.shard, o.specs):
+			toRead = append(toRead, t)
+		}
+	}
+	if p.office.Delegate != delegateUnchecked {
+		h := history.Handoff{From: parent, All: p.office.Delegate == delegateFork}
+		if !h.All {
+			h.Names = []string{j.source.shard}
+		}
+		r := forkRequest(p.session, p.newKey(), h)
+		if p.send(&r); !answered(&r.op) {
+			return false
+		}
+	}
+	return p.choose() && p.open(toRead...)
 }
 
 // A need is something that a task must read, or that its agent reads by mistake. The agent asks for

@@ -30,7 +30,16 @@ type Team struct {
 	Queue bool `toml:"queue"`
 	// Slips is the chance that a step reads a whole shard in place of using one of them.
 	Slips float64 `toml:"slips"`
+	// Delegate, if set, has a sub-agent with a session of its own write each plan. It is told the decision that the plan rests on.
+	Delegate string `toml:"delegate"`
 }
+
+// The values of Team.Delegate.
+const (
+	delegateUnchecked = "unchecked"
+	delegateFork      = "fork"
+	delegateForkOnly  = "fork-only" // of the spec that the sub-agent is told of
+)
 
 const (
 	sectionsPerSpec = 8
@@ -77,7 +86,7 @@ func (s *Swarm) openOffice(name string, team Team) (*office, error) {
 	batch := 0
 	for writes := range slices.Chunk(o.firstTexts(), 50) {
 		batch++
-		r := changesRequest(fmt.Sprintf("seed.%s.%s.%d", name, s.id, batch), "1", writes, false)
+		r := changesRequest(fmt.Sprintf("seed.%s.%s.%d", name, s.id, batch), "1", "", writes, false)
 		if c.send(&r); r.op.Status != http.StatusOK {
 			return nil, fmt.Errorf("seed: %w", c.failure(&r))
 		}

@@ -43,6 +43,11 @@ func (p *planner) view(part topic) view {
 	return p.views[part]
 }
 
+func (p *planner) wholeText(shard string) (text string, known bool) {
+	seen, known := p.views[topic{shard: shard}]
+	return seen.text, known
+}
+
 // open reads those of the topics that the agent has not read yet.
 func (p *planner) open(topics ...topic) bool { return p.readAtOnce(slices.DeleteFunc(topics, p.has)) }
 
@@ -92,27 +97,35 @@ func (p *planner) list(prefix string) bool {
 func (p *planner) propose(r *request) bool {
 	s := submission{request: *r}
 	p.submit(&p.client, &s)
-	r.op = s.op
+	r.op, r.changed = s.op, s.changed
 	if r.op.Status == http.StatusOK && p.measuring(p.elapsed()) {
 		p.accepts++
 	}
 	return r.op.Status == http.StatusOK
 }
 
-// untilAccepted thinks and commits until a plan is accepted. Each rejection costs two more model calls:
-// one to read again what it names, and one to plan again. Any other refusal ends the task.
+// untilAccepted thinks and commits until a plan is accepted. Each rejection costs a model call to plan again,
+// and unless the agent echoes its receipt, one before that to read again what it names. Any other refusal ends the task.
 func (p *planner) untilAccepted(think func() bool, draft func() plan) bool {
-	for think() {
+	for receipt := ""; think(); {
 		pl := draft()
 		if len(pl.writes) == 0 {
 			return false
 		}
-		r := changesRequest(p.session, p.newKey(), pl.writes, p.habits.MCP)
+		r := changesRequest(p.session, p.newKey(), receipt, pl.writes, p.habits.MCP)
+		if p.habits.Echo {
+			r.baseOf = p.wholeText
+		}
 		if p.propose(&r) {
 			p.office.noteAccept(r.op.Position, pl.premises, pl.changed)
 			return true
 		}
-		if r.op.Status != http.StatusConflict || !p.choose() || !p.readAgain(&r.op) {
+		if receipt = ""; r.changed != nil {
+			for i, shown := range r.op.Shown {
+				p.views[topic{shown.Shard, shown.Part}] = view{r.changed[i], shown.Version}
+			}
+			receipt = r.op.Receipt
+		} else if r.op.Status != http.StatusConflict || !p.choose() || !p.readAgain(&r.op) {
 			return false
 		}
 	}

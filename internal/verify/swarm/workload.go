@@ -76,11 +76,12 @@ type Group struct {
 	Listings   float64 `toml:"listings"`    // share of tasks that also list their first shard's folder
 	Diffs      bool    `toml:"diffs"`       // a stale shard that is only read is fetched again as a diff
 	MCP        bool    `toml:"mcp"`         // reads and commits are calls of tools
+	Echo       bool    `toml:"echo"`        // a rejection's changes and receipt stand in for reading again
 	// An edit replaces a passage whose length is uniform between these two.
 	MinEditBytes int `toml:"min_edit_bytes"`
 	MaxEditBytes int `toml:"max_edit_bytes"`
 
-	// Team, if it has specs, replaces all the keys above but Agents and MCP, and the careless habits.
+	// Team, if it has specs, replaces all the keys above but Agents, MCP and Echo, and the careless habits.
 	Team Team `toml:"team"`
 
 	Session        string        `toml:"session"`
@@ -290,6 +291,7 @@ func (w *Workload) validate() error {
 		if t := g.Team; g.isTeam() {
 			need(t.Specs >= 2 && t.Tasks > g.Agents && t.Skim >= 0 && 0 <= t.Slips && t.Slips <= 1 && g.Rate == 0,
 				"group %s: a team needs two specs, more tasks than agents, slips from 0 to 1, and no rate", name)
+			need(slices.Contains([]string{"", delegateUnchecked, delegateFork, delegateForkOnly}, t.Delegate), "group %s: delegate must be unchecked, fork or fork-only", name)
 			continue
 		}
 		need(g.Parallel <= max(g.Writes, 1), "group %s: parallel must not be above writes", name)

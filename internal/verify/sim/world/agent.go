@@ -24,17 +24,25 @@ func shardName(i int) string { return fmt.Sprint(prefixes[i%len(prefixes)], "sha
 // An agent reads, thinks and commits, with every habit good and bad.
 type agent struct {
 	client
-	memory map[string]readgate.Document
-	// unsure is set once the session may have read or written more than memory shows.
-	unsure bool
+	recollection
 	// loyalty is the chance that a task uses the same node as the last, which may then keep a copy of the session.
 	loyalty float64
 	// mcpShare is the chance that a fetch or a commit is a call of a tool.
 	mcpShare float64
+	// askingShare is the chance that a commit asks for the changes in its rejection.
+	askingShare float64
+}
+
+// A recollection is what an agent knows in one session.
+type recollection struct {
+	memory map[string]readgate.Document
+	// unsure is set once the session may have read or written more than memory shows.
+	unsure  bool
+	receipt string
 }
 
 func (w *world) runAgent() {
-	a := &agent{client: client{world: w, pool: w.newPool()}, loyalty: pick(0, 0, 0.8, 0.95), mcpShare: pick(0, 0, 0, 0.3, 0.9)}
+	a := &agent{client: client{world: w, pool: w.newPool()}, loyalty: pick(0, 0, 0.8, 0.95), mcpShare: pick(0, 0, 0, 0.3, 0.9), askingShare: pick(0, 0.5, 1)}
 	if w.faults != nil {
 		a.flakiness = pick(0, 0.01, 0.1)
 		a.pool.resetsAfter, a.pool.ignoresClose = pick(0, 0, 0, spread(10*time.Millisecond, 3*time.Second)), chance(0.1)
@@ -46,7 +54,7 @@ func (w *world) runAgent() {
 
 // forget starts a new session.
 func (a *agent) forget() {
-	a.session, a.memory, a.unsure = a.unique("session"), map[string]readgate.Document{}, false
+	a.session, a.recollection = a.unique("session"), recollection{memory: map[string]readgate.Document{}}
 }
 
 // shard returns a shard's name. The first few are far busier than the rest.
@@ -92,6 +100,10 @@ func (a *agent) task() {
 		}
 	case chance(0.06):
 		a.startAgain()
+	case chance(0.04):
+		a.compact()
+	case chance(0.06) && !a.stopping:
+		a.delegate(a.task)
 	case chance(0.05) && len(a.keyed) > 0:
 		a.commit(pick(a.keyed...))
 	case chance(0.02) && p.key != "" && !op.Unknown():
@@ -188,7 +200,7 @@ func (a *agent) plan() plan {
 }
 
 func (a *agent) planFor(shards ...string) plan {
-	p := plan{session: a.session}
+	p := plan{session: a.session, echoing: a.echo()}
 	if chance(0.7) {
 		p.key = a.unique("key")
 	}
@@ -280,6 +292,7 @@ func (a *agent) submit(p plan) history.Op {
 
 func (a *agent) react(p plan, op history.Op) {
 	switch {
+	case a.takeChanges(op) != nil:
 	case op.Unknown():
 		a.unsure = true
 	case op.Status == http.StatusOK && a.scope == readgate.ScopeCommit:

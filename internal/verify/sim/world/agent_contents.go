@@ -57,6 +57,13 @@ func (c *contents) predict(ops []history.Op) (n int) {
 		if op.Kind <= history.Head && (op.Status == http.StatusOK || op.Status == http.StatusNotFound) {
 			sightings = append(sightings, sighting{op, op.Version, nil})
 		}
+		for _, shown := range op.Shown {
+			fetch := history.Op{Shard: shown.Shard, Status: http.StatusOK, Content: shown.Content}
+			if shown.Absent {
+				fetch.Status = http.StatusNotFound
+			}
+			sightings = append(sightings, sighting{&fetch, shown.Version, nil})
+		}
 		for j := range op.Writes {
 			if _, noted := c.writes[&op.Writes[j]]; op.Status == http.StatusOK && (noted || op.Writes[j].Change == nil) { // the checker works out the others
 				sightings = append(sightings, sighting{op, op.Position, &op.Writes[j]})

@@ -63,6 +63,7 @@ type plan struct {
 	upload time.Duration
 	// call is its request's ID, if it is sent over MCP.
 	call string
+	echoing
 }
 
 func (c client) commit(p plan) history.Op {

@@ -20,6 +20,10 @@ func (w *world) runCrossing() {
 			c.spendTwice(shard, notes)
 			continue
 		}
+		if chance(0.1) {
+			c.askAfterGlance(teammate, notes)
+			continue
+		}
 		if w.settings.MaxReads < 10 && chance(0.2) {
 			c.mendAcrossFetch(shard, notes)
 			continue

@@ -81,7 +81,7 @@ type answer struct {
 // expectedCodes are all that a well-formed request may get.
 var expectedCodes = []string{
 	"", "not_found", "stale_read", "unread_target", "not_your_turn", "session_pruned", "key_expired", "key_reused",
-	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed", "ambiguous_part", "wrong_format", "nothing_to_take", "out_of_bounds",
+	"edit_mismatch", "precondition_failed", "overloaded", "unavailable", "cancelled", "version_needed", "ambiguous_part", "wrong_format", "nothing_to_take", "out_of_bounds", "not_read",
 }
 
 // decode copies an answer into an op. What is missing stays zero, for the checker to object to.
@@ -108,6 +108,9 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 		Line, Shard string
 		Content     *string
 		Shards      []string
+		Changes     []history.JSONChange
+		Receipt     string
+		Pruned      bool
 		Stale       []struct {
 			Shard         string
 			Prefix        *string
@@ -137,6 +140,12 @@ func (w *world) decode(op *history.Op, mcp bool, response *http.Response, body [
 			}
 		}
 		op.Stale = append(op.Stale, history.Stale{Shard: s.Shard, Part: part, Listing: s.Prefix != nil, Read: s.Read, Current: s.Current})
+	}
+	if op.NoteChanges(fields.Changes, fields.Receipt); op.Receipt != "" {
+		w.changes[op.Receipt] = fields.Changes
+	}
+	if op.Kind == history.Copy {
+		op.Handoff.Pruned = fields.Pruned
 	}
 	return a
 }
@@ -175,7 +184,7 @@ func (p *plan) request() request {
 	w := p.writes[0]
 	switch {
 	case p.call != "":
-		r.callTool(p.call, "commit", object{"writes": jsonWrites(p.writes), "idempotency_key": p.key})
+		r.callTool(p.call, "commit", object{"writes": jsonWrites(p.writes), "idempotency_key": p.key, "receipt": p.receipt})
 	case !p.isPlain():
 		r.method, r.target, r.body = http.MethodPost, "/v1/commits", marshal(object{"writes": jsonWrites(p.writes)})
 	case w.Kind == readgate.Delete:
@@ -186,6 +195,7 @@ func (p *plan) request() request {
 	if p.isPlain() && w.RestsOn != nil {
 		r.headers = fmt.Sprintf("If-Match: \"%d\"\r\n", *w.RestsOn)
 	}
+	p.addTo(&r)
 	return r
 }
 

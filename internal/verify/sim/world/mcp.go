@@ -23,7 +23,7 @@ func readCall(id, shard string) request {
 }
 
 // notice is the kind of a request that cancels a call. The history leaves those out.
-const notice = history.Reset + 1
+const notice = history.Copy + 1
 
 // cancel sends a notice, and reports whether that was confirmed.
 func (c *client) cancel(id string) bool {

@@ -32,7 +32,7 @@ type planner struct {
 type item struct{ shard, text string }
 
 func (w *world) runPlanner() {
-	p := &planner{agent: agent{client: client{world: w, pool: w.newPool()}, mcpShare: pick(0, 0.5)}}
+	p := &planner{agent: agent{client: client{world: w, pool: w.newPool()}, mcpShare: pick(0, 0.5), askingShare: pick(0, 1.0)}}
 	if w.faults != nil {
 		p.flakiness = pick(0, 0.01, 0.1)
 	}
@@ -66,9 +66,17 @@ func (p *planner) task() {
 	if chance(0.2) { // it goes on from its own write, or tries again blindly
 		op = p.submit(p.planAfter(shard))
 	}
-	switch p.seen = nil; {
+	p.seen = nil
+	switch texts := p.takeChanges(op); {
+	case texts != nil:
+		for i, text := range texts {
+			p.note(op.Shown[i].Shard, text)
+		}
+		p.submit(p.planAfter(shard))
 	case op.Status == http.StatusGone || chance(0.3):
-		pick(p.forget, p.forget, p.startAgain)()
+		pick(p.forget, p.forget, p.startAgain, p.compact)()
+	case chance(0.1) && !p.stopping:
+		p.delegate(p.task)
 	case chance(0.9):
 		for _, s := range op.Stale {
 			p.ask(s.Shard, pick(s.Part, s.Part, s.Part, history.Question{}))
@@ -145,7 +153,7 @@ func (p *planner) planAfter(shard string) plan {
 		w.Content = []byte(change.Content)
 		expected.After = history.Sum(w.Content)
 	}
-	return plan{session: p.session, key: p.unique("key"), writes: []readgate.Write{w}, expected: []history.Write{expected}}
+	return plan{session: p.session, key: p.unique("key"), writes: []readgate.Write{w}, expected: []history.Write{expected}, echoing: p.echo()}
 }
 
 // itemsOf returns new content. Sometimes its last section or key is missing, or is another's.

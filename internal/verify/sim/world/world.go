@@ -55,7 +55,8 @@ type world struct {
 	clock     history.Clock
 	dialed    []*connection // with every request of the run
 	contents  contents
-	stallEnds map[int64]bool // when a pause or a stall at a mutex has ended, in Unix nanoseconds
+	changes   map[string][]history.JSONChange // by receipt
+	stallEnds map[int64]bool                  // when a pause or a stall at a mutex has ended, in Unix nanoseconds
 	began     time.Time
 	trace     bool
 	logger    *slog.Logger
@@ -71,7 +72,7 @@ func run(seed uint64, trace bool) {
 		scenario: newScenario(), net: memnet.New(seed), clock: history.NewClock(), began: time.Now(),
 		trace: trace, logged: make(chan struct{}), swapped: make(chan struct{}), reached: map[string]int{}, stallEnds: map[int64]bool{},
 	}
-	w.logger = w.newLogger()
+	w.logger, w.changes = w.newLogger(), map[string][]history.JSONChange{}
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags

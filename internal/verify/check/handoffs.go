@@ -1,0 +1,150 @@
+package check
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/verify/history"
+)
+
+// A fork or a join gives its session reads that help nothing. They too are bounded from both sides. It may have
+// brought any that its source ever had, and must have brought those that the source itself made, and had all the while.
+
+// A selection is the shards and listings that a launcher's request names.
+type selection struct {
+	*history.Handoff
+	subjects []subjectID // in order
+}
+
+func (t *table) selectionOf(h *history.Handoff) (s selection) {
+	if s.Handoff = h; h != nil {
+		s.subjects = convert(h.Names, func(name string) subjectID { return subjectOf(t.names.id(name), readgate.ValidPrefix(name)) })
+		slices.Sort(s.subjects)
+	}
+	return s
+}
+
+// has is false for every subject in a plain reset.
+func (s selection) has(id subjectID) bool {
+	_, named := slices.BinarySearch(s.subjects, id)
+	return named || s.Handoff != nil && s.All
+}
+
+// ends returns a test for the resets that do not keep a subject's reads.
+func ends(id subjectID) func(reset) bool { return func(x reset) bool { return !x.kept.has(id) } }
+
+// mends reports whether a reset can make a pruned session usable.
+func (x reset) mends() bool { return x.kept.Handoff == nil }
+
+// foldCopies returns each fork or join that may have taken effect, as a commit with no writes. Those with the same key are one.
+func (c *checker) foldCopies(s *session, ids []opID) (copies []*commit) {
+	byKey := map[string]*commit{}
+	for _, id := range ids {
+		this := &commit{span: c.spanOf(s, id), detail: c.detail(id), op: id, verdict: c.verdictOf(id), session: s, pending: allTime}
+		switch first := byKey[this.key]; {
+		case this.verdict != accepted && this.verdict != unknown:
+		case first == nil || this.key == "":
+			byKey[this.key], copies = this, append(copies, this)
+		default:
+			if first.span = (span{min(first.start, this.start), min(first.end, this.end)}); this.verdict == accepted {
+				first.detail, first.op, first.verdict = this.detail, id, accepted
+			}
+		}
+	}
+	return copies
+}
+
+// A heritage is what forks and joins have brought a session.
+type heritage struct {
+	reads  []read
+	parts  []partRead
+	pruned []*commit
+}
+
+// handOver gives each session its heritage.
+func (c *checker) handOver() {
+	sources := map[string]*memory{}
+	for i := range c.sessions {
+		for _, k := range c.sessions[i].copies {
+			if id, known := c.sessionNames.ids[k.named.From]; known && sources[k.named.From] == nil {
+				sources[k.named.From] = c.buildMemory(&c.sessions[id])
+			}
+		}
+	}
+	if len(sources) == 0 {
+		return
+	}
+	inParallel(c.sessions, func(s *session) {
+		for _, k := range s.copies {
+			s.heritage.addPossible(k, k.named.From, sources, map[string]bool{})
+			if from := sources[k.named.From]; from != nil && k.verdict == accepted && from.clock == s.clock {
+				s.heritage.addSure(k, from)
+			}
+		}
+	})
+	inParallel(c.sessions, func(s *session) {
+		s.counts = Counts{}
+		s.addParts(s.heritage.parts)
+		s.pruned = newTimeline(slices.Concat(s.pruned.closed, s.heritage.pruned))
+	})
+}
+
+// addPossible adds what a copy may have brought from a session, or through it from others.
+func (h *heritage) addPossible(k *commit, source string, sources map[string]*memory, visited map[string]bool) {
+	from := sources[source]
+	if from == nil || visited[source] {
+		return
+	}
+	visited[source] = true
+	for i := range from.subjects {
+		if id := from.subjects[i].id; k.named.has(id) {
+			h.reads = append(h.reads, read{span: k.span, subject: id, op: k.op, copied: true})
+		}
+	}
+	for shard, questions := range from.parts {
+		for q := range questions {
+			if k.named.has(subjectOf(shard, false)) {
+				h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q})
+			}
+		}
+	}
+	for _, earlier := range from.copies {
+		h.addPossible(k, earlier.named.From, sources, visited)
+	}
+}
+
+// addSure adds what a copy that was answered must have brought.
+func (h *heritage) addSure(k *commit, from *memory) {
+	if k.named.Pruned || from.refusedBefore(k) != nil {
+		h.pruned = append(h.pruned, k)
+		return
+	}
+	for i := range from.subjects {
+		sub := &from.subjects[i]
+		j := slices.IndexFunc(sub.reads.closed, func(r *read) bool {
+			return k.named.has(sub.id) && r.sure && r.end < k.start && !(sub.id.listing() && from.byTake(r)) &&
+				from.mustCount(sub, r, step{nanos: never, position: beyond}, k)
+		})
+		if j >= 0 {
+			r := sub.reads.closed[j]
+			h.reads = append(h.reads, read{span: k.span, subject: sub.id, op: k.op, version: r.version, sure: true, copied: true, original: r})
+		}
+	}
+	for shard, questions := range from.parts {
+		for q, reads := range questions {
+			for _, r := range reads.closed {
+				if k.named.has(subjectOf(shard, false)) && r.end < k.start && !from.partMayBeGone(r, k, nil) {
+					h.parts = append(h.parts, partRead{span: k.span, op: k.op, shard: shard, Question: q, sure: true, shown: from.answerTo(r), version: r.version})
+				}
+			}
+		}
+	}
+}
+
+// refusedBefore returns the request which shows that the session was pruned when a commit was sent, and still is; or nil.
+func (m *memory) refusedBefore(cm *commit) *commit {
+	if p, ok := m.pruned.lastBefore(cm.start, anything); ok && !m.resets.has(span{p.start, cm.end}, reset.mends) {
+		return p
+	}
+	return nil
+}
