@@ -258,9 +258,11 @@ func (a *agent) commit() ending {
 	}
 	s := a.prepare(0, len(a.drafts))
 	if a.habits.Echo {
-		s.baseOf = func(shard string) (string, bool) {
-			text, known := a.bases[shard]
-			return text, known
+		s.baseOf = func(shard string) view {
+			if i := slices.Index(a.names[:len(a.drafts)], shard); i >= 0 {
+				return view{a.bases[shard], a.drafts[i].version}
+			}
+			return view{} // it keeps no text that it only reads
 		}
 	}
 	a.submit(&a.client, &s)

@@ -77,8 +77,8 @@ func (r *request) takeChanges(changes []history.JSONChange, receipt string) {
 	r.op.NoteChanges(changes, receipt)
 	r.changed = nil
 	for i := 0; i < len(changes) && r.baseOf != nil; i++ {
-		base, known := r.baseOf(changes[i].Shard)
-		if r.changed = append(r.changed, changes[i].On(base)); known && changes[i].Diff != "" {
+		base := r.baseOf(changes[i].Shard)
+		if r.changed = append(r.changed, changes[i].On(base.text)); changes[i].Diff != "" && i < len(r.op.Stale) && base.version == r.op.Stale[i].Read {
 			r.op.Shown[i].Content = history.Sum([]byte(r.changed[i]))
 		}
 	}

@@ -31,7 +31,7 @@ type request struct {
 	drop        bool                 // reset the connection after the answer, and make no use of it
 	onContent   func(content []byte) // sees the body of a GET's 200 or the content that a take got, and must not keep it
 	// baseOf, if set, asks for the changes in a rejection, and returns the text that a diff is made on. The texts that result are in changed.
-	baseOf  func(shard string) (text string, known bool)
+	baseOf  func(shard string) view
 	changed []string
 }
 

@@ -3,6 +3,7 @@ package swarm
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"readgate"
@@ -43,9 +44,14 @@ func (p *planner) view(part topic) view {
 	return p.views[part]
 }
 
-func (p *planner) wholeText(shard string) (text string, known bool) {
-	seen, known := p.views[topic{shard: shard}]
-	return seen.text, known
+// remember makes the agent's accepted edits on the whole texts that it has, since a diff may start from them.
+func (p *planner) remember(accepted *history.Op) {
+	for _, w := range accepted.Writes {
+		if whole := (topic{shard: w.Shard}); p.has(whole) && w.Change != nil && len(w.Change.Edits) == 1 {
+			edit := w.Change.Edits[0]
+			p.views[whole] = view{strings.Replace(p.views[whole].text, edit.Old, edit.New, 1), accepted.Position}
+		}
+	}
 }
 
 // open reads those of the topics that the agent has not read yet.
@@ -114,10 +120,11 @@ func (p *planner) untilAccepted(think func() bool, draft func() plan) bool {
 		}
 		r := changesRequest(p.session, p.newKey(), receipt, pl.writes, p.habits.MCP)
 		if p.habits.Echo {
-			r.baseOf = p.wholeText
+			r.baseOf = func(shard string) view { return p.views[topic{shard: shard}] }
 		}
 		if p.propose(&r) {
 			p.office.noteAccept(r.op.Position, pl.premises, pl.changed)
+			p.remember(&r.op)
 			return true
 		}
 		if receipt = ""; r.changed != nil {
