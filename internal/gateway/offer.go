@@ -71,11 +71,13 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 		return 0
 	}
 	o := &offering{commit: c, stale: outcome.Stale, offer: event.Offer{Rejection: outcome.Position}}
-	if o.awaitsTurn() || !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
+	if !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
 		return 0
 	}
-	wait.Before(ctx)
-	for try, atLeast := 0, outcome.Position; try < maxOfferTries && hasMargin(ctx); try++ {
+	if wait.Before(ctx); !o.awaitTurn(ctx, request.Render) {
+		return 0
+	}
+	for try, atLeast := 0, outcome.Position; try < maxOfferTries && hasLeft(ctx, timing.WorkMargin/2); try++ {
 		if o.load(ctx, atLeast) != nil || !request.Render(o.changes) {
 			return 0
 		}
@@ -105,16 +107,29 @@ func (u *unechoed) allows(token sequencer.Right) bool {
 
 func (u *unechoed) noteEcho(token sequencer.Right) { u[token.Subject[0]].Store(0) }
 
-// hasMargin reports whether a request has time for work that it can do without.
-func hasMargin(ctx context.Context) bool {
+// hasLeft reports whether a request has more than some time left.
+func hasLeft(ctx context.Context, d time.Duration) bool {
 	deadline, limited := ctx.Deadline()
-	return ctx.Err() == nil && (!limited || time.Until(deadline) > timing.WorkMargin/2)
+	return ctx.Err() == nil && (!limited || time.Until(deadline) > d)
 }
 
-// awaitsTurn reports whether the agent's next fetch may be held for its turn. It must then make that fetch:
-// with an echo it would never get a turn, and would spoil those of others.
-func (o *offering) awaitsTurn() bool {
-	return o.takesTurns() && slices.ContainsFunc(o.stale, func(s readgate.Stale) bool { return s.Whole() && o.Turns.MayHold(s.Name) })
+// awaitTurn holds the rejection as the fetches that it stands for would be held. An agent that echoes would otherwise
+// never get a turn, and would spoil those of others. It reports false if the agent had better make those fetches:
+// the queue is so long that the rejection has used up its time, or there is too much to show.
+func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bool {
+	hot := slices.DeleteFunc(slices.Clone(o.stale), func(s readgate.Stale) bool { return !s.Whole() || !o.Turns.MayHold(s.Name) })
+	if len(hot) == 0 || !o.takesTurns() {
+		return true
+	}
+	if !hasLeft(ctx, 2*timing.WorkMargin) || o.load(ctx, o.offer.Rejection) != nil || !render(o.changes) {
+		return false
+	}
+	//sim:probe offer waited for a turn
+	o.bill.pass.Rest()
+	o.changes, o.work = nil, 0
+	return !slices.ContainsFunc(hot, func(s readgate.Stale) bool {
+		return o.Turns.AwaitRead(ctx, o.CommitRequest.Session, s.Name, 0).Abandoned
+	})
 }
 
 // findReads reports whether each stale entry is a read that an echo could replace. A listing is not, nor is a

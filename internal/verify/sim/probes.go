@@ -28,6 +28,7 @@ var probes = []string{
 	"sent set told to witnesses",
 	"read shed",
 	"receipt echoed",
+	"offer waited for a turn",
 	"offer overtaken by a write",
 	"body evicted",
 	"body advanced in a copy",
