@@ -32,7 +32,7 @@ const (
 	// CompareWorkPerByte is what that costs, in the units of package admission.
 	CompareWorkPerByte = 2
 	// maxOfferTries is how often an offer is made before its shards are taken to change too fast.
-	maxOfferTries = 3
+	maxOfferTries = 4
 )
 
 // A Change is the current state of something that a rejection names as stale.
@@ -85,20 +85,33 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 		switch {
 		case err == nil && answer.Status == sequencer.Placed:
 			return o.offer.ID
-		case err != nil || answer.Status != sequencer.Moved:
+		case err != nil || answer.Resent: // it may have been placed
+			return 0
+		case answer.Status == sequencer.Moved:
+			//sim:probe offer overtaken by a write
+			atLeast = answer.Position
+		case answer.Status != sequencer.Behind || !o.lookAgain(ctx, answer.Position):
 			return 0
 		}
-		//sim:probe offer overtaken by a write
-		atLeast = answer.Position
 	}
 	return 0
+}
+
+// lookAgain takes a newer view of the session, as after a long hold. It reports whether that is still the same memory, with the same stale reads.
+func (o *offering) lookAgain(ctx context.Context, atLeast readgate.Position) bool {
+	view, err := o.Partitions.View(ctx, replica.ViewRequest{Session: o.session, AtLeast: atLeast})
+	if err != nil || view.Reset != o.view.Reset {
+		return false
+	}
+	o.view = view
+	return o.findReads()
 }
 
 // unechoed counts, by token, the unasked offers that have been due on this node since it last saw an echo.
 // A fleet of programs that ignore them would otherwise pay for one in each session, in work and in rejections.
 type unechoed [256]atomic.Uint32
 
-// allows counts an offer, and reports whether to make it. Tokens that share a count only get more offers.
+// allows counts an offer, and reports whether to make it. A few tokens may share a count.
 func (u *unechoed) allows(token sequencer.Right) bool {
 	const patience = 64 // offers; after so many, one in so many is made
 	n := u[token.Subject[0]].Add(1)
@@ -135,6 +148,7 @@ func (o *offering) awaitTurn(ctx context.Context, render func([]Change) bool) bo
 // findReads reports whether each stale entry is a read that an echo could replace. A listing is not, nor is a
 // fact, nor a version that only the write names.
 func (o *offering) findReads() bool {
+	o.oldest = nil
 	for _, s := range o.stale {
 		i := slices.IndexFunc(o.view.Reads, func(r session.Counted) bool { return r.Subject == s.Subject && o.shown(r.Version) == s.Version })
 		if i < 0 || s.Listing || o.view.Reads[i].Fact {
@@ -214,7 +228,7 @@ func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.D
 }
 
 // op returns the operation that records the offer. It is placed only if the versions are still current, the fetches that the
-// diffs rest on were sent, and the session has had no reset, cancelled call or take-back since the commit's view.
+// diffs rest on were sent, and the session has had no reset, cancelled call or take-back since the view.
 func (o *offering) op() *sequencer.Op {
 	var secret [8]byte
 	rand.Read(secret[:])

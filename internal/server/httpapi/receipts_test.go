@@ -102,3 +102,28 @@ func TestAModelEchoesAReceiptAsAnArgument(t *testing.T) {
 		s.call(1, tool, call("3", `, "receipt": "`+p.Receipt+`"`), "")
 	}
 }
+
+func TestAFleetThatNeverEchoesIsSeldomShownChanges(t *testing.T) {
+	s := serveNode(t, httpapi.Config{})
+	const sessions = 70
+	call := func(session int, tool, arguments string) string {
+		return s.do("POST", fmt.Sprintf("/s/%d/mcp", session), `{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "`+tool+`", "arguments": `+arguments+`}}`).ok().body
+	}
+	for i := range sessions {
+		s.do("HEAD", fmt.Sprintf("/s/%d/v1/shards/budget", i), "")
+	}
+	s.do("PUT", annsShards+"budget", "1").ok()
+	var receipts []string
+	reject := func(session int) {
+		if _, rest, found := strings.Cut(call(session, "write", `{"shard": "x", "content": ""}`), `\"receipt\":\"`); found {
+			receipts = append(receipts, rest[:16])
+		}
+	}
+	for i := range sessions - 1 {
+		reject(i)
+	}
+	equal(t, "receipts", len(receipts), 64)
+	call(0, "write", `{"shard": "y", "content": "", "receipt": "`+receipts[0]+`"}`)
+	reject(sessions - 1)
+	equal(t, "receipts after an echo", len(receipts), 65)
+}

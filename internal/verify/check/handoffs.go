@@ -122,7 +122,7 @@ func (h *heritage) addSure(k *commit, from *memory) {
 	for i := range from.subjects {
 		sub := &from.subjects[i]
 		j := slices.IndexFunc(sub.reads.closed, func(r *read) bool {
-			return k.named.has(sub.id) && r.sure && r.end < k.start && !(sub.id.listing() && from.byTake(r)) &&
+			return k.named.has(sub.id) && r.sure && r.end < k.start && (!sub.id.listing() || !from.byTake(r)) &&
 				from.mustCount(sub, r, step{nanos: never, position: beyond}, k)
 		})
 		if j >= 0 {
