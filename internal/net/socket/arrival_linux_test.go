@@ -135,3 +135,24 @@ func TestOnePacketThatWaitsInAStalledProcessIsNotDatedByItsClientsClose(t *testi
 		t.Errorf("it is dated %v after it was sent: %v", late, err)
 	}
 }
+
+// Were the second read of one packet counted as another, the two later packets would pass for one.
+func TestPacketThatTookTwoReadsHidesNoneThatIsJoinedInAStall(t *testing.T) {
+	client, server, _, _ := pacedPair(t)
+	if _, err := client.Write([]byte("xy")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := server.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	arrivalOn(t, server)
+
+	server.poller.mu.Lock()
+	first := say(t, client)
+	time.Sleep(3 * timing.MaxBlindSpell)
+	say(t, client)
+	server.poller.mu.Unlock()
+	if arrived := arrivalOn(t, server); arrived.After(first) {
+		t.Errorf("they are dated %v after the first was sent", arrived.Sub(first))
+	}
+}
