@@ -46,11 +46,12 @@ The next look for a pipelined request then asked the kernel, and parking the con
 | change | µs for each accept | |
 |---|---|---|
 | A batch prefetches its connections before it reads them, and again with its requests after the round. A connection holds its watched read in its own memory. | −25 to −30, of which the prefetching takes back 2.6 | It shows as a few µs in each of a dozen steps. [An earlier try](connections.md) gained nothing, with batches of a few requests. |
+| It takes the next request's record from the pool before the system call that reads the request, and prefetches that. After the round it also prefetches the buffers of heads and receipts. | about −12 | |
 | Watched answers share one timer for each 4 ms. A connection is listed once in 0.5 s, and its other answers only note a time. | −6 | A lost answer is noticed up to 4 ms later. |
 | A connection whose deadline has passed waits for the next beat, and its proof goes with the next batch's sent set. | −10 | A proof takes 10 ms, and now up to two ticks more. An idle node has no tick, and announces at once. |
 | Under TLS a body is sealed where it lies, and its last record is written from there. | about −15 | It was copied twice more. The head is now a record of its own, unless the whole answer is under 4 KiB. |
 
-The rows overlap, since a step that is quicker may be so for either reason. Together with the calls above, the edge's steps fell from 173 to 108 µs.
+The rows overlap, since a step that is quicker may be so for either reason. [The whole profile](one-loop.md#where-the-cpu-goes-now) has their sum.
 
 Fewer fetches cannot ask for proof. Only those that would replace a read of another version do, which is one for each stale shard of a rejection, and the rule demands each of them.
 There were 0.27 for each accept. One took about 120 µs of the nodes' CPU, and now takes about 80.
@@ -59,4 +60,6 @@ There were 0.27 for each accept. One took about 120 µs of the nodes' CPU, and n
 
 - **"A connection inherits its listener's options."** Not one that was already waiting when the listener got them. Two tests showed that at once: such a connection had no stamps, and no limit on unsent bytes,
   so an abandoned download counted as delivered. A node that restarts is dialled in just that moment. Connections now get the options themselves until the queue has first been empty.
+- **"The profile's gain is the cluster's."** Before the second row, a profile showed a tenth less CPU. Three alternating runs at saturation on a quiet machine showed 3% less for each attempt: 703, 644 and 765 µs, against 725, 663 and 784.
+  We did not find the rest. Prefetching may gain less where the caches are not shared with other work.
 - **"A GET's allocations matter."** It makes two, for its URL and its session's name, which the gateway may keep. They take under 3 µs for each accept, and were left.

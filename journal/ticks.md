@@ -108,3 +108,36 @@ That puts the roofline near 365 µs on that host, for a design that wasted nothi
 and that is [spread over thousands of instructions](memory.md#what-the-flat-profile-is-made-of) that wait for memory.
 
 An accept takes 2.3 switches between threads at this load. At a tenth of the peak it takes 18, since a round costs about 50 of them however little it carries.
+
+## A short tick on an idle host
+
+At half the peak the median read took 6.5 ms while three quarters of the cores were idle. So the tick is now at most 1 ms while over 60% of the node's cores are idle, and 2 ms while over half are.
+The node reads that from `/proc/stat`, for the cores on which it may run. Its own use would not do, since three nodes on one host would each take the others' cores for idle.
+There are only three steps, so that nodes mostly agree on the beat.
+
+These are three alternating runs on a quiet machine, with 12 cores for three nodes and checked histories. "After" also has [fewer system calls](system-calls.md) and [quicker syncs](log-storage.md#segments-that-grow).
+The host held up the third pair.
+
+| at 4,000 attempts a second | `537c886` | `51277eb` |
+|---|---|---|
+| read p50, ms | 6.8, 6.5, 8.2 | 3.5, 3.5, 5.8 |
+| read p99, ms | 19.2, 13.7, 17.4 | 7.3, 7.1, 13.2 |
+| cores used | 3.4, 3.1, 4.1 | 3.9, 3.9, 4.3 |
+
+So the CPU for each accept at a light load no longer says what a busy node needs.
+
+A scratch build then timed the stages, on a busy machine at 3,100 attempts a second. It changed variants every second, and was not committed. These are medians in µs, on a follower.
+
+| until the node reads it | parsing | to the leader and back | gathering | Raft | of which the sync | answering | in all |
+|---|---|---|---|---|---|---|---|
+| 850 | 220 | 390 | 200 | 1,060 | 350 | 160 | 3,240 |
+
+| variant | in all, µs | |
+|---|---|---|
+| at least four cores for each node | 3,240 | We had guessed that two syncs left no core for the rest. |
+| four batches in Raft | 3,230 | A first run of 5 s for each variant had shown 3,490 against 3,000, and 2,480 with both. That was noise. |
+| both | 3,030 | |
+| 50 µs of slack on timers, in place of 2 ms | 3,270 against 3,470 | It took 27% more CPU. Go sleeps for 3 µs before it steals a goroutine, and the slack stretches that. |
+| that, on all threads but the monitor | 3,010 against 3,470 | 20% more CPU, and it needs a privilege. |
+
+None was kept. Two thirds of the time in Raft is hand-overs between goroutines, each of which may have to wake a core. That is [the next design's](one-loop.md) to remove.
