@@ -1,8 +1,8 @@
-// Command oneshard has many sessions append or add to one shard without reading it, and checks that each accept took effect once.
+// Command oneshard has many sessions make one kind of small operation on one shard, and checks that each accept took effect once.
+// Takes and parts need a cluster with --parts oneshard/.
 package main
 
 import (
-	"bytes"
 	"crypto/rand"
 	"flag"
 	"fmt"
@@ -19,7 +19,8 @@ var (
 	urls     = flag.String("url", "http://127.0.0.1:7400", "the nodes, separated by commas")
 	writers  = flag.Int("writers", 300, "sessions, each with one request in flight")
 	size     = flag.Int("bytes", 20_000, "the shard's size at the start")
-	add      = flag.Bool("add", false, "add 1 to an integer, in place of appending a line")
+	name     = flag.String("op", "append", "append, add, take (of a line), or a read of a section or a pointer")
+	numbers  = flag.Int("numbers", 1, "the integers that adds and pointers share out")
 	note     = flag.Bool("note", false, "also write a shard of its own in each commit")
 	line     = flag.Int("line", 20, "the bytes of a line")
 	duration = flag.Duration("duration", 4*time.Second, "how long to run")
@@ -34,18 +35,19 @@ type writer struct {
 func main() {
 	flag.Parse()
 	http.DefaultClient.Transport = &http.Transport{MaxIdleConnsPerHost: *writers}
-	nodes, shard := strings.Split(*urls, ","), rand.Text()
-	content := strings.Repeat("-", *size) + "\n"
-	if *add {
-		content = fmt.Sprintf(`{"rest": %q, "n": 0}`, content)
+	op, known := operations[*name]
+	if !known {
+		log.Fatalf("there is no operation %q", *name)
 	}
-	send(http.MethodPut, nodes[0]+"/s/"+shard+"/v1/shards/"+shard, "first", content)
+	nodes, run := strings.Split(*urls, ","), rand.Text()
+	shard := "oneshard/" + run
+	send(http.MethodPut, nodes[0]+"/s/"+run+"/v1/shards/"+shard, "first", op.content())
 
 	all, began := make([]writer, *writers), time.Now()
 	var running sync.WaitGroup
 	for i := range all {
 		running.Go(func() {
-			all[i].run(i, fmt.Sprint(nodes[i%len(nodes)], "/s/", shard, "-", i, "/v1/commits"), shard, began.Add(*duration))
+			all[i].run(op, i, fmt.Sprint(nodes[i%len(nodes)], "/s/", run, "-", i), shard, began.Add(*duration))
 		})
 	}
 	running.Wait()
@@ -58,25 +60,22 @@ func main() {
 		total.failed, fewest = total.failed+w.failed, min(fewest, len(w.accepted))
 	}
 	slices.Sort(total.waits)
-	_, final := send(http.MethodGet, nodes[0]+"/s/"+shard+"/v1/shards/"+shard, "last", "")
+	_, final := send(http.MethodGet, nodes[0]+"/s/"+run+"/v1/shards/"+shard, "last", "")
 	fmt.Printf("%.0f accepts/s, %d failed, p99 %v, fewest for a writer %d, right content: %t\n", float64(len(total.accepted))/took.Seconds(),
-		total.failed, total.waits[len(total.waits)*99/100].Round(time.Millisecond), fewest, holds(final, total.accepted))
+		total.failed, total.waits[len(total.waits)*99/100].Round(time.Millisecond), fewest, op.holds == nil || op.holds(string(final), total.accepted))
 }
 
-func (w *writer) run(number int, url, shard string, until time.Time) {
+func (w *writer) run(op operation, number int, session, shard string, until time.Time) {
 	for n := 0; time.Now().Before(until); n++ {
-		key, change := fmt.Sprint(number, ".", n), `"add": {"pointer": "/n", "amount": 1}`
-		if !*add {
-			change = fmt.Sprintf(`"append": "%-*s\n"`, *line-1, key)
-		}
-		if *note {
-			change += fmt.Sprintf(`}, {"shard": "%s-%d", "content": %q`, shard, number, key)
-		}
+		key := fmt.Sprint(number, ".", n)
+		path, body := op.request(shard, key, number)
 		began, status := time.Now(), 0
 		for status != http.StatusOK && time.Since(began) < time.Minute {
-			if status, _ = send(http.MethodPost, url, key, fmt.Sprintf(`{"writes": [{"shard": %q, %s}]}`, shard, change)); status != http.StatusOK {
+			if status, _ = send(methodFor(body), session+path, key, body); status == http.StatusConflict {
+				return // all lines have been taken
+			} else if status != http.StatusOK {
 				if w.failed++; status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
-					log.Fatalf("a commit got %d", status)
+					log.Fatalf("a request got %d", status)
 				}
 				time.Sleep(time.Second)
 			}
@@ -85,17 +84,6 @@ func (w *writer) run(number int, url, shard string, until time.Time) {
 			w.accepted = append(w.accepted, key)
 		}
 	}
-}
-
-// holds reports whether the shard shows exactly the accepted commits.
-func holds(content []byte, keys []string) bool {
-	if *add {
-		return bytes.HasSuffix(content, fmt.Appendf(nil, `"n": %d}`, len(keys)))
-	}
-	lines := strings.Fields(strings.TrimLeft(string(content), "-"))
-	slices.Sort(lines)
-	slices.Sort(keys)
-	return slices.Equal(lines, keys)
 }
 
 func send(method, url, key, body string) (status int, answer []byte) {
