@@ -1,7 +1,7 @@
 package gateway
 
 // A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit
-// with one blind write has the same judgement on any version that the write fits. Once its shard is contended, it
+// with one blind write has the same judgement on any version that the write fits. If its shard is contended or large, it
 // is judged without its revision, and waits as a rider. One goroutine for each such shard composes the waiting riders
 // on one another, and submits them as a convoy; see the sequencer's convoy.go.
 //
@@ -23,6 +23,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
 )
@@ -49,7 +50,11 @@ func (c *commit) rideable() *target {
 		return nil
 	}
 	// Anything that the session knows of the shard would tie its decision to one version.
-	if s.counted || s.createdInParallel() || t.Condition != nil || t.RestsOn != nil || !s.sentBack && !c.convoys.running(s.id) {
+	if s.counted || s.createdInParallel() || t.Condition != nil || t.RestsOn != nil {
+		return nil
+	}
+	// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
+	if !s.sentBack && !c.convoys.running(s.id) && t.base.Size() <= admission.SmallBytes {
 		return nil
 	}
 	return t
@@ -232,6 +237,13 @@ func (v *convoy) refresh(ctx context.Context) error {
 
 // compose adds riders' writes while there is room, and sends back the riders whose writes do not fit.
 func (v *convoy) compose(ctx context.Context) {
+	var additions []*readgate.Addition
+	for _, r := range v.riders[len(v.writes):min(len(v.riders), maxRiders)] {
+		if r.write.Add != nil {
+			additions = append(additions, r.write.Add)
+		}
+	}
+	v.draft.numbers.Expect(additions)
 	staged := 0
 	for n := len(v.writes); n < min(len(v.riders), maxRiders) && staged < maxConvoyBytes; n = len(v.writes) {
 		r, before := v.riders[n], *v.draft

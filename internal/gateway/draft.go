@@ -32,7 +32,7 @@ func (t *target) openDraft() {
 func (t *target) splice(s delta.Splice) {
 	d := t.draft
 	if len(d.content)+len(s.Text)-(s.To-s.From) > readgate.MaxShardBytes {
-		t.failure = shardTooLarge(t.Shard)
+		t.failure, d.numbers = shardTooLarge(t.Shard), part.Numbers{}
 		return
 	}
 	d.content, d.checksum, t.delta = s.Apply(d.content, d.checksum)

@@ -26,33 +26,41 @@ func AdditionOf(text string) *readgate.Addition {
 	return a
 }
 
-// Numbers remembers where additions have found their integers in some content, so that the next ones need not parse it.
+// Numbers remembers where values are in some content, so that a series of additions parses it once.
 // Any change but those that Add returns needs new Numbers. The zero value knows nothing.
-type Numbers struct {
-	valid bool // the content is JSON
-	found map[string]span
+type Numbers struct{ text Text }
+
+// Expect names the additions that will follow, so that one walk can find all their integers.
+func (n *Numbers) Expect(additions []*readgate.Addition) {
+	n.text.expected = n.text.expected[:0]
+	for _, a := range additions {
+		n.text.expected = append(n.text.expected, readgate.Pointer.Of(a.Pointer))
+	}
 }
 
-// Add returns the change to the digits of one integer. It returns neither that nor a refusal if
-// the sum breaks a bound. A refusal quotes nothing of the content.
+// Add returns the change to the digits of one integer, which the caller must make. It returns neither that
+// nor a refusal if the sum breaks a bound. A refusal quotes nothing of the content.
 func (n *Numbers) Add(shard string, doc readgate.Document, a *readgate.Addition) (*delta.Splice, *readgate.Refusal) {
 	if !doc.Exists {
 		return nil, cannotAdd(readgate.EditMismatch, shard, a, `there is no such shard; check its name, or first write it with content such as {"count": 0}`)
 	}
-	t := newText(doc.Content)
-	t.isJSON = n.valid
-	digits, sum, refusal := t.sum(shard, a, n.found)
-	n.valid = t.isJSON
+	t := &n.text
+	t.content, t.start = doc.Content, newText(doc.Content).start
+	digits, sum, refusal := t.sum(shard, a)
 	//sim:plant ignored-bound false 2
 	if refusal != nil || breaks(a, sum) {
 		return nil, refusal
 	}
 	text := strconv.AppendInt(nil, sum, 10)
-	if len(text) != digits.to-digits.from || n.found == nil { // what follows it moves
-		n.found = map[string]span{}
-	}
-	if len(text) == digits.to-digits.from {
-		n.found[a.Pointer] = digits
+	if growth := len(text) - (digits.to - digits.from); growth != 0 {
+		for pointer, s := range t.values {
+			if s.from >= digits.to {
+				s.from += growth
+			}
+			if s.to >= digits.to {
+				t.values[pointer] = span{s.from, s.to + growth}
+			}
+		}
 	}
 	return &delta.Splice{From: digits.from, To: digits.to, Text: text}, nil
 }
@@ -62,39 +70,32 @@ func breaks(a *readgate.Addition, sum int64) bool {
 }
 
 func (t *Text) bounds(a *readgate.Addition) Answer {
-	if _, sum, refusal := t.sum("", a, nil); refusal == nil && breaks(a, sum) {
+	if _, sum, refusal := t.sum("", a); refusal == nil && breaks(a, sum) {
 		return Answer{Status: OutOfBounds}
 	}
 	return Answer{}
 }
 
-// find returns where an addition's value is.
-func (t *Text) find(shard string, a *readgate.Addition) (span, *readgate.Refusal) {
-	d := t.decoder()
-	if d == nil {
-		return span{}, cannotAdd(readgate.WrongFormat, shard, a, "it is not one JSON value in UTF-8 without repeated keys; read it, and change it with edits")
-	}
-	for token := range jsontext.Pointer(a.Pointer).Tokens() {
-		if d.PeekKind() == '[' {
-			return span{}, cannotAdd(readgate.EditMismatch, shard, a, "the pointer leads through an array, whose items can shift; read the shard, and change it with edits")
-		} else if !enter(d, token) {
-			return span{}, cannotAdd(readgate.EditMismatch, shard, a, "there is no such member; read the shard to check the pointer, or to create the member")
-		}
-	}
-	return t.next(d), nil
-}
-
-// sum finds an addition's integer, unless that is among some known ones, and what it would become.
-func (t *Text) sum(shard string, a *readgate.Addition, known map[string]span) (digits span, sum int64, refusal *readgate.Refusal) {
-	digits, found := known[a.Pointer]
-	if !found {
-		if digits, refusal = t.find(shard, a); refusal != nil {
-			return span{}, 0, refusal
-		}
+// sum finds an addition's integer, and what that would become.
+func (t *Text) sum(shard string, a *readgate.Addition) (digits span, sum int64, _ *readgate.Refusal) {
+	pointer := jsontext.Pointer(a.Pointer)
+	found := t.value(pointer)
+	if found.Status == NotJSON {
+		return span{}, 0, cannotAdd(readgate.WrongFormat, shard, a, "it is not one JSON value in UTF-8 without repeated keys; read it, and change it with edits")
 	}
 	mismatch := func(why string) (span, int64, *readgate.Refusal) {
 		return span{}, 0, cannotAdd(readgate.EditMismatch, shard, a, why)
 	}
+	for outer := pointer; outer != ""; { // the walk has noted each value on the way
+		outer = outer.Parent()
+		if s := t.values[outer]; s.to > 0 && t.content[s.from] == '[' {
+			return mismatch("the pointer leads through an array, whose items can shift; read the shard, and change it with edits")
+		}
+	}
+	if found.Status == Absent {
+		return mismatch("there is no such member; read the shard to check the pointer, or to create the member")
+	}
+	digits = found.spans[0]
 	value, err := strconv.ParseInt(string(t.content[digits.from:min(digits.to, digits.from+maxDigits+1)]), 10, 64)
 	if err != nil {
 		return mismatch("its value is not an integer of 64 bits without quotes, fraction or exponent; read the shard, and change it with edits")

@@ -2,6 +2,8 @@ package part
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"iter"
 	"maps"
 	"slices"
@@ -13,27 +15,40 @@ import (
 	"readgate"
 )
 
-// decoder returns nil unless the text is one JSON value, in which no object has a key twice.
-func (t *Text) decoder() *jsontext.Decoder {
-	source := t.content[t.start:]
-	t.isJSON = t.isJSON || !t.notJSON && jsontext.Value(source).IsValid()
-	if t.notJSON = !t.isJSON; t.notJSON {
-		return nil
+// readJSON has read go through the text's one value. It reports whether there is just that, and no object in it has a key twice.
+// The same pass finds that out, so read must bear with a decoder that fails.
+func (t *Text) readJSON(read func(*jsontext.Decoder)) bool {
+	if t.notJSON {
+		return false
 	}
-	return jsontext.NewDecoder(bytes.NewBuffer(source)) // which it reads in place
+	// It reads the buffer in place. Looking for repeated keys takes a third of its time.
+	d := jsontext.NewDecoder(bytes.NewBuffer(t.content[t.start:]), jsontext.AllowDuplicateNames(t.isJSON))
+	read(d)
+	whole := d.InputOffset() > 0 && d.StackDepth() == 0
+	_, err := d.ReadToken()
+	t.isJSON = whole && errors.Is(err, io.EOF)
+	t.notJSON = !t.isJSON
+	return t.isJSON
+}
+
+// validJSON is readJSON for a caller that wants nothing from the text.
+func (t *Text) validJSON() bool {
+	return t.isJSON || t.readJSON(func(d *jsontext.Decoder) { _, _ = d.ReadValue() })
 }
 
 // keys enters the decoder's next value, and yields each key or index in it, with the decoder before that member's value.
 // The caller reads all of that value, or none.
 func keys(d *jsontext.Decoder) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		open, _ := d.ReadToken() // the text is valid
+		open, _ := d.ReadToken()
 		kind := open.Kind()
 		for i := 0; (kind == '{' || kind == '[') && d.PeekKind() != '}' && d.PeekKind() != ']'; i++ {
-			key := strconv.Itoa(i)
+			var key string
 			if kind == '{' {
 				name, _ := d.ReadToken()
 				key = name.String()
+			} else {
+				key = strconv.Itoa(i)
 			}
 			if before := d.InputOffset(); !yield(key) || d.InputOffset() == before && d.SkipValue() != nil {
 				return
@@ -47,17 +62,23 @@ const MaxMembers = 100_000
 
 // members returns the pointer of each top-level member, if the text is a JSON object or array.
 func (t *Text) members() (outline Answer, ok bool) {
-	d, count := t.decoder(), 0
-	if d == nil || d.PeekKind() != '{' && d.PeekKind() != '[' {
-		return Answer{}, false
-	}
-	for key := range keys(d) {
-		if count++; count > MaxMembers {
-			return Answer{Status: TooManyMembers}, true
+	count := 0
+	valid := t.readJSON(func(d *jsontext.Decoder) {
+		if ok = d.PeekKind() == '{' || d.PeekKind() == '['; !ok {
+			_, _ = d.ReadValue()
+			return
 		}
-		outline.Text = append(append(outline.Text, jsontext.Pointer("").AppendToken(key)...), '\n')
+		for key := range keys(d) {
+			if count++; count <= MaxMembers {
+				outline.Text = append(append(outline.Text, jsontext.Pointer("").AppendToken(key)...), '\n')
+			}
+		}
+		_, _ = d.ReadToken() // its end
+	})
+	if count > MaxMembers {
+		outline = Answer{Status: TooManyMembers}
 	}
-	return outline, true
+	return outline, ok && valid
 }
 
 func (t *Text) value(pointer jsontext.Pointer) Answer {
@@ -72,58 +93,40 @@ func (t *Text) value(pointer jsontext.Pointer) Answer {
 
 // findValues looks for a pointer and for the expected ones. It reports false if the text is no JSON.
 func (t *Text) findValues(pointer jsontext.Pointer) bool {
-	d := t.decoder()
-	if d == nil {
-		return false
-	}
 	t.values = map[jsontext.Pointer]span{pointer: {}}
 	for _, question := range t.expected {
 		if kind, text := question.Split(); kind == readgate.Pointer {
 			t.values[jsontext.Pointer(text)] = span{}
 		}
 	}
-	t.walk(d, slices.Collect(maps.Keys(t.values)), 0)
-	return true
+	if !t.readJSON(func(d *jsontext.Decoder) { t.walk(d, slices.Collect(maps.Keys(t.values)), 0) }) {
+		t.values = nil
+	}
+	return t.isJSON
 }
 
 // walk reads the decoder's next value, and notes where some pointers end. Their first bytes, up to an offset, lead to that value.
 func (t *Text) walk(d *jsontext.Decoder, pointers []jsontext.Pointer, offset int) {
 	rest := t.content[t.start+int(d.InputOffset()):]
 	from := len(t.content) - len(bytes.TrimLeft(rest, ":, \t\r\n"))
-	byStep := map[jsontext.Pointer][]jsontext.Pointer{}
+	byKey := map[string][]jsontext.Pointer{}
 	for _, pointer := range pointers {
 		if len(pointer) > offset {
 			token, _, _ := strings.Cut(string(pointer[offset+1:]), "/")
-			step := pointer[offset : offset+1+len(token)]
-			byStep[step] = append(byStep[step], pointer)
+			key := pointer[offset : offset+1+len(token)].LastToken()
+			byKey[key] = append(byKey[key], pointer)
 		}
 	}
-	if kind := d.PeekKind(); len(byStep) > 0 && (kind == '{' || kind == '[') {
+	if kind := d.PeekKind(); len(byKey) > 0 && (kind == '{' || kind == '[') {
 		for key := range keys(d) {
-			if step := jsontext.Pointer("").AppendToken(key); byStep[step] != nil {
-				t.walk(d, byStep[step], offset+len(step))
+			if next := byKey[key]; next != nil {
+				step, _, _ := strings.Cut(string(next[0][offset+1:]), "/")
+				t.walk(d, next, offset+1+len(step))
 			}
 		}
-		_, _ = d.ReadToken() // its end; the text is valid
+		_, _ = d.ReadToken() // its end
 	} else {
 		_, _ = d.ReadValue()
 	}
 	t.values[pointers[0][:offset]] = span{from, t.start + int(d.InputOffset())}
-}
-
-// enter moves the decoder to a member of its next value, and reports whether there is one.
-func enter(d *jsontext.Decoder, token string) bool {
-	for key := range keys(d) {
-		if key == token {
-			return true
-		}
-	}
-	return false
-}
-
-// next returns the span of the decoder's next value.
-func (t *Text) next(d *jsontext.Decoder) span {
-	value, _ := d.ReadValue()
-	end := t.start + int(d.InputOffset())
-	return span{end - len(value), end}
 }

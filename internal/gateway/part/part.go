@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"strings"
 	"unicode/utf8"
 
@@ -171,13 +172,8 @@ func (t *Text) show(spans ...span) Answer {
 // lines finds the lines that contain a text, or those that are nothing else. Neighbours make one span.
 func (t *Text) lines(text []byte, exactly bool) Answer {
 	var spans []span
-	for at := t.start; at < len(t.content); {
-		i := bytes.Index(t.content[at:], text)
-		if i < 0 {
-			break
-		}
-		line := t.lineAround(at + i)
-		switch at = line.to; {
+	for line := range t.linesWith(text) {
+		switch {
 		case exactly && !bytes.Equal(withoutEnding(t.content[line.from:line.to]), text):
 		case len(spans) > 0 && spans[len(spans)-1].to == line.from:
 			spans[len(spans)-1].to = line.to
@@ -186,6 +182,21 @@ func (t *Text) lines(text []byte, exactly bool) Answer {
 		}
 	}
 	return t.show(spans...)
+}
+
+// linesWith yields the lines that contain a text, with their endings.
+func (t *Text) linesWith(text []byte) iter.Seq[span] {
+	return func(yield func(span) bool) {
+		for line := (span{to: t.start}); line.to < len(t.content); {
+			i := bytes.Index(t.content[line.to:], text)
+			if i < 0 {
+				return
+			}
+			if line = t.lineAround(line.to + i); !yield(line) {
+				return
+			}
+		}
+	}
 }
 
 // lineAround returns the line that has an offset, with its ending.

@@ -2,6 +2,7 @@ package part
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,23 +16,20 @@ func (t *Text) Take(shard string, e readgate.Replacement) (after *Text, line str
 	refuse := func(code readgate.Code, why string) (*Text, string, *readgate.Refusal) {
 		return nil, "", &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
 	}
-	old, matches := []byte(e.Old), t.Ask(readgate.Lines.Of(e.Old))
-	for _, s := range matches.spans {
-		at := s.from
-		for whole := range bytes.Lines(t.content[s.from:s.to]) {
-			before := withoutEnding(whole)
-			taken := bytes.Replace(before, old, []byte(e.New), 1)
-			if len(taken) == 0 || len(taken) > MaxQuestionBytes || bytes.Contains(taken, old) || bytes.ContainsRune(taken, '\r') {
-				at += len(whole)
-				continue
-			}
-			if after = newText(slices.Concat(t.content[:at], taken, t.content[at+len(before):])); t.decoder() != nil && after.decoder() == nil {
-				return refuse(readgate.EditMismatch, `it would no longer be JSON: give an "old" and a "new" that keep it valid`)
-			}
-			return after, string(taken), nil
+	old, status := []byte(e.Old), cmp.Or(t.status, Absent)
+	for s := range t.linesWith(old) {
+		status = Found
+		before := withoutEnding(t.content[s.from:s.to])
+		taken := bytes.Replace(before, old, []byte(e.New), 1)
+		if len(taken) == 0 || len(taken) > MaxQuestionBytes || bytes.Contains(taken, old) || bytes.ContainsRune(taken, '\r') {
+			continue
 		}
+		if after = newText(bytes.Join([][]byte{t.content[:s.from], taken, t.content[s.from+len(before):]}, nil)); !after.validJSON() && t.validJSON() {
+			return refuse(readgate.EditMismatch, `it would no longer be JSON: give an "old" and a "new" that keep it valid`)
+		}
+		return after, string(taken), nil
 	}
-	switch matches.Status {
+	switch status {
 	case NotText:
 		return refuse(readgate.WrongFormat, "it is not text: read the whole shard")
 	case Found:

@@ -227,7 +227,7 @@ func (a *Arena) Advance(shard readgate.ID, base readgate.Position, d []byte, nex
 		line.Unlock()
 		return
 	}
-	//sim:plant patched-under-a-reader true
+	//sim:plant patched-under-a-reader true 1
 	if undisturbed := c.holders.Load() == listed || patch.Appends(int(c.size)); undisturbed && c.suits(next.ContentType, patch.Size) {
 		if err = patch.InPlace(c.room()[:c.size], c.checksum); err == nil {
 			c.describe(&next, patch.Size)
