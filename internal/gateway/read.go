@@ -78,6 +78,7 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
 	r.arrived, r.named = orNow(request.Arrived), request.Named
 	r.call, r.shard, r.encoded = g.call(request.Call, request.Arrived), readgate.ShardID(request.Shard), request.Encoded
+	g.Partitions.Bodies.Expect(r.shard)
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
 	}
@@ -97,6 +98,8 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	}
 	if g.Partitions.Remote(r.shard) {
 		r.beginRemote(ctx, round, &guess, ok)
+	} else if r.doc.Version < guess.Version {
+		r.takeLocal(guess.Version) // or else this starts the disk, so a batch's misses are read together, beside its round
 	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
 	round.add(g, r, round.scratch.of(r, &guess))
@@ -235,9 +238,9 @@ func (r *Reading) atHand() bool {
 
 func (r *Reading) hasVersion() bool { return r.doc.Version == r.result.Version }
 
-// takeLocal gives a read that has been placed its version, if this node has that at hand.
-func (r *Reading) takeLocal() {
-	if doc, ok := r.g.cache.VersionHere(r.shard, r.result.Version, admission.SmallBytes, &r.doc); ok {
+// takeLocal gives the read a version, if this node has that at hand.
+func (r *Reading) takeLocal(version readgate.Position) {
+	if doc, ok := r.g.cache.VersionHere(r.shard, version, admission.SmallBytes, &r.doc); ok {
 		r.doc.Replace(doc)
 	}
 }

@@ -58,7 +58,7 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 				r.lacking = append(r.lacking, reading.wanted())
 			}
 		case !reading.hasVersion() && time.Since(now) < buildTimeout:
-			reading.takeLocal()
+			reading.takeLocal(reading.result.Version)
 		}
 	}
 	r.prefetch()

@@ -30,6 +30,7 @@ func Describe(version, asOf readgate.Position, rev *event.Revision) arena.Body {
 
 // followBody applies a revision to the arena.
 func (s *Store) followBody(e *event.Event) {
+	s.Bodies.Expect(e.Owner)
 	var rev outline
 	if rev.read(e.Body) != nil {
 		return // the replica reports it

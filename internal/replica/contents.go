@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"readgate"
+	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
+	"readgate/internal/storage/arena"
 )
 
 // maxContentsBytes is the size past which an answer leaves out the remaining shards.
@@ -39,19 +42,60 @@ func (s *Store) Contents(ctx context.Context, source string, requests []ContentR
 	return answer
 }
 
-func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*contents, error) {
+func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*lentContents, error) {
 	if s.Directory.Map() == nil || s.lagging() {
 		return nil, route.ErrBehind
 	}
-	answer, room := make(contents, len(*requests)), maxContentsBytes
+	for _, request := range *requests {
+		s.Bodies.Expect(request.Shard)
+	}
+	answer, room := lentContents{contents: make(contents, len(*requests))}, maxContentsBytes
 	for i, request := range *requests {
-		if t, err := s.LocalContent(request); err == nil {
-			if answer[i], room = t, room-t.bytes(); room < 0 {
+		if t, err := answer.find(s, request); err == nil {
+			if answer.contents[i], room = t, room-t.bytes(); room < 0 {
 				break
 			}
 		}
 	}
 	return &answer, nil
+}
+
+// lentContents is an answer whose whole bodies are still in the arena.
+type lentContents struct {
+	contents
+	bodies []arena.Body
+}
+
+// find is LocalContent, but takes the version whole from the arena if the asker has nothing of its chain.
+func (l *lentContents) find(s *Store, request ContentRequest) (*Content, error) {
+	var now Head
+	var needsWhole bool
+	if r := s.local(request.Shard, max(request.Want, request.AtLeast)); r != nil {
+		_ = r.with(func() { // LocalContent will meet the same error
+			h := r.head(request.Shard)
+			now = Head{Version: h.version, AsOf: r.asOf(h.version)}
+			needsWhole = h.staged && request.Have < h.links[0].version && cmp.Or(request.Want, h.version) == h.version
+		})
+	}
+	if !needsWhole {
+		return s.LocalContent(request)
+	}
+	b, _ := s.Bodies.Get(request.Shard)
+	if b.Version != now.Version || request.MaxBytes > 0 && len(b.Content) > request.MaxBytes {
+		b.Release()
+		return s.LocalContent(request)
+	}
+	//sim:probe body sent from the arena
+	l.bodies = append(l.bodies, b)
+	rev := event.Revision{Form: event.Delta, ContentType: b.ContentType, Bytes: len(b.Content), Depth: b.Depth, DeltaBytes: b.DeltaBytes}
+	return &Content{Version: now.Version, AsOf: now.AsOf, Revision: Revision{Revision: rev}, Whole: true, Base: b.Content}, nil
+}
+
+// Release implements rpc.Lent.
+func (l *lentContents) Release() {
+	for i := range l.bodies {
+		l.bodies[i].Release()
+	}
 }
 
 func (t *Content) bytes() int {

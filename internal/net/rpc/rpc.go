@@ -239,6 +239,9 @@ func onCall[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(id uint64, 
 	}
 }
 
+// A Lent answer of OnCall has memory to give back once it has been sent.
+type Lent interface{ Release() }
+
 // OnCall registers a handler that runs in a goroutine of its own.
 func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle func(context.Context, *M) (*A, error)) {
 	onCall[M, P](e, kind, func(id uint64, request *M, answer func(wire.Message, error)) {
@@ -252,6 +255,9 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			defer cancel()
 			a, err := handle(ctx, request)
 			answer(Q(a), err)
+			if lent, ok := any(a).(Lent); ok && a != nil {
+				lent.Release()
+			}
 		}()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 )
 
 // A table finds a shard's chunk. A shard belongs to one line, and a full line drops one to make room.
@@ -38,6 +39,12 @@ func (t *table) bytes() int64 { return int64(len(t.lines)) * int64(unsafe.Sizeof
 func (t *table) home(shard readgate.ID) (number, tag uint32) {
 	hash := maphash.Comparable(t.seed, shard)
 	return uint32(hash >> 32 * uint64(len(t.lines)) >> 32), uint32(hash) | 1
+}
+
+// Expect starts to load what a lookup of a shard will need first. A batch can name all its shards before it looks up any.
+func (a *Arena) Expect(shard readgate.ID) {
+	number, _ := a.table.home(shard)
+	prefetch.Object(&a.table.lines[number])
 }
 
 // lock locks a shard's line, and returns its slot and chunk if it has any.

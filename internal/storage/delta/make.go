@@ -2,6 +2,8 @@ package delta
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 
 	"readgate"
 	"readgate/internal/net/wire"
@@ -105,18 +107,29 @@ func (m *maker) split(base, target []byte) (b, t int, found bool) {
 
 // bestMatch finds the anchor at target[t:] in base[from:to]. In repetitive text
 // it prefers the occurrence whose surroundings agree the furthest.
+//
+// Every occurrence has one of the anchor's words at some multiple of stride, so only those places are looked at.
+// bytes.Index would stop at each occurrence of the first letter, and take five times as long to find nothing in prose.
 func bestMatch(base []byte, from, to int, target []byte, t int) (b int, found bool) {
-	longest := 0
-	for range maxCandidates {
-		i := bytes.Index(base[from:to], target[t:t+anchorBytes])
-		if i < 0 {
-			break
+	const wordBytes, stride = 8, anchorBytes - 8 + 1
+	hash := func(text []byte) uint64 { return binary.LittleEndian.Uint64(text) * 0x9e3779b97f4a7c15 >> 55 }
+	anchor := target[t : t+anchorBytes]
+	var offsets [1 << 9]uint32 // for each hash, a bit for each offset at which the anchor has such a word
+	for offset := range stride {
+		offsets[hash(anchor[offset:])] |= 1 << offset
+	}
+	longest, candidates := 0, 0
+	for word := from + stride - 1; word+wordBytes <= to && candidates < maxCandidates; word += stride {
+		for set := offsets[hash(base[word:word+wordBytes])]; set != 0 && candidates < maxCandidates; {
+			offset := bits.Len32(set) - 1
+			set &^= 1 << offset
+			if at := word - offset; bytes.HasPrefix(base[at:to], anchor) {
+				candidates++
+				if n := commonSuffix(base[:at], target[:t]) + commonPrefix(base[at:], target[t:]); n > longest {
+					b, longest = at, n
+				}
+			}
 		}
-		at := from + i
-		if n := commonSuffix(base[:at], target[:t]) + commonPrefix(base[at:], target[t:]); n > longest {
-			b, longest = at, n
-		}
-		from = at + 1
 	}
 	return b, longest > 0
 }

@@ -31,6 +31,7 @@ var probes = []string{
 	"offer waited for a turn",
 	"offer overtaken by a write",
 	"body evicted",
+	"body sent from the arena",
 	"body advanced in a copy",
 	"body copied for a client",
 	"body outside the arena",
