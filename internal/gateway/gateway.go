@@ -25,6 +25,7 @@ import (
 	"readgate/internal/gateway/queues"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/gateway/views"
+	"readgate/internal/gateway/watchers"
 	"readgate/internal/replica"
 )
 
@@ -54,6 +55,7 @@ type Gateway struct {
 	holding        *holding
 	held           atomic.Bool // see HoldCommits
 	observedQueues queues.ByShard
+	watchers       *watchers.Table
 	convoys        convoys
 	unechoed       unechoed
 }
@@ -63,6 +65,7 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.holding = newHolding(cfg.ViewBytes)
 	cfg.Sequencer.Watch(g.views)
+	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	return g
 }
 

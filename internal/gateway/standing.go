@@ -2,13 +2,9 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"readgate"
-	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
-	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
 
@@ -19,6 +15,8 @@ type Standing struct {
 	Reads  []readgate.Stale
 	Pruned bool
 	Room   Room
+
+	since readgate.Position // it takes in every event up to here
 }
 
 // Room compares a session's distinct reads with the limit past which it is pruned.
@@ -48,18 +46,19 @@ func (g *Gateway) roomOf(reads []session.Counted) Room {
 // that shard seem stale. So a read is reported as stale only if it still counts
 // after the newer version has been seen.
 func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
-	state, err := g.Session(ctx, name)
+	view, err := g.latestView(ctx, readgate.SessionID(name))
 	if err != nil {
-		return Standing{}, err
+		return Standing{}, refusal(err)
 	}
-	moved, err := g.moved(ctx, name, state)
+	state := g.stateOf(view)
+	moved, err := g.moved(ctx, name, state, view.At)
 	if err == nil && len(moved) > 0 {
 		state, err = g.Session(ctx, name)
 	}
 	if err != nil {
 		return Standing{}, refusal(err)
 	}
-	standing := Standing{Reads: make([]readgate.Stale, len(state.Reads)), Pruned: state.Pruned, Room: g.roomOf(state.Reads)}
+	standing := Standing{Reads: make([]readgate.Stale, len(state.Reads)), Pruned: state.Pruned, Room: g.roomOf(state.Reads), since: view.At}
 	for i, r := range state.Reads {
 		standing.Reads[i] = readgate.Stale{Read: r.Read, Current: r.Version}
 		if head := moved[r.Subject]; head.Version > r.Version {
@@ -70,13 +69,12 @@ func (g *Gateway) Standing(ctx context.Context, name string) (Standing, error) {
 }
 
 // moved returns the heads of the subjects that have changed since they were read,
-// as of the latest position that this node knows.
-func (g *Gateway) moved(ctx context.Context, name string, state SessionState) (map[readgate.Subject]replica.Head, error) {
+// as of a position or later.
+func (g *Gateway) moved(ctx context.Context, name string, state SessionState, at readgate.Position) (map[readgate.Subject]replica.Head, error) {
 	type doubt struct {
 		readgate.Read
 		head *replica.Head
 	}
-	at := g.Directory.Stamp().Position
 	var doubts []*doubt
 	for _, r := range state.Reads {
 		head, local := g.Partitions.LocalHead(r.ID())
@@ -103,57 +101,16 @@ func (g *Gateway) moved(ctx context.Context, name string, state SessionState) (m
 	return moved, g.spareUnchangedParts(ctx, state.parts, moved)
 }
 
-// AwaitDoom looks at a session this often, and a little less often for each of its reads.
-const (
-	doomInterval        = 200 * time.Millisecond
-	doomIntervalPerRead = 200 * time.Microsecond
-)
-
-// AwaitDoom waits until a session seems to have a stale read or to be pruned, until
-// its client hangs up, or until ctx ends. Call Standing afterwards to be sure.
-// Each look is charged to the pass in ctx, which must be one that may have children: see admission.With.
-//
-// It polls replicas and never asks the leader. Having writes notify the waiters would be
-// quicker, but would cost every commit a lookup, and a model thinks for seconds.
-func (g *Gateway) AwaitDoom(ctx context.Context, name string, hungUp func() bool) {
-	var (
-		looked readgate.Position
-		reads  int
-	)
-	for wait.For(ctx, doomInterval+time.Duration(reads)*doomIntervalPerRead) {
-		if hungUp != nil && hungUp() {
-			return
-		}
-		at := g.Directory.Stamp().Position
-		if at == looked {
-			continue
-		}
-		doomed, counted, err := g.seemsDoomed(ctx, name, at)
-		if doomed {
-			return
-		}
-		if err == nil {
-			looked, reads = at, counted
+// AfterChange calls wake once, soon after anything has happened that could change a session's
+// standing, and perhaps needlessly. wake must not wait. It is not called once stop has returned.
+func (g *Gateway) AfterChange(name string, s *Standing, wake func()) (stop func()) {
+	subjects := make([]readgate.ID, 0, len(s.Reads))
+	for i, r := range s.Reads {
+		if i == 0 || r.Name != s.Reads[i-1].Name || r.Listing != s.Reads[i-1].Listing {
+			subjects = append(subjects, r.ID())
 		}
 	}
-}
-
-// seemsDoomed is one look of AwaitDoom. The request holds work only while it lasts.
-func (g *Gateway) seemsDoomed(ctx context.Context, name string, at readgate.Position) (doomed bool, reads int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.RequestTimeout)
-	defer cancel()
-	pass := admission.From(ctx)
-	defer pass.Rest()
-	if err := pass.WorkWithReads(ctx, inspectionWork, nil); err != nil {
-		return false, 0, err
-	}
-	view, err := g.Partitions.View(ctx, replica.ViewRequest{Session: readgate.SessionID(name), AtLeast: at})
-	if err != nil {
-		return false, 0, err
-	}
-	pass.NoteReads(max(0, len(view.Reads)-admission.FreeReads))
-	moved, err := g.moved(ctx, name, g.stateOf(view))
-	return view.Pruned || len(moved) > 0, len(view.Reads), err
+	return g.watchers.Watch(readgate.SessionID(name), subjects, s.since, wake).Stop
 }
 
 // Vitals are the facts about a session that the node's monitor follows.

@@ -44,32 +44,3 @@ func TestASessionsOwnCommitsNeverSeemStale(t *testing.T) {
 		}
 	})
 }
-
-func TestAwaitDoomEndsSoonAfterAChangeOnEveryNode(t *testing.T) {
-	for _, change := range []string{"owner put docs/plan 2", "owner put docs/new 1", "agent get one-too-many"} {
-		synctest.Test(t, func(t *testing.T) {
-			c := nodetest.Start(t, nodetest.Options{Nodes: 6, MaxReads: 2})
-			script := c.Script()
-			for _, line := range []string{"owner put docs/plan 1", "agent get docs/plan", "agent list docs/"} {
-				script.Do(line)
-			}
-			ended := make(chan bool, len(c.Nodes))
-			for _, n := range c.Nodes {
-				go func() {
-					n.Gateway().AwaitDoom(t.Context(), "agent", nil)
-					ended <- true
-				}()
-			}
-			script.Do("other put elsewhere 1")
-			time.Sleep(10 * time.Second)
-			if len(ended) > 0 {
-				t.Fatalf("%d waits ended with nothing stale", len(ended))
-			}
-			script.Do(change)
-			time.Sleep(300 * time.Millisecond)
-			if len(ended) < len(c.Nodes) {
-				t.Errorf("%d waits had ended after %q", len(ended), change)
-			}
-		})
-	}
-}

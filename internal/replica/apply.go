@@ -100,6 +100,7 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 			continue
 		}
 		bytes += len(e.Body)
+		at.news = append(at.news, itemOf(r, e))
 		if e.Kind.OfSession() {
 			at.forSessions = append(at.forSessions, routedEvent{r, *e})
 		}
@@ -116,6 +117,7 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 		}
 	}
 	s.postpone(at, &batch.Header)
+	s.noteNews(at)
 	s.appliedBytes.Add(int64(bytes))
 }
 

@@ -47,6 +47,7 @@ type cursor struct {
 
 	// These are for Store.apply.
 	forSessions []routedEvent
+	news        []routedItem
 	loaded      uint32
 }
 

@@ -66,6 +66,7 @@ type replica struct {
 	backlog       backlog
 	tombstones    *tombstone.Set
 	hadTombstones bool // the set was on disk; see migrate.go
+	news          news
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
 	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
@@ -101,6 +102,7 @@ func (s *Store) loadReplica(number int) (*replica, error) {
 	r.claim, r.unlisted.unknownLosses = s.newClaim(number), s.unknownLosses.Load()
 	r.progress.Store(&progress{index: r.at.index})
 	r.progress.Load().reach(r.at.stamp)
+	r.news.since = r.at.stamp.Position
 	r.get(r.key(cutoffs), &r.cutoff)
 	r.get(r.key(lossCutoffs), &r.gaps)
 	r.loadAllKeysListed()

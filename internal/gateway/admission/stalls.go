@@ -26,27 +26,38 @@ type Stall struct {
 	place      *list.Element
 	bytes      int64
 	connection io.Closer
+	idleIn     *pool // which has its bytes, if its request has no pass
 }
 
 // BeginStall notes that a request has to wait for its client. Its connection may be closed until End.
 // The pass is a zero one if the request's headers have yet to come.
 func (c *Controller) BeginStall(s *Stall, p *Pass, connection io.Closer) {
 	// A commit that arrives slowly keeps a copy of its session's reads.
-	c.beginStall(s, max(requestBytes, p.present.node)+int64(p.Reads())*ReadBytes, connection)
+	c.beginStall(s, max(requestBytes, p.present.node)+int64(p.Reads())*ReadBytes, nil, connection)
 }
 
-// BeginIdle is BeginStall for a request that has asked to be kept waiting. It gives back the request's work.
-// If the room is needed, wait is closed.
-func (c *Controller) BeginIdle(s *Stall, p *Pass, wait io.Closer) {
-	p.Rest()
-	c.beginStall(s, requestBytes, wait)
+// BeginIdle is BeginStall for a request that has asked to be kept waiting, and takes only so much memory meanwhile.
+// It leaves its pass, and reports whether there is room. If the room is needed later, wait is closed.
+func (c *Controller) BeginIdle(s *Stall, p *Pass, bytes int, wait io.Closer) bool {
+	p.Leave()
+	if !c.present.try(0, charge{node: int64(bytes)}) {
+		return false
+	}
+	c.beginStall(s, int64(bytes), &c.present, wait)
+	return true
 }
 
-func (c *Controller) beginStall(s *Stall, bytes int64, connection io.Closer) {
+// MaxWaking returns how many of those requests may be served at a time when they stop waiting.
+// More would only queue for work.
+func (c *Controller) MaxWaking() int {
+	return int(min(max(c.present.node.limit/8/requestBytes, 1), 256))
+}
+
+func (c *Controller) beginStall(s *Stall, bytes int64, idleIn *pool, connection io.Closer) {
 	s.End()
 	all := &c.stalls
 	all.mu.Lock()
-	s.bytes = bytes
+	s.bytes, s.idleIn = bytes, idleIn
 	s.stalls, s.connection, s.place = all, connection, all.requests.PushBack(s)
 	var cut []io.Closer
 	for all.bytes += s.bytes; all.bytes > c.present.node.limit/2 && all.requests.Len() > 1; {
@@ -74,6 +85,9 @@ func (s *Stall) End() {
 }
 
 func (all *stalls) remove(s *Stall) {
+	if s.idleIn != nil {
+		s.idleIn.give(0, charge{node: s.bytes})
+	}
 	all.requests.Remove(s.place)
 	all.bytes, s.place = all.bytes-s.bytes, nil
 }

@@ -60,6 +60,7 @@ const (
 	NodeNames // the part of a listing that is in several of a node's partitions
 	Stake     // what hangs on the delivery of a fetch
 	Versions  // many shards' current versions
+	News      // whose the latest events of some partitions were
 
 	Refusal // the answer to a heartbeat from a process that may not speak for its node
 

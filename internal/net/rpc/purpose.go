@@ -35,6 +35,7 @@ var kindNames = map[Kind]string{
 	Heads:          "heads",
 	Revisions:      "revisions",
 	History:        "history",
+	News:           "news",
 	Names:          "names",
 	NodeNames:      "node_names",
 	Stage:          "stage",

@@ -14,11 +14,16 @@ type Share struct {
 }
 
 // ShareOut divides count IDs among few nodes that hold their partitions.
-func (r *Router) ShareOut(count int, id func(i int) readgate.ID) (shares []*Share) {
+func (r *Router) ShareOut(count int, id func(i int) readgate.ID) []*Share {
 	m := r.Directory.Map()
+	return r.ShareOutPartitions(count, func(i int) int { return m.PartitionOf(id(i)) })
+}
+
+// ShareOutPartitions is ShareOut for items whose partitions are known.
+func (r *Router) ShareOutPartitions(count int, partitionOf func(i int) int) (shares []*Share) {
 	var byPartition [cluster.MaxPartitions]*Share
 	for i := range count {
-		partition := m.PartitionOf(id(i))
+		partition := partitionOf(i)
 		if byPartition[partition] == nil {
 			good := r.goodSources(partition)
 			j := slices.IndexFunc(shares, func(sh *Share) bool { return slices.Contains(good, sh.Source) })

@@ -44,7 +44,7 @@ type Gateway interface {
 	SpanSince(firstByte time.Time) arrival.Span
 	List(context.Context, gateway.ListRequest) (gateway.Page, gateway.Receipt, error)
 	Standing(ctx context.Context, session string) (gateway.Standing, error)
-	AwaitDoom(ctx context.Context, session string, hungUp func() bool)
+	AfterChange(session string, s *gateway.Standing, wake func()) (stop func())
 	Holds(ctx context.Context, session, shard string, version readgate.Position) (bool, error)
 	Cancel(ctx context.Context, session string, call event.CallID) error
 	Settings(context.Context) (cluster.Settings, error)

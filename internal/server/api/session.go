@@ -41,6 +41,24 @@ type Memory struct {
 	Pruned bool `json:"pruned,omitzero"`
 	// NearLimit is set once the session has used most of its limit on distinct reads.
 	NearLimit *gateway.Room `json:"near_limit,omitzero"`
+
+	standing *gateway.Standing
+}
+
+// Watched returns the number of reads on which the memory depends, with those that the token may not see.
+func (m *Memory) Watched() int { return len(m.standing.Reads) }
+
+// Bytes returns about how much memory it takes.
+func (m *Memory) Bytes() (bytes int) {
+	for _, r := range m.standing.Reads {
+		bytes += 256 + len(r.Name) + 2*len(r.Question)
+	}
+	return bytes
+}
+
+// AfterChange is gateway.Gateway.AfterChange for a memory that the caller has been given.
+func (c *Caller) AfterChange(m Memory, wake func()) (stop func()) {
+	return c.Gateway.AfterChange(c.Session, m.standing, wake)
 }
 
 // Memory returns the session's counted reads. It is not itself a read.
@@ -52,7 +70,7 @@ func (c *Caller) Memory(ctx context.Context) (Memory, *Problem) {
 	if err != nil {
 		return Memory{}, ProblemOf(err)
 	}
-	memory := Memory{Pruned: standing.Pruned}
+	memory := Memory{Pruned: standing.Pruned, standing: &standing}
 	if standing.Room.Low() {
 		memory.NearLimit = &standing.Room
 	}

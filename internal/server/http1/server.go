@@ -75,6 +75,7 @@ type Server struct {
 
 	mu        sync.Mutex // guards the fields below, and the start of draining and of closing
 	listeners []net.Listener
+	fullAt    int       // the number of connections that left no room, as of the last one
 	conns     list.List // of *Conn. A map would order them by address, and a seed of the simulation would not repeat
 }
 
@@ -142,9 +143,19 @@ func (s *Server) admit(c *Conn) bool {
 		return false
 	}
 	c.surplus = s.conns.Len() >= s.cfg.MaxConnections || scarcity == socket.Scarce
+	if s.fullAt = s.cfg.MaxConnections; scarcity == socket.Scarce {
+		s.fullAt = min(s.fullAt, s.conns.Len())
+	}
 	c.listed = s.conns.PushBack(c)
 	s.serving.Add(1)
 	return true
+}
+
+// Full reports whether another connection would be a surplus one.
+func (s *Server) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conns.Len() >= s.fullAt
 }
 
 func (s *Server) forget(c *Conn) {

@@ -12,7 +12,9 @@ func (x *exchange) needsSession() bool { return x.event.Kind != KindAdmin && x.e
 
 // admit finds out who sent the request, and starts its pass.
 func (x *exchange) admit() *api.Problem {
-	if x.conn.Surplus() && !x.mayBeNotice() {
+	// An operator has to see why the node is full.
+	surplus := x.conn.Surplus() && (x.event.Kind != KindAdmin || !showsHealth(x.target.path))
+	if surplus && !x.mayBeNotice() {
 		return overloaded
 	}
 	if p := x.identify(); p != nil {
@@ -25,7 +27,7 @@ func (x *exchange) admit() *api.Problem {
 		return api.Problemf(api.Forbidden, "Your token is only for /metrics: use one that may read or write shards.")
 	}
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
-	if !entered || x.conn.Surplus() {
+	if !entered || surplus {
 		return overloaded
 	}
 	return nil

@@ -28,7 +28,7 @@ const maxBatch = 64
 //
 // The invariants are:
 //
-//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is being served.
+//  1. A request is in one queue of one batch, in a lobby or the admission's queue, or is asleep or being served.
 //  2. A batch that has other requests waits only for what they share: their round, the calls for
 //     their content, their second records, and their announcement. So one slow client holds up no other.
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
@@ -203,6 +203,8 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	switch {
 	case x.next.admitted != nil:
 		b.queueForWork(x)
+	case x.next.asleep != nil:
+		b.turnFrom(x).next.takeAsleep()()
 	case x.next.resume != nil:
 		if b.deadline == nil {
 			b.deadline = x.budget.bare()

@@ -140,13 +140,3 @@ func (x *exchange) diff() *api.Problem {
 	}
 	return nil
 }
-
-func (x *exchange) session() *api.Problem {
-	memory, p := x.memory()
-	if p != nil {
-		return p
-	}
-	x.begin(http.StatusOK)
-	x.sendJSON(jsonType, memory)
-	return nil
-}

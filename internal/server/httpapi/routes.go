@@ -174,5 +174,8 @@ func (x *exchange) routable() *api.Problem {
 	if spared := x.server.cfg.Spared; spared != nil && spared() {
 		return api.Problemf(readgate.Unavailable, "This node keeps the cluster's log, and is best left to that: send agents to the other nodes.")
 	}
+	if x.conn.Surplus() || x.server.http1.Full() {
+		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")
+	}
 	return x.freeOf(node.Unserving)
 }

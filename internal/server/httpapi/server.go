@@ -108,6 +108,7 @@ type Server struct {
 	workers   schedule.Workers
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
+	sleepers  sleepers
 	ticker    schedule.Ticker
 	arrivals  *arrival.Table
 	spent     spentStreams
@@ -130,6 +131,7 @@ func New(cfg Config) *Server {
 		admission: admission.New(cfg.Admission),
 	}
 	s.batches.New = func() any { return &batch{server: s, parser: http1.NewParser()} }
+	s.sleepers.server = s
 	s.woken = schedule.Lobby[*exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.refused = schedule.Lobby[*exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
 	s.ticker.Idle = cores.Idle

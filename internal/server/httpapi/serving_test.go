@@ -188,6 +188,29 @@ func TestLoadIsShed(t *testing.T) {
 	}
 }
 
+func TestAtTheLimitOfConnectionsOperatorsAreAnsweredAndBalancersAreTold(t *testing.T) {
+	s := serve(t, httpapi.Config{Gateway: newStub(), MaxConnections: 2}, func(s *httpapi.Server) {
+		s.MountJSON("GET /metrics", func(*http.Request) (any, error) { return 1, nil })
+	})
+	balancer := s.dial(head("GET /routez"))
+	balancer.answer().ok()
+	agent := s.dial(head("GET /s/a/v1/session"))
+	agent.answer().ok()
+	balancer.say(head("GET /routez"))
+	balancer.answer().want(503, readgate.Unavailable)
+	for path, status := range map[string]int{"/routez": 503, "/readyz": 200, "/metrics": 200, "/v1/cluster": 200, "/v1/admin/tokens": 429, "/s/a/v1/session": 429} {
+		a := s.dial(head("GET " + path)).answer()
+		equal(t, "the status of "+path, a.status, status)
+		equal(t, "whether it ends its connection", a.closes, true)
+	}
+	agent.say(head("GET /s/a/v1/session", "Connection: close"))
+	agent.answer().ok()
+	for status := 0; status != 200; time.Sleep(time.Millisecond) {
+		balancer.say(head("GET /routez"))
+		status = balancer.answer().status
+	}
+}
+
 func TestShutdownFinishesWhatIsInFlight(t *testing.T) {
 	g := newStub()
 	g.hold = make(chan struct{})

@@ -1,14 +1,11 @@
 package httpapi
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"readgate/internal/gateway/admission"
 	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 )
@@ -16,45 +13,37 @@ import (
 // maxSessionWait bounds the wait that GET /v1/session can be asked for.
 const maxSessionWait = 5 * time.Minute
 
-// memory returns the session's reads. If the request asks for it, it first waits
+// session answers with the session's reads. If the request asks for it, it first waits
 // until one of them is stale.
-func (x *exchange) memory() (api.Memory, *api.Problem) {
+func (x *exchange) session() *api.Problem {
 	if p := x.caller.HasSession(); p != nil {
-		return api.Memory{}, p
+		return p
 	}
 	if _, p := x.rename(); p != nil {
-		return api.Memory{}, p
+		return p
 	}
-	query := x.target.args()
-	if !query.Has("wait") {
-		return x.look()
-	}
-	// By default a quarter of the request's time is kept for the answer.
+	var wait time.Duration
 	timeout := x.server.clock.Timeout
-	wait, p := parseWait(string(query.Peek("wait")), timeout-timeout/4)
-	if p != nil {
-		return api.Memory{}, p
+	if query := x.target.args(); query.Has("wait") {
+		var p *api.Problem
+		// By default a quarter of the request's time is kept for the answer.
+		if wait, p = parseWait(string(query.Peek("wait")), timeout-timeout/4); p != nil {
+			return p
+		}
 	}
-	x.GoAlone()
 	began := time.Now().Add(-x.budget.waited)
-	waiting, stop := context.WithDeadline(x.server.streams, began.Add(wait))
-	defer stop()
-	answering, cancel := context.WithDeadline(context.Background(), began.Add(max(timeout, wait+timeout/4)))
-	defer cancel()
-	for {
-		memory, p := x.look()
-		gone := x.caller.HungUp != nil && x.caller.HungUp()
-		if p != nil || memory.Stale || memory.Pruned || gone || waiting.Err() != nil {
-			return memory, p
-		}
-		if !x.awaitDoom(waiting) {
-			return api.Memory{}, overloaded
-		}
-		// However long the wait may be, a look has no more time than any request.
-		look, cancel := context.WithTimeout(answering, timeout)
-		_ = cancel // the end of answering frees it
-		x.budget.endWith(look)
+	w := &waiter{until: began.Add(wait), answerBy: began.Add(max(timeout, wait+timeout/4))}
+	memory, p := x.look()
+	if p != nil {
+		return p
 	}
+	return w.after(x, memory)
+}
+
+func (x *exchange) sendMemory(memory api.Memory) *api.Problem {
+	x.begin(http.StatusOK)
+	x.sendJSON(jsonType, memory)
+	return nil
 }
 
 // look returns the session's reads, if the request's token has lasted until they were found.
@@ -67,24 +56,6 @@ func (x *exchange) look() (api.Memory, *api.Problem) {
 		return api.Memory{}, api.ProblemOf(err)
 	}
 	return memory, nil
-}
-
-// awaitDoom is the wait between two looks. It reports false if the request must give up its room to others.
-func (x *exchange) awaitDoom(waiting context.Context) bool {
-	kept, evict := context.WithCancelCause(admission.With(waiting, &x.pass))
-	defer evict(nil)
-	x.server.admission.BeginIdle(&x.conn.stall, &x.pass, eviction(evict))
-	defer x.conn.stall.End()
-	x.server.cfg.Gateway.AwaitDoom(kept, x.caller.Session, func() bool { return x.caller.HungUp() || !x.caller.Grant.Holds() })
-	return !errors.Is(context.Cause(kept), admission.ErrOverloaded)
-}
-
-// An eviction ends a wait, where a stalled client's connection would be closed.
-type eviction context.CancelCauseFunc
-
-func (evict eviction) Close() error {
-	evict(admission.ErrOverloaded)
-	return nil
 }
 
 func parseWait(text string, usual time.Duration) (time.Duration, *api.Problem) {

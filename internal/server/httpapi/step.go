@@ -13,6 +13,7 @@ type step struct {
 	resume   handler // follows the batch's round, or a lobby
 	admitted handler // follows the admission of work that has this cost
 	cost     int
+	asleep   func() // is called once the request has left its batch, if it is to wait outside any
 }
 
 func (s *step) none() bool { return s.resume == nil && s.admitted == nil }
@@ -21,6 +22,17 @@ func (s *step) none() bool { return s.resume == nil && s.admitted == nil }
 func (s *step) then(rest handler) {
 	assert.That(s.resume == nil, "a request has one next step")
 	s.resume = rest
+}
+
+// sleep is then for a request that will enter a lobby by itself, but only after asleep has been called.
+func (s *step) sleep(asleep func(), rest handler) {
+	s.then(rest)
+	s.asleep = asleep
+}
+
+func (s *step) takeAsleep() (asleep func()) {
+	asleep, s.asleep = s.asleep, nil
+	return asleep
 }
 
 func (s *step) takeResume() (rest handler) {

@@ -135,7 +135,7 @@ func (s *stub) Standing(context.Context, string) (gateway.Standing, error) {
 	return gateway.Standing{}, s.err
 }
 
-func (s *stub) AwaitDoom(ctx context.Context, _ string, _ func() bool) { <-ctx.Done() }
+func (s *stub) AfterChange(string, *gateway.Standing, func()) func() { return func() {} }
 
 // A site is a server that is listening on loopback until its test ends.
 type site struct {

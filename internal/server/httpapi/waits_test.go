@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/admission"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
 )
@@ -72,8 +76,8 @@ func TestAWaitIsAdmittedLikeAnyLookAtASession(t *testing.T) {
 
 func TestWaitsLeaveRoomForOtherRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		dial := servePipes(t, httpapi.Config{Gateway: newStub(), Admission: smallNode})
-		const room = 2048 // for requests, on that node
+		dial := servePipes(t, httpapi.Config{Gateway: newStub(), Admission: admission.Config{MemoryBytes: 32 << 20}})
+		const room = 2048 // for requests that wait, on that node
 		var waits []net.Conn
 		for i := range room {
 			waits = append(waits, start(t, dial, head(fmt.Sprintf("GET /s/%d/v1/session?wait=300", i))))
@@ -84,5 +88,103 @@ func TestWaitsLeaveRoomForOtherRequests(t *testing.T) {
 		began := time.Now()
 		answerOn(t, waits[room-1]).ok()
 		equal(t, "whether the latest waited", time.Since(began) > 299*time.Second, true)
+	})
+}
+
+// watchOnEach starts a wait for one session on each node, and returns the answers as they come.
+func watchOnEach(t *testing.T, c *nodetest.Cluster, nodes ...int) <-chan string {
+	answers := make(chan string, len(nodes))
+	for _, i := range nodes {
+		conn := start(t, servePipes(t, httpapi.Config{Gateway: c.Nodes[i].Gateway()}), head("GET /s/agent/v1/session?wait=300"))
+		go func() { answers <- answerOn(t, conn).body }()
+	}
+	return answers
+}
+
+func wantDoom(t *testing.T, answers <-chan string, after string) {
+	t.Helper()
+	if len(answers) < cap(answers) {
+		t.Errorf("%d waits had ended after %s", len(answers), after)
+	}
+	for range cap(answers) {
+		if body := <-answers; !strings.Contains(body, `"stale":true`) && !strings.Contains(body, `"pruned":true`) {
+			t.Errorf("after %s a wait got %s", after, body)
+		}
+	}
+}
+
+func TestAWaitEndsSoonAfterAChangeOnEveryNode(t *testing.T) {
+	for _, changes := range [][]string{
+		{"owner put docs/plan 2"}, {"owner put docs/new 1"}, {"agent get one-too-many"},
+		{"agent reset", "agent get later", "other put later 1"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := nodetest.Start(t, nodetest.Options{Nodes: 6, MaxReads: 2})
+			script := c.Script()
+			for _, line := range []string{"owner put docs/plan 1", "agent get docs/plan", "agent list docs/"} {
+				script.Do(line)
+			}
+			answers := watchOnEach(t, c, 0, 1, 2, 3, 4, 5)
+			script.Do("other put elsewhere 1")
+			for _, change := range changes {
+				if time.Sleep(10 * time.Second / time.Duration(len(changes))); len(answers) > 0 {
+					t.Fatalf("%d waits ended with nothing stale", len(answers))
+				}
+				script.Do(change)
+			}
+			time.Sleep(300 * time.Millisecond)
+			wantDoom(t, answers, fmt.Sprint(changes))
+		})
+	}
+}
+
+func TestAWaitOutlastsAnotherNode(t *testing.T) {
+	for _, after := range []int{0, 4} { // the leader, and another
+		synctest.Test(t, func(t *testing.T) {
+			c := nodetest.Start(t, nodetest.Options{Nodes: 6})
+			script := c.Script()
+			script.Do("agent get plan")
+			lost := (c.Leader() + after) % 6
+			answers := watchOnEach(t, c, slices.Delete([]int{0, 1, 2, 3, 4, 5}, lost, lost+1)...)
+			time.Sleep(time.Second)
+			c.Crash(lost)
+			script.Do("owner put plan 1")
+			time.Sleep(500 * time.Millisecond)
+			wantDoom(t, answers, fmt.Sprint("the loss of node ", lost))
+		})
+	}
+}
+
+// countedLooks is a real gateway that counts the looks at sessions.
+type countedLooks struct {
+	*gateway.Gateway
+	looks atomic.Int32
+}
+
+func (g *countedLooks) Standing(ctx context.Context, name string) (gateway.Standing, error) {
+	g.looks.Add(1)
+	return g.Gateway.Standing(ctx, name)
+}
+
+func TestAWaitLooksOnlyAfterItsOwnEventsAndHoldsNoWorkBetween(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{})
+		g, script := &countedLooks{Gateway: c.Nodes[0].Gateway()}, c.Script()
+		script.Do("agent get plan")
+		time.Sleep(time.Second)
+		dial := servePipes(t, httpapi.Config{Gateway: g})
+		const waits = 100 // whose looks are many times the session's share of work
+		for range waits {
+			start(t, dial, head("GET /s/agent/v1/session?wait=300"))
+			time.Sleep(50 * time.Millisecond)
+		}
+		for i := range 50 {
+			script.Do(fmt.Sprint("other put elsewhere ", i))
+			time.Sleep(100 * time.Millisecond)
+		}
+		equal(t, "the looks", g.looks.Load(), waits)
+		began := time.Now()
+		answerOn(t, start(t, dial, head("GET /s/agent/v1/session"))).ok()
+		equal(t, "whether another look had to queue", time.Since(began) > 100*time.Millisecond, false)
 	})
 }

@@ -77,6 +77,13 @@ var plants = map[string]int{
 	"lost-tombstones-read-as-absent": 1, // a lookup in a hole finds nothing
 	"hole-closed-unfilled":           1, // a peer's tombstones are not stored
 
+	// Launchers that wait for a session to go stale.
+	"unwatched-session":       1, // reads that are made during the wait are not watched
+	"silent-cutoff":           1, // pruning wakes nobody
+	"forgotten-news":          1, // a replica does not say that it has dropped old news
+	"news-before-the-watch":   1, // a write between a look and the watch that follows it is missed
+	"unanswered-news-dropped": 1, // news that no replica gave is not asked for again
+
 	// Appends, adds and takes.
 	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
 	"blind-commit-decides": 1, // a fetch after it replaces older reads

@@ -27,6 +27,8 @@ var probes = []string{
 	"fetch not yet in a sent set",
 	"sent set told to witnesses",
 	"read shed",
+	"news asked of other replicas",
+	"watchers missed some news",
 	"receipt echoed",
 	"offer waited for a turn",
 	"offer overtaken by a write",

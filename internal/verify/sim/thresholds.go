@@ -31,6 +31,9 @@ var thresholdEdits = []edit{
 	{schedulePackage, "if float64(tick) < minGathered*between {", "if !SimAlwaysTicks && float64(tick) < minGathered*between {"},
 	{schedulePackage, "func tickFor(", "var SimAlwaysTicks bool; func tickFor("},
 
+	// A replica's news may be shorter than the time between two fetches.
+	{replicaPackage, "newsShare, itemBytes = 128, 16", "newsShare, itemBytes = 4096, 16"},
+
 	// A few blobs overflow a replica's list of those that it lacks, and take several pages, batches and open files. A copy takes several pages too.
 	{replicaPackage, "searchPageBytes, searchPageRecords = 4 << 20, 16 << 10", "searchPageBytes, searchPageRecords = 8 << 10, 8"},
 	{replicaPackage, "recordsPerLock = 256", "recordsPerLock = 2"},

@@ -87,6 +87,7 @@ func run(seed uint64, trace bool) {
 	}
 	w.background.Go(w.runUnseeing)
 	w.background.Go(w.runCrossing)
+	w.background.Go(w.runLaunchers)
 	for range w.agents {
 		w.background.Go(w.runAgent)
 	}

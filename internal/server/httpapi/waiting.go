@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"container/list"
+	"sync/atomic"
+	"time"
+
+	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/watchers"
+	"readgate/internal/server/api"
+)
+
+// This file is GET /v1/session?wait between two looks at its session. The request then has no
+// goroutine, parser or pass. Whatever ends its sleep hands it to the server's sleepers, and it looks again.
+
+const (
+	// A request looks at most this often, and a little less often for each of its session's reads.
+	lookInterval, lookIntervalPerRead = 200 * time.Millisecond, 200 * time.Microsecond
+	// sleeperBytes is the memory of a sleeping request, besides its watcher's links.
+	sleeperBytes = 4 << 10
+)
+
+// A waiter is the state of one such request.
+type waiter struct {
+	// The wait ends at until, and the answer is due by answerBy.
+	until, answerBy time.Time
+	sleep           *sleep // the latest
+}
+
+// A sleep lasts from one look to the next.
+type sleep struct {
+	*waiter
+	x       *exchange    // to be used only by whoever ends the sleep
+	called  atomic.Bool  // wake has been
+	pending atomic.Int32 // calls of release
+	evicted atomic.Bool
+	// unchanged is the last look's answer, if that is recent and nothing has been heard since that could change it.
+	unchanged atomic.Pointer[api.Memory]
+
+	holds     func() bool // reports whether the request's token is in force
+	stall     admission.Stall
+	timer     *time.Timer
+	stopWatch func()
+	stopConn  func()
+	place     *list.Element // in the server's sleepers
+}
+
+// after follows a look. It answers the request if that has no more to wait for, and otherwise has it sleep.
+func (w *waiter) after(x *exchange, memory api.Memory) *api.Problem {
+	if memory.Stale || memory.Pruned || !time.Now().Before(w.until) || x.caller.HungUp() || x.server.streams.Err() != nil {
+		return x.sendMemory(memory)
+	}
+	s := &sleep{waiter: w, x: x, holds: x.caller.Grant.Holds}
+	s.pending.Store(2)
+	bytes := sleeperBytes + memory.Watched()*watchers.BytesPerID
+	// A launcher that takes the default asks every three seconds, and would have its session looked at twice each time.
+	if time.Until(w.until) < x.server.clock.Timeout && memory.Watched() <= admission.FreeReads {
+		s.unchanged.Store(new(memory))
+		bytes += memory.Bytes()
+	}
+	if !x.server.admission.BeginIdle(&s.stall, &x.pass, bytes, s) {
+		return overloaded
+	}
+	s.timer = time.AfterFunc(time.Until(w.until), s.wake)
+	next := time.Now().Add(lookInterval + time.Duration(memory.Watched())*lookIntervalPerRead)
+	s.stopWatch = x.caller.AfterChange(memory, func() {
+		if s.unchanged.Store(nil); next.Before(w.until) {
+			s.timer.Reset(time.Until(next))
+		}
+	})
+	s.stopConn = x.conn.AfterHangUp(s.wake)
+	x.server.sleepers.add(s)
+	w.sleep = s
+	x.next.sleep(s.release, w.awake)
+	return nil
+}
+
+// wake ends the sleep. It may be called at any time, on any goroutine, and does not wait.
+func (s *sleep) wake() {
+	if !s.called.Swap(true) {
+		s.release()
+	}
+}
+
+// release is called by the first wake, and once the request has left its batch.
+func (s *sleep) release() {
+	if s.pending.Add(-1) == 0 {
+		s.x.server.sleepers.rouse(s)
+	}
+}
+
+// Close ends a sleep whose room is needed, where a stalled client's connection would be closed.
+func (s *sleep) Close() error {
+	s.evicted.Store(true)
+	s.wake()
+	return nil
+}
+
+// awake is the step that follows a sleep.
+func (w *waiter) awake(x *exchange) *api.Problem {
+	memory, p := w.sleep.end(x)
+	if x.server.sleepers.looked(); p != nil {
+		return p
+	}
+	return w.after(x, memory)
+}
+
+// end gives up all that the sleep holds, and looks at the session.
+func (s *sleep) end(x *exchange) (api.Memory, *api.Problem) {
+	s.stopWatch()
+	s.stopConn()
+	s.timer.Stop()
+	s.stall.End()
+	// However long the wait may be, a look has no more time than any request.
+	x.budget.extend(time.Now().Add(min(x.server.clock.Timeout, time.Until(s.answerBy))))
+	if s.evicted.Load() || !x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session) {
+		return api.Memory{}, overloaded
+	}
+	if memory := s.unchanged.Load(); memory != nil && !time.Now().Before(s.until) && s.holds() {
+		return *memory, nil
+	}
+	x.GoAlone()
+	return x.look()
+}

@@ -1,0 +1,39 @@
+# Launchers that wait, and sessions that think
+
+## The problem
+`GET /v1/session?wait` polled: every 200 ms each request loaded its session, from the disk once that was idle, and looked up each read.
+13,000 launchers took 3.1 cores of a node while nothing that they had read changed. Each also kept a goroutine, a parser and its buffers, 41 KB in all.
+A comment defended this: being woken by writes "would cost every commit a lookup".
+
+## The options
+The difficulty is a node that holds only some partitions, since it never sees the events that matter. These were weighed, and only the last was built.
+
+| option | why not |
+|---|---|
+| Poll, but for all launchers in one call. | 100,000 IDs ten times a second are 16 MB/s between nodes. The cost still follows the launchers. |
+| Subscribe at the replicas, which push. | A subscription is state on another node. A restart, a move or a lost message drops it in silence, so it needs leases, and a way to learn what happened in between. |
+| Have the leader notify. | It is the one part that cannot be scaled out, and an election would lose every subscription. |
+| **Ask replicas whose their latest events were.** | The cost follows the cluster's events, about 5 bytes each for every node that has launchers. |
+
+The second needs the last anyway, to close its gaps. Positions are the same on every replica, so "what has happened in this partition since 90" can be put to any of them,
+and failover is asking another. A local replica is asked by the same function, so there is one path. If a replica no longer remembers that far back, it says so, and the launchers concerned look again.
+
+A replica notes every event, whether or not anyone waits: 16 bytes, under one lock for each batch. Starting only when asked would have raced with the batch being applied.
+
+## What was harder than expected
+- **A write between a look and its watch.** The news may have been fetched past it already. Looking again after each watch would double the looks. So a new watcher moves its partitions' place in the news back, and each item has its position, so that older watchers are not woken twice.
+- **That can reach past what replicas remember.** Waking all of the partition's watchers would make an overloaded node slower still, so only those that have missed something are woken.
+- **Waking takes eight times the memory of sleeping.** A test whose waits all ended together got 429s. So at most 256 woken requests look at a time, and those that are due go first.
+- **An evicted request held its room until it left the lobby**, a millisecond later. In a burst that refused an agent. The room is now given back at the eviction.
+
+## Results
+`bench/idle`, three nodes on seven cores, one run each.
+
+| 13,000 launchers | polling | woken |
+|---|---|---|
+| cores, over the same load without them | 3.14 | 0.04 |
+| memory for each | 40.8 KB | 5.0 KB |
+| told of their own shard: p50 / p99 | 152 / 532 ms | 65 / 112 ms |
+| all told of one shard: the last | 1.5 s | 1.9 s |
+
+The last row is bound by admission, which lets 64 looks be in progress, each with a barrier. Charging a look less would put 13,000 of them in the queue of agents' reads.
