@@ -1,6 +1,10 @@
 package readgate
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+)
 
 // An Epoch is a generation of agents. Their sessions and keys are hashed with it, so that all that
 // remains of them can be dropped once an operator has retired it. Epoch 0 is that of plain hashes.
@@ -33,4 +37,42 @@ func (id ID) Epoch() Epoch {
 		return Epoch(shown)
 	}
 	return 0
+}
+
+// An owner is what a session's name has before its first slash: the holder of its token. Outside epoch 0 that is
+// followed by the epoch, as in "planners (epoch 3)/task-17". So one name means one session, wherever it is shown or compared.
+const ownerEpochPrefix, ownerEpochSuffix = " (epoch ", ")"
+
+// Owner returns what the names of a holder's sessions begin with in an epoch, before a slash.
+func Owner(holder string, epoch Epoch) string {
+	if epoch == 0 {
+		return holder
+	}
+	return holder + ownerEpochPrefix + strconv.Itoa(int(epoch)) + ownerEpochSuffix
+}
+
+// EpochOf returns the epoch of a session.
+func EpochOf(session string) Epoch {
+	owner, _, owned := strings.Cut(session, "/")
+	owner, closed := strings.CutSuffix(owner, ownerEpochSuffix)
+	if !owned || !closed || strings.HasPrefix(owner, plainPrefix) {
+		return 0
+	}
+	_, number, _ := strings.Cut(owner, ownerEpochPrefix)
+	epoch, err := strconv.ParseUint(number, 10, 16)
+	if err != nil {
+		return 0
+	}
+	return Epoch(epoch)
+}
+
+// plainPrefix is no part of a name's hash. Agents cannot spell it.
+const plainPrefix = "\x01"
+
+// PlainSession returns the name in epoch 0 of a session that has no holder, whatever that name looks like.
+func PlainSession(name string) string {
+	if EpochOf(name) != 0 {
+		return plainPrefix + name
+	}
+	return name
 }

@@ -16,3 +16,15 @@ func TestAnIDShowsItsEpochAndKeepsItsPartition(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHoldersEpochChangesANamesHash(t *testing.T) {
+	inEpoch := Owner("team", 3) + "/a"
+	if EpochOf(inEpoch) != 3 || SessionID(inEpoch).Epoch() != 3 || SessionID(inEpoch) == SessionID(Owner("team", 4)+"/a") {
+		t.Errorf("%q is not of its own epoch", inEpoch)
+	}
+	for _, name := range []string{"a", "team/a", inEpoch, "team/" + inEpoch, "team (epoch 3)", "(x)/a", "team (epoch 70000)/a"} {
+		if plain := PlainSession(name); SessionID(plain) != hash('s', nil, name) || EpochOf(plain) != 0 || ShowSession(plain) != name {
+			t.Errorf("%q has changed in epoch 0", name)
+		}
+	}
+}

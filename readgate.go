@@ -108,9 +108,11 @@ func (s Subject) ID() ID {
 func ShardID(name string) ID { return hash('d', nil, name) }
 
 // SessionID returns the ID of a session.
-func SessionID(name string) ID { return hash('s', nil, name) }
+func SessionID(name string) ID {
+	return hash('s', nil, strings.TrimPrefix(name, plainPrefix)).In(EpochOf(name))
+}
 
-// KeyID returns the ID of a session's idempotency key.
+// KeyID returns the hash of a session's idempotency key. Its ID is that, In the session's epoch.
 func KeyID(session ID, key string) ID { return hash('k', session[:], key) }
 
 func hash(kind byte, owner []byte, name string) ID {
@@ -158,5 +160,5 @@ func ShowSession(name string) string {
 	if IsSystemSession(name) {
 		return "(" + name[1:] + ")"
 	}
-	return name
+	return strings.TrimPrefix(name, plainPrefix)
 }

@@ -17,9 +17,9 @@ const (
 	minOfferedShare = 0.97
 	// maxGrowth is how much more the last third of a run may take than the middle one.
 	maxGrowth = 0.05
-	// maxTombstoneBytes is what the database may keep for good of one attempt:
-	// its key's tombstone, and that of its session's name.
-	maxTombstoneBytes = 128
+	// maxTombstoneBytes is what the database and the files of tombstones may gain for one attempt: 8 for
+	// its key's tombstone, 8 for that of its session's name, and as much again for what awaits compaction.
+	maxTombstoneBytes = 32
 )
 
 // A measure is one figure of a node, in the unit that is shown.

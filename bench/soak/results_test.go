@@ -17,8 +17,8 @@ func TestEachKindOfGrowthFailsItsOwnFindings(t *testing.T) {
 		want []string
 		grow func(n *node, minute float64)
 	}{
-		"tombstones":   {nil, func(n *node, minute float64) { n.databaseBytes += minute * 60 * 8000 * 70 }},
-		"the database": {[]string{"the database"}, func(n *node, minute float64) { n.databaseBytes += minute * 60 * 8000 * 200 }},
+		"tombstones":   {nil, func(n *node, minute float64) { n.databaseBytes += minute * 60 * 8000 * 16 }},
+		"the database": {[]string{"the database"}, func(n *node, minute float64) { n.databaseBytes += minute * 60 * 8000 * 40 }},
 		"the term":     {[]string{"the term"}, func(n *node, minute float64) { n.term += min(minute, 1) }},
 		"the budget":   {[]string{"the most resident memory"}, func(n *node, _ float64) { n.residentBytes *= 3 }},
 		"memory":       {[]string{"memory"}, func(n *node, minute float64) { n.residentBytes += minute * 10 * mib }},

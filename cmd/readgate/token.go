@@ -241,6 +241,7 @@ func rights(g *access.Token) string {
 	add(g.Reset, "reset")
 	add(g.Metrics, "metrics")
 	add(g.Session != "", "session %q", g.Session)
+	add(g.Epoch != 0, "epoch %d", g.Epoch)
 	add(g.Scope != "", "scope %s", g.Scope)
 	add(g.Patience != "", "patience %s", g.Patience)
 	add(!g.Expires.IsZero(), "until %s", g.Expires.Format(time.RFC3339))

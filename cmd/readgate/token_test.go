@@ -25,22 +25,23 @@ func TestTokenCommands(t *testing.T) {
 	t.Setenv("READGATE_URL", "http://"+ln.Addr().String()+"/")
 	t.Setenv("READGATE_TOKEN", "root\n")
 
-	// token returns what the command printed, or its error, which must have want in it.
-	token := func(want string, args ...string) string {
+	// run returns what the command printed, or its error, which must have want in it.
+	run := func(want string, args ...string) string {
 		t.Helper()
 		var out strings.Builder
 		cmd := rootCommand()
-		cmd.SetArgs(append([]string{"token"}, args...))
+		cmd.SetArgs(args)
 		cmd.SetOut(&out)
 		cmd.SetErr(io.Discard)
 		if err := cmd.ExecuteContext(t.Context()); err != nil {
 			out.WriteString(err.Error())
 		}
 		if !strings.Contains(out.String(), want) {
-			t.Fatalf("token %q gave %q, want %q", args, &out, want)
+			t.Fatalf("%q gave %q, want %q", args, &out, want)
 		}
 		return out.String()
 	}
+	token := func(want string, args ...string) string { return run(want, append([]string{"token"}, args...)...) }
 	token("end it with a slash", "issue", "planners", "--write", "plans")
 	token("a folder is empty", "issue", "planners", "--write", "")
 	token("--session is empty", "issue", "planners", "--write", "/", "--session", "")
@@ -57,4 +58,13 @@ func TestTokenCommands(t *testing.T) {
 	token(access.SecretPrefix, "issue", "prometheus", "--metrics", "--expires", "30d")
 	token(access.SecretPrefix, "issue", "prometheus", "--metrics", "--expires", "2999-01-31")
 	token("metrics, until 2999-01-31T00:00:00Z", "list")
+
+	run("1\n", "epoch", "begin", "team", "helpers")
+	token(access.SecretPrefix, "issue", "team", "--reset")
+	token("reset, epoch 1", "list")
+	run("--agents-have-stopped", "epoch", "retire", "1")
+	run("not an epoch's number", "epoch", "retire", "one", "--agents-have-stopped")
+	run("1       helpers, team", "epoch", "list")
+	run("", "epoch", "retire", "1", "--agents-have-stopped")
+	run(`{"number":2,"holders":["helpers","team"],"tokens":0}`, "epoch", "list", "--json")
 }

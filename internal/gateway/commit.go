@@ -75,6 +75,7 @@ type commit struct {
 	CommitRequest
 	order        *order // set in place of writes
 	session, key readgate.ID
+	keyHash      readgate.ID // the client's key before it is put in an epoch, by which its copies are dated
 	digest       [16]byte
 	requestID    event.RequestID
 	asCall       event.Call
@@ -142,7 +143,8 @@ func (g *Gateway) newCommit(request CommitRequest, o *order) *commit {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.key, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestOfRequest()
+		c.keyHash, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestOfRequest()
+		c.key = c.keyHash.In(readgate.EpochOf(request.Session))
 	}
 	if request.Take != nil {
 		c.taking = new(taking)

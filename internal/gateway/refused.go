@@ -33,7 +33,7 @@ func (c *commit) hasCopies() bool {
 // recallFirstCopy dates the commit by an earlier copy, if there was one, and lets later ones be dated by it.
 // It is called again when the span is fixed.
 func (c *commit) recallFirstCopy() {
-	if c.hasCopies() && c.arrivals.Date(c.key, c.digest, &c.span) {
+	if c.hasCopies() && c.arrivals.Date(c.keyHash, c.digest, &c.span) {
 		c.dropBarrier() // its start, and the reads that it holds, are those of this copy
 	}
 }
@@ -44,11 +44,11 @@ func (c *commit) noteEnd(err error) {
 	switch {
 	case !c.hasCopies():
 	case r != nil && (r.Code == readgate.Unavailable || r.Code == readgate.Overloaded):
-		if c.arrivals.Refuse(c.key, c.digest, c.span, r.Code == readgate.Unavailable) {
+		if c.arrivals.Refuse(c.keyHash, c.digest, c.span, r.Code == readgate.Unavailable) {
 			c.pursue()
 		}
 	default:
-		c.arrivals.Decide(c.key)
+		c.arrivals.Decide(c.keyHash)
 	}
 }
 

@@ -96,7 +96,7 @@ func (s *Snapshot) EachSpent(ctx context.Context, visit func(partition int, spen
 		if err != nil {
 			return false, err
 		}
-		if cursor.From = page.Next; page.Count() > 0 {
+		if cursor.From = page.Next; page.Count()+len(page.Retired) > 0 {
 			err = visit(cursor.Partition, &page.Spent)
 		}
 		return page.More, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -56,7 +57,7 @@ func (r *replica) revivalsOf(epoch readgate.Epoch) []byte {
 
 // revive is called for each reset, before it is applied.
 func (r *replica) revive(id readgate.ID, s *cachedSession, at readgate.Position) {
-	if r.revivedAt(id) == 0 {
+	if r.revivedAt(id) == 0 && !r.tombstones.IsRetired(id.Epoch()) {
 		r.revivals.unchecked[id], r.revivals.changed = at, true
 		r.noteChangedName(s)
 	}
@@ -81,6 +82,18 @@ func (r *replica) keptRevival(id readgate.ID) readgate.Position {
 func (r *replica) endRevival(id readgate.ID) {
 	if r.revivals.uncheck(id); r.keptRevival(id) != 0 {
 		r.delete(r.revivalKey(id))
+	}
+}
+
+func (r *replica) dropRevivals(epoch readgate.Epoch) {
+	for id := range r.revivals.unchecked {
+		if id.Epoch() == epoch {
+			r.revivals.uncheck(id)
+		}
+	}
+	if r.revivals.kept != nil {
+		r.reader()
+		r.check(r.batch.DeleteRange(r.revivalsOf(epoch), append(r.revivalsOf(epoch), bytes.Repeat([]byte{0xff}, len(readgate.ID{})+1)...), nil))
 	}
 }
 

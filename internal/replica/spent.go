@@ -35,7 +35,7 @@ func (p *SpentPage) Fields(c *wire.Codec) {
 }
 
 // Spent returns a page of the keys that clients have spent: all up to atLeast,
-// and perhaps some later. It leaves out those of retired epochs.
+// and perhaps some later. Retired epochs stand for theirs.
 func (s *Store) Spent(ctx context.Context, cursor Cursor, atLeast readgate.Position) (*SpentPage, error) {
 	return ask[SpentPage](ctx, s, rpc.Spent, &spentQuery{cursor.query(atLeast)})
 }
@@ -48,8 +48,10 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	if err := r.with(r.catchUpAll); err != nil {
 		return nil, err
 	}
-	span, found := r.tombstones.From(readgate.Epoch(binary.BigEndian.Uint64(q.from[:])), tombstone.Mark(binary.BigEndian.Uint64(q.from[8:])))
-	if !found {
+	epoch := binary.BigEndian.Uint64(q.from[:])
+	span, found := r.tombstones.From(readgate.Epoch(epoch), tombstone.Mark(binary.BigEndian.Uint64(q.from[8:])))
+	if !found || epoch > math.MaxUint16 {
+		page.Retired = r.tombstones.Retired() // last, so that it has any whose keys have gone while the pages were read
 		return page, nil
 	}
 	span = r.tombstones.FirstPart(span, spentPageMarks)
@@ -67,7 +69,7 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	if span.Last == math.MaxUint64 {
 		next++
 	}
-	page.More = next <= math.MaxUint16
+	page.More = true
 	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(page.Next[:0], next), uint64(span.Last+1))
 	return page, nil
 }
@@ -93,11 +95,17 @@ func ownerOf(partition int) (owner readgate.ID) {
 }
 
 func (r *replica) spend(e *event.Event) {
-	r.noteUnlistedKeys()
 	var spent event.Spent
 	if !r.decode(e.Body, &spent) {
 		return
 	}
+	for _, epoch := range spent.Retired {
+		r.retire(epoch)
+	}
+	if spent.Count() == 0 {
+		return
+	}
+	r.noteUnlistedKeys()
 	for _, key := range spent.Keys {
 		r.tombstones.Add(key, tombstone.UsedKey)
 	}

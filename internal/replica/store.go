@@ -12,7 +12,7 @@
 // This package has all that needs a replica's lock:
 //
 //	its state     replica.go, keys.go, sessions.go, parts.go, names.go
-//	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, mend.go, migrate.go
+//	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, epochs.go, mend.go, migrate.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go

@@ -138,7 +138,9 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	standing, err := r.standingOf(&name)
 	//sim:plant ignored-fingerprint false
 	if standing.pruned {
-		v.View, kept = ifPruned, true
+		if v.View, kept = ifPruned, true; r.tombstones.IsRetired(q.Session.Epoch()) {
+			v.Lost = endOfLog // so no reset is accepted
+		}
 	} else if q.Arrival(v.At) < standing.revivedAt && !v.Pruned {
 		kept = false // the session then had reads that it has lost
 	}

@@ -353,13 +353,15 @@ type Touch struct{ Session string }
 // Fields implements wire.Message.
 func (t *Touch) Fields(c *wire.Codec) { c.String(&t.Session) }
 
-// Spent lists idempotency keys that the cluster behind a backup had used.
+// Spent lists idempotency keys that the cluster behind a backup had used, or whole epochs that are over.
 type Spent struct {
 	// Keys are whole IDs, as up to format 6.
 	Keys []readgate.ID
 	// Marks are the tombstones of keys of one epoch, each of MarkBytes; see package tombstone.
 	Epoch readgate.Epoch
 	Marks []byte
+	// Retired are epochs whose tombstones are to be dropped.
+	Retired []readgate.Epoch
 }
 
 // MarkBytes is the size of a tombstone in a Spent.
@@ -378,6 +380,9 @@ func (s *Spent) Fields(c *wire.Codec) {
 		if c.Bytes(&s.Marks); len(s.Marks)%MarkBytes != 0 {
 			c.Fail()
 		}
+	}
+	if c.Added(2, len(s.Retired) > 0) {
+		wire.Ints(c, &s.Retired)
 	}
 }
 

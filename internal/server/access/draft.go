@@ -26,7 +26,7 @@ func newDraft(content []byte) (*draft, error) {
 	longAgo := time.Now().Add(-expiredRetention)
 	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
 	content, err = t.encode()
-	const keysBytes = 64 // for the lists that are empty so far
+	const keysBytes = 128 // for the lists and numbers that are empty so far
 	return &draft{table: t, roomBytes: readgate.MaxShardBytes - len(content) - keysBytes}, err
 }
 
@@ -67,11 +67,16 @@ func (d *draft) revoke(id string) error {
 	if i < 0 {
 		return ErrUnknownToken
 	}
-	d.ended = append(d.ended, tokenOf(digest(d.Entries[i].SHA256)))
-	d.Entries[i].Suspended = false // as it is stored
-	d.roomBytes += sizeInList(d.Entries[i])
+	d.end(d.Entries[i])
 	d.Entries = slices.Delete(d.Entries, i, i+1)
 	return nil
+}
+
+// end accounts for an entry that is being deleted.
+func (d *draft) end(e entry) {
+	d.ended = append(d.ended, tokenOf(digest(e.SHA256)))
+	e.Suspended = false // as it is stored
+	d.roomBytes += sizeInList(e)
 }
 
 func (d *draft) resume(ids []string) error {

@@ -13,6 +13,9 @@ import (
 // The table lists the first tokens that have been retired. A node may not know of that yet, for example one that has just
 // joined from an old cluster.secret. So the grant is checked like any other before a shard is shown or a change is ordered.
 
+// firstHolder is that token's. It is always in epoch 0, and goes on as an operator's when that is retired.
+const firstHolder = "admin"
+
 func (s *Store) isFirst(sum digest) bool { return s.first != nil && s.first.source.sum == sum }
 
 // IsFirst reports whether the grant is that of the node's first admin token.

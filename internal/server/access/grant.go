@@ -8,6 +8,7 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -25,6 +26,8 @@ type Grant struct {
 	// Holder owns the sessions. Tokens with one holder share them, which is
 	// how a token is replaced without its agents losing their reads.
 	Holder string `json:"holder"`
+	// Epoch is the holder's when the token was issued. It is not asked for: see epochs.go.
+	Epoch readgate.Epoch `json:"epoch,omitempty"`
 	// Read and Write list folders; the empty one holds every shard. The right
 	// to write includes the right to read, as a write must follow a read.
 	Read  []string `json:"read,omitempty"`
@@ -97,12 +100,12 @@ func (g *Grant) Fingerprint() string {
 
 // Qualify returns the cluster's name for one of the holder's sessions. A
 // holder has no slash, so two holders can never arrive at the same name. The
-// tokenless caller has no holder, and so can name any session in full.
+// tokenless caller has no holder, and so can name any session of epoch 0 in full.
 func (g *Grant) Qualify(session string) string {
 	if g.Holder == "" {
-		return session
+		return readgate.PlainSession(session)
 	}
-	return g.Holder + "/" + session
+	return readgate.Owner(g.Holder, g.Epoch) + "/" + session
 }
 
 // Describe returns what the holder is told of a qualified session's name.
@@ -115,7 +118,7 @@ func (g *Grant) Describe(qualified string) string {
 	switch {
 	case !ok:
 		return "*"
-	case holder == g.Holder:
+	case holder == readgate.Owner(g.Holder, g.Epoch):
 		return session
 	}
 	return holder + "/*"
@@ -132,12 +135,23 @@ const maxFolders = 100
 
 var holderPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@-]{0,63}$`)
 
+// ValidateHolder says what, if anything, is wrong with a holder's name.
+func ValidateHolder(holder string) error {
+	if !holderPattern.MatchString(holder) {
+		return fmt.Errorf("the holder %q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", holder)
+	}
+	return nil
+}
+
 // Validate says what, if anything, keeps the grant from being issued.
 func (g *Grant) Validate() error {
 	folders := slices.Concat(g.Read, g.Write)
+	if err := ValidateHolder(g.Holder); err != nil {
+		return err
+	}
 	switch {
-	case !holderPattern.MatchString(g.Holder):
-		return fmt.Errorf("the holder %q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", g.Holder)
+	case g.Epoch != 0:
+		return errors.New("a token gets its holder's epoch, so leave the epoch out")
 	case g.Session != "" && !ValidSession(g.Session):
 		return fmt.Errorf("the session must be at most %d bytes of UTF-8 without control characters", readgate.MaxNameBytes)
 	case g.Scope != "" && g.Scope != "session" && g.Scope != "commit":

@@ -80,7 +80,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
 	if adminSecret != "" {
-		s.first = &Grant{Holder: "admin", Admin: true, source: source{s, digestOf(adminSecret)}}
+		s.first = &Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(adminSecret)}}
 	}
 	s.cache.Store(&snapshot{})
 	return s

@@ -52,6 +52,7 @@ type table struct {
 	Entries []entry `json:"tokens,omitempty"`
 	// Retired has the hashes of first admin tokens that no node may honour again.
 	Retired [][]byte `json:"retired,omitempty"`
+	Epochs  epochs   `json:"epochs,omitzero"`
 }
 
 // A storedTable keeps the suspended tokens in a list of their own. Its key is
@@ -62,7 +63,7 @@ type storedTable struct {
 }
 
 func (t *table) encode() ([]byte, error) {
-	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired}}
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs}}
 	for _, e := range t.Entries {
 		list := &stored.Entries
 		if e.Suspended {
@@ -104,6 +105,7 @@ func decodeTable(doc readgate.Document) (*table, error) {
 type index struct {
 	grants             map[digest]*Grant // of the tokens that are not suspended
 	suspended, retired map[digest]bool
+	epochs             epochs
 }
 
 func indexOf(doc readgate.Document) (index, error) {
@@ -111,7 +113,7 @@ func indexOf(doc readgate.Document) (index, error) {
 	if err != nil {
 		return index{}, err
 	}
-	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}}
+	x := index{make(map[digest]*Grant, len(t.Entries)), map[digest]bool{}, map[digest]bool{}, t.Epochs}
 	for _, e := range t.Entries {
 		if e.Suspended {
 			x.suspended[digest(e.SHA256)] = true

@@ -23,7 +23,10 @@ import (
 // Issue makes a token for a valid grant. The secret cannot be had again.
 func (s *Store) Issue(ctx context.Context, grant Grant) (token Token, secret string, err error) {
 	e, secret := newEntry(grant)
-	if err := s.update(ctx, func(d *draft) error { return d.issue(e) }); err != nil {
+	if err := s.update(ctx, func(d *draft) error {
+		e.Epoch = d.Epochs.of(e.Holder)
+		return d.issue(e)
+	}); err != nil {
 		return Token{}, "", err
 	}
 	return e.Token, secret, nil

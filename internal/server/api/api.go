@@ -25,6 +25,7 @@ type Gateway interface {
 	gateway.DeliveryLog
 	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
 	Read(context.Context, gateway.ReadRequest) (readgate.Document, gateway.Receipt, error)
+	DropEpoch(context.Context, readgate.Epoch) error
 	Reset(context.Context, gateway.ResetRequest) (replayed bool, err error)
 	Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error

@@ -37,6 +37,9 @@ func (s *Server) mountAdmin() {
 	s.MountJSONWithin("DELETE /v1/admin/tokens/{id}", max(s.clock.Timeout, timing.RequestTimeout), s.revokeToken)
 	s.MountJSONWithin("POST /v1/admin/tokens/retire", max(s.clock.Timeout, timing.RequestTimeout), s.retireToken)
 	s.MountJSON("POST /v1/admin/tokens/resume", s.resumeTokens)
+	s.MountJSON("GET /v1/admin/epochs", s.listEpochs)
+	s.MountJSON("POST /v1/admin/epochs", s.beginEpoch)
+	s.MountJSONWithin("DELETE /v1/admin/epochs/{number}", max(s.clock.Timeout, timing.RequestTimeout), s.retireEpoch)
 	// Not /cmdline: the admin token may have been given as a flag.
 	s.admin.HandleFunc("/debug/pprof/", pprof.Index)
 	s.admin.HandleFunc("/debug/pprof/profile", pprof.Profile)

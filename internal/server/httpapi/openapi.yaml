@@ -416,6 +416,33 @@ paths:
       summary: Revoke a token.
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses: *done
+  /v1/admin/epochs:
+    get:
+      operationId: listEpochs
+      tags: *operators
+      summary: List the epochs that are in use, each with its number, holders and count of tokens.
+      responses:
+        "200": {description: The epochs., content: {application/json: {schema: {type: object, required: [epochs], properties: {epochs: {type: array, items: {type: object}}}}}}}
+        default: *refusal
+    post:
+      operationId: beginEpoch
+      tags: *operators
+      summary: Give holders that have no token yet an epoch of their own.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [holders], properties: {holders: {type: array, items: {type: string}}}}
+      responses:
+        "200": {description: The epoch., content: {application/json: {schema: {type: object, required: [number], properties: {number: {type: integer}}}}}}
+        default: *refusal
+  /v1/admin/epochs/{number}:
+    delete:
+      operationId: retireEpoch
+      tags: *operators
+      summary: End an epoch's tokens for ever and drop its tombstones, once its agents have stopped.
+      parameters: [{name: number, in: path, required: true, schema: {type: integer}}]
+      responses: *done
   /v1/admin/shard:
     get:
       operationId: peekAtShard
@@ -838,3 +865,4 @@ components:
             id: {type: string}
             issued: {type: string, format: date-time}
             suspended: {type: boolean}
+            epoch: {type: integer, description: "Its holder's, unless that is 0."}

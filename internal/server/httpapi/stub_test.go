@@ -299,3 +299,5 @@ func (*stub) HasParts() bool      { return false }
 func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) (readgate.Document, gateway.Receipt, error) {
 	panic("takes are tested on a real node")
 }
+
+func (*stub) DropEpoch(context.Context, readgate.Epoch) error { return nil }

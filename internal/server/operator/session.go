@@ -102,9 +102,13 @@ func sessionOf(r *http.Request, grant *access.Grant) (string, error) {
 		return "", api.Problemf(api.NoSession, "Name a session: as holder/name, if its agent uses a token.")
 	}
 	if grant.Admin {
-		return name, nil
+		return grant.FullName(name), nil
 	}
-	name = strings.TrimPrefix(name, grant.Qualify(""))
+	if rest, full := strings.CutPrefix(name, grant.Qualify("")); full {
+		name = rest
+	} else {
+		name = strings.TrimPrefix(name, grant.Holder+"/")
+	}
 	if grant.Session != "" && name != grant.Session {
 		return "", api.Problemf(api.Forbidden, "Your token is for the session %q alone: ask about that one.", grant.Session)
 	}

@@ -91,7 +91,7 @@ func (p place) install(m merge, made *run, holes []Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.store.hold([]File{made.file(s.partition)})
-	if s.closed || s.isRetired(sh.epoch) {
+	if s.closed || !slices.Contains(s.shelves, sh) {
 		s.release([]*run{made})
 		return
 	}

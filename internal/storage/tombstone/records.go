@@ -110,7 +110,7 @@ func (s *Store) Load(partition int, records []Record) (*Set, error) {
 		var k chunk
 		switch {
 		case i == 0 && len(record.Key) == 0 && wire.Unmarshal(record.Value, &set.manifest) == nil:
-		case i > 0 && len(record.Key) == 8 && wire.Unmarshal(record.Value, &k) == nil && !set.isRetired(k.epoch):
+		case i > 0 && len(record.Key) == 8 && wire.Unmarshal(record.Value, &k) == nil && !set.refusesKeys(k.epoch):
 			sh, number := set.shelf(k.epoch), binary.BigEndian.Uint64(record.Key)
 			sh.tail, sh.chunks, set.nextChunk = append(sh.tail, k.marks...), append(sh.chunks, number), number+1
 		default:

@@ -19,7 +19,7 @@ type Set struct {
 	mu sync.Mutex
 	manifest
 	closed bool
-	losses int // counts the times that it has gained holes
+	losses int // counts the times that it has gained holes, or dropped a shelf
 	saving
 }
 
@@ -39,11 +39,14 @@ func (s *Set) shelfFrom(epoch readgate.Epoch) (int, bool) {
 	return slices.BinarySearchFunc(s.shelves, epoch, func(sh *shelf, e readgate.Epoch) int { return cmp.Compare(sh.epoch, e) })
 }
 
-// shelf returns an epoch's shelf, which it makes if need be, or nil if the epoch is retired.
+// refusesKeys reports whether all of an epoch's keys count as used.
+func (s *Set) refusesKeys(epoch readgate.Epoch) bool { return epoch != 0 && s.isRetired(epoch) }
+
+// shelf returns an epoch's shelf, which it makes if need be, or nil if the epoch needs none.
 func (s *Set) shelf(epoch readgate.Epoch) *shelf {
 	i, found := s.shelfFrom(epoch)
 	if !found {
-		if s.isRetired(epoch) {
+		if s.refusesKeys(epoch) {
 			return nil
 		}
 		s.shelves = slices.Insert(s.shelves, i, &shelf{epoch: epoch})
@@ -61,12 +64,31 @@ func (s *Set) Add(id readgate.ID, kind Kind) {
 func (s *Set) AddMarks(epoch readgate.Epoch, marks ...Mark) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isRetired(epoch) {
+		marks = slices.DeleteFunc(slices.Clone(marks), func(m Mark) bool { return m.Kind() != UsedKey })
+	}
 	if sh := s.shelf(epoch); sh != nil {
 		sh.add(marks...)
 	}
 }
 
+// Retired returns the epochs that have been.
+func (s *Set) Retired() []readgate.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.retired)
+}
+
+// IsRetired reports whether an epoch has been.
+func (s *Set) IsRetired(epoch readgate.Epoch) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isRetired(epoch)
+}
+
 // Retire drops an epoch's marks. From then on each of its IDs has every mark.
+//
+// But epoch 0 has the operators' commands too, which need no session and go on. Its keys are marked one by one, as before.
 func (s *Set) Retire(epoch readgate.Epoch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -79,6 +101,7 @@ func (s *Set) Retire(epoch readgate.Epoch) {
 		s.forgetChunks(s.shelves[i])
 		s.release(s.shelves[i].runs)
 		s.shelves = slices.Delete(s.shelves, i, i+1)
+		s.losses++ // a hole that was reported is no more
 		s.noteHoles()
 	}
 }
@@ -98,11 +121,14 @@ func (s *Set) Probe(id readgate.ID) Probe {
 	p := Probe{set: s, marks: RangeOf(id)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i, found := s.shelfFrom(id.Epoch())
-	if !found {
-		if s.isRetired(id.Epoch()) {
+	epoch := id.Epoch()
+	if s.isRetired(epoch) {
+		if p.found = p.found.With(PrunedName); s.refusesKeys(epoch) {
 			p.found = allKinds
 		}
+	}
+	i, found := s.shelfFrom(epoch)
+	if !found {
 		return p
 	}
 	sh := s.shelves[i]

@@ -49,7 +49,7 @@ func (s *Set) Read(span Span) (Marks, error) {
 	var marks Marks
 	var runs []*run
 	s.mu.Lock()
-	lost := s.closed || s.isRetired(span.Epoch)
+	lost := s.closed || s.refusesKeys(span.Epoch)
 	if i, found := s.shelfFrom(span.Epoch); found {
 		sh := s.shelves[i]
 		marks, runs, lost = slices.Clone(sh.pending().within(span.Range)), sh.runs, lost || sh.hasHoleIn(span.Range)

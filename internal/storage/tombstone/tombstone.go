@@ -3,7 +3,7 @@
 //
 // A tombstone is a Mark: 62 bits of an ID, and a Kind. The invariants are:
 //
-//  1. A mark is never removed, unless its epoch is retired. Every ID of that epoch then has every mark.
+//  1. A mark is never removed, unless its epoch is retired. Every ID of that epoch then has every mark; but see Retire.
 //  2. A lookup that cannot read what it needs fails. It never says "absent".
 //  3. Two IDs may share a mark, so a mark may only ever cause a refusal. With n marks of a kind in a partition
 //     and an epoch, that happens to n in 2^62 new IDs. How the marks are filed makes no difference to it.

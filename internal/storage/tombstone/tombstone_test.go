@@ -360,6 +360,17 @@ func TestTheDiskIsLevelAcrossRetiredEpochs(t *testing.T) {
 	r.expect(used, kept...)
 	r.expect(allKinds, last[0], r.id(5))
 	r.expect(0, r.id(100))
+
+	r.Retire(0)
+	later := r.addSome(0, 1)
+	r.Add(r.id(0), UnlistedKeys)
+	r.settle()
+	r.Retire(0)
+	r.losePower()
+	r.expect(Kinds(0).With(PrunedName), kept...)
+	if r.expect(used.With(PrunedName), later...); r.store.Usage().Marks != 1 {
+		t.Fatalf("%+v is left of epoch 0", r.store.Usage())
+	}
 }
 
 func TestAnImportCanBeReadBack(t *testing.T) {

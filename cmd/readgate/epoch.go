@@ -1,0 +1,116 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/server/httpapi"
+)
+
+const epochsPath = "/v1/admin/epochs"
+
+func epochCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "epoch",
+		Short: "Free the disk that is kept for agents which have stopped",
+		Long: "Free the disk that is kept for agents which have stopped.\n\n" +
+			"A cluster remembers every session's name and every key for as long as their agents may come back.\n" +
+			"Each holder of tokens is in an epoch. Retiring that ends its tokens, and drops those memories.",
+	}
+	connect := clientFlags(cmd)
+	cmd.AddCommand(epochListCommand(connect), epochBeginCommand(connect), epochRetireCommand(connect))
+	return cmd
+}
+
+func epochListCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the epochs that are in use",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			var list httpapi.EpochList
+			if err := client.Call(cmd.Context(), http.MethodGet, epochsPath, nil, &list); err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(list)
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "EPOCH\tTOKENS\tHOLDERS")
+			for _, e := range list.Epochs {
+				if e.Common {
+					e.Holders = append(e.Holders, "(any other)")
+				}
+				fmt.Fprintf(table, "%d\t%d\t%s\n", e.Number, e.Tokens, strings.Join(e.Holders, ", "))
+			}
+			return table.Flush()
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func epochBeginCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   "begin HOLDER...",
+		Short: "Give new holders an epoch of their own, and print its number",
+		Long: "Give new holders an epoch of their own, and print its number.\n\n" +
+			"They can then be retired while other agents run. Do this before you issue their first token:\n" +
+			"an agent that has read under the same holder before would lose those reads.",
+		Example: "  readgate epoch begin planners-even\n  readgate token issue planners-even --read / --write plans/",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, holders []string) error {
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			epoch := httpapi.NewEpoch{Holders: holders}
+			if err := client.Call(cmd.Context(), http.MethodPost, epochsPath, epoch, &epoch); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), epoch.Number)
+			return err
+		},
+	}
+}
+
+func epochRetireCommand(connect func() (*admin.Client, error)) *cobra.Command {
+	var stopped bool
+	cmd := &cobra.Command{
+		Use:   "retire NUMBER --agents-have-stopped",
+		Short: "End an epoch's tokens for ever, and drop its tombstones",
+		Long: "End an epoch's tokens for ever, and drop its tombstones.\n\n" +
+			"Its holders move to a new epoch, in which all sessions are empty and all keys unused.\n" +
+			"So give the tokens that you issue them next only to agents that remember nothing.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !stopped {
+				return errors.New("this cannot be undone: stop the agents of the holders that readgate epoch list shows for it, and add --agents-have-stopped")
+			}
+			client, err := connect()
+			if err != nil {
+				return err
+			}
+			if err := client.Call(cmd.Context(), http.MethodDelete, epochsPath+"/"+url.PathEscape(args[0]), nil, nil); err != nil {
+				return err
+			}
+			cmd.PrintErrln("Retired. Every node refuses its tokens, and its tombstones will go within a minute.")
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&stopped, "agents-have-stopped", false, "your word that none of its agents will go on from what it remembers")
+	return cmd
+}

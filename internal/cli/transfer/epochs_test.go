@@ -1,0 +1,94 @@
+package transfer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"readgate"
+	"readgate/internal/node/nodetest"
+	"readgate/internal/server/access"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/operator"
+)
+
+const epochsPath = "/v1/admin/epochs"
+
+func (s *site) writer(holder string) string {
+	return s.issue(access.Grant{Holder: holder, Write: []string{""}})
+}
+
+func (s *site) revokeAll() {
+	for _, token := range decode[httpapi.TokenList](s.t, s.want("", "-", "GET", "/v1/admin/tokens", "")).Tokens {
+		s.want("", "-", "DELETE", "/v1/admin/tokens/"+token.ID, "")
+	}
+}
+
+func TestAHolderKeepsItsEpochUntilThatIsRetired(t *testing.T) {
+	const key = "Idempotency-Key: k"
+	s := newSite(t, nodetest.Options{})
+	s.want("", "-", "POST", epochsPath, `{"holders": ["team"]}`)
+	s.want("", "-", "POST", epochsPath, `{"holders": ["team"]}`) // a repeat
+	first, common := s.writer("team"), s.writer("others")
+	s.want(readgate.PreconditionFailed, "-", "POST", epochsPath, `{"holders": ["new", "others"]}`)
+	s.want(api.BadRequest, "-", "POST", epochsPath, `{"holders": ["a/b"]}`)
+	s.want(api.BadRequest, "-", "POST", "/v1/admin/tokens", `{"holder": "team", "reset": true, "epoch": 7}`)
+	s.want("", "a", "PUT", "plan", "1", first, key)
+	s.want("", "a", "GET", "plan", "", common)
+	s.want("", "a", "PUT", "plan", "2", common, key)
+
+	// A later token finds the same reads and keys, though the holder had none in between.
+	s.revokeAll()
+	second, launcher := s.writer("team"), s.issue(access.Grant{Holder: "team", Read: []string{""}, Reset: true})
+	common = s.writer("others")
+	s.want(readgate.StaleRead.Code(), "a", "PUT", "plan", "3", second)
+	s.want(readgate.KeyReused, "a", "PUT", "plan", "3", second, key)
+	for _, asker := range [][]string{nil, {launcher}} {
+		equal(t, "its reads", len(decode[operator.Session](t, s.want("", "-", "GET", "/v1/admin/session?name=team/a", "", asker...)).Reads), 1)
+	}
+	s.want("", "a", "DELETE", "/v1/session", "", launcher)
+	s.want("", "a", "GET", "plan", "", second)
+	s.want("", "a", "PUT", "plan", "3", second)
+
+	s.want(readgate.PreconditionFailed, "-", "DELETE", epochsPath+"/2", "")
+	s.want(readgate.PreconditionFailed, "-", "DELETE", epochsPath+"/1", "", s.issue(access.Grant{Holder: "team", Admin: true}))
+	s.want(api.Forbidden, "-", "DELETE", epochsPath+"/1", "", launcher)
+	for range 2 {
+		s.want("", "-", "DELETE", epochsPath+"/1", "")
+	}
+	s.want(api.Unauthorized, "a", "GET", "plan", "", second)
+	s.want(api.Unauthorized, "a", "DELETE", "/v1/session", "", launcher)
+	s.want(readgate.StaleRead.Code(), "a", "PUT", "plan", "4", common)
+	next := s.writer("team")
+	s.want(readgate.UnreadTarget.Code(), "a", "PUT", "plan", "4", next)
+	s.want("", "a", "PUT", "new", "4", next, key)
+	equal(t, "the epochs", fmt.Sprint(decode[httpapi.EpochList](t, s.want("", "-", "GET", epochsPath, "")).Epochs), "[{0 true [others] 1} {2 false [team] 1}]")
+}
+
+func TestEpochsOutliveARestore(t *testing.T) {
+	const key = "Idempotency-Key: k"
+	old := newSite(t, nodetest.Options{})
+	old.want("", "-", "POST", epochsPath, `{"holders": ["team"]}`)
+	team := old.writer("team")
+	old.want("", "a", "PUT", "plan", "1", team, key)
+	old.want("", "a", "PUT", "mine", "1", key) // the first admin token's session
+	old.want("", "-", "DELETE", epochsPath+"/0", "")
+	file, contents := old.backup()
+	equal(t, "the keys", contents.Keys, 1)
+
+	s := foundFor(t, file, nodetest.Options{})
+	must(t, s.restore(file))
+	s.want("", "-", "DELETE", operator.QuarantinePath, "")
+	s.want(readgate.KeyExpired, "a", "PUT", "plan", "1", s.writer("team"), key)
+	s.want("", "a", "PUT", "theirs", "1", s.writer("others"), key)
+	// No agent of epoch 0 can go on, but operators can.
+	for _, s := range []*site{old, s} {
+		s.want(readgate.SessionPruned, "b", "PUT", "more", "1")
+		s.want(readgate.SessionPruned, "a", "DELETE", "/v1/session", "")
+		first := s.want("", "-", "PUT", operator.ShardPath+"?name=note", "1", key)
+		if again := s.want("", "-", "PUT", operator.ShardPath+"?name=note", "1", key); again.body != first.body || !strings.Contains(first.body, "position") {
+			t.Errorf("an operator's key gave %s, and then %s", first.body, again.body)
+		}
+	}
+}

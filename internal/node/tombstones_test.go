@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/gateway"
+	"readgate/internal/node/nodetest"
+)
+
+const tombstonesDir = "/data/tombstones"
+
+// spendKeys marks a session's keys from "0" on as used, so many that they go into a file.
+func spendKeys(t *testing.T, g *gateway.Gateway, session string) {
+	t.Helper()
+	id, spent := readgate.SessionID(session), new(event.Spent)
+	for i := range 2000 {
+		spent.Keys = append(spent.Keys, readgate.KeyID(id, fmt.Sprint(i)).In(readgate.EpochOf(session)))
+	}
+	if err := g.Partitions.Spend(t.Context(), g.Directory.Map().PartitionOf(id), spent); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(30 * time.Second) // for checkpoints
+}
+
+func expectExpired(t *testing.T, g *gateway.Gateway, session string) {
+	t.Helper()
+	for i := 0; i < 2000; i += 100 {
+		_, err := g.Commit(t.Context(), gateway.CommitRequest{Session: session, Key: fmt.Sprint(i), Writes: []readgate.Write{{Shard: "plan"}}})
+		if refusal, ok := errors.AsType[*readgate.Refusal](err); !ok || refusal.Code != readgate.KeyExpired {
+			t.Fatalf("key %d got %v", i, err)
+		}
+	}
+}
+
+func TestANodeThatHasLostItsTombstonesAsksItsPeersAndFetchesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+		spendKeys(t, c.Nodes[0].Gateway(), "a")
+		if err := c.Disks[1].RemoveAll(tombstonesDir + "/" + namesIn(t, c, 1)[0]); err != nil {
+			t.Fatal(err)
+		}
+		expectExpired(t, c.Nodes[1].Gateway(), "a")
+		time.Sleep(30 * time.Second)
+		if u := c.Nodes[1].Tombstones(); u.Holes > 0 || u.Marks < 2000 || !c.Nodes[1].Ready() {
+			t.Fatalf("it has %+v", u)
+		}
+		expectExpired(t, c.Nodes[1].Gateway(), "a")
+	})
+}
+
+func namesIn(t *testing.T, c *nodetest.Cluster, node int) []string {
+	t.Helper()
+	names, err := c.Disks[node].List(tombstonesDir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return names
+}
+
+func TestRetiredEpochsLeaveNothingOnTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{})
+		g := c.Nodes[0].Gateway()
+		spendKeys(t, g, "a")
+		for epoch := readgate.Epoch(1); epoch <= 5; epoch++ {
+			session := readgate.Owner("team", epoch) + "/a"
+			spendKeys(t, g, session)
+			if files := namesIn(t, c, 0); len(files) != 2 {
+				t.Fatalf("in epoch %d it has the files %v", epoch, files)
+			}
+			if err := g.DropEpoch(t.Context(), epoch); err != nil {
+				t.Fatal(err)
+			}
+			expectExpired(t, g, session)
+		}
+		expectExpired(t, g, "a")
+	})
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// DropEpoch has every partition drop a retired epoch's tombstones, through the log.
+// Each of its sessions is pruned from then on, and no reset mends it.
+func (s *Store) DropEpoch(ctx context.Context, epoch readgate.Epoch) error {
+	var group errgroup.Group // so that they share rounds
+	for partition := range s.Directory.Map().Partitions {
+		group.Go(func() error { return s.Spend(ctx, partition, &event.Spent{Retired: []readgate.Epoch{epoch}}) })
+	}
+	return group.Wait()
+}
+
+// retire leaves the epoch's sessions and outcomes to their budgets.
+func (r *replica) retire(epoch readgate.Epoch) {
+	r.catchUpAll() // these events came first
+	r.tombstones.Retire(epoch)
+	r.dropRevivals(epoch)
+	r.changedNames++
+	for i := range r.sessions.items {
+		if s := r.sessions.items[i].value; s != nil {
+			s.standing = standing{}
+		}
+	}
+}
