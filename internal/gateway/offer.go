@@ -216,7 +216,7 @@ func (o *offering) version(ctx context.Context, shard readgate.ID, version readg
 func (o *offering) held(ctx context.Context, oldest *session.Counted) readgate.Document {
 	_, fetches := newestFetches(o.view.Reads, oldest.Name, oldest.Version)
 	settled, requestIDs := fetchesAmong(fetches, o.unheard)
-	//sim:plant diff-on-unsent-version false
+	//sim:plant diff-on-unsent-version insert settled = true
 	if !settled && requestIDs == nil {
 		return readgate.Document{}
 	}

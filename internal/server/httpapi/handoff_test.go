@@ -1,6 +1,10 @@
 package httpapi_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"readgate"
@@ -69,4 +73,35 @@ func TestHandoffsNeedTheLaunchersRightAndStayWithinAHolder(t *testing.T) {
 	}
 	s.do("POST", fork, from, launcher).ok()
 	equal(t, "reads", s.readsOf("kid", agent), 1)
+}
+
+func TestAForkPastItsLimitCanBeMadeInPieces(t *testing.T) {
+	nodes := serveNodes(t)
+	names := make([]string, 2100)
+	var readers sync.WaitGroup
+	for first := range 50 {
+		readers.Go(func() {
+			for i := first; i < len(names); i += 50 {
+				names[i] = fmt.Sprintf("%0500d", i)
+				nodes[0].do("HEAD", "/s/bob/v1/shards/"+names[i], "")
+			}
+		})
+	}
+	readers.Wait()
+	const fork = "/s/kid/v1/session/fork"
+	nodes[1].do("POST", fork, `{"from": "bob"}`).want(413, readgate.TooLarge)
+	for piece := range slices.Chunk(names, 2000) {
+		nodes[1].do("POST", fork, `{"from": "bob", "only": ["`+strings.Join(piece, `","`)+`"]}`).ok()
+	}
+	equal(t, "reads", nodes[2].readsOf("kid"), len(names))
+}
+
+func TestAMountHidesNeitherHandoffsNorParts(t *testing.T) {
+	mount, err := httpapi.ParseShardMount("/")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := serveNode(t, httpapi.Config{ShardMounts: []httpapi.ShardMount{mount}})
+	equal(t, "answer", s.do("POST", "/s/kid/v1/session/fork", `{"from": "bob"}`).ok().body, `{"copied":0}`+"\n")
+	s.do("GET", "/s/kid/v1/parts/plan?outline", "").want(400, api.BadRequest) // the cluster has no --parts
 }

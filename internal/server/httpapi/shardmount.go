@@ -25,7 +25,7 @@ type ShardMount struct {
 // command would take a shard's answer for its own success. operatorsPaths yield to a mount that names a host.
 // An entry covers itself and all beneath it.
 var (
-	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/takes", "/v1/diffs", "/v1/session", "/mcp", "/s", "/t"}
+	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/takes", "/v1/diffs", "/v1/parts", "/v1/session", "/mcp", "/s", "/t"}
 	commandsPaths  = []string{"/v1/admin", "/v1/cluster"}
 	operatorsPaths = []string{"/v1/openapi.json", "/healthz", "/readyz", "/routez", metricsPath, "/dashboard", "/debug"}
 )
