@@ -93,6 +93,7 @@ type Peer struct {
 	feeds      *feed.Source
 	committed  watermark.Mark // the log index applied here
 	silent     atomic.Pointer[[]cluster.NodeID]
+	lag        atomic.Bool // see ReplicasLag
 	voting     atomic.Bool
 	counted    atomic.Bool
 	waiting    atomic.Pointer[Waiting]

@@ -31,6 +31,9 @@ type controller struct {
 	// outheard is how long another member has heard more nodes. It leaves out a pause of this process.
 	outheard time.Duration
 
+	// lag is set while most replicas of some partition say that they lag.
+	lag bool
+
 	// These are for reviewDisk.
 	backloggedTicks int
 	yielding        bool
@@ -123,6 +126,7 @@ func (o *leaderState) tick() {
 	if o.ticks%reviewTicks != 0 {
 		return
 	}
+	o.lag = o.majorityLags()
 	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}
@@ -137,6 +141,31 @@ func (o *leaderState) tick() {
 		}
 	}
 }
+
+// majorityLags counts no node that is down or has yet to copy the partition: waiting would not help those.
+func (o *leaderState) majorityLags() bool {
+	lagging := map[cluster.NodeID]*cluster.Report{}
+	for id, r := range o.reports {
+		if r.Lags && time.Since(r.at) < timing.SilentAfter {
+			lagging[id] = r.Report
+		}
+	}
+	for i := 0; len(lagging) > 0 && i < len(o.current.Partitions); i++ {
+		replicas, behind := o.current.Partitions[i].Replicas, 0
+		for _, id := range replicas {
+			if r := lagging[id]; r != nil && r.Stored.Has(i) {
+				behind++
+			}
+		}
+		if 2*behind > len(replicas) {
+			return true
+		}
+	}
+	return false
+}
+
+// ReplicasLag reports whether the leader last said that most replicas of some partition are well behind the log.
+func (p *Peer) ReplicasLag() bool { return p.lag.Load() }
 
 // reconfigure takes one step to make Raft's members those of the map. It reports
 // whether the map should wait for that step.

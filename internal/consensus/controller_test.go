@@ -75,3 +75,26 @@ func TestTheLeaderOfAPairProposesNoJointSwap(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAMajorityThatIsUpAndHasThePartitionCountsAsLagging(t *testing.T) {
+	var stored cluster.PartitionSet
+	stored.Add(0)
+	lags := received{&cluster.Report{Lags: true, Stored: stored}, time.Now().Add(time.Hour)}
+	for name, c := range map[string]struct {
+		second received
+		want   bool
+	}{
+		"two lag":            {lags, true},
+		"the other keeps up": {received{&cluster.Report{Stored: stored}, lags.at}, false},
+		"it has gone silent": {received{lags.Report, time.Now().Add(-timing.SilentAfter)}, false},
+		"it has yet to copy": {received{&cluster.Report{Lags: true}, lags.at}, false},
+	} {
+		o := &leaderState{controller: controller{
+			current: &cluster.Map{Partitions: []cluster.Partition{{Replicas: []cluster.NodeID{0, 1, 2}}}},
+			reports: map[cluster.NodeID]received{1: lags, 2: c.second},
+		}}
+		if got := o.majorityLags(); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

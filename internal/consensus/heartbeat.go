@@ -148,7 +148,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 		e.member, e.follows = p.member.memberID, lead != 0 && lead.Node() != to.ID && p.logMoves()
 	}
 	if o := p.leaderState(); o != nil {
-		e.leads, e.silent = o.term, o.silentAsOfTick(to.ID)
+		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {
@@ -194,6 +194,7 @@ func (p *Peer) onHeartbeatReply(from string, e *heartbeatReply) {
 		// A deposed leader that wakes from a pause has heard from nobody.
 		if leader, _ := p.Directory.Leader(); leader.Term == e.leads {
 			p.silent.Store(&e.silent)
+			p.lag.Store(e.lag)
 		}
 	}
 	if e.asker == p.Self.Incarnation && e.From != p.Self.ID {

@@ -87,6 +87,7 @@ type heartbeatReply struct {
 	differs   bool // its log contradicts the asker's
 	serving   bool // it has a leader, and the cluster has formed
 	unbroken  bool // as in member
+	lag       bool // as in controller, if it leads
 }
 
 func (e *heartbeatReply) Fields(c *wire.Codec) {
@@ -109,6 +110,7 @@ func (e *heartbeatReply) Fields(c *wire.Codec) {
 	e.stamp.Fields(c)
 	wire.Optional(c, &e.cluster)
 	wire.Ints(c, &e.silent)
+	c.Bool(&e.lag)
 	c.Strings(&e.heardAt)
 	e.committed.Fields(c)
 	c.Bool(&e.differs)

@@ -84,6 +84,7 @@ func (c *commit) admit(ctx context.Context) error {
 	if err := b.pass.AwaitDebt(ctx, c.beforeWaiting); err != nil {
 		return err
 	}
+	c.awaitReplicas(ctx)
 	return b.pass.WorkWithReads(ctx, b.writes, func() {
 		c.beforeWaiting()
 		if b.writes > admission.SmallBytes { // its wait may outlast the replicas' memory of its arrival

@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 const (
@@ -18,6 +16,8 @@ const (
 	logBytesPerPosition = 512
 	// memoryPerEventByte is roughly what applying a byte of events allocates.
 	memoryPerEventByte = 4
+	// A checkpoint is overdue once the log has taken overdueRounds of memory since it was due.
+	overdueRounds = 1.0 / 8
 )
 
 // A round is where the log stood when a round of checkpoints began.
@@ -40,13 +40,18 @@ func (s *Store) roundsInMemory() float64 {
 	return float64(s.appliedBytes.Load()-s.round.Load().bytes) * memoryPerEventByte / float64(s.MemoryBytes/batchShare)
 }
 
-// awaitCheckpoints waits while they are so far behind that unsaved writes could take all of the store's
+// awaitCheckpoints lets overdue checkpoints go before the log. A follower that is behind would otherwise leave them one
+// turn for each stretch. While they are being flushed it waits only if unsaved writes could take all of the store's
 // memory, as on a disk that has stalled. The node then lags, and asks its peers. It reports whether ctx goes on.
 func (s *Store) awaitCheckpoints(ctx context.Context) bool {
-	for s.roundsInMemory() > batchShare && ctx.Err() == nil {
-		wait.For(ctx, reviewEvery)
+	for ctx.Err() == nil {
+		used, next := s.roundsInMemory(), float64(s.wakeKeepAt.Load())/wholeRound
+		if used <= batchShare && (next >= 1 || used <= next+overdueRounds) {
+			return true
+		}
+		s.bells.follow.awaitFor(ctx, reviewEvery)
 	}
-	return ctx.Err() == nil
+	return false
 }
 
 // keep checkpoints the replicas one at a time, evenly over a round, so that
@@ -60,6 +65,7 @@ func (s *Store) keep(ctx context.Context) {
 		// await waits until a fraction of the round is over, by the clock or by the log.
 		await := func(fraction float64) bool {
 			s.wakeKeepAt.Store(int64(fraction * wholeRound))
+			s.bells.follow.ring()
 			due := start.Add(time.Duration(fraction * float64(length)))
 			for time.Now().Before(due) && s.roundUsed() < s.wakeKeepAt.Load() {
 				// On a quiet node each wake-up takes several replicas, which then have little to save.

@@ -299,8 +299,10 @@ func (s *Store) share(budget int64) int64 {
 	return budget / max(1, held)
 }
 
-func (s *Store) lagging() bool {
-	return s.Directory.Stamp().Time-time.Duration(s.logTime.Load()) > timing.LagAllowed
+func (s *Store) lagging() bool { return s.lag() > timing.LagAllowed }
+
+func (s *Store) lag() time.Duration {
+	return s.Directory.Stamp().Time - time.Duration(s.logTime.Load())
 }
 
 // answersFor reports whether this node has an up-to-date replica of a partition.
@@ -326,7 +328,7 @@ func (s *Store) HoldsAll() bool {
 // present map, which is no earlier than the one whose epoch is in the report.
 func (s *Store) Holdings(report *cluster.Report) {
 	m := s.Directory.Map()
-	report.Full = s.stager.Full()
+	report.Full, report.Lags = s.stager.Full(), s.lag() > timing.LagAllowed/2
 	for _, r := range s.replicas() {
 		saved := r.saved.Load()
 		if saved == 0 {

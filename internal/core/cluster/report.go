@@ -40,6 +40,8 @@ type Report struct {
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
 	Stuck bool
+	// Lags is set if its replicas are well behind the log.
+	Lags bool
 	// Stalled is how long its disk has not answered, or 0 if that is not long.
 	Stalled time.Duration
 	// Hears is how many nodes it has just heard from, if it is a member.
@@ -61,6 +63,7 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Stalled)
 	c.Bool(&r.Full)
 	c.Bool(&r.Stuck)
+	c.Bool(&r.Lags)
 	wire.Ints(c, &r.Stranded)
 	wire.Int(c, &r.Hears)
 }

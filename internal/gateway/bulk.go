@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
+)
+
+// A node applies the log on one core. Small commits cost their gateways more than they cost that, but bulk commits
+// can outrun it, as long as the leader's own replicas keep up. The others would then fall behind without bound.
+const (
+	minBulkWrites = 16
+	// maxBulkWait slows a loader that waits for its answers, and leaves a commit time to be answered.
+	maxBulkWait = time.Second
+)
+
+// awaitReplicas holds a bulk commit back while most replicas of some partition lag.
+func (c *commit) awaitReplicas(ctx context.Context) {
+	if len(c.Writes) < minBulkWrites || !c.Partitions.Peer.ReplicasLag() {
+		return
+	}
+	c.bill.pass.Rest()
+	c.beforeWaiting()
+	c.barrier.Hold(c.CommitRequest.Session) // its wait may outlast the replicas' memory of its arrival
+	for began := time.Now(); c.Partitions.Peer.ReplicasLag() && time.Since(began) < maxBulkWait && ctx.Err() == nil; {
+		wait.For(ctx, timing.RaftTick)
+	}
+}
