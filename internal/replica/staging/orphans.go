@@ -34,12 +34,12 @@ func (o *Orphans) Suspect(id blob.ID) {
 func (o *Orphans) SuspectAll() { o.all.Store(true) }
 
 // Take returns some blobs that were born before a log time, leaving out for good those that are cleared.
-// It reports whether there are more.
-func (o *Orphans) Take(blobs *blob.Store, bornBefore time.Duration, cleared func(blob.ID) bool) (taken []blob.ID, more bool) {
+// It reports whether there are more. A walk through the store goes on only if mayWalk.
+func (o *Orphans) Take(blobs *blob.Store, bornBefore time.Duration, mayWalk bool, cleared func(blob.ID) bool) (taken []blob.ID, more bool) {
 	// They take turns, so that neither a long walk nor a long queue holds up the other.
 	for _, next := range []func() (blob.ID, bool){
 		func() (blob.ID, bool) { return o.nextQueued(bornBefore) },
-		func() (blob.ID, bool) { return o.nextStored(blobs) },
+		func() (blob.ID, bool) { return o.nextStored(blobs, mayWalk) },
 	} {
 		for looked, before := 0, len(taken); ; looked++ {
 			if looked == maxLooked || len(taken)-before == maxTaken {
@@ -71,9 +71,9 @@ func (o *Orphans) nextQueued(bornBefore time.Duration) (id blob.ID, ok bool) {
 	return id, ok
 }
 
-func (o *Orphans) nextStored(blobs *blob.Store) (id blob.ID, ok bool) {
+func (o *Orphans) nextStored(blobs *blob.Store, mayWalk bool) (id blob.ID, ok bool) {
 	for len(o.unchecked) == 0 {
-		if o.walked == 0 && !o.all.Swap(false) {
+		if !mayWalk || o.walked == 0 && !o.all.Swap(false) {
 			return id, false
 		}
 		o.unchecked, o.walked = blobs.List(o.walked)

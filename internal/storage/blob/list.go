@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// entriesPerLock bounds the time for which a listing holds up the store.
+// entriesPerLock bounds the time for which a listing or a group of writes holds up the store.
 const entriesPerLock = 256
 
 // A Cursor is a place among the blobs, in the order in which they lie on the disk. Zero is the start.

@@ -137,17 +137,27 @@ func (w *writer) append(group []*write) error {
 		return err
 	}
 
+	written := w.entries[first:]
+	for chunk := range slices.Chunk(group, entriesPerLock) {
+		w.publish(chunk, written)
+		written = written[len(chunk):]
+	}
+	return nil
+}
+
+// publish makes some synced writes visible, given their entries.
+func (w *writer) publish(writes []*write, entries []entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	seg := w.active
 	seg.fileBytes, seg.entries = max(seg.fileBytes, w.usedBytes), w.entries
-	for i, next := range group {
+	for i, next := range writes {
 		// A copy counts only if its original still stands, and a put only in place of none or an unreadable one.
 		if key := digestOf(next.id); !next.deleted && (w.blobs[key].location() == next.from || w.unreadable[key]) {
-			w.place(key, location{seg.number, w.entries[first+i].extent})
+			w.place(key, location{seg.number, entries[i].extent})
 		}
 		w.release(next)
 	}
-	return nil
 }
 
 // flush writes the buffer, up to a page boundary. The next write then cannot
