@@ -104,3 +104,21 @@ func TestMoreBodiesThanAReplicaListsAreCountedAndFetchedInBatches(t *testing.T) 
 		s.expectShards(shards, 1100)
 	})
 }
+
+func TestABodyThatIsLostWithItsNameIsFetchedAgain(t *testing.T) {
+	smallFiles := func(cfg *node.Config) { cfg.SegmentBytes = 1 }
+	play(t, nodetest.Options{Nodes: 3, Configure: smallFiles}, func(s *stage) {
+		_, damaged, _ := s.roles()
+		s.Run("agent put plan " + marked("body") + " => accepted v1 \n sleep 1s")
+		s.rot(damaged, "body")
+		names, err := s.Disks[damaged].List("/data/blobs")
+		s.must(err)
+		for _, name := range names {
+			if strings.HasSuffix(name, ".index") {
+				s.must(s.Disks[damaged].Remove("/data/blobs/" + name))
+			}
+		}
+		time.Sleep(20 * time.Second) // until the scrub begins
+		s.awaitRepair(damaged, "body")
+	})
+}
