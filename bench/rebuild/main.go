@@ -19,6 +19,7 @@ import (
 	"readgate/bench/internal/rig"
 	"readgate/internal/base/wait"
 	"readgate/internal/node"
+	"readgate/internal/replica"
 	"readgate/internal/verify/swarm"
 )
 
@@ -27,7 +28,7 @@ type bench struct {
 	shards, bytes          int
 	load                   float64
 	duration               time.Duration
-	cold                   bool
+	coldBodies             bool
 	steps                  []string
 	serverFlags, swarmArgs []string
 
@@ -44,7 +45,7 @@ func main() {
 	pflag.StringSliceVar(&b.steps, "steps", []string{"rebuild"}, "what to do then, in order: serve, restart, rebuild, or rebuild-idle")
 	pflag.Float64Var(&b.load, "load", 1, "the agents' load, as a multiple of the peak")
 	pflag.DurationVar(&b.duration, "duration", 30*time.Second, "how long they run in serve and in rebuild")
-	pflag.BoolVar(&b.cold, "cold", false, "keep dropping the nodes' bodies from the page cache")
+	pflag.BoolVar(&b.coldBodies, "cold-bodies", false, "keep dropping the nodes' bodies from the page cache")
 	pflag.StringArrayVar(&b.serverFlags, "server-flag", nil, "a `flag` for readgate up; may be repeated")
 	b.AddFlags(pflag.CommandLine)
 	pflag.Usage = func() {
@@ -70,6 +71,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if err := b.Build(ctx); err != nil {
 		return err
 	}
+	defer b.Close()
 	b.cluster, err = b.Start(ctx, "up", func(dir string) []string {
 		return slices.Concat(b.Up(b.Program, dir), []string{"--read-scope", "commit", "--memory", "5632MiB"}, b.serverFlags)
 	})
@@ -77,10 +79,10 @@ func (b *bench) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.cluster.Stop()
-	if b.cold {
+	if b.coldBodies {
 		evicting, stop := context.WithCancel(ctx)
 		defer stop()
-		go evictBodies(evicting, b.cluster.Dir)
+		go rig.KeepCold(evicting, b.cluster.Dir, "*", replica.BlobsDir, "*.segment")
 	}
 	for _, name := range slices.Concat([]string{"load"}, b.steps) {
 		log.Print(name)

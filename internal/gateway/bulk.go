@@ -21,6 +21,7 @@ func (c *commit) awaitReplicas(ctx context.Context) {
 	if len(c.Writes) < minBulkWrites || !c.Partitions.Peer.ReplicasLag() {
 		return
 	}
+	//sim:probe bulk commit held back
 	c.bill.pass.Rest()
 	c.beforeWaiting()
 	c.barrier.Hold(c.CommitRequest.Session) // its wait may outlast the replicas' memory of its arrival

@@ -122,10 +122,10 @@ func (r *Rig) age(ctx context.Context, c *Cluster) error {
 	return errors.Join(err, os.Remove(c.File()))
 }
 
-// keepCold drops the invented tombstones from the page cache, again and again, until ctx ends.
-func (p *past) keepCold(ctx context.Context) {
-	paths, _ := filepath.Glob(filepath.Join(p.dir, "*")) // the pattern is good
+// KeepCold drops the files that match a pattern from the page cache, again and again, until ctx ends.
+func KeepCold(ctx context.Context, pattern ...string) {
 	for more := true; more; more = wait.For(ctx, evictEvery) {
+		paths, _ := filepath.Glob(filepath.Join(pattern...)) // the pattern is good
 		for _, path := range paths {
 			if file, err := os.Open(path); err == nil {
 				_ = errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())

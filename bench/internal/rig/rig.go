@@ -141,7 +141,7 @@ func (r *Rig) startIn(ctx context.Context, name, dir string, argv []string) (*Cl
 	defer logFile.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	if r.Cold && r.past != nil {
-		go r.past.keepCold(ctx)
+		go KeepCold(ctx, r.past.dir, "*")
 	}
 	cmd, began := Pinned(ctx, r.ServerCPUs, argv...), time.Now()
 	cmd.Stdout, cmd.Stderr = logFile, logFile

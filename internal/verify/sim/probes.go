@@ -40,6 +40,7 @@ var probes = []string{
 	"body loaded after a start",
 	"partition copied",
 	"replica behind the cut",
+	"bulk commit held back",
 	"blob repaired",
 	"missing blob left off the list",
 	"blob swept",

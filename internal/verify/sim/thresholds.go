@@ -39,4 +39,7 @@ var thresholdEdits = []edit{
 	{replicaPackage, "recordsPerLock = 256", "recordsPerLock = 2"},
 	{recoveryPackage, "copyPageBytes = 256 << 10", "copyPageBytes = 4 << 10"},
 	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
+
+	// Any commit waits for replicas that lag.
+	{"readgate/internal/gateway", "minBulkWrites = 16", "minBulkWrites = 1"},
 }
