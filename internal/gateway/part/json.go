@@ -21,7 +21,7 @@ func (t *Text) readJSON(read func(*jsontext.Decoder)) bool {
 	if t.notJSON {
 		return false
 	}
-	// It reads the buffer in place. Looking for repeated keys takes a third of its time.
+	// It reads the buffer in place, and need not look for repeated keys again.
 	d := jsontext.NewDecoder(bytes.NewBuffer(t.content[t.start:]), jsontext.AllowDuplicateNames(t.isJSON))
 	read(d)
 	whole := d.InputOffset() > 0 && d.StackDepth() == 0

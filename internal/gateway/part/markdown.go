@@ -58,7 +58,9 @@ func (t *Text) parse() bool {
 	if t.parsed || bytes.Count(t.content, []byte("\n")) > MaxMarkdownLines {
 		return t.parsed
 	}
-	t.headings, t.parsed = headingsOf(slices.Clip(t.content[t.start:])), true
+	source := t.content[t.start:]
+	skipped := len(frontMatter.Find(source[:min(len(source), maxFrontMatterBytes)]))
+	t.headings, t.parsed = headingsOf(source, skipped, minStretchBytes), true
 	return true
 }
 
@@ -66,8 +68,6 @@ func (t *Text) parse() bool {
 var frontMatter = regexp.MustCompile(`\A---[ \t]*\r?\n[\w-]+:(?s:.*?)\n---[ \t]*(\r?\n|\z)`)
 
 func parseHeadings(source []byte) (headings []heading) {
-	skipped := len(frontMatter.Find(source[:min(len(source), maxFrontMatterBytes)]))
-	source = source[skipped:]
 	for n := blocks.Parse(text.NewReader(source)).FirstChild(); n != nil; n = n.NextSibling() {
 		h, ok := n.(*ast.Heading)
 		if !ok {
@@ -78,7 +78,7 @@ func parseHeadings(source []byte) (headings []heading) {
 			line := h.Lines().At(i)
 			at, lines[i] = min(at, line.Start), strings.TrimSpace(string(source[line.Start:line.Stop]))
 		}
-		headings = append(headings, heading{h.Level, strings.Join(lines, " "), skipped + bytes.LastIndexByte(source[:at], '\n') + 1})
+		headings = append(headings, heading{h.Level, strings.Join(lines, " "), bytes.LastIndexByte(source[:at], '\n') + 1})
 	}
 	return headings
 }

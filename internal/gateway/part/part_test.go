@@ -136,7 +136,11 @@ func BenchmarkAsk(b *testing.B) {
 	line := "- [ ] T1234 write the part of the plan that concerns this team\n"
 	for _, size := range []int{4 << 10, 64 << 10, 4 << 20} {
 		fill := func(unit string) string { return strings.Repeat(unit, size/len(unit)) }
-		markdown := fill("## Other\n"+strings.Repeat(line, 15)) + "## Mine\ntext\n"
+		var sections []byte // which differ, or their headings would be kept
+		for n := 0; len(sections) < size; n++ {
+			sections = fmt.Appendf(sections, "## Other %d\n%s", n, strings.Repeat(line, 15))
+		}
+		markdown := string(sections) + "## Mine\ntext\n"
 		for _, c := range [][3]string{
 			{"kept", "section=Mine", markdown},
 			{"lists", "section=Mine", markdown},
