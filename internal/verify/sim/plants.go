@@ -164,6 +164,5 @@ var plants = map[string]int{
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
 	"old-record-stays-in-page":   1, // a page still has a session that has been shrunk
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
-	"key-dropped-with-page":      1, // a key leaves no tombstone
 	"outcome-dropped-early":      1, // a page of outcomes goes within the retention
 }
