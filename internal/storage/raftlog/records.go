@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -27,11 +26,11 @@ type records struct {
 	lock  io.Closer
 
 	// Whoever appends owns these.
-	kept        []kept // oldest first
-	last        uint64
-	snapshot    uint64 // the record that has it
-	highWater   highWater
-	buf, packed []byte
+	kept      []kept // oldest first
+	last      uint64
+	snapshot  uint64 // the record that has it
+	highWater highWater
+	buf       []byte
 }
 
 // kept is a record, and the highest index of an entry in it.
@@ -85,31 +84,10 @@ func (r *records) close() error {
 	return errors.Join(r.blobs.Close(), r.highWater.file.Close(), r.lock.Close())
 }
 
-// packedMark begins a record that is compressed with S2. It begins no pb.Message, which is what records were before format 7.
-const packedMark = 0
-
-// pack returns a record's encoding, which is good until the next call.
-func (r *records) pack(record *pb.Message) (_ []byte, err error) {
-	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
-		return nil, err
-	}
-	r.packed = append(slices.Grow(r.packed[:0], 1+s2.MaxEncodedLen(len(r.buf))), packedMark)
-	return r.packed[:1+len(s2.Encode(r.packed[1:cap(r.packed)], r.buf))], nil
-}
-
-func unpack(encoded []byte, record *pb.Message) (err error) {
-	if len(encoded) > 0 && encoded[0] == packedMark {
-		if encoded, err = s2.Decode(nil, encoded[1:]); err != nil {
-			return err
-		}
-	}
-	return proto.Unmarshal(encoded, record)
-}
-
 func readRecord(blobs *blob.Store, number uint64) (*pb.Message, error) {
 	record := new(pb.Message)
 	encoded, err := blobs.Get(recordID(number))
-	if errors.Is(err, blob.ErrNotFound) || err == nil && unpack(encoded, record) != nil {
+	if errors.Is(err, blob.ErrNotFound) || err == nil && proto.Unmarshal(encoded, record) != nil {
 		err = pebbledb.Damaged(fmt.Errorf("the log lacks record %d", number))
 	}
 	return record, err
@@ -179,12 +157,11 @@ const deletesPerAppend = 1024
 // if no entry is left, since no append may follow. The log then ends at lastIndex.
 func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, err error) {
 	noteHighWaterSynced(record)
-	packed, err := r.pack(record)
-	if err != nil {
+	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
 		return 0, err
 	}
 	durable := make(chan error, 1)
-	r.blobs.Put(recordID(r.last+1), packed, func(err error) { durable <- err })
+	r.blobs.Put(recordID(r.last+1), r.buf, func(err error) { durable <- err })
 	if err := <-durable; err != nil {
 		return 0, err
 	}
