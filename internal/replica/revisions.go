@@ -32,10 +32,7 @@ const (
 
 // addRevision stores the revision that a chain has been extended by.
 func (r *replica) addRevision(shard readgate.ID, ch *chain, version readgate.Position, encoded []byte) {
-	// This is a bound on what the log as the store of deltas could save. A delta that leaves memory is lost.
-	if len(ch.links) == 1 {
-		r.pages.revisions.Add(shard, version, encoded)
-	}
+	r.pages.revisions.Add(shard, version, encoded)
 	ch.recordBytes += recordBytes(len(encoded))
 	r.at.revisionBytes += recordBytes(len(encoded))
 }
