@@ -11,12 +11,12 @@
 //
 // This package has all that needs a replica's lock:
 //
-//	its state     replica.go, keys.go, sessions.go, parts.go, names.go
+//	its state     replica.go, keys.go, pages.go, sessions.go, records.go, revisions.go, parts.go, names.go
 //	what has gone tombstones.go, revive.go, usedkeys.go, spent.go, epochs.go, mend.go, migrate.go
 //	applying      apply.go, progress.go, backlog.go, catchup.go, checkpoint.go, bodies.go
 //	answering     ask.go, view.go, shards.go, pasts.go, listing.go, snapshot.go
 //	placing       copy.go, spool.go, missing.go, repair.go, rebuild.go, scrub.go
-//	collecting    collect.go, prune.go, sweep.go
+//	collecting    collect.go, prune.go, cutoff.go, trim.go, sweep.go
 //
 // What only talks to other nodes is apart. Package route chooses whom to ask, package
 // staging moves blobs, and package recovery copies a checkpoint.
@@ -25,13 +25,13 @@ package replica
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -153,14 +153,19 @@ func databaseOptions(memoryBytes int64) *pebble.Options {
 	// The emptiest are rewritten only if over half of all these files is garbage.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: int(min(maxPageBytes/4, 1+memoryBytes>>10)), MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 0.5,
+			Enabled: true, MinimumSize: int(min(maxPageBytes/4, 1+memoryBytes>>10)), TargetGarbageRatio: 0.5,
+			// Pages that stay for this many flushes, or five hours, are joined in larger files. A quiet node would have millions.
+			MaxBlobReferenceDepth: int(min(2048, 1+memoryBytes>>14)),
 		}
 	}
-	// Pruning's scans take a third as long as with Pebble's blocks of 4 KiB, and a lookup no longer.
+	// A scan takes a third as long as with Pebble's blocks of 4 KiB, and a lookup no longer.
 	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize = bloom.FilterPolicy(10), 16<<10
 	// Tables are small while the database is, and large enough later for all to stay open.
 	copy(options.TargetFileSizes[:], []int64{8 << 20, 8 << 20, 32 << 20, 128 << 20, 256 << 20, 256 << 20, 256 << 20})
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Pages shrink by a quarter. Tables have mostly hashes, and are read more often.
+	compression := *block.NoCompression
+	compression.Name, compression.ValueBlocks = "Values", block.FastestCompression.ValueBlocks
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.UniformDBCompressionSettings(&compression) })
 	return options
 }
 

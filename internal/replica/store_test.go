@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
 )
 
 func TestNoTableReachesFromOneSpanOfPartitionsIntoAnother(t *testing.T) {
@@ -31,4 +35,22 @@ func TestNoTableReachesFromOneSpanOfPartitionsIntoAnother(t *testing.T) {
 	check(2)
 	s.must(s.db.Compact(t.Context(), []byte{0}, []byte{0xff, 0xff}, false))
 	check(1)
+}
+
+func TestPagesThatStayAreJoinedInFewFiles(t *testing.T) {
+	const flushes = 120
+	s := &script{newStoreOf(t, 1, Budgets{MemoryBytes: 16 << 20, DatabaseBytes: 128 << 10, SessionBytes: 1 << 30}), event.Header{MaxReads: 100}, nil}
+	defer func() { s.must(s.Close()) }()
+	for i := range flushes {
+		s.next(event.KindRead, readgate.SessionID(fmt.Sprint(i)), readOf(strings.Repeat("a", 200), 1))
+		s.save()
+		s.flush()
+	}
+	if s.db.Metrics().BlobFiles.LiveCount == 0 {
+		t.Fatal("the pages are in the tables")
+	}
+	s.must(s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	if files := s.db.Metrics().BlobFiles.LiveCount; files > 10 || len(s.view(readgate.SessionID("0"), false).Reads) != 1 {
+		t.Errorf("there are %d files", files)
+	}
 }
