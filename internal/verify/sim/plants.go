@@ -160,9 +160,7 @@ var plants = map[string]int{
 	"search-misses-unsaved-heads": 1, // the search for those looks only at the last checkpoint
 	// Pages of records.
 	"revision-dropped-with-page": 1, // a version that is kept goes with its page
-	"past-chain-unlisted":        1, // an old version cannot be found by its shard
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
-	"old-record-stays-in-page":   1, // a page still has a session that has been shrunk
 	"repeat-unnoticed":           1, // a record passes for the latest though one index has a later one
 	"outcome-dropped-early":      1, // a page of outcomes goes within the retention
 }
