@@ -25,14 +25,20 @@ const (
 func charge(ctx context.Context, cost int) error { return admission.From(ctx).Work(ctx, cost, nil) }
 
 // content returns a version of a shard for an answer. A large one is loaded only once the
-// request has been given the memory for it.
-func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position) (content.Document, error) {
-	doc, err := g.cache.Version(ctx, shard, version, admission.SmallBytes)
+// request has been given the memory for it. It takes over held, which is any version.
+func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readgate.Position, held content.Document) (content.Document, error) {
+	defer held.Release()
+	doc, err := g.cache.VersionFrom(ctx, shard, version, admission.SmallBytes, &held)
 	if err != nil || doc.Small() {
 		return doc, err
 	}
 	bytes, cached := doc.Bytes(), !doc.Withheld()
-	doc.Release()
+	if cached {
+		held.Replace(doc)
+	}
+	if !held.CheapToKeep() { // it is not to take memory during a wait
+		held.Replace(content.Document{})
+	}
 	if err := admission.From(ctx).Hold(ctx, bytes, nil); err != nil {
 		return content.Document{}, err
 	}
@@ -41,7 +47,7 @@ func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readga
 			return content.Document{}, err
 		}
 	}
-	return g.cache.Version(ctx, shard, version, content.AnySize)
+	return g.cache.VersionFrom(ctx, shard, version, content.AnySize, &held)
 }
 
 // chargeForWhole charges for large content that is to be encoded or compared.

@@ -94,7 +94,7 @@ func (g *Gateway) peek(ctx context.Context, shard readgate.ID, version readgate.
 			return content.Document{}, replica.ErrGone
 		}
 	}
-	return g.content(ctx, shard, version)
+	return g.content(ctx, shard, version, content.Document{})
 }
 
 // History returns the versions of a shard that are kept, newest first.

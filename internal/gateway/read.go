@@ -174,8 +174,9 @@ func (r *Reading) run(ctx context.Context) (err error) {
 	}
 	for !r.atHand() {
 		if r.resolveDoubt(ctx); r.placed() {
-			r.Release() // it is not to be kept in memory during a wait
-			r.doc, err = r.g.content(ctx, r.shard, r.result.Version)
+			held := r.doc
+			r.doc = content.Document{}
+			r.doc, err = r.g.content(ctx, r.shard, r.result.Version, held)
 			if !errors.Is(err, replica.ErrGone) {
 				r.err, r.charged = err, true
 				continue
@@ -310,7 +311,7 @@ func (r *Reading) guessAnywhere(ctx context.Context, atLeast readgate.Position) 
 	if h, ok := r.guessHere(atLeast); ok {
 		return h, nil
 	}
-	doc, err := r.g.cache.Load(ctx, replica.ContentRequest{Shard: r.shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes})
+	doc, err := r.g.cache.Load(ctx, replica.ContentRequest{Shard: r.shard, AtLeast: atLeast, MaxBytes: admission.SmallBytes}, &r.doc)
 	r.doc.Replace(doc)
 	return doc.Head(), err
 }

@@ -3,10 +3,12 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"readgate"
+	"readgate/internal/gateway"
 )
 
 // essay differs between shards in every line, and between editions only at its end.
@@ -55,6 +57,37 @@ func TestContentOutlivesTheBuffersOfOtherRequests(t *testing.T) {
 				if !bytes.Equal(content, essay(i, edition)) {
 					s.t.Errorf("edition %d of doc%d is not what was written", edition, i)
 				}
+			}
+		}
+	})
+}
+
+func TestAReadGetsItsOwnVersionThoughTheArenaMovesOn(t *testing.T) {
+	playOn(t, []int{3}, nil, func(s *stage) {
+		for _, size := range []int{5000, 200_000} {
+			g, want := s.Nodes[0].Gateway(), strings.Repeat("x", size)
+			write := func(w readgate.Write) {
+				w.Shard = "log"
+				_, err := g.Commit(s.t.Context(), gateway.CommitRequest{Session: readgate.SystemSession("test"), Forced: true, Writes: []readgate.Write{w}})
+				s.must(err)
+				time.Sleep(time.Second)
+			}
+			write(readgate.Write{Content: []byte(want)})
+			var round gateway.Round
+			var reading gateway.Reading
+			s.must(g.BeginRead(s.t.Context(), &round, &reading, gateway.ReadRequest{Session: "reader", Shard: "log", Head: true}))
+			write(readgate.Write{Kind: readgate.Append, Content: []byte(" before")})
+			round.Submit(s.t.Context(), true)
+			write(readgate.Write{Kind: readgate.Append, Content: []byte(" after")})
+			doc, err := g.FinishRead(s.t.Context(), &reading)
+			write(readgate.Write{Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "before", New: "since"}}})
+			if err != nil || string(doc.Content) != want+" before" {
+				s.t.Errorf("a read of %d bytes got %d, and %v", size, len(doc.Content), err)
+			}
+			reading.Release()
+			write(readgate.Write{Kind: readgate.Delete})
+			if bodies := s.Nodes[0].Bodies(); bodies.PinnedBytes() > 0 || bodies.Bytes() >= int64(size) {
+				s.t.Errorf("the arena still has %d bytes, and readers hold %d", bodies.Bytes(), bodies.PinnedBytes())
 			}
 		}
 	})

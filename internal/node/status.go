@@ -59,6 +59,9 @@ type Usage struct {
 	SessionBytes  int64             `json:"session_bytes"`
 	HistoryBytes  int64             `json:"history_bytes"`
 	MissingBlobs  int               `json:"missing_blobs"`
+	// CachedBytes is the memory that shards' content takes, and CacheLimitBytes the most that it may now.
+	CachedBytes     int64 `json:"cached_bytes"`
+	CacheLimitBytes int64 `json:"cache_limit_bytes"`
 }
 
 // Status returns what the node knows now, without asking any other.
@@ -66,7 +69,7 @@ func (n *Node) Status() Status {
 	u := n.store.Usage()
 	s := Status{
 		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
-		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs},
+		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes()},
 	}
 	if leader, alive := n.directory.Leader(); alive {
 		s.Leader, s.Term = leader.Node, leader.Term

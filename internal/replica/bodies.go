@@ -17,7 +17,6 @@ import (
 	"readgate/internal/storage/arena"
 	"readgate/internal/storage/blob"
 	"readgate/internal/storage/delta"
-	"readgate/internal/storage/pebbledb"
 )
 
 // Describe returns the version that a revision made, without its content.
@@ -42,7 +41,7 @@ func (s *Store) followBody(e *event.Event) {
 		s.Bodies.Advance(e.Owner, rev.base, rev.data, next)
 		return
 	}
-	if rev.form != event.Staged {
+	if rev.form == event.Inline {
 		next.Content = rev.data
 		s.Bodies.Put(e.Owner, next, s.urgency(e.Owner))
 	} else if o, ok := s.unnamed.take(rev.blob); ok {
@@ -53,7 +52,7 @@ func (s *Store) followBody(e *event.Event) {
 		}
 		o.Release()
 	}
-	s.Bodies.Drop(e.Owner, e.Position) // an earlier chain is of no use
+	s.Bodies.Drop(e.Owner, e.Position) // an earlier chain is of no use, and a deleted shard should take no room
 }
 
 func (s *Store) urgency(shard readgate.ID) arena.Urgency { return arena.Urgency(s.Bodies.InUse(shard)) }
@@ -160,8 +159,8 @@ const (
 	// Filling rests for fillRest times as long as it has worked, after each fillStep of bytes.
 	fillRest = 3
 	fillStep = 4 << 20
-	// fillShards is how many shards are listed at a time.
-	fillShards = 256
+	// fillSeekBytes is what a shard counts for besides its size.
+	fillSeekBytes = 4 << 10
 )
 
 // fillBodies loads the shards that the node had at its start into the arena, for as long as that has room to spare.
@@ -169,34 +168,27 @@ const (
 func (s *Store) fillBodies(ctx context.Context) {
 	began, bytes := time.Now(), 0
 	for _, r := range s.replicas() {
-		for shards := r.shardsAfter(nil); len(shards) > 0; shards = r.shardsAfter(shards[len(shards)-1][:]) {
-			for _, shard := range shards {
-				size, full := s.fillBody(r, shard)
-				if full || ctx.Err() != nil {
-					return
-				}
-				if bytes += size + 4<<10; bytes >= fillStep {
-					wait.For(ctx, fillRest*time.Since(began))
-					began, bytes = time.Now(), 0
-				}
+		for _, shard := range r.loadedShards() {
+			size, full := s.fillBody(r, shard)
+			if full || ctx.Err() != nil {
+				return
+			}
+			if bytes += size + fillSeekBytes; bytes >= fillStep {
+				wait.For(ctx, fillRest*time.Since(began))
+				began, bytes = time.Now(), 0
 			}
 		}
 	}
 }
 
-// shardsAfter lists the next few shards that the replica has saved.
-func (r *replica) shardsAfter(last []byte) (shards []readgate.ID) {
-	if r.with(func() { r.readers.Add(1) }) != nil {
-		return nil
-	}
-	defer r.readers.Done()
-	lower := r.key(heads)
-	if last != nil {
-		lower = append(r.key(heads, last...), 0)
-	}
-	_ = pebbledb.Scan(r.store.db, lower, r.key(heads+1), func(key, _ []byte) bool { // whoever needs a head will meet the same error
-		shards = append(shards, readgate.ID(key[2:]))
-		return len(shards) < fillShards
+// loadedShards lists the shards whose heads are in memory. Loading the others would take them over their budget.
+func (r *replica) loadedShards() (shards []readgate.ID) {
+	_ = r.with(func() { // if it has gone, so has the need
+		for i := range r.heads.items {
+			if h := &r.heads.items[i]; h.value.exists {
+				shards = append(shards, h.id)
+			}
+		}
 	})
 	return shards
 }

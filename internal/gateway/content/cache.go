@@ -45,30 +45,44 @@ func (c *Cache) Confirm(shard readgate.ID, version, at readgate.Position) {
 // Version returns a given version of a shard, or replica.ErrGone. Its content is withheld
 // if more than maxBytes would have to be loaded for it.
 func (c *Cache) Version(ctx context.Context, shard readgate.ID, version readgate.Position, maxBytes int) (Document, error) {
-	if doc, ok := c.VersionHere(shard, version, maxBytes, nil); ok {
+	return c.VersionFrom(ctx, shard, version, maxBytes, new(Document))
+}
+
+// VersionFrom is Version for a request that holds some version already. The arena follows
+// the log, so on a busy shard it has passed the one wanted, and only that can be built on.
+func (c *Cache) VersionFrom(ctx context.Context, shard readgate.ID, version readgate.Position, maxBytes int, held *Document) (Document, error) {
+	if doc, ok := c.VersionHere(shard, version, maxBytes, held); ok {
 		return doc, nil
 	}
-	return c.loadOnce(ctx, replica.ContentRequest{Shard: shard, Want: version, MaxBytes: maxBytes})
+	return c.loadOnce(ctx, replica.ContentRequest{Shard: shard, Want: version, MaxBytes: maxBytes}, held)
+}
+
+// nearest returns the cached or the held version, whichever is the later that does not follow some version.
+func (c *Cache) nearest(shard readgate.ID, version readgate.Position, held *Document) Document {
+	doc := c.Cached(shard)
+	if doc.Version > version {
+		doc.Replace(Document{})
+	}
+	if doc.Version < held.Version && held.Version <= version && !held.Withheld() {
+		doc.Replace(held.share())
+	}
+	return doc
 }
 
 // rooms are the memory in which a local version's parts are read. Each grows to admission.SmallBytes.
 var rooms = sync.Pool{New: func() any { return new(replica.Room) }}
 
-// VersionHere is Version without another node or the disk, and reports whether that was enough. It loads only
-// small content, since requests for the same large content should share one load. held is some version, or nil.
+// VersionHere is VersionFrom without another node or the disk, and reports whether that was enough. It loads only
+// small content, since requests for the same large content should share one load.
 func (c *Cache) VersionHere(shard readgate.ID, version readgate.Position, maxBytes int, held *Document) (_ Document, ok bool) {
 	if version == 0 {
 		return Document{}, true
 	}
-	cached := c.Cached(shard)
-	if cached.Version == version {
-		return cached, true
+	have := c.nearest(shard, version, held)
+	if have.Version == version {
+		return have, true
 	}
-	defer cached.Release()
-	have := &cached
-	if cached.Version > version && held != nil && !held.Withheld() { // the log has moved on since the request's round
-		have = held
-	}
+	defer have.Release()
 	room := rooms.Get().(*replica.Room)
 	defer rooms.Put(room)
 	limit := cmp.Or(maxBytes, math.MaxInt)
@@ -78,13 +92,13 @@ func (c *Cache) VersionHere(shard readgate.ID, version readgate.Position, maxByt
 	if err != nil || parts.WithheldBytes > 0 && parts.WithheldBytes <= limit {
 		return Document{}, false
 	}
-	doc, err := c.build(shard, have, parts) // a load will meet the same error
+	doc, err := c.build(shard, &have, parts) // a load will meet the same error
 	return doc, err == nil
 }
 
-// Load asks a replica for what it takes to make a version from the one that is cached, if any, and builds it.
-func (c *Cache) Load(ctx context.Context, request replica.ContentRequest) (Document, error) {
-	have := c.Cached(request.Shard)
+// Load asks a replica for what it takes to make a version from the one that is cached or held, and builds it.
+func (c *Cache) Load(ctx context.Context, request replica.ContentRequest, held *Document) (Document, error) {
+	have := c.nearest(request.Shard, cmp.Or(request.Want, replica.Unknown), held)
 	defer have.Release()
 	request.Have = have.Version
 	parts, err := c.partitions.Content(ctx, request)

@@ -24,7 +24,7 @@ type load struct {
 }
 
 // loadOnce is Load, for as long as any request wants the result.
-func (c *Cache) loadOnce(ctx context.Context, request replica.ContentRequest) (Document, error) {
+func (c *Cache) loadOnce(ctx context.Context, request replica.ContentRequest, held *Document) (Document, error) {
 	wait.Before(ctx)
 	ls := &c.loads
 	ls.mu.Lock()
@@ -33,8 +33,10 @@ func (c *Cache) loadOnce(ctx context.Context, request replica.ContentRequest) (D
 		wanted, giveUp := context.WithCancel(context.Background()) // a request's own may be reused once it is over
 		l = &load{users: 1, giveUp: giveUp, done: make(chan struct{})}
 		ls.running[request] = l
+		from := held.share()
 		go func() {
-			l.doc, l.err = c.Load(wanted, request)
+			l.doc, l.err = c.Load(wanted, request, &from)
+			from.Release()
 			close(l.done)
 			ls.leave(request, l)
 		}()

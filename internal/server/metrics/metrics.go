@@ -161,6 +161,8 @@ func (s scrape) holdings(status *node.Status) {
 	s.gauge("held_partitions", "Partitions that this node holds.", int64(u.Partitions))
 	s.gauge("applied_position", "The position up to which they have applied the log.", int64(u.Applied))
 	s.gauge("missing_bodies", "Bodies that they should have and are still fetching.", int64(u.MissingBlobs))
+	s.gauge("cached_bytes", "Memory that shards' content takes.", u.CachedBytes)
+	s.gauge("cache_limit_bytes", "The most that it may take now, within --memory.", u.CacheLimitBytes)
 	s.gauge("log_bytes", "Size of the log that this node keeps.", u.LogBytes)
 	s.gauge("database_bytes", "Size of the partitions' database.", u.DatabaseBytes)
 	s.gauge("blob_bytes", "Size of the files of bodies.", u.BlobBytes)

@@ -68,10 +68,14 @@ func (b *Body) Share() Body {
 // maxPinnedShare is the part of the arena, as a divisor, that clients may hold up.
 const maxPinnedShare = 4
 
-// Lend prepares the body for a client, which may keep it for as long as it likes. If readers
-// hold much of the arena already, it moves the content to Go's heap.
+// CheapToKeep reports whether the body is in the arena, and readers hold little of that.
+func (b *Body) CheapToKeep() bool {
+	return b.chunk != nil && b.arena.pinnedBytes.Load() <= b.arena.limitBytes.Load()/maxPinnedShare
+}
+
+// Lend prepares the body for a client, which may keep it for as long as it likes. Unless that is cheap, it is detached.
 func (b *Body) Lend() {
-	if b.chunk != nil && b.arena.pinnedBytes.Load() > b.arena.limitBytes.Load()/maxPinnedShare {
+	if b.chunk != nil && !b.CheapToKeep() {
 		//sim:probe body copied for a client
 		b.Detach()
 	}
