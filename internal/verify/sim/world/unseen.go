@@ -35,7 +35,8 @@ func (w *world) runUnseeing() {
 			return
 		}
 		pick(u.putDuringFetch, u.putDuringFetch, u.cancelFetch, u.cancelFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch, u.putBehindFetch,
-			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.trustTag, u.resumeFetch, u.retryAfterFetch)()
+			u.dropFetch, u.dropFetch, u.putAtPausedNode, u.putInPiecesAtPausedNode, u.putBehindLateVerdict,
+			u.trustTag, u.resumeFetch, u.retryAfterFetch)()
 	}
 }
 
@@ -126,6 +127,31 @@ func (u *unseeing) putAtPausedNode() {
 	committing.Go(func() { paused.commit(p) })
 	time.Sleep(spread(20*time.Millisecond, 200*time.Millisecond))
 	u.read(history.Get, u.fetched)
+}
+
+// putInPiecesAtPausedNode fetches between two packets of a commit, of which the kernel remembers only the second.
+func (u *unseeing) putInPiecesAtPausedNode() {
+	paused, p := u.client, u.planPut(u.target)
+	paused.via, p.upload = pick(u.hosts...), spread(180*time.Millisecond, 300*time.Millisecond)
+	paused.via.pauseIfAllowed()
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	committing.Go(func() { paused.commit(p) })
+	time.Sleep(130 * time.Millisecond)
+	u.read(history.Get, u.fetched)
+}
+
+// putBehindLateVerdict pauses a node that has just submitted a fetch, and begins a commit that outlasts the pause.
+func (u *unseeing) putBehindLateVerdict() {
+	paused, p := u.client, u.planPut(u.target)
+	paused.via, p.upload = pick(u.hosts...), 1100*time.Millisecond
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	fetching.Go(func() { paused.read(history.Get, u.fetched) })
+	time.Sleep(spread(500*time.Microsecond, 10*time.Millisecond))
+	paused.via.pauseIfAllowed()
+	time.Sleep(30 * time.Millisecond)
+	u.commit(p)
 }
 
 // pauseIfAllowed pauses a host's process, if that is among the run's faults.
