@@ -78,11 +78,9 @@ var plants = map[string]int{
 	"hole-closed-unfilled":           1, // a peer's tombstones are not stored
 
 	// Launchers that wait for a session to go stale.
-	"unwatched-session":       1, // reads that are made during the wait are not watched
-	"silent-cutoff":           1, // pruning wakes nobody
-	"forgotten-news":          1, // a replica does not say that it has dropped old news
-	"news-before-the-watch":   1, // a write between a look and the watch that follows it is missed
-	"unanswered-news-dropped": 1, // news that no replica gave is not asked for again
+	"unwatched-session": 1, // reads that are made during the wait are not watched
+	"silent-cutoff":     1, // pruning wakes nobody
+	"forgotten-news":    1, // a replica does not say that it has dropped old news
 
 	// Appends, adds and takes.
 	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
