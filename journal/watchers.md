@@ -37,3 +37,14 @@ A replica notes every event, whether or not anyone waits: 16 bytes, under one lo
 | all told of one shard: the last | 1.5 s | 1.9 s |
 
 The last row is bound by admission, which lets 64 looks be in progress, each with a barrier. Charging a look less would put 13,000 of them in the queue of agents' reads.
+
+Launchers that take the default wait of 3 s are another matter: 13,000 make 4,300 requests a second. Each looked at its session twice, which took 1.19 cores.
+A short wait in which nothing was heard now answers with its first look, and they take 0.74. About 3,000 of their requests got 429 either way, because they all began within 1.3 s and stayed in step.
+
+The simulation watches sessions that nothing else touches, so that no later event makes up for a missed wake-up. It finds three planted bugs within 12 seeds.
+It did not find two more in 24: a write between a look and its watch, and news that no replica gave. The table's own test finds both.
+
+## A million sessions
+We expected a cliff, and found none. A million sessions read four shards each, at 113,000 reads a second, on three nodes with a real disk. Then 30,000 came back, and each got the right verdict.
+Their p99 was 5.7 ms, against 6.3 when there were only those 30,000, on the same CPU. An idle session leaves memory after 3 s, so a node's live heap grew by only 120 MiB.
+Its resident memory grew by 600 to 800 MiB, which we did not break down. This was one run, and the sessions' files were in the page cache.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -19,13 +20,15 @@ import (
 	"readgate/internal/server/access"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/operator"
+	"readgate/internal/server/waste"
 )
 
 func observedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "observed",
 		Short: "Report what each scope would have rejected in observe mode",
-		Long: `Report what each scope would have rejected in observe mode, and for which sessions.
+		Long: `Report what each scope would have rejected in observe mode, for which sessions
+and because of which shards, and what would help each shard.
 
 It covers the commits that were applied under readgate cluster set --observe, or
 with a token that was issued with --observe. The count starts anew with the first
@@ -33,17 +36,20 @@ such commit after any change of the cluster's settings.`,
 		Example: "  readgate cluster set --observe\n  readgate observed    # once the agents have worked for a while",
 		Args:    cobra.NoArgs,
 	}
-	top := cmd.Flags().Uint("top", 20, "the `number` of sessions to list")
+	top := cmd.Flags().Uint("top", 20, "the `number` of sessions and of shards to list")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every session that is known")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, _ []string) error {
-		var report observe.Report
+		var report operator.Observed
 		if err := client.Call(ctx, http.MethodGet, operator.ObservedPath, nil, &report); err != nil {
 			return err
 		}
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 		}
-		return printObserved(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Sessions)))))
+		if err := printObserved(cmd.OutOrStdout(), &report.Report, int(min(*top, uint(len(report.Sessions))))); err != nil {
+			return err
+		}
+		return printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards)))))
 	})
 }
 
@@ -78,6 +84,33 @@ func printObserved(out io.Writer, r *observe.Report, top int) error {
 	}
 	if r.ScopeSession.StaleRead > r.ScopeCommit.StaleRead {
 		fmt.Fprintln(table, "\nThe stale reads that only scope session finds are from before their session's last commit.\nChoose scope commit only if the agents forget those. Otherwise they are real.")
+	}
+	return table.Flush()
+}
+
+func printWaste(out io.Writer, r *operator.Observed, top int) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if top > 0 {
+		fmt.Fprintln(table, "\nSHARD\tWOULD WASTE\tONLY CAUSE\tWHAT WOULD HELP")
+	}
+	var remedies []waste.Remedy
+	for _, s := range r.Waste.Shards[:top] {
+		row := fmt.Sprintf("%s\t%d\t%d", plain(s.String()), s.Wasted, s.Alone)
+		if len(s.Advice) == 0 {
+			fmt.Fprintf(table, "%s\ttoo few to tell\n", row)
+		}
+		for _, a := range s.Advice {
+			fmt.Fprintf(table, "%s\t%s: %s\n", row, a.Remedy, a.Evidence)
+			if row = "\t\t"; !slices.Contains(remedies, a.Remedy) {
+				remedies = append(remedies, a.Remedy)
+			}
+		}
+	}
+	for _, remedy := range remedies {
+		fmt.Fprintf(table, "\n%s: %s\n", remedy, remedy.Step())
+	}
+	if top > 0 && len(r.Silent) > 0 {
+		fmt.Fprintf(table, "\nThe shards' counts lack the commits that went through %s, which did not answer.\n", count(len(r.Silent), "node"))
 	}
 	return table.Flush()
 }

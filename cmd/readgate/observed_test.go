@@ -31,7 +31,7 @@ func TestAnOperatorObservesAndThenEnforces(t *testing.T) {
 		t.Errorf("the header says %q", got)
 	}
 	const report = `Observed 2 commits.*session +2 of 2 \(100.0%\) +2 +0 +0 +1\ncommit +1 of 2 \(50.0%\) +1 +0 +0 +1\n.*ann +2, last stale_read of budget, changed by \(put\) +1, last`
-	typeIn(t, "", report, "observed")
+	typeIn(t, "", report+`.*WHAT WOULD HELP\nbudget +2 +2 +too few to tell`, "observed")
 	typeIn(t, "", `"scope_commit":{"commits":2,"stale_read":1`, "observed", "--json")
 
 	typeIn(t, "", "observe is now false", "cluster", "set", "--observe=false")

@@ -79,10 +79,10 @@ type Caller struct {
 	Receipt, ReceiptGoes string
 	Wish                 Wish
 
-	// Outcome is that of the last commit, unfiltered, for the operator's eyes.
+	// Outcome is that of the last commit, unfiltered, for the operator's eyes. Writes are its writes.
 	Outcome readgate.Outcome
+	Writes  []readgate.Write
 
-	writes []readgate.Write // of the last commit
 	// Delivery has the reads that the answer shows.
 	Delivery gateway.Delivery
 }

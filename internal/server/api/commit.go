@@ -23,7 +23,7 @@ func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, wr
 	if p != nil {
 		return gateway.Committing{}, p
 	}
-	c.writes = writes
+	c.Writes = writes
 	return c.Gateway.BeginCommit(ctx, round, gateway.CommitRequest{
 		Session: c.Session, Named: c.Named, Scope: c.Scope, Observe: c.Grant.Observe, Key: key,
 		Writes: writes, Call: c.Call, Arrived: c.Arrived, Arrival: c.Arrival, HungUp: c.HungUp, Quiet: c.Quiet, Right: c.Grant,

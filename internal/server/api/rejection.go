@@ -89,7 +89,7 @@ func (c *Caller) staleRead(reads []readgate.Stale, undelivered bool) *Problem {
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
 	case undelivered:
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
-	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
+	case len(reads) == 1 && reads[0].Whole() && slices.ContainsFunc(c.Writes, func(w readgate.Write) bool { return w.RestsOn != nil && w.Shard == reads[0].Name }):
 		p = Problemf(StaleRead, `Nothing was written, because %s is not at version %d, which you relied on: read it again, revise your plan, then send a new commit with the "version" that this read shows, and a new idempotency key if you use one.`, some(names), reads[0].Version)
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Part != nil && s.Part.Add != nil }):
 		p = Problemf(StaleRead, `Nothing was written, because %s changed, and an "add" under "stale" that broke its bounds may now fit: read again all else that is named there, revise your plan, then send a new commit with a new idempotency key, and either repeat exactly that add in it or first read its whole shard.`, some(names))

@@ -89,7 +89,7 @@ func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) 
 		return Taken{}, p
 	}
 	taken := Taken{Accepted: c.Accepted(), Shard: c.Outcome.Taken}
-	if len(c.writes) > 0 { // a take from a folder brings none
+	if len(c.Writes) > 0 { // a take from a folder brings none
 		taken.Shard, taken.Line = "", c.Outcome.Taken
 	}
 	doc, receipt, err := c.Gateway.FetchTaken(ctx, committing, &c.Outcome)

@@ -174,6 +174,7 @@ func TestPageInABrowser(t *testing.T) {
 		b.await("hot", "No shard has a queue")
 		b.await("plots", "accepted", "p99")
 		b.await("troubles", session, shard, "name of its own", "--read-scope commit")
+		b.await("waste", shard, "100%", "3 of 3 losers had read it before")
 		b.await("rejections", session, shard, "stale_read", "writer", "carried")
 		b.click("rejections", "admin/"+session)
 		b.await("lookup", "1 stale read", shard, "first task", "3 failures in a row")

@@ -34,6 +34,9 @@ type Event struct {
 	Shard    string        // that was read, or a commit's first
 	// Outcome has a Verdict if the request was a commit that got one.
 	Outcome readgate.Outcome
+	// If that names a shard, Writes are the commit's, and Patience is its token's or 0. Writes may not be kept.
+	Writes   []readgate.Write
+	Patience time.Duration
 	// The sizes of the two bodies.
 	ReceivedBytes, SentBytes int
 }
@@ -50,6 +53,9 @@ func (x *exchange) observe() {
 	e := &x.event
 	e.Began, e.Duration = x.conn.Began(), time.Since(x.conn.Began())
 	e.Session, e.Outcome = x.caller.Session, x.caller.Outcome
+	if e.Outcome.Stale != nil || e.Outcome.Shards != nil {
+		e.Writes, e.Patience = x.caller.Writes, x.caller.Grant.PatienceOr(0)
+	}
 	e.ReceivedBytes = len(x.body.bytes())
 	for _, f := range x.server.observers {
 		f(e)

@@ -154,6 +154,6 @@ func (x *exchange) observeCalls(calls []mcpapi.Call) {
 		if call.Problem != nil {
 			e.Status, e.Code = call.Problem.Status, call.Problem.Code
 		}
-		x.caller.Outcome = call.Outcome
+		x.caller.Outcome, x.caller.Writes = call.Outcome, call.Writes
 	}
 }

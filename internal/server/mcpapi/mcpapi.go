@@ -80,6 +80,7 @@ type Call struct {
 	Shard   string       // that was read, or a commit's first
 	Problem *api.Problem // nil if it succeeded
 	Outcome readgate.Outcome
+	Writes  []readgate.Write // that have that outcome
 }
 
 var answers = sync.Pool{New: func() any { return new(Answer) }}
@@ -279,7 +280,7 @@ func (in *invocation) decode(into any) *api.Problem {
 
 // conclude adds the tool's result to the answer.
 func (in *invocation) conclude(out output, p *api.Problem) {
-	in.call.Problem = p
+	in.call.Problem, in.call.Writes = p, in.Caller.Writes
 	in.call.Outcome, in.Caller.Outcome = in.Caller.Outcome, readgate.Outcome{}
 	if p != nil {
 		out = output{about: p}

@@ -46,6 +46,7 @@ func Handler(cfg Config) http.Handler {
 			s, status := scrape(out), cfg.Node.Status()
 			s.gauge("build_info", "Always 1.", 1, "version", cfg.Version)
 			s.requests(cfg.Monitor)
+			s.waste(cfg.Monitor.Waste())
 			s.cluster(&status, cfg.Node.Map(), cfg.Node.Lacking())
 			if status.Leader == status.Node {
 				s.hotShards(cfg.Node.Gateway())

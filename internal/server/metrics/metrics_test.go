@@ -67,7 +67,7 @@ func readFile(t *testing.T, path string) string {
 func TestFigures(t *testing.T) {
 	rejected := httpapi.Event{
 		Kind: httpapi.KindCommit, Code: api.StaleRead, Session: "s",
-		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.Stale{{Read: readgate.Read{Carried: true}}}},
+		Outcome: readgate.Outcome{Verdict: readgate.StaleRead, Stale: []readgate.Stale{{Read: readgate.Read{Subject: readgate.Subject{Name: "a\"} 1\n"}, Carried: true}}}},
 	}
 	text := scrape(t,
 		httpapi.Event{Kind: httpapi.KindRead, Duration: 25 * time.Millisecond, SentBytes: 7},
@@ -88,6 +88,9 @@ func TestFigures(t *testing.T) {
 		`readgate_verdicts_total{verdict="accepted"} 1`,
 		`readgate_verdicts_total{verdict="stale_read"} 3`,
 		`readgate_replays_total 1`,
+		`readgate_recent_wasted_attempts 3`,
+		`readgate_shard_wasted_attempts{kind="shard",name="a\"} 1\n"} 3`,
+		`readgate_shard_waste_advice{kind="shard",name="a\"} 1\n",remedy="sessions"} 1`,
 		`readgate_blocked_sessions 1`,
 		`readgate_troubled_sessions{reason="carried_read"} 1`,
 		`readgate_troubled_sessions{reason="shared_name"} 0`,

@@ -1,6 +1,6 @@
 // Package monitor watches the requests that one node answers. It owns their
-// counts and waits, the last five minutes by the second, the history of rejections
-// and the list of troubled sessions, and it gathers all of these from the whole cluster.
+// counts and waits, the last five minutes by the second, the history of rejections, the
+// list of troubled sessions and the ledger of waste, and it gathers all of these from the whole cluster.
 //
 // It promises that a read or an accept is observed with no lock and no
 // allocation, and that its memory is bounded. Nothing here is durable, and no
@@ -19,6 +19,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/waste"
 )
 
 // Each second the monitor asks replicas about this many troubled sessions at most,
@@ -36,11 +37,12 @@ type Monitor struct {
 	rejections rejections
 	troubles   troubles
 	readers    readers
+	waste      *waste.Ledger
 }
 
 // New returns a monitor, which answers other nodes' surveys from now on.
 func New(n *node.Node, logger *slog.Logger) *Monitor {
-	m := &Monitor{node: n}
+	m := &Monitor{node: n, waste: waste.New(n.Gateway())}
 	m.rejections.since = time.Now()
 	m.counters.init()
 	m.troubles.init(logger)
@@ -64,6 +66,7 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 		m.troubles.recovered(e.Session)
 		if e.Outcome.Crowd != nil || e.Outcome.Stale != nil { // stale, if it was accepted in observe mode
 			m.noteSharing(e)
+			m.noteWaste(e, false)
 		}
 	}
 }
@@ -71,9 +74,12 @@ func (m *Monitor) Observe(e *httpapi.Event) {
 func (m *Monitor) noteFailure(e *httpapi.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
-	m.troubles.failed(&r, e.Began)
+	again := m.troubles.failed(&r, e.Began)
 	if !r.Replayed {
 		m.noteSharing(e)
+	}
+	if !r.Replayed && e.Outcome.Verdict != 0 {
+		m.noteWaste(e, again)
 	}
 }
 
@@ -97,6 +103,7 @@ func (m *Monitor) noteSharing(e *httpapi.Event) {
 func (m *Monitor) Run(ctx context.Context) {
 	var checking sync.WaitGroup
 	defer checking.Wait()
+	checking.Go(func() { m.waste.Run(ctx) })
 	checking.Go(func() {
 		for wait.For(ctx, time.Second) {
 			m.check(ctx)

@@ -39,7 +39,7 @@ func (r Reason) Remedy() string {
 		return "It commits again without fetching what is stale, which can never succeed. Show the model the rejection's text; " +
 			"or stop the agent, and start it again with empty memory and a new session name."
 	case Contention:
-		return "It fetches again, but others change the shard before it commits. Split the shard, or have the agent read less or think for less time."
+		return "It fetches again, but others change the shard before it commits. The dashboard's wasted attempts say what would help that shard."
 	case ReplayedKey:
 		return "It sends a rejected commit again under the same Idempotency-Key, which always gets the same answer. A new attempt needs a new key."
 	case Unread:

@@ -12,6 +12,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
+	"readgate/internal/server/waste"
 )
 
 // A question and its report travel as JSON, so nodes of different releases
@@ -21,6 +22,8 @@ type question struct {
 	Filter  Filter `json:"filter"`
 	// Failing, if set, asks only for Unlisted. It has the position of each session's latest accept or reset.
 	Failing map[string]readgate.Position `json:"failing,omitempty"`
+	// ObservedUnder, if set, asks only for the Waste of observe mode, under that version of the rules.
+	ObservedUnder *uint64 `json:"observed_under,omitzero"`
 }
 
 // A report is what one node has seen.
@@ -38,7 +41,8 @@ type report struct {
 	Troubles     []Trouble   `json:"troubles"`
 	TroubleCount int         `json:"trouble_count"`
 	// Unlisted has failures in a row that are too few for the node to list their session.
-	Unlisted []Trouble `json:"unlisted,omitempty"`
+	Unlisted []Trouble    `json:"unlisted,omitempty"`
+	Waste    waste.Report `json:"waste"`
 }
 
 func (m *Monitor) answer(encoded []byte) ([]byte, error) {
@@ -49,10 +53,16 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	if len(q.Failing) > 0 {
 		return json.Marshal(report{Unlisted: m.troubles.unlisted(q.Failing)})
 	}
+	if q.ObservedUnder != nil {
+		return json.Marshal(report{Waste: m.waste.Observed(*q.ObservedUnder)})
+	}
 	troubles := m.troubles.list(q.Filter)
 	status := m.node.Status()
 	r := report{Usage: status.Usage, Reasons: status.Reasons, Lacking: m.node.Lacking(), Seconds: m.timeline.latest(q.Seconds), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
 	r.Rejections, r.Since = m.rejections.find(q.Filter)
+	if q.Filter == (Filter{}) {
+		r.Waste = m.waste.Recent()
+	}
 	for _, s := range m.timeline.latest(healthSeconds) {
 		r.Lately = append(r.Lately, s.Rates)
 	}
@@ -80,9 +90,10 @@ type Overview struct {
 	Position  readgate.Position `json:"position"`
 	Condition Condition         `json:"condition"`
 
-	Nodes      []Node      `json:"nodes"`
-	Partitions []Partition `json:"partitions"`
-	Seconds    []Second    `json:"seconds"` // newest first
+	Nodes      []Node       `json:"nodes"`
+	Partitions []Partition  `json:"partitions"`
+	Seconds    []Second     `json:"seconds"` // newest first
+	Waste      waste.Report `json:"waste"`
 	Findings
 }
 
@@ -144,6 +155,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	o.Partitions = Partitions(n.Map(), status.Nodes, lacking)
 	reports = slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
 	o.Seconds, o.Rejections = mergeSeconds(reports, o.Time), mergeRejections(reports)
+	o.Waste = mergeWaste(reports)
 	o.Troubles, o.TroubleCount = mergeTroubles(reports)
 	completeStreaks(ctx, n, answered, o.Troubles)
 	o.Condition = conditionOf(o, reports)

@@ -233,13 +233,16 @@ func (f *followed) listed() (list []Trouble) {
 
 // failed takes note of a commit that began at some time. One that began before the
 // last failure was answered is no retry, but a parallel call, and does not count again.
-func (t *troubles) failed(r *Rejection, began time.Time) {
+// It reports whether the session has lost to others twice running.
+func (t *troubles) failed(r *Rejection, began time.Time) (again bool) {
 	t.update(r.Session, func(f *followed) {
 		if !began.Before(f.streak.Last) {
+			before := f.streak.Reason
 			f.streak.extend(r)
-			f.last = r.Time
+			f.last, again = r.Time, before == Contention && f.streak.Reason == Contention
 		}
 	})
+	return again
 }
 
 func (t *troubles) looksShared(session, shard string, version readgate.Position, decisive bool) {

@@ -5,8 +5,11 @@ import (
 	"net/http"
 
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/observe"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/monitor"
+	"readgate/internal/server/waste"
 )
 
 // Changed is the answer to a change of the cluster's settings.
@@ -33,4 +36,20 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	return Changed{before.Stored(), after.Stored()}, err
 }
 
-func (o *routes) observed(r *http.Request) (any, error) { return o.Observed(r.Context()) }
+// Observed is the answer to a GET of ObservedPath.
+type Observed struct {
+	observe.Report
+	// Waste ranks the shards. Unlike the rest, it is kept by the nodes that served the commits, and lacks the Silent ones' share.
+	Waste  waste.Report     `json:"waste"`
+	Silent []cluster.NodeID `json:"silent,omitempty"`
+}
+
+func (o *routes) observed(r *http.Request) (any, error) {
+	report, err := o.Observed(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	answer := Observed{Report: report}
+	answer.Waste, answer.Silent = monitor.ObservedWaste(r.Context(), o.node, report.Version)
+	return answer, nil
+}

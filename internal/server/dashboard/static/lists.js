@@ -88,7 +88,7 @@ export function rejectionList(f) {
  * Each node keeps only what it has seen itself, so a list says whose part it lacks.
  * @param {Findings} f
  */
-function gap({ silent }) {
+export function gap({ silent }) {
   return silent?.length ? [el("p", "notice", `No answer from node ${silent.join(", node ")}, so the commits that went through there are missing here.`)] : [];
 }
 

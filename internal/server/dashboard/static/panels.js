@@ -2,7 +2,7 @@
 
 import { byId, el, name, parts, show, table, tag, titled } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
-import { rejectionList, sessionLink, shardLink, troubleList } from "./lists.js";
+import { gap, rejectionList, sessionLink, shardLink, subjectLink, troubleList } from "./lists.js";
 
 /**
  * @typedef {import("./server.js").Overview} Overview
@@ -16,7 +16,7 @@ const TONES = { fine: "green", recovering: "blue", impaired: "amber", down: "red
 
 /** @param {Overview} o */
 export function showOverview(o) {
-  for (const panel of [header, nodes, partitions, hotShards, troubles, rejections]) {
+  for (const panel of [header, nodes, partitions, hotShards, waste, troubles, rejections]) {
     panel(o);
   }
 }
@@ -103,6 +103,32 @@ function queue(h) {
   const front = (h.queue ?? []).slice(0, WAITERS_SHOWN);
   const waiters = front.map((w) => parts(sessionLink(w.session), tag(w.state === "turn" ? "blue" : "grey", w.state), el("span", "muted", duration(w.waited_ms))));
   return el("div", "", ...waiters);
+}
+
+/** @param {Overview} o */
+function waste(o) {
+  const { wasted, shards } = o.waste;
+  byId("waste-total").textContent = `${count(wasted)} in the last five minutes${o.observing ? ", had the rules been enforced" : ""}`;
+  /** @type {Set<string>} */
+  const explained = new Set();
+  /** @param {import("./server.js").Advice} a */
+  const advice = (a) => {
+    const step = explained.has(a.remedy) ? "" : a.step; // each remedy is explained once
+    explained.add(a.remedy);
+    return parts(titled(tag("green", a.remedy), a.step), el("span", "muted", `${a.evidence}.`), step);
+  };
+  const content = table(
+    [
+      { title: "Shard", cell: subjectLink },
+      { title: "Wasted", number: true, cell: (s) => count(s.wasted) },
+      { title: "Of all", number: true, cell: (s) => `${count((100 * s.wasted) / wasted)}%` },
+      { title: "Only cause", number: true, cell: (s) => count(s.alone) },
+      { title: "What would help", wide: true, cell: (s) => (s.advice.length > 0 ? el("div", "", ...s.advice.map(advice)) : el("span", "muted", "Too few to tell.")) },
+    ],
+    shards,
+    "No commit has lost to another session.",
+  );
+  show("waste", ...gap(o), content);
 }
 
 /** @param {Overview} o */

@@ -16,6 +16,8 @@
  * @typedef {{version: number, by: string, time: string, diff: string, note: string}} Step
  * @typedef {{session: string, state: string, losses: number, waited_ms: number}} Waiter
  * @typedef {{shard: string, think_ms: number, turns: number, lapses: number, waiting: number, queue: Waiter[] | null}} HotShard
+ * @typedef {{remedy: string, share: number, evidence: string, step: string}} Advice
+ * @typedef {{name: string, listing?: boolean, wasted: number, alone: number, advice: Advice[]}} WastefulShard
  *
  * @typedef {Findings & Cluster} Overview
  * @typedef {object} Cluster
@@ -29,6 +31,7 @@
  * @property {Second[] | null} seconds
  * @property {{severity: "fine" | "recovering" | "impaired" | "down", text: string}} condition
  * @property {HotShard[] | null} hot_shards
+ * @property {{wasted: number, shards: WastefulShard[]}} waste
  * @property {boolean} observing
  * @property {string[]} [observed_holders]
  */

@@ -1,0 +1,25 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"readgate/internal/server/waste"
+)
+
+// maxWasteful bounds the shards that one scrape names.
+const maxWasteful = 10
+
+func (s scrape) waste(recent waste.Report) {
+	s.gauge("recent_wasted_attempts", "Commits that lost to other sessions in the last five minutes, or would have in observe mode.", int64(recent.Wasted))
+	for _, shard := range waste.Merge(maxWasteful, recent).Shards {
+		kind := "shard"
+		if shard.Listing {
+			kind = "listing"
+		}
+		s.gauge("shard_wasted_attempts", "Those that name this shard or listing, for the ten that have most.", int64(shard.Wasted), "name", shard.Name, "kind", kind)
+		for _, a := range shard.Advice {
+			advice := describe("shard_waste_advice", "The share of those that speak for this remedy.", "name", shard.Name, "kind", kind, "remedy", string(a.Remedy))
+			s <- prometheus.MustNewConstMetric(advice, prometheus.GaugeValue, a.Share)
+		}
+	}
+}

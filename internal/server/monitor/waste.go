@@ -1,0 +1,60 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/server/httpapi"
+	"readgate/internal/server/waste"
+)
+
+const (
+	// maxWasteful bounds the cluster's ranking of shards.
+	maxWasteful = 20
+	// A rejection that comes this close to the end of its client's patience was held in vain.
+	patienceSlack = 1500 * time.Millisecond
+)
+
+// noteWaste counts a commit that was not replayed, if it lost to other sessions or would have.
+// again is set if its session had lost just before, and has read anew.
+func (m *Monitor) noteWaste(e *httpapi.Event, again bool) {
+	o, rules := &e.Outcome, &m.node.Map().Settings.Rules // there is a map, since there is a verdict
+	loss := waste.Loss{Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version}
+	if o.Verdict == readgate.NotYourTurn {
+		loss.Reserved = o.Shards
+	}
+	patience := max(cmp.Or(e.Patience, rules.Patience), timing.AnswerWithin)
+	loss.NoTurn = again || o.Verdict == readgate.NotYourTurn || !loss.Observed && e.Duration > patience-patienceSlack
+	m.waste.Add(&loss)
+}
+
+// Waste returns this node's recent share of it.
+func (m *Monitor) Waste() waste.Report { return m.waste.Recent() }
+
+func mergeWaste(reports []*report) waste.Report {
+	var all []waste.Report
+	for _, r := range reports {
+		if r != nil {
+			all = append(all, r.Waste)
+		}
+	}
+	return waste.Merge(maxWasteful, all...)
+}
+
+// ObservedWaste ranks the shards for which commits would have been rejected, in observe mode under
+// one version of the rules. It lacks the share of the silent nodes, and of any from before its last start.
+func ObservedWaste(ctx context.Context, n *node.Node, rules uint64) (_ waste.Report, silent []cluster.NodeID) {
+	nodes := n.Status().Nodes
+	reports := askEach(ctx, n, nodes, question{ObservedUnder: &rules})
+	for i, r := range reports {
+		if r == nil {
+			silent = append(silent, nodes[i].ID)
+		}
+	}
+	return mergeWaste(reports), silent
+}

@@ -1,0 +1,159 @@
+package waste
+
+import (
+	"bytes"
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+
+	"readgate"
+	"readgate/internal/gateway/edit"
+)
+
+const (
+	// maxWriteBytes bounds what a sample copies.
+	maxWriteBytes = 256 << 10
+	// A change of this share of a text is no longer slight.
+	muchShare = 4
+)
+
+// A sample is one stale read of a losing commit, to be compared with what has become of its shard.
+type sample struct {
+	readgate.Stale
+	write  *readgate.Write // the loser's own, of that shard
+	counts [2]*Counts      // to add the finding to
+}
+
+func canCompare(s *readgate.Stale, w *readgate.Write) bool {
+	if s.Listing || s.Current == 0 || w == nil {
+		return !s.Listing && s.Current != 0
+	}
+	size := len(w.Content)
+	for _, e := range w.Edits {
+		size += len(e.Old) + len(e.New)
+	}
+	return size <= maxWriteBytes
+}
+
+func newSample(s *readgate.Stale, w *readgate.Write, counts [2]*Counts) *sample {
+	kept := &sample{Stale: *s, counts: counts}
+	kept.Name, kept.Question, kept.By = strings.Clone(s.Name), readgate.Question(strings.Clone(string(s.Question))), ""
+	if w != nil {
+		kept.write = &readgate.Write{Kind: w.Kind, Content: bytes.Clone(w.Content), Edits: slices.Clone(w.Edits)}
+	}
+	return kept
+}
+
+// compare returns the counts of one sample, which are zero if it cannot be judged, and how many bytes it went through.
+func (s *sample) compare(ctx context.Context, versions Versions) (_ Counts, size int) {
+	overlapped := Counts{Sampled: 1, Overlapped: 1}
+	if s.Question != "" || s.Version == 0 { // it read only what has changed, or found no shard
+		return overlapped, 0
+	}
+	read, err := versions.Peek(ctx, s.Name, s.Version)
+	if err != nil {
+		return Counts{}, 0
+	}
+	current, err := versions.Peek(ctx, s.Name, s.Current)
+	if size = len(read.Content) + len(current.Content); err != nil {
+		return Counts{}, size
+	}
+	if !read.Exists || !current.Exists {
+		return overlapped, size
+	}
+	wanted, ok := s.wanted(ctx, read.Content)
+	if !ok {
+		return Counts{}, size
+	}
+	return s.judge(read.Content, wanted, current.Content), size
+}
+
+// wanted returns what the loser would have made of the text that it read. It reports false if its write does not fit that.
+func (s *sample) wanted(ctx context.Context, read []byte) (_ []byte, ok bool) {
+	switch w := s.write; {
+	case w == nil:
+	case w.Kind == readgate.Put:
+		return w.Content, true
+	case w.Kind == readgate.Edit:
+		text, err := edit.Apply(ctx, s.Name, bytes.Clone(read), w.Edits)
+		return text, err == nil
+	}
+	return nil, true
+}
+
+func (s *sample) judge(read, wanted, current []byte) Counts {
+	found, separator := Counts{Sampled: 1}, byte('\n')
+	isJSON := jsontext.Value(read).IsValid()
+	if isJSON {
+		separator = ',' // it may be all on one line
+	}
+	base := piecesOf(read, separator)
+	won := base.missingFrom(piecesOf(current, separator))
+	switch w := s.write; {
+	case w == nil && muchShare*(won.bytes()+max(0, len(current)-len(read))) < len(current):
+		found.Slight = 1
+	case w == nil, w.Kind == readgate.Delete:
+		found.Overlapped = 1
+	case w.Kind == readgate.Append, !isJSON && len(wanted) > len(read) && bytes.HasPrefix(wanted, read):
+		found.Appended = 1
+	case w.Kind == readgate.Add, isJSON && changesOneInteger(read, wanted):
+		found.Added = 1
+	default:
+		lost := base.missingFrom(piecesOf(wanted, separator))
+		found.Overlapped = oneIf(len(lost.missingFrom(won)) < len(lost) || 2*lost.bytes() > len(read))
+		found.Apart = 1 - found.Overlapped
+	}
+	return found
+}
+
+// pieces has the lengths of a text's lines, or of what lies between its commas, by their hashes.
+// A piece that comes again has another hash each time.
+type pieces map[uint64]int
+
+func piecesOf(text []byte, separator byte) pieces {
+	p, times := pieces{}, map[uint64]uint64{}
+	for piece := range bytes.SplitSeq(text, []byte{separator}) {
+		if hash := xxh3.Hash(piece); len(bytes.TrimSpace(piece)) > 0 {
+			p[hash+times[hash]] = len(piece) + 1
+			times[hash]++
+		}
+	}
+	return p
+}
+
+func (p pieces) missingFrom(other pieces) pieces {
+	missing := pieces{}
+	for hash, length := range p {
+		if _, has := other[hash]; !has {
+			missing[hash] = length
+		}
+	}
+	return missing
+}
+
+func (p pieces) bytes() (sum int) {
+	for _, length := range p {
+		sum += length
+	}
+	return sum
+}
+
+// memberInteger matches an integer that is a member's value, with what comes just before and after it.
+var memberInteger = regexp.MustCompile(`":\s*(-?\d+)\s*[,}]`)
+
+// changesOneInteger reports whether two texts of JSON differ in just one such integer.
+func changesOneInteger(a, b []byte) bool {
+	const nearBytes = 64
+	same := 0
+	for same < min(len(a), len(b)) && a[same] == b[same] {
+		same++
+	}
+	from := max(0, bytes.LastIndex(a[:same], []byte(`":`)))
+	inA := memberInteger.FindSubmatchIndex(a[from:min(len(a), same+nearBytes)])
+	inB := memberInteger.FindSubmatchIndex(b[from:min(len(b), same+nearBytes)])
+	return same < len(a) && inA != nil && inB != nil && inA[0] == 0 && inB[0] == 0 && bytes.Equal(a[from+inA[3]:], b[from+inB[3]:])
+}

@@ -1,0 +1,206 @@
+// Package waste ranks shards by the attempts that are lost on them, and says what would save those.
+//
+// A node counts the rejections that it answers, in bounded memory. It also compares a few losing commits
+// a second with the writes that beat them, apart from any request. The advice follows from those counts.
+// An accept costs it nothing, nothing here is durable, and no verdict depends on it.
+package waste
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"readgate"
+	"readgate/internal/base/wait"
+)
+
+const (
+	// Minutes is how many a recent report covers. The last of them has only begun.
+	Minutes = 5
+	// maxSubjects bounds a table. A full one drops the half with the fewest losses.
+	maxSubjects = 1024
+	// maxCauses bounds what is counted of one rejection, which may name thousands.
+	maxCauses = 64
+
+	// These bound the comparing: for the node, and for one shard.
+	samplesPerSecond, sampleBurst, maxSamplesPerMinute = 10, 16, 16
+	comparedBytesPerSecond                             = 4 << 20
+	compareTimeout                                     = time.Second
+)
+
+// A Loss is a commit that was rejected because of other sessions' work, or would have been but for observe mode.
+type Loss struct {
+	Stale    []readgate.Stale // by subject
+	Reserved []string         // for other writers
+	Writes   []readgate.Write
+	// NoTurn is set if a longer hold could have given its session a turn: that has lost twice running, or its hold ran out.
+	NoTurn bool
+	// Observed is set if it was applied all the same, under this version of the cluster's rules.
+	Observed bool
+	Rules    uint64
+}
+
+// Versions is the part of a gateway that has shards' old content.
+type Versions interface {
+	Peek(ctx context.Context, shard string, version readgate.Position) (readgate.Document, error)
+}
+
+// A Ledger is one node's. It is safe for concurrent use.
+type Ledger struct {
+	versions Versions
+	limiter  *rate.Limiter
+	samples  chan *sample
+
+	mu       sync.Mutex
+	minutes  [Minutes]table
+	observed table
+}
+
+// New returns an empty ledger. It has no samples unless it is Run.
+func New(versions Versions) *Ledger {
+	return &Ledger{versions: versions, limiter: rate.NewLimiter(samplesPerSecond, sampleBurst), samples: make(chan *sample, sampleBurst)}
+}
+
+// A table has the losses of one period, which is a minute or a version of the rules.
+type table struct {
+	period   uint64
+	wasted   int
+	subjects map[Subject]*Counts
+}
+
+// of returns the table, emptied if it was of another period.
+func (t *table) of(period uint64) *table {
+	if t.period != period || t.subjects == nil {
+		*t = table{period: period, subjects: map[Subject]*Counts{}}
+	}
+	return t
+}
+
+func (t *table) counts(s Subject) *Counts {
+	c := t.subjects[s]
+	if c != nil {
+		return c
+	}
+	if len(t.subjects) == maxSubjects {
+		fewestFirst := slices.SortedFunc(maps.Keys(t.subjects), func(a, b Subject) int { return t.subjects[a].Wasted - t.subjects[b].Wasted })
+		for _, dropped := range fewestFirst[:maxSubjects/2] {
+			delete(t.subjects, dropped)
+		}
+	}
+	s.Name, c = strings.Clone(s.Name), new(Counts)
+	t.subjects[s] = c
+	return c
+}
+
+func minuteOf(t time.Time) uint64 { return uint64(t.Unix() / 60) }
+
+// causes returns the loss's first stale read of each shard or listing. A reserved shard's has no versions.
+func (l *Loss) causes(room []readgate.Stale) []readgate.Stale {
+	for i, s := range l.Stale {
+		if len(room) < maxCauses && (i == 0 || s.Name != l.Stale[i-1].Name || s.Listing != l.Stale[i-1].Listing) {
+			room = append(room, s)
+		}
+	}
+	for _, shard := range l.Reserved[:min(len(l.Reserved), maxCauses-len(room))] {
+		room = append(room, readgate.Stale{Read: readgate.Read{Subject: readgate.Subject{Name: shard}}})
+	}
+	return room
+}
+
+// Add counts a loss. It keeps none of its memory.
+func (l *Ledger) Add(loss *Loss) {
+	causes, now := loss.causes(make([]readgate.Stale, 0, 4)), time.Now()
+	if len(causes) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tables := append(make([]*table, 0, 2), l.minutes[minuteOf(now)%Minutes].of(minuteOf(now)))
+	if loss.Observed {
+		tables = append(tables, l.observed.of(loss.Rules))
+	}
+	for _, t := range tables {
+		t.wasted++
+	}
+	first := rand.N(len(causes)) // so that the samples do not all go to the first name
+	for i := range causes {
+		cause := &causes[(first+i)%len(causes)]
+		var write *readgate.Write
+		if i := slices.IndexFunc(loss.Writes, func(w readgate.Write) bool { return w.Shard == cause.Name }); i >= 0 && !cause.Listing {
+			write = &loss.Writes[i]
+		}
+		one := Counts{Wasted: 1, Alone: oneIf(len(causes) == 1), Carried: oneIf(cause.Carried && write == nil), NoTurn: oneIf(loss.NoTurn && write != nil)}
+		var counts [2]*Counts
+		for i, t := range tables {
+			counts[i] = t.counts(Subject{cause.Name, cause.Listing})
+			counts[i].add(&one)
+		}
+		if canCompare(cause, write) && counts[0].Sampled < maxSamplesPerMinute && len(l.samples) < cap(l.samples) && l.limiter.AllowN(now, 1) {
+			l.samples <- newSample(cause, write, counts)
+		}
+	}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// Run compares the samples until ctx ends.
+func (l *Ledger) Run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-l.samples:
+			limited, cancel := context.WithTimeout(ctx, compareTimeout)
+			found, bytes := s.compare(limited, l.versions)
+			cancel()
+			l.mu.Lock()
+			for _, c := range s.counts {
+				if c != nil {
+					c.add(&found)
+				}
+			}
+			l.mu.Unlock()
+			wait.For(ctx, time.Duration(bytes)*time.Second/comparedBytesPerSecond)
+		}
+	}
+}
+
+// Recent returns the node's losses of the last Minutes. Merge gives them their advice.
+func (l *Ledger) Recent() Report {
+	now := minuteOf(time.Now())
+	return l.report(l.minutes[:], func(minute uint64) bool { return now-minute < Minutes })
+}
+
+// Observed returns the losses that observe mode has spared the node's agents, under one version of the rules.
+func (l *Ledger) Observed(rules uint64) Report {
+	l.mu.Lock()
+	tables := []table{l.observed}
+	l.mu.Unlock()
+	return l.report(tables, func(period uint64) bool { return period == rules })
+}
+
+func (l *Ledger) report(tables []table, covers func(period uint64) bool) Report {
+	var all Report
+	l.mu.Lock()
+	for i := range tables {
+		if t := &tables[i]; covers(t.period) {
+			all.Wasted += t.wasted
+			for subject, counts := range t.subjects {
+				all.Shards = append(all.Shards, Shard{Subject: subject, Counts: *counts})
+			}
+		}
+	}
+	l.mu.Unlock()
+	return rank(maxReported, all)
+}

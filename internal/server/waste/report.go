@@ -1,0 +1,88 @@
+package waste
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxReported bounds one node's report.
+const maxReported = 100
+
+// A Subject is a shard, or the listing of a prefix.
+type Subject struct {
+	Name    string `json:"name"`
+	Listing bool   `json:"listing,omitzero"`
+}
+
+// String returns a shard's name, or a prefix and a star.
+func (s Subject) String() string {
+	if s.Listing {
+		return s.Name + "*"
+	}
+	return s.Name
+}
+
+// Counts are of the lost attempts that name one subject. They may be too low for a subject that has few.
+type Counts struct {
+	Wasted  int `json:"wasted"`
+	Alone   int `json:"alone"`   // it was their only cause
+	Carried int `json:"carried"` // they only read it, and did so before their session's last accepted commit
+	NoTurn  int `json:"no_turn"` // they wrote it, and could not be held until their turn
+
+	// Sampled is the sum of the rest, which say how some of them compare with the writes that they lost to.
+	Sampled    int `json:"sampled"`
+	Appended   int `json:"appended"`   // the loser only added to the end
+	Added      int `json:"added"`      // it only changed one integer of JSON
+	Apart      int `json:"apart"`      // it changed other lines than the winners
+	Slight     int `json:"slight"`     // it only read the shard, and the winners changed little of it
+	Overlapped int `json:"overlapped"` // the winners changed what it changed, the part that it read, or much of what it only read
+}
+
+func (c *Counts) add(o *Counts) {
+	*c = Counts{
+		c.Wasted + o.Wasted, c.Alone + o.Alone, c.Carried + o.Carried, c.NoTurn + o.NoTurn,
+		c.Sampled + o.Sampled, c.Appended + o.Appended, c.Added + o.Added, c.Apart + o.Apart, c.Slight + o.Slight, c.Overlapped + o.Overlapped,
+	}
+}
+
+// A Shard is one row of a report.
+type Shard struct {
+	Subject
+	Counts
+	Advice []Advice `json:"advice"`
+}
+
+// A Report has the subjects with the most waste first.
+type Report struct {
+	// Wasted counts every lost attempt once, however many subjects it names.
+	Wasted int     `json:"wasted"`
+	Shards []Shard `json:"shards"`
+}
+
+// Merge adds reports up, and returns the first few subjects with their advice.
+func Merge(top int, reports ...Report) Report {
+	sum := rank(top, reports...)
+	for i := range sum.Shards {
+		sum.Shards[i].Advice = advise(&sum.Shards[i])
+	}
+	return sum
+}
+
+func rank(top int, reports ...Report) Report {
+	sum, index := Report{Shards: []Shard{}}, map[Subject]int{}
+	for _, r := range reports {
+		sum.Wasted += r.Wasted
+		for _, s := range r.Shards {
+			if i, seen := index[s.Subject]; seen {
+				sum.Shards[i].add(&s.Counts)
+			} else {
+				index[s.Subject], sum.Shards = len(sum.Shards), append(sum.Shards, s)
+			}
+		}
+	}
+	slices.SortFunc(sum.Shards, func(a, b Shard) int {
+		return cmp.Or(b.Wasted-a.Wasted, b.Alone-a.Alone, cmp.Compare(a.String(), b.String()))
+	})
+	sum.Shards = sum.Shards[:min(len(sum.Shards), top)]
+	return sum
+}
