@@ -50,7 +50,7 @@ type work struct {
 	polled   bool            // the requests have waited for the tick
 
 	ready     queue[readyConn] // a request has begun to arrive
-	returning queue[*exchange] // it has waited in a lobby
+	returning queue[*exchange] // it has waited in a lobby, or for the others to be parsed
 	begun     queue[*exchange] // it has an operation in the round
 	cleared   queue[*exchange] // it is a commit that needs another round
 	continued queue[*exchange] // the same, handed over by an earlier batch
@@ -205,6 +205,8 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 		b.queueForWork(x)
 	case x.next.asleep != nil:
 		b.turnFrom(x).next.takeAsleep()()
+	case x.next.soon:
+		b.returning.push(b.turnFrom(x))
 	case x.next.resume != nil:
 		if b.deadline == nil {
 			b.deadline = x.budget.bare()

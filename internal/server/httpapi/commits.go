@@ -128,7 +128,18 @@ func (x *exchange) commit(writes []readgate.Write, receipt string) *api.Problem 
 	}
 	x.change.writes, x.change.mayBeRepeat = writes, x.change.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
-	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).beginCommit)
+	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).prefetchCommit)
+}
+
+// prefetchCommit lets the disk work for all of a batch's commits at once, and while its other requests are parsed.
+func (x *exchange) prefetchCommit() *api.Problem {
+	if !x.server.cfg.Gateway.PrefetchCommit(x.caller.Session, x.change.key) || x.batch.ready.empty() {
+		return x.beginCommit()
+	}
+	//sim:probe commit begun after its batch
+	x.filing.add(x, nil)
+	x.next.afterParsing((*exchange).beginCommit)
+	return nil
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {

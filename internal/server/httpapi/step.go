@@ -13,6 +13,7 @@ type step struct {
 	resume   handler // follows the batch's round, or a lobby
 	admitted handler // follows the admission of work that has this cost
 	cost     int
+	soon     bool   // resume follows the parsing of the batch
 	asleep   func() // is called once the request has left its batch, if it is to wait outside any
 }
 
@@ -22,6 +23,12 @@ func (s *step) none() bool { return s.resume == nil && s.admitted == nil }
 func (s *step) then(rest handler) {
 	assert.That(s.resume == nil, "a request has one next step")
 	s.resume = rest
+}
+
+// afterParsing is then for a request that has nothing in the round yet, and will add it in time.
+func (s *step) afterParsing(rest handler) {
+	s.then(rest)
+	s.soon = true
 }
 
 // sleep is then for a request that will enter a lobby by itself, but only after asleep has been called.
@@ -37,7 +44,7 @@ func (s *step) takeAsleep() (asleep func()) {
 
 func (s *step) takeResume() (rest handler) {
 	assert.That(s.resume != nil, "a request that is taken up has a next step")
-	rest, s.resume = s.resume, nil
+	rest, s.resume, s.soon = s.resume, nil, false
 	return rest
 }
 

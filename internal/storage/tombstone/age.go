@@ -73,7 +73,10 @@ func (s *Set) Link(invented *Set) error {
 			return err
 		}
 	}
-	sh.runs, s.changed = runs, true
+	for _, r := range runs {
+		sh.runs = append(sh.runs, &run{id: r.id, planned: r.planned, count: r.count, pages: r.pages, old: r.old})
+	}
+	s.changed = true
 	s.store.hold(s.filesOf(runs))
 	return nil
 }

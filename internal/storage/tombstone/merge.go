@@ -101,6 +101,9 @@ func (p place) install(m merge, made *run, holes []Range) {
 	}
 	sh.runs, s.changed = slices.Replace(slices.Clone(sh.runs), at, at+len(m.runs), made), true
 	s.release(m.runs)
+	if made.old {
+		s.store.hasOld.Store(true)
+	}
 	if len(m.marks) > 0 {
 		//sim:plant tombstones-lost-while-filing insert m.marks = sh.pending()
 		sh.sorted = slices.Clip(slices.Clone(sh.pending().without(m.marks)))

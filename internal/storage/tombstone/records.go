@@ -91,8 +91,6 @@ func (s *Set) filesOf(runs []*run) (files []File) {
 	return files
 }
 
-func (s *Set) release(runs []*run) { s.store.release(s.filesOf(runs)) }
-
 // forgetChunks has the next Save delete a shelf's chunks.
 func (s *Set) forgetChunks(sh *shelf) {
 	s.staleChunks, sh.chunks = append(s.staleChunks, sh.chunks...), nil
@@ -119,6 +117,9 @@ func (s *Store) Load(partition int, records []Record) (*Set, error) {
 	}
 	for _, sh := range set.shelves {
 		sh.pending()
+		if len(sh.young()) < len(sh.runs) {
+			s.hasOld.Store(true)
+		}
 	}
 	set.noteHoles()
 	set.named = set.files()
@@ -134,6 +135,8 @@ func (s *Set) Close() {
 	if !s.closed {
 		s.closed = true
 		s.store.leave(s, s.named)
-		s.store.release(s.files())
+		for _, sh := range s.shelves {
+			s.release(sh.runs)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type run struct {
 	// These are not stored.
 	filter  atomic.Pointer[filter]
 	damaged atomic.Bool
+	kept    keptFile
 }
 
 // fillPercent is how full the average page is. At 96, two lookups in a thousand need a second page.
@@ -66,15 +67,14 @@ func scale(m Mark, n int64) int64 {
 	return int64(part)
 }
 
-// A reader has a run's file open, unless that is missing. Files are opened for each use: that adds a
-// tenth to a read from the disk, and thousands of them need no share of the process's descriptors.
+// A reader has a run's file open, unless that is missing.
 type reader struct {
 	*run
 	file vfs.File
 }
 
-func (s *Set) open(r *run) (reader, error) {
-	file, err := s.store.FS.Open(s.store.path(r.file(s.partition).Name))
+func (s *Set) open(r *run, options ...vfs.OpenOption) (reader, error) {
+	file, err := s.store.FS.Open(s.store.path(r.file(s.partition).Name), options...)
 	if isDamage(err) {
 		return reader{run: r}, nil
 	}

@@ -106,74 +106,6 @@ func (s *Set) Retire(epoch readgate.Epoch) {
 	}
 }
 
-// A Probe is a lookup that has been begun. It answers as of then.
-type Probe struct {
-	set    *Set
-	marks  Range
-	found  Kinds
-	inHole bool
-	// unread are the runs that may have more.
-	unread []*run
-}
-
-// Probe begins to look for an ID's marks. It touches only memory, so its caller may hold a lock.
-func (s *Set) Probe(id readgate.ID) Probe {
-	p := Probe{set: s, marks: RangeOf(id)}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	epoch := id.Epoch()
-	if s.isRetired(epoch) {
-		if p.found = p.found.With(PrunedName); s.refusesKeys(epoch) {
-			p.found = allKinds
-		}
-	}
-	i, found := s.shelfFrom(epoch)
-	if !found {
-		return p
-	}
-	sh := s.shelves[i]
-	for _, m := range sh.tail {
-		if m&^kindMask == p.marks.First {
-			p.found = p.found.With(m.Kind())
-		}
-	}
-	p.note(sh.sorted.within(p.marks))
-	p.inHole = sh.hasHoleIn(p.marks)
-	for _, r := range sh.runs {
-		if r.mayHave(p.marks.First) {
-			p.unread = append(p.unread, r)
-		}
-	}
-	return p
-}
-
-func (p *Probe) note(marks Marks) {
-	for _, m := range marks {
-		p.found = p.found.With(m.Kind())
-	}
-}
-
-// NeedsDisk reports whether Finish will read a file.
-func (p *Probe) NeedsDisk() bool { return len(p.unread) > 0 }
-
-// Finish returns the kinds of the ID's marks. It may wait for the disk. The zero Probe finds none.
-func (p *Probe) Finish() (Kinds, error) {
-	//sim:plant lost-tombstones-read-as-absent false
-	if p.inHole {
-		return 0, ErrDamaged
-	}
-	for ; len(p.unread) > 0; p.unread = p.unread[1:] {
-		marks, err := p.set.readWhole(nil, p.unread[0], p.marks)
-		if err != nil {
-			return 0, err
-		}
-		//sim:probe tombstone file read
-		p.set.store.reads.Add(1)
-		p.note(marks)
-	}
-	return p.found, nil
-}
-
 // readWhole appends a run's marks in a range, or fails.
 func (s *Set) readWhole(into Marks, r *run, within Range) (Marks, error) {
 	file, err := s.open(r)
@@ -181,6 +113,10 @@ func (s *Set) readWhole(into Marks, r *run, within Range) (Marks, error) {
 		return nil, err
 	}
 	defer file.close()
+	return s.readFrom(file, into, within)
+}
+
+func (s *Set) readFrom(file reader, into Marks, within Range) (Marks, error) {
 	into, lost, err := file.read(into, within)
 	if len(lost) > 0 {
 		s.store.wake()

@@ -36,8 +36,10 @@ type Store struct {
 	// naming is held while files are deleted. It is taken before mu.
 	naming sync.Mutex
 
-	reads  atomic.Int64
-	growth growth
+	reads     atomic.Int64
+	growth    growth
+	keptFiles atomic.Int64
+	hasOld    atomic.Bool
 }
 
 // Open lists the store's files. It reads none, so it takes no longer as they grow.

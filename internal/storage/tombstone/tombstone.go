@@ -95,18 +95,21 @@ func (m *Marks) Fields(c *wire.Codec) {
 	}
 }
 
-// union appends to into the marks of two sorted lists, sorted.
-func union(into, a, b Marks) Marks {
-	for len(a) > 0 && len(b) > 0 {
-		next := min(a[0], b[0])
-		if into = append(into, next); a[0] == next {
-			a = a[1:]
+// union appends to into the marks of two sorted lists, sorted. One is mostly far longer, so it copies stretches of that.
+func union(into, few, many Marks) Marks {
+	if len(few) > len(many) {
+		few, many = many, few
+	}
+	for _, m := range few {
+		n := 0
+		for n < len(many) && many[n] < m {
+			n++
 		}
-		if b[0] == next {
-			b = b[1:]
+		if into, many = append(into, many[:n]...), many[n:]; len(many) == 0 || many[0] != m {
+			into = append(into, m)
 		}
 	}
-	return append(append(into, a...), b...)
+	return append(into, many...)
 }
 
 // ErrDamaged means that the marks asked for may be among some that this node has lost.

@@ -92,7 +92,7 @@ func (w *world) corruptFileIn(dir string) {
 	if h == nil {
 		return
 	}
-	h.tainted = true
+	h.tainted, w.corrupted = true, true
 	w.logf("%v has a corrupt %s", h, h.disk.corrupt(dir))
 	if chance(0.7) {
 		w.outage([]*host{h}, (*host).kill)

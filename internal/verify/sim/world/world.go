@@ -44,6 +44,7 @@ type world struct {
 	// firstDisk is node 0's from before it first ran, if the cluster began with it alone.
 	firstDisk *vfs.MemFS
 	vouched   bool // so every session may have been quarantined
+	corrupted bool // some file has been
 	tormented bool // no more faults will begin
 
 	stopping   bool // the agents are to finish
@@ -238,6 +239,9 @@ func (w *world) Write(line []byte) (int, error) {
 		return len(line), nil
 	}
 	w.logf("%s", line)
+	if !w.corrupted && bytes.Contains(line, []byte("tombstones is damaged")) { // the peers would hide that
+		w.failf("a node has lost tombstones on a sound disk")
+	}
 	if tell(w.logged); bytes.Contains(line, []byte("voters have changed")) {
 		tell(w.swapped)
 	}
