@@ -52,17 +52,20 @@ func (r *Ruled) Join(bundle []byte, partitions int, visit func(*event.Event)) er
 	payloads, rulings, writes := wire.Reader(bundle), wire.Reader(r.rulings), wire.Reader(r.writes)
 	var p Payload
 	var ruling Ruling
+	var events []event.Event
+	var err error
 	at := r.After
 	for len(payloads.Buffer()) > 0 {
 		p.Fields(&payloads)
 		if ruling.fields(&rulings, at); !ruling.Placed {
 			continue
 		}
-		if at++; p.Apply(&ruling, at) != nil {
+		at++
+		if events, err = p.Place(&ruling, at, events); err != nil {
 			return ErrMismatch
 		}
-		for i := range p.Events {
-			e := &p.Events[i]
+		for i := range events {
+			e := &events[i]
 			tag := TagOf(e.Owner)
 			if e.Kind.Writes() {
 				var w write

@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"slices"
 
 	"readgate"
@@ -13,18 +14,36 @@ import (
 type Payload struct {
 	// Guess is the version that a read has found, unless its ruling names another.
 	Guess readgate.Position
-	// Events have only a kind, an owner and a body.
-	Events []event.Event
+	// Events are as AppendEvents codes them. The leader copies them in one piece.
+	Events []byte
 }
 
 // Fields implements wire.Message.
 func (p *Payload) Fields(c *wire.Codec) {
 	wire.Int(c, &p.Guess)
-	for i := range wire.Len(c, &p.Events) {
-		e := &p.Events[i]
-		wire.Int(c, &e.Kind)
-		c.Array(e.Owner[:])
-		c.Bytes(&e.Body)
+	c.Bytes(&p.Events)
+}
+
+// AppendEvents codes the kind, the owner and the body of each of some events.
+func AppendEvents(buf []byte, events []event.Event) []byte {
+	c := wire.Writer(buf)
+	for i := range events {
+		eventFields(&c, &events[i])
+	}
+	return c.Buffer()
+}
+
+func eventFields(c *wire.Codec, e *event.Event) {
+	wire.Int(c, &e.Kind)
+	c.Array(e.Owner[:])
+	c.Bytes(&e.Body)
+}
+
+// dropAllButLast leaves only the last event.
+func (p *Payload) dropAllButLast() {
+	var e event.Event
+	for c := wire.Reader(p.Events); len(c.Buffer()) > 0; eventFields(&c, &e) {
+		p.Events = c.Buffer()
 	}
 }
 
@@ -70,25 +89,25 @@ func (r *Ruling) fields(c *wire.Codec, after readgate.Position) {
 	}
 }
 
-// Apply makes the payload's events those that a ruling placed at a position. It leaves their partitions as they are.
-func (p *Payload) Apply(r *Ruling, at readgate.Position) (err error) {
-	switch last := len(p.Events) - 1; {
-	case last < 0:
-		return wire.ErrMalformed
+// Place returns the events that a ruling has placed at a position, without their partitions. They take the memory of room.
+func (p Payload) Place(r *Ruling, at readgate.Position, room []event.Event) (events []event.Event, err error) {
+	if len(r.Stale) > 0 {
+		p.dropAllButLast()
+	}
+	c, events := wire.Reader(p.Events), room[:0]
+	for len(c.Buffer()) > 0 {
+		events = append(events, event.Event{Position: at, Version: cmp.Or(r.Version, p.Guess)})
+		eventFields(&c, &events[len(events)-1])
+	}
+	switch {
+	case c.Finish() != nil || len(events) == 0:
+		err = wire.ErrMalformed
 	case len(r.Stale) > 0:
-		p.Events[0], p.Events = p.Events[last], p.Events[:1]
-		err = reject(&p.Events[0], r.Stale)
+		err = reject(&events[0], r.Stale)
 	case r.Base != 0:
-		err = rebase(&p.Events[0], r.Base)
+		err = rebase(&events[0], r.Base)
 	}
-	version := r.Version
-	if version == 0 {
-		version = p.Guess
-	}
-	for i := range p.Events {
-		p.Events[i].Position, p.Events[i].Version = at, version
-	}
-	return err
+	return events, err
 }
 
 func rebase(e *event.Event, base readgate.Position) error {

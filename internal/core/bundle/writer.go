@@ -47,13 +47,12 @@ func (w *Writer) Rule(ruling *Ruling) {
 
 // Carry adds a payload and its ruling to a carried bundle. Events that are not placed are left out,
 // so a commit that is sent back takes no room in the log.
-func (w *Writer) Carry(ruling *Ruling, p *Payload) {
+func (w *Writer) Carry(ruling *Ruling, kept Payload) {
 	if !ruling.Placed {
 		return
 	}
-	kept := *p
 	if len(ruling.Stale) > 0 {
-		kept.Events = p.Events[len(p.Events)-1:]
+		kept.dropAllButLast()
 	}
 	if ruling.Version != 0 {
 		kept.Guess = 0

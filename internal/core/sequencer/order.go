@@ -43,13 +43,14 @@ func (s *Sequencer) order(ops *Split, shed, carried bool) []byte {
 	in, payloads := claimCodec{Codec: wire.Reader(ops.Claims)}, wire.Reader(ops.Payload)
 	out := resultCodec{wire.Writer(make([]byte, 0, usualResultBytes*(ops.Count+1))), ops.Count, s.position, s.cluster.Settings.Rules.Naming.Changes}
 	out.begin()
-	left, p := ops.Count, &s.payload
+	var p bundle.Payload
+	left := ops.Count
 	for left > 0 && in.Buffer() != nil {
 		all := s.expect(&in, left)
 		for i := range all {
 			o := &all[i]
 			if carried {
-				if p.Fields(&payloads); payloads.Buffer() == nil || len(p.Events) != len(o.marks) {
+				if p.Fields(&payloads); payloads.Buffer() == nil || (len(p.Events) == 0) != (len(o.marks) == 0) {
 					return out.Buffer()
 				}
 			}

@@ -45,10 +45,9 @@ type Sequencer struct {
 	entry      bundle.Writer
 
 	// These are memory that is used again.
-	chunk   [chunkOps]claims
-	payload bundle.Payload
-	moved   []int
-	stale   []byte
+	chunk [chunkOps]claims
+	moved []int
+	stale []byte
 }
 
 // New returns a sequencer that goes on from a position. It takes over windows that have observed every entry up to there.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 
 	"readgate"
@@ -16,8 +17,10 @@ type Split struct {
 	Count           int
 	Claims, Payload []byte
 
-	last    readgate.Position // see claimCodec
+	last readgate.Position // see claimCodec
+	// These are memory that is used again.
 	scratch claims
+	events  []byte
 }
 
 // Fields implements wire.Message.
@@ -32,7 +35,8 @@ func (s *Split) Fields(c *wire.Codec) {
 
 // Add adds an operation, whose memory may then be used again.
 func (s *Split) Add(op *Op) {
-	o, payload := &s.scratch, bundle.Payload{Events: op.Events}
+	s.events = bundle.AppendEvents(s.events[:0], op.Events)
+	o, payload := &s.scratch, bundle.Payload{Events: s.events}
 	o.opens, o.reads, o.commits = s.Count == 0, op.Read != nil, op.Commit != nil
 	if o.reads {
 		o.read, payload.Guess = op.Read.tagged(), op.Read.Version
@@ -106,28 +110,25 @@ func markOf(e *event.Event) mark {
 // Complete adds to the operations' results what the sequencer leaves to their payloads. It calls placed for each event of a session.
 func (s *Split) Complete(results []Result, placed func(*event.Event, *Result)) error {
 	var p bundle.Payload
-	payloads := wire.Reader(s.Payload)
+	events, payloads := make([]event.Event, 0, 2), wire.Reader(s.Payload)
 	for i := range results {
 		r := &results[i]
 		if p.Fields(&payloads); r.Status != Placed {
 			continue
 		}
-		ruling := bundle.Ruling{Placed: true, Version: r.Version, Stale: r.stale}
-		if r.Version == 0 {
-			r.Version = p.Guess
-		}
-		if len(p.Events) == 0 {
+		if r.Version = cmp.Or(r.Version, p.Guess); len(p.Events) == 0 {
 			continue
 		}
-		//sim:plant kept-view-ignores-rejection insert submitted := p.Events[len(p.Events)-1].Body
-		if err := p.Apply(&ruling, r.Position); err != nil {
+		ruling := bundle.Ruling{Placed: true, Version: r.Version, Stale: r.stale}
+		var err error
+		if events, err = p.Place(&ruling, r.Position, events); err != nil {
 			return err
 		}
-		e := &p.Events[len(p.Events)-1]
+		e := &events[len(events)-1]
 		if len(r.stale) > 0 {
 			r.Rejection, r.stale = e.Body, nil
 		}
-		//sim:plant kept-view-ignores-rejection insert e.Body = submitted
+		//sim:plant kept-view-ignores-rejection insert events, _ = p.Place(new(bundle.Ruling), r.Position, nil); e.Body = events[len(events)-1].Body
 		if e.Kind.OfSession() {
 			placed(e, r)
 		}

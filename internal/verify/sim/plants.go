@@ -113,7 +113,7 @@ var plants = map[string]int{
 	"unsifted-read-set":           1, // the gateway claims a large read set whatever the replicas say
 	"unchecked-read-set":          1, // the leader does not test the writes since then
 	"leader-rejects-parallel":     1, // it rejects a commit for the session's own parallel write
-	"kept-view-ignores-rejection": 2, // a copy applies the decision that the gateway sent, and not the one placed
+	"kept-view-ignores-rejection": 1, // a copy applies the decision that the gateway sent, and not the one placed
 
 	// The sequencer.
 	"trusting-window":              1, // what the window has forgotten passes
