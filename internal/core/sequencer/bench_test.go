@@ -39,6 +39,7 @@ func BenchmarkAttempts(b *testing.B) {
 		b.Run(fmt.Sprint("stored=", stored), func(b *testing.B) {
 			splits, results := make([]Split, submissions), make([][]byte, submissions)
 			var ordering time.Duration
+			var each []time.Duration // for each batch
 			var attempts, claims, answers, logged, sentBack int
 			for ; attempts < b.N; attempts += submissions * attemptsEach {
 				for i := range splits {
@@ -56,6 +57,7 @@ func BenchmarkAttempts(b *testing.B) {
 				}
 				logged += len(s.Close())
 				ordering += time.Since(began)
+				each = append(each, time.Since(began)/(submissions*attemptsEach))
 				for i := range splits {
 					claims, answers = claims+len(splits[i].Claims), answers+len(results[i])
 					sentBack += len(slices.DeleteFunc(resultsOf(b, &splits[i], results[i]), func(r Result) bool { return r.Status == Placed }))
@@ -64,6 +66,8 @@ func BenchmarkAttempts(b *testing.B) {
 			if sentBack > attempts/100 {
 				b.Fatalf("%d of %d attempts were sent back", sentBack, attempts)
 			}
+			slices.Sort(each)
+			b.ReportMetric(float64(each[len(each)/10]), "p10-ns/op") // which other work on the machine disturbs less
 			for unit, total := range map[string]int{"ns/op": int(ordering), "claims-B/op": claims, "results-B/op": answers, "log-B/op": logged} {
 				b.ReportMetric(float64(total)/float64(attempts), unit)
 			}

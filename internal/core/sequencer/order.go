@@ -44,62 +44,60 @@ func (s *Sequencer) order(ops *Split, shed, carried bool) []byte {
 	out := resultCodec{wire.Writer(make([]byte, 0, usualResultBytes*(ops.Count+1))), ops.Count, s.position, s.cluster.Settings.Rules.Naming.Changes}
 	out.begin()
 	var p bundle.Payload
-	left := ops.Count
-	for left > 0 && in.Buffer() != nil {
-		all := s.expect(&in, left)
-		for i := range all {
-			o := &all[i]
-			if carried {
-				if p.Fields(&payloads); payloads.Buffer() == nil || (len(p.Events) == 0) != (len(o.marks) == 0) {
-					return out.Buffer()
-				}
-			}
-			var r Result
-			var ruling bundle.Ruling
-			if shed && (o.reads || o.commits) {
-				r.Status = Shed
-			} else {
-				ruling = s.decide(o, &r)
-			}
-			r.Position = s.position
-			if out.result(&r); carried {
-				s.entry.Carry(&ruling, p)
-			} else {
-				s.entry.Rule(&ruling)
+	decoded, decided := 0, 0
+	for ; ; decided++ {
+		for decoded < min(ops.Count, decided+opsAhead) && s.expect(&in, &s.ahead[decoded%opsAhead]) {
+			decoded++
+		}
+		if decided == decoded {
+			break
+		}
+		o := &s.ahead[decided%opsAhead]
+		if carried {
+			if p.Fields(&payloads); payloads.Buffer() == nil || (len(p.Events) == 0) != (len(o.marks) == 0) {
+				break
 			}
 		}
-		left -= len(all)
+		var r Result
+		var ruling bundle.Ruling
+		if shed && (o.reads || o.commits) {
+			r.Status = Shed
+		} else {
+			s.decide(o, &r, &ruling)
+		}
+		r.Position = s.position
+		if out.result(&r); carried {
+			s.entry.Carry(&ruling, p)
+		} else {
+			s.entry.Rule(&ruling)
+		}
 	}
 	if !carried {
-		s.Skip(left)
+		s.Skip(ops.Count - decided)
 	}
 	return out.Buffer()
 }
 
-// chunkOps is how many operations are decoded together. They and their slots fit in the processor's nearest cache.
-const chunkOps = 16
+// opsAhead is how many operations are decoded before their turn.
+const opsAhead = 8
 
-// expect decodes some claims, up to any that are malformed, and starts to load what deciding them will look up.
+// expect decodes an operation's claims, unless they are malformed, and starts to load what deciding them will look up.
 // Deciding branches on what it finds, so its lookups would otherwise wait for memory one after the other.
-func (s *Sequencer) expect(in *claimCodec, most int) []claims {
-	all := s.chunk[:min(most, chunkOps)]
-	for i := range all {
-		o := &all[i]
-		if in.claims(o); in.Buffer() == nil {
-			return all[:i]
-		}
-		if o.reads {
-			s.writes.expect(o.read.tag)
-		}
-		if c := &o.commit; o.commits {
-			s.keys.expect(shared(c.key.tag))
-			for j := range c.checks {
-				s.writes.expect(c.checks[j].tag)
-			}
-		}
-		if last := len(o.marks) - 1; last >= 0 {
-			s.sessions.expect(shared(o.marks[last].owner))
+func (s *Sequencer) expect(in *claimCodec, o *claims) bool {
+	if in.claims(o); in.Buffer() == nil {
+		return false
+	}
+	if o.reads {
+		s.writes.expect(o.read.tag)
+	}
+	if c := &o.commit; o.commits {
+		s.keys.expect(shared(c.key.tag))
+		for j := range c.checks {
+			s.writes.expect(c.checks[j].tag)
 		}
 	}
-	return all
+	if last := len(o.marks) - 1; last >= 0 {
+		s.sessions.expect(shared(o.marks[last].owner))
+	}
+	return true
 }

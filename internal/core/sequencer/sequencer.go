@@ -45,7 +45,7 @@ type Sequencer struct {
 	entry      bundle.Writer
 
 	// These are memory that is used again.
-	chunk [chunkOps]claims
+	ahead [opsAhead]claims
 	moved []int
 	stale []byte
 }
@@ -98,7 +98,7 @@ func (s *Sequencer) Close() []byte {
 }
 
 // decide checks one operation's claims and, if they hold, gives it the next position.
-func (s *Sequencer) decide(o *claims, r *Result) (ruling bundle.Ruling) {
+func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 	switch c := &o.commit; {
 	case o.reads:
 		if r.Version = s.writes.last(o.read.tag); r.Version == 0 && o.read.asOf < s.writes.horizon {
@@ -124,7 +124,6 @@ func (s *Sequencer) decide(o *claims, r *Result) (ruling bundle.Ruling) {
 		s.place(o, r)
 		ruling.Placed, ruling.Version, ruling.Stale = true, r.Version, r.stale
 	}
-	return ruling
 }
 
 // check tests a commit's evidence. The result's list is good until the next call.
