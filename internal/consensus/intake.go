@@ -7,6 +7,7 @@ import (
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 )
 
 // An intake holds what gateways have sent until the peer's goroutine takes it. It is apart
@@ -33,6 +34,17 @@ type parcel struct {
 	bytes    int
 	// admitted says which of its submissions are to be ordered.
 	admitted []bool
+	decoded  []*sequencer.Decoded
+}
+
+var decodedOps = sync.Pool{New: func() any { return new(sequencer.Decoded) }}
+
+// release lets its decoded operations' memory be used again.
+func (p *parcel) release() {
+	for _, ops := range p.decoded {
+		decodedOps.Put(ops)
+	}
+	p.decoded = nil
 }
 
 func (in *intake) addSubmission(from string, s *protocol.Submission) {
@@ -44,10 +56,12 @@ func (in *intake) addParcel(from string, p *protocol.Parcel) {
 	in.add(&parcel{Parcel: *p, stored: true, from: from})
 }
 
+// add runs on the goroutine of the sender's connection, so decoding uses every core.
 func (in *intake) add(p *parcel) {
-	p.received, p.admitted = time.Now(), make([]bool, len(p.Submissions))
+	p.received, p.admitted, p.decoded = time.Now(), make([]bool, len(p.Submissions)), make([]*sequencer.Decoded, len(p.Submissions))
 	for i := range p.Submissions {
-		p.bytes += p.Submissions[i].Ops.Bytes()
+		ops := &p.Submissions[i].Ops
+		p.bytes, p.decoded[i] = p.bytes+ops.Bytes(), decodedOps.Get().(*sequencer.Decoded).Decode(ops)
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -91,6 +105,9 @@ func (p *Peer) takeIn() {
 	if o == nil {
 		for _, l := range sentSets {
 			p.heard.Add(l)
+		}
+		for _, dropped := range in.taken {
+			dropped.release()
 		}
 		return
 	}

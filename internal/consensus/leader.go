@@ -218,12 +218,13 @@ func (o *leaderState) orderParcel(p *parcel, shed bool) answer {
 			o.sequencer.Skip(s.Ops.Count)
 			continue
 		case p.stored:
-			v.Results = o.sequencer.OrderStored(&s.Ops, shed)
+			v.Results = o.sequencer.OrderStored(p.decoded[i], shed)
 		default:
-			v.Results = o.sequencer.Order(&s.Ops, shed)
+			v.Results = o.sequencer.Order(p.decoded[i], shed)
 		}
 		a.Verdicts, a.dated = append(a.Verdicts, v), append(a.dated, s.Dated)
 	}
+	p.release()
 	return a
 }
 

@@ -69,7 +69,7 @@ func newTraffic(b *testing.B, agents int) *traffic {
 func (t *traffic) order(events ...event.Event) {
 	var ops sequencer.Split
 	ops.Add(&sequencer.Op{Events: events})
-	t.sequencer.Order(&ops, false)
+	t.sequencer.Order(new(sequencer.Decoded).Decode(&ops), false)
 }
 
 func (t *traffic) revision(shard string, form event.Form) event.Event {

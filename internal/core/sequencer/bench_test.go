@@ -15,7 +15,7 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// BenchmarkAttempts times all that the ordering goroutine does with an attempt, from its claims to its results and
+// BenchmarkAttempts times all that the ordering goroutine does with an attempt, from its decoded claims to its results and
 // its entry. An attempt is 7.5 reads, 1.2 deliveries and a commit that checks as many reads, made long before.
 // There are ten million shards and a million sessions, and the windows are full and of the default size.
 // Making the operations takes ten times as long, so give it a number: -benchtime 1000000x.
@@ -37,8 +37,8 @@ func BenchmarkAttempts(b *testing.B) {
 	withGroup(m)
 	for _, stored := range []bool{true, false} {
 		b.Run(fmt.Sprint("stored=", stored), func(b *testing.B) {
-			splits, results := make([]Split, submissions), make([][]byte, submissions)
-			var ordering time.Duration
+			splits, decoded, results := make([]Split, submissions), make([]Decoded, submissions), make([][]byte, submissions)
+			var ordering, decoding time.Duration
 			var each []time.Duration // for each batch
 			var attempts, claims, answers, logged, sentBack int
 			for ; attempts < b.N; attempts += submissions * attemptsEach {
@@ -47,12 +47,16 @@ func BenchmarkAttempts(b *testing.B) {
 					w.addAttempts(splits[i].Add, attemptsEach, s.position)
 				}
 				began := time.Now()
+				for i := range splits {
+					decoded[i].Decode(&splits[i])
+				}
+				decoding, began = decoding+time.Since(began), time.Now()
 				s.Open(event.Header{Barrier: s.position}, m)
 				for i := range splits {
 					if stored && s.Name(&bundle.Name{Group: 1}, []uint64{10, 11}) {
-						results[i] = s.OrderStored(&splits[i], false)
+						results[i] = s.OrderStored(&decoded[i], false)
 					} else {
-						results[i] = s.Order(&splits[i], false)
+						results[i] = s.Order(&decoded[i], false)
 					}
 				}
 				logged += len(s.Close())
@@ -68,7 +72,7 @@ func BenchmarkAttempts(b *testing.B) {
 			}
 			slices.Sort(each)
 			b.ReportMetric(float64(each[len(each)/10]), "p10-ns/op") // which other work on the machine disturbs less
-			for unit, total := range map[string]int{"ns/op": int(ordering), "claims-B/op": claims, "results-B/op": answers, "log-B/op": logged} {
+			for unit, total := range map[string]int{"ns/op": int(ordering), "decoding-ns/op": int(decoding), "claims-B/op": claims, "results-B/op": answers, "log-B/op": logged} {
 				b.ReportMetric(float64(total)/float64(attempts), unit)
 			}
 		})

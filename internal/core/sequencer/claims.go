@@ -13,11 +13,10 @@ import (
 // claims are all that the sequencer knows of an Op. They have tags in place of IDs, and marks in place of events.
 type claims struct {
 	// opens is set if their positions do not go on from those of the claims before.
-	opens          bool
-	reads, commits bool
-	read           check
-	commit         evidence
-	marks          []mark
+	opens, reads bool
+	read         check
+	commit       *evidence // or nil
+	marks        []mark
 }
 
 // A check is a Check with a tag.
@@ -60,18 +59,21 @@ type mark struct {
 type claimCodec struct {
 	wire.Codec
 	last readgate.Position
+	room *Decoded // for what it reads
 }
 
 func (c *claimCodec) claims(o *claims) {
 	const flags = 3
-	head := bit(o.opens, 0) | bit(o.reads, 1) | bit(o.commits, 2) | uint64(len(o.marks))<<flags
+	head := bit(o.opens, 0) | bit(o.reads, 1) | bit(o.commit != nil, 2) | uint64(len(o.marks))<<flags
 	if wire.Int(&c.Codec, &head); c.Reading() {
 		if head>>flags > uint64(len(c.Buffer())) {
 			c.Fail()
 			head = 0
 		}
-		o.opens, o.reads, o.commits = has(head, 0), has(head, 1), has(head, 2)
-		o.marks = resized(o.marks, int(head>>flags))
+		*o = claims{opens: has(head, 0), reads: has(head, 1), marks: extend(&c.room.marks, int(head>>flags))}
+		if has(head, 2) {
+			o.commit = &extend(&c.room.commits, 1)[0]
+		}
 	}
 	if o.opens {
 		c.last = 0
@@ -79,8 +81,8 @@ func (c *claimCodec) claims(o *claims) {
 	if o.reads {
 		c.check(&o.read)
 	}
-	if o.commits {
-		c.evidence(&o.commit)
+	if o.commit != nil {
+		c.evidence(o.commit)
 	}
 	for i := range o.marks {
 		c.mark(&o.marks[i])
@@ -186,3 +188,9 @@ func has(flags uint64, place int) bool { return flags&(1<<place) != 0 }
 
 // resized returns a slice of a length, whose elements keep what they last held, and so the memory of their slices.
 func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// extend adds some such elements to a slice, and returns them.
+func extend[T any](all *[]T, n int) []T {
+	*all = slices.Grow(*all, n)[:len(*all)+n]
+	return (*all)[len(*all)-n:]
+}

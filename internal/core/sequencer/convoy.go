@@ -33,7 +33,7 @@ func (s *Sequencer) advanceClaim(c *evidence) {
 
 // admitToConvoy returns the base of a member whose checks have passed, or sends it back if the one before it was not placed.
 func (s *Sequencer) admitToConvoy(o *claims, r *Result) (base readgate.Position) {
-	c := &o.commit
+	c := o.commit
 	if r.Status != Placed || r.stale != nil {
 		return 0
 	}

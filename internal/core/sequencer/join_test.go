@@ -24,6 +24,11 @@ func splitOf(ops ...*Op) *Split {
 	return &s
 }
 
+func decode(ops *Split) *Decoded { return reused.Decode(ops) }
+
+// reused would show it if anything were left of earlier operations.
+var reused Decoded
+
 func resultsOf(t testing.TB, ops *Split, encoded []byte) []Result {
 	t.Helper()
 	results, err := DecodeResults(encoded)
@@ -37,7 +42,7 @@ func resultsOf(t testing.TB, ops *Split, encoded []byte) []Result {
 func orderOne(t testing.TB, s *Sequencer, op *Op) Result {
 	t.Helper()
 	ops := splitOf(op)
-	return resultsOf(t, ops, s.Order(ops, false))[0]
+	return resultsOf(t, ops, s.Order(decode(ops), false))[0]
 }
 
 func joined(t testing.TB, entry []byte) []byte {
@@ -110,8 +115,8 @@ func TestReplicasGetTheEventsThatGatewaysAreToldOf(t *testing.T) {
 					continue
 				}
 				shed := w.rarely()
-				results := resultsOf(t, split, carrier.Order(split, shed))
-				if others := resultsOf(t, split, namer.OrderStored(&Split{Count: split.Count, Claims: split.Claims}, shed)); !reflect.DeepEqual(results, others) {
+				results := resultsOf(t, split, carrier.Order(decode(split), shed))
+				if others := resultsOf(t, split, namer.OrderStored(decode(&Split{Count: split.Count, Claims: split.Claims}), shed)); !reflect.DeepEqual(results, others) {
 					t.Fatalf("seed %d: %+v\n%+v", seed, results, others)
 				}
 				for i, op := range ops {
@@ -172,7 +177,7 @@ func TestABundleThatDoesNotFitItsRulingsIsRefused(t *testing.T) {
 	s := New(0, NewWindows(8, 0), event.SentSets{})
 	s.Open(event.Header{}, withGroup(threeNodes()))
 	s.Name(&bundle.Name{Group: 1}, []uint64{10, 11})
-	s.OrderStored(splitOf(first, second), false)
+	s.OrderStored(decode(splitOf(first, second)), false)
 	ruled := opened(t, s.Close()).Bundles[0]
 	for why, ops := range map[string][]*Op{
 		"":                        {first, second},
@@ -233,9 +238,9 @@ func TestANewLeaderKnowsEnoughOfSessions(t *testing.T) {
 			leader.Open(event.Header{Barrier: w.position}, m)
 			if ops := splitOf(w.op(), w.op(), w.op(), w.op()); stored && w.rarely() {
 				leader.Name(&bundle.Name{Group: 1}, []uint64{10, 11})
-				leader.OrderStored(ops, false)
+				leader.OrderStored(decode(ops), false)
 			} else {
-				leader.Order(ops, false)
+				leader.Order(decode(ops), false)
 			}
 			if w.position = leader.Position(); windows.Observe(opened(t, leader.Close())) != nil {
 				t.Fatal("an entry was not observed")

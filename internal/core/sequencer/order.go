@@ -6,9 +6,31 @@ import (
 	"readgate/internal/net/wire"
 )
 
+// Decoded is a Split that is ready to be ordered. Any goroutine can make it, which spares the sequencer's a quarter of its work.
+// It points into the Split's memory. It can be used again, and then makes no garbage.
+type Decoded struct {
+	count   int
+	claims  []claims // up to any that are malformed
+	payload []byte
+	marks   []mark
+	commits []evidence
+}
+
+// Decode takes the operations of a Split.
+func (d *Decoded) Decode(ops *Split) *Decoded {
+	*d = Decoded{ops.Count, d.claims[:0], ops.Payload, d.marks[:0], d.commits[:0]}
+	for in := (claimCodec{Codec: wire.Reader(ops.Claims), room: d}); len(d.claims) < d.count; {
+		if in.claims(&extend(&d.claims, 1)[0]); in.Buffer() == nil {
+			d.claims = d.claims[:len(d.claims)-1]
+			break
+		}
+	}
+	return d
+}
+
 // Order decides operations whose payloads the entry is to carry, and returns their encoded results; see DecodeResults.
 // If shed is set, it refuses reads and commits. It stops at an operation that is malformed, and the client then sees too few results.
-func (s *Sequencer) Order(ops *Split, shed bool) (results []byte) {
+func (s *Sequencer) Order(ops *Decoded, shed bool) (results []byte) {
 	s.entry.Begin(nil, s.position)
 	return s.order(ops, shed, true)
 }
@@ -27,7 +49,7 @@ func (s *Sequencer) Name(name *bundle.Name, incarnations []uint64) bool {
 }
 
 // OrderStored is Order for operations of the bundle that was last named. It needs only their claims.
-func (s *Sequencer) OrderStored(ops *Split, shed bool) (results []byte) {
+func (s *Sequencer) OrderStored(ops *Decoded, shed bool) (results []byte) {
 	return s.order(ops, shed, false)
 }
 
@@ -38,21 +60,17 @@ func (s *Sequencer) Skip(count int) {
 	}
 }
 
-func (s *Sequencer) order(ops *Split, shed, carried bool) []byte {
+func (s *Sequencer) order(ops *Decoded, shed, carried bool) []byte {
 	const usualResultBytes = 12
-	in, payloads := claimCodec{Codec: wire.Reader(ops.Claims)}, wire.Reader(ops.Payload)
-	out := resultCodec{wire.Writer(make([]byte, 0, usualResultBytes*(ops.Count+1))), ops.Count, s.position, s.cluster.Settings.Rules.Naming.Changes}
+	out := resultCodec{wire.Writer(make([]byte, 0, usualResultBytes*(len(ops.claims)+1))), ops.count, s.position, s.cluster.Settings.Rules.Naming.Changes}
 	out.begin()
 	var p bundle.Payload
-	decoded, decided := 0, 0
-	for ; ; decided++ {
-		for decoded < min(ops.Count, decided+opsAhead) && s.expect(&in, &s.ahead[decoded%opsAhead]) {
-			decoded++
+	payloads := wire.Reader(ops.payload)
+	for i := range ops.claims {
+		if i%expectedOps == 0 {
+			s.expect(ops.claims[i:min(i+expectedOps, len(ops.claims))])
 		}
-		if decided == decoded {
-			break
-		}
-		o := &s.ahead[decided%opsAhead]
+		o := &ops.claims[i]
 		if carried {
 			if p.Fields(&payloads); payloads.Buffer() == nil || (len(p.Events) == 0) != (len(o.marks) == 0) {
 				break
@@ -60,7 +78,7 @@ func (s *Sequencer) order(ops *Split, shed, carried bool) []byte {
 		}
 		var r Result
 		var ruling bundle.Ruling
-		if shed && (o.reads || o.commits) {
+		if shed && (o.reads || o.commit != nil) {
 			r.Status = Shed
 		} else {
 			s.decide(o, &r, &ruling)
@@ -73,31 +91,38 @@ func (s *Sequencer) order(ops *Split, shed, carried bool) []byte {
 		}
 	}
 	if !carried {
-		s.Skip(ops.Count - decided)
+		s.Skip(ops.count - len(ops.claims))
 	}
 	return out.Buffer()
 }
 
-// opsAhead is how many operations are decoded before their turn.
-const opsAhead = 8
+// expectedOps operations and their slots fit in the processor's nearest cache.
+const expectedOps = 64
 
-// expect decodes an operation's claims, unless they are malformed, and starts to load what deciding them will look up.
-// Deciding branches on what it finds, so its lookups would otherwise wait for memory one after the other.
-func (s *Sequencer) expect(in *claimCodec, o *claims) bool {
-	if in.claims(o); in.Buffer() == nil {
-		return false
-	}
-	if o.reads {
-		s.writes.expect(o.read.tag)
-	}
-	if c := &o.commit; o.commits {
-		s.keys.expect(shared(c.key.tag))
-		for j := range c.checks {
-			s.writes.expect(c.checks[j].tag)
+// expect brings into the processor's cache what deciding some operations will look up. It changes nothing.
+//
+// Deciding branches on what it finds, so its lookups would wait for memory one after the other. Nothing depends
+// on these loads, and dozens of them wait at once. Prefetch instructions took twice as long; see journal/claims.md.
+func (s *Sequencer) expect(all []claims) {
+	words := s.words[:0]
+	for i := range all {
+		o := &all[i]
+		if o.reads {
+			words = append(words, s.writes.first(o.read.tag))
+		}
+		if c := o.commit; c != nil {
+			words = append(words, s.keys.first(shared(c.key.tag)))
+			for j := range c.checks {
+				words = append(words, s.writes.first(c.checks[j].tag))
+			}
+		}
+		if last := len(o.marks) - 1; last >= 0 {
+			words = s.sessions.withSecond(words, shared(o.marks[last].owner))
 		}
 	}
-	if last := len(o.marks) - 1; last >= 0 {
-		s.sessions.expect(shared(o.marks[last].owner))
+	var sum uint64
+	for _, word := range words {
+		sum += *word
 	}
-	return true
+	s.words, s.loaded = words, sum
 }

@@ -42,7 +42,7 @@ type precedence struct {
 
 // giveWay sends a commit back that would write ahead of an earlier ticket, and then issues, renews or ends its own.
 func (s *Sequencer) giveWay(o *claims, r *Result) {
-	p, c := &s.precedence, &o.commit
+	p, c := &s.precedence, o.commit
 	if len(p.byKey) == 0 && !c.insists {
 		return
 	}

@@ -74,7 +74,7 @@ func BenchmarkLargeReadSet(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			ops := splitOf(op)
 			for b.Loop() {
-				if r := resultsOf(b, ops, s.Order(ops, false))[0]; r.Status != Placed {
+				if r := resultsOf(b, ops, s.Order(decode(ops), false))[0]; r.Status != Placed {
 					b.Fatal(r)
 				}
 			}

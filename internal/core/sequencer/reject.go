@@ -28,7 +28,7 @@ func (s *Seen) fields(c *wire.Codec, asOf readgate.Position) {
 // reject turns a commit whose checks have failed into its rejection, and returns the stale reads, which
 // are good until the next call. It returns nil, and changes nothing, unless all is certain.
 func (s *Sequencer) reject(o *claims, moved []int) []byte {
-	c := &o.commit
+	c := o.commit
 	// If the session has been active, its own parallel commit may have made a write, which rule 12 excuses.
 	//sim:plant leader-rejects-parallel false 4
 	if c.readSet != nil || len(o.marks) == 0 || moved[len(moved)-1] >= len(c.seen) || !s.undisturbed(c.session) {

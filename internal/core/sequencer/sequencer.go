@@ -45,9 +45,10 @@ type Sequencer struct {
 	entry      bundle.Writer
 
 	// These are memory that is used again.
-	ahead [opsAhead]claims
-	moved []int
-	stale []byte
+	words  []*uint64
+	loaded uint64 // is set so that the compiler keeps the loads
+	moved  []int
+	stale  []byte
 }
 
 // New returns a sequencer that goes on from a position. It takes over windows that have observed every entry up to there.
@@ -99,13 +100,13 @@ func (s *Sequencer) Close() []byte {
 
 // decide checks one operation's claims and, if they hold, gives it the next position.
 func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
-	switch c := &o.commit; {
+	switch c := o.commit; {
 	case o.reads:
 		if r.Version = s.writes.last(o.read.tag); r.Version == 0 && o.read.asOf < s.writes.horizon {
 			//sim:probe read older than the window
 			r.Status = Moved
 		}
-	case o.commits:
+	case c != nil:
 		s.advanceClaim(c)
 		*r = s.check(c)
 		if len(r.Moved) > 0 && r.Status == Moved {
@@ -177,7 +178,7 @@ func (s *Sequencer) check(c *evidence) Result {
 // place gives an operation's events the next position, and adds to its result what their session's past shows.
 func (s *Sequencer) place(o *claims, r *Result) {
 	s.position++
-	if c := &o.commit; o.commits {
+	if c := o.commit; c != nil {
 		s.keys.write(shared(c.key.tag), s.position, struct{}{})
 		for _, token := range c.revokes {
 			s.revoked.write(bundle.TagOf(readgate.ID(token)), s.position, struct{}{})

@@ -78,7 +78,7 @@ func (s *Sequencer) placeInSession(o *claims, m *mark, r *Result) {
 	r.Link = Link{p.linked, p.recent}
 	//sim:plant kept-view-outlives-prune skip
 	r.Link.Previous = max(p.linked, s.pruned[m.owner.Partition(s.partitions)])
-	if c := &o.commit; o.commits {
+	if c := o.commit; c != nil {
 		// A decision since the commit's view may have marked reads that it does not retire.
 		p.emptied, p.decided = c.retires && p.decided <= c.session.asOf, at
 		if c.divides {

@@ -19,8 +19,9 @@ type Split struct {
 
 	last readgate.Position // see claimCodec
 	// These are memory that is used again.
-	scratch claims
-	events  []byte
+	scratch  claims
+	evidence evidence
+	events   []byte
 }
 
 // Fields implements wire.Message.
@@ -37,11 +38,12 @@ func (s *Split) Fields(c *wire.Codec) {
 func (s *Split) Add(op *Op) {
 	s.events = bundle.AppendEvents(s.events[:0], op.Events)
 	o, payload := &s.scratch, bundle.Payload{Events: s.events}
-	o.opens, o.reads, o.commits = s.Count == 0, op.Read != nil, op.Commit != nil
+	o.opens, o.reads, o.commit = s.Count == 0, op.Read != nil, nil
 	if o.reads {
 		o.read, payload.Guess = op.Read.tagged(), op.Read.Version
 	}
-	if o.commits {
+	if op.Commit != nil {
+		o.commit = &s.evidence
 		o.commit.take(op)
 		if n := len(op.Events); n > 0 && op.Events[n-1].Kind.OfSession() {
 			assert.That(op.Events[n-1].Owner == op.Commit.Session.Subject, "a commit's evidence is of the session that gets its event")
@@ -51,12 +53,12 @@ func (s *Split) Add(op *Op) {
 	for i := range op.Events {
 		o.marks[i] = markOf(&op.Events[i])
 	}
-	claims, events := claimCodec{wire.Writer(s.Claims), s.last}, wire.Writer(s.Payload)
+	claims, events := claimCodec{Codec: wire.Writer(s.Claims), last: s.last}, wire.Writer(s.Payload)
 	claims.claims(o)
 	payload.Fields(&events)
 	s.Count, s.Claims, s.Payload, s.last = s.Count+1, claims.Buffer(), events.Buffer(), claims.last
 	clear(o.marks)
-	o.commit = evidence{checks: o.commit.checks}
+	o.commit, s.evidence = nil, evidence{checks: s.evidence.checks}
 }
 
 // Append adds the operations of another.

@@ -7,7 +7,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/assert"
-	"readgate/internal/base/prefetch"
 	"readgate/internal/core/bundle"
 )
 
@@ -103,10 +102,16 @@ func (w *window[N]) home(tag bundle.Tag) (*part[N], []slot[N]) {
 	return p, p.slots[home&^uint64(cacheLine/unsafe.Sizeof(slot[N]{})-1):]
 }
 
-// expect starts to load the slots at which a search for a tag begins.
-func (w *window[N]) expect(tag bundle.Tag) {
+// first returns a word of the slot at which a search for a tag begins.
+func (w *window[N]) first(tag bundle.Tag) *uint64 {
 	_, slots := w.home(tag)
-	prefetch.Object(&slots[0])
+	return &slots[0].rest
+}
+
+// withSecond adds that word to a list, and one of the next line of the processor's cache.
+func (w *window[N]) withSecond(words []*uint64, tag bundle.Tag) []*uint64 {
+	_, slots := w.home(tag)
+	return append(words, &slots[0].rest, &slots[min(len(slots)-1, int(cacheLine/unsafe.Sizeof(slots[0])))].rest)
 }
 
 // after returns the slot of a tag's last write, if that came after a position and the horizon.
