@@ -108,10 +108,10 @@ func (s *Sequencer) expect(all []claims) {
 	for i := range all {
 		o := &all[i]
 		if o.reads {
-			words = append(words, s.writes.first(o.read.tag))
+			words = s.writes.withSecond(words, o.read.tag)
 		}
 		if c := o.commit; c != nil {
-			words = append(words, s.keys.first(shared(c.key.tag)))
+			words = s.keys.withSecond(words, shared(c.key.tag))
 			for j := range c.checks {
 				words = append(words, s.writes.first(c.checks[j].tag))
 			}
