@@ -59,7 +59,35 @@ type mark struct {
 type claimCodec struct {
 	wire.Codec
 	last readgate.Position
-	room *Decoded // for what it reads
+	room room
+}
+
+// A room holds the lists of decoded claims, each kind in one piece, which the processor then loads ahead by itself.
+type room struct {
+	marks      []mark
+	commits    []evidence
+	checks     []check
+	seen       []Seen
+	fetches    []Fetch
+	requestIDs []event.RequestID
+}
+
+func (r *room) emptied() room {
+	return room{r.marks[:0], r.commits[:0], r.checks[:0], r.seen[:0], r.fetches[:0], r.requestIDs[:0]}
+}
+
+// list is wire.Len for a slice that is read into a room.
+func list[T any](c *claimCodec, v, room *[]T) []T {
+	n := len(*v)
+	if wire.Int(&c.Codec, &n); !c.Reading() {
+		return *v
+	}
+	if n < 0 || n > len(c.Buffer()) {
+		c.Fail()
+		n = 0
+	}
+	*v = extend(room, n)
+	return *v
 }
 
 func (c *claimCodec) claims(o *claims) {
@@ -104,22 +132,21 @@ func (c *claimCodec) evidence(e *evidence) {
 	c.position(&e.session.asOf)
 	e.key.tag.ShortFields(w)
 	c.position(&e.key.asOf)
-	for i := range wire.Len(w, &e.checks) {
+	for i := range list(c, &e.checks, &c.room.checks) {
 		c.check(&e.checks[i])
 	}
-	if wire.Len(w, &e.seen); len(e.seen) > len(e.checks) {
+	if list(c, &e.seen, &c.room.seen); len(e.seen) > len(e.checks) {
 		c.Fail()
 		return
 	}
 	for i := range e.seen {
 		e.seen[i].fields(w, e.checks[i].asOf)
 	}
-	fetches := len(e.fetches)
-	if wire.Int(w, &fetches); c.Reading() { // wire.Len would drop the memory of each
-		e.fetches = resized(e.fetches, max(0, min(fetches, len(c.Buffer()))))
-	}
-	for i := range e.fetches {
-		e.fetches[i].Fields(w)
+	for i := range list(c, &e.fetches, &c.room.fetches) {
+		ids := list(c, &e.fetches[i].RequestIDs, &c.room.requestIDs)
+		for j := range ids {
+			ids[j].Fields(w)
+		}
 	}
 	if rare {
 		wire.Optional(w, &e.readSet)
@@ -186,10 +213,7 @@ func bit(set bool, place int) uint64 {
 
 func has(flags uint64, place int) bool { return flags&(1<<place) != 0 }
 
-// resized returns a slice of a length, whose elements keep what they last held, and so the memory of their slices.
-func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
-
-// extend adds some such elements to a slice, and returns them.
+// extend adds some elements to a slice, and returns them. They keep what they last held.
 func extend[T any](all *[]T, n int) []T {
 	*all = slices.Grow(*all, n)[:len(*all)+n]
 	return (*all)[len(*all)-n:]

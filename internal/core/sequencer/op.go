@@ -84,9 +84,6 @@ type Staged struct {
 }
 
 // Fields implements wire.Message.
-func (f *Fetch) Fields(c *wire.Codec) { wire.Ints(c, &f.RequestIDs) }
-
-// Fields implements wire.Message.
 func (s *Staged) Fields(c *wire.Codec) {
 	c.Array(s.Shard[:])
 	wire.Ints(c, &s.Incarnations)

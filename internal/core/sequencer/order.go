@@ -12,14 +12,13 @@ type Decoded struct {
 	count   int
 	claims  []claims // up to any that are malformed
 	payload []byte
-	marks   []mark
-	commits []evidence
+	codec   claimCodec
 }
 
 // Decode takes the operations of a Split.
 func (d *Decoded) Decode(ops *Split) *Decoded {
-	*d = Decoded{ops.Count, d.claims[:0], ops.Payload, d.marks[:0], d.commits[:0]}
-	for in := (claimCodec{Codec: wire.Reader(ops.Claims), room: d}); len(d.claims) < d.count; {
+	*d = Decoded{ops.Count, d.claims[:0], ops.Payload, claimCodec{Codec: wire.Reader(ops.Claims), room: d.codec.room.emptied()}}
+	for in := &d.codec; len(d.claims) < d.count; {
 		if in.claims(&extend(&d.claims, 1)[0]); in.Buffer() == nil {
 			d.claims = d.claims[:len(d.claims)-1]
 			break

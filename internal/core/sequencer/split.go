@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/core/bundle"
 	"readgate/internal/core/event"
@@ -17,9 +16,13 @@ type Split struct {
 	Count           int
 	Claims, Payload []byte
 
-	last readgate.Position // see claimCodec
-	// These are memory that is used again.
-	scratch  claims
+	// scratch is kept from one operation to the next, once there is one.
+	scratch *splitter
+}
+
+// A splitter is the state of Split.Add.
+type splitter struct {
+	codec    claimCodec
 	evidence evidence
 	events   []byte
 }
@@ -36,36 +39,34 @@ func (s *Split) Fields(c *wire.Codec) {
 
 // Add adds an operation, whose memory may then be used again.
 func (s *Split) Add(op *Op) {
-	s.events = bundle.AppendEvents(s.events[:0], op.Events)
-	o, payload := &s.scratch, bundle.Payload{Events: s.events}
-	o.opens, o.reads, o.commit = s.Count == 0, op.Read != nil, nil
+	if s.scratch == nil {
+		s.scratch = new(splitter)
+	}
+	w, c := s.scratch, &s.scratch.codec
+	w.events, c.Codec, c.room = bundle.AppendEvents(w.events[:0], op.Events), wire.Writer(s.Claims), c.room.emptied()
+	o := claims{opens: s.Count == 0, reads: op.Read != nil, marks: extend(&c.room.marks, len(op.Events))}
+	payload, payloads := bundle.Payload{Events: w.events}, wire.Writer(s.Payload)
 	if o.reads {
 		o.read, payload.Guess = op.Read.tagged(), op.Read.Version
 	}
 	if op.Commit != nil {
-		o.commit = &s.evidence
-		o.commit.take(op)
-		if n := len(op.Events); n > 0 && op.Events[n-1].Kind.OfSession() {
-			assert.That(op.Events[n-1].Owner == op.Commit.Session.Subject, "a commit's evidence is of the session that gets its event")
-		}
+		o.commit = &w.evidence
+		o.commit.take(op, extend(&c.room.checks, len(op.Commit.Checks)))
 	}
-	o.marks = resized(o.marks, len(op.Events))
 	for i := range op.Events {
 		o.marks[i] = markOf(&op.Events[i])
 	}
-	claims, events := claimCodec{Codec: wire.Writer(s.Claims), last: s.last}, wire.Writer(s.Payload)
-	claims.claims(o)
-	payload.Fields(&events)
-	s.Count, s.Claims, s.Payload, s.last = s.Count+1, claims.Buffer(), events.Buffer(), claims.last
-	clear(o.marks)
-	o.commit, s.evidence = nil, evidence{checks: s.evidence.checks}
+	c.claims(&o)
+	payload.Fields(&payloads)
+	s.Count, s.Claims, s.Payload = s.Count+1, c.Buffer(), payloads.Buffer()
+	if clear(o.marks); o.commit != nil {
+		w.evidence = evidence{}
+	}
 }
 
-// Append adds the operations of another.
+// Append adds the operations of another. Add may not follow.
 func (s *Split) Append(other *Split) {
-	if other.Count > 0 {
-		s.Count, s.Claims, s.Payload, s.last = s.Count+other.Count, append(s.Claims, other.Claims...), append(s.Payload, other.Payload...), other.last
-	}
+	s.Count, s.Claims, s.Payload = s.Count+other.Count, append(s.Claims, other.Claims...), append(s.Payload, other.Payload...)
 }
 
 // Bytes returns the size of both halves.
@@ -77,10 +78,10 @@ func (s *Split) Reset() { s.Count, s.Claims, s.Payload = 0, s.Claims[:0], s.Payl
 func (k Check) tagged() check { return check{bundle.TagOf(k.Subject), k.AsOf} }
 
 // take fills the evidence in from an operation's Commit.
-func (e *evidence) take(op *Op) {
+func (e *evidence) take(op *Op, checks []check) {
 	c := op.Commit
 	*e = evidence{
-		began: c.Began, session: c.Session.tagged(), key: c.Key.tagged(), checks: resized(e.checks, len(c.Checks)),
+		began: c.Began, session: c.Session.tagged(), key: c.Key.tagged(), checks: checks,
 		readSet: c.ReadSet, fetches: c.Fetches, staged: c.Staged,
 		fenced: c.Fenced, retires: c.Retires, divides: c.Divides, insists: c.Insists,
 		seat: c.Seat, follows: c.Follows, convoyed: c.Convoyed, rules: c.Rules, right: c.Right, revokes: c.Revokes,
@@ -90,8 +91,11 @@ func (e *evidence) take(op *Op) {
 	}
 	// Only a decision can be made a rejection, and not if the stale reads that it knows of are in an attachment.
 	attaches := slices.ContainsFunc(op.Events, func(e event.Event) bool { return e.Kind == event.KindAttachment })
-	if n := len(op.Events); n > 0 && op.Events[n-1].Kind == event.KindDecision && !attaches {
-		e.seen = c.Seen[:min(len(c.Seen), len(c.Checks))]
+	if n := len(op.Events); n > 0 && op.Events[n-1].Kind.OfSession() {
+		assert.That(op.Events[n-1].Owner == c.Session.Subject, "a commit's evidence is of the session that gets its event")
+		if op.Events[n-1].Kind == event.KindDecision && !attaches {
+			e.seen = c.Seen[:min(len(c.Seen), len(c.Checks))]
+		}
 	}
 }
 
