@@ -40,7 +40,6 @@ ran out of time. Such commits now ride too: 7,611 adds or 3,263 appends a second
 
 ## What is left
 
-A shard of 3 MB misses the aim. Each write copies, hashes and compares all of it, and every 25th stores it again on three disks. We did not profile which costs most.
-The next steps would be to extend the buffer and the hash in place, and to cut a chain of deltas by its bytes and not by its length.
+A shard of 3 MB missed the aim here, since each write copied, hashed and compared all of it. [Drafts](large-shards.md) have ended that.
 
 Commits with two blind writes, or whose session has read a part, still go one in a round. A team's commits are of that kind, at about 13 a second.

@@ -1,6 +1,6 @@
 # Touching less memory
 
-Chosen: a replica's rarely read bodies go through **borrowed buffers** (`internal/gateway/content/borrow.go`), and the heap stays small.
+Chosen: the heap stays small. A replica's rarely read bodies went through **borrowed buffers**, until [an arena](arena.md) replaced those.
 
 ## The problem
 
