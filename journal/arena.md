@@ -39,7 +39,15 @@ Writes and the loading after a start use only spare room, unless the shard is be
 
 ## Figures
 
-FIGURES
+Three nodes on 12 cores at saturation, in µs for each accept, alternately with `51277eb`. The host was busy, and the runs differ by more than the change.
+
+| | before | after |
+|---|---|---|
+| `closed` | 1,172, 993, 962 | 998, 842, 988 |
+| every write a rewrite | 1,313, 1,175, 1,187 | 1,653, 1,301, 1,197 |
+
+With `--memory 400MiB`, 600 MB of shards and the blobs dropped from the page cache twice a second, one run each took 1,677 µs before and 1,715 after.
+The reads' p99 was 28.5 and 23.9 ms, and no node had over 321 MiB resident. So where the shards do not fit, the arena gains no CPU.
 
 With 200,000 shards, about 3 GB, the arena had taken 2,976 MiB, with 2,961 in use, and 3,008 MiB after every write had become a rewrite. A node's resident memory rose from 2.2 to 5.0 GB, in a budget of 5.5 GiB.
 

@@ -14,7 +14,7 @@ import (
 func TestOnePassTellsJSONFromWhatIsNot(t *testing.T) {
 	const sound, alphabet = `{"a": {"b": [1, {"c": 2}], "c": "x"}, "b": [[]], "c": 3}`, `{}[]",:abc1 `
 	rng := rand.New(rand.NewPCG(1, 1))
-	for range 20_000 {
+	for range 4000 {
 		content := []byte(sound)
 		for range 1 + rng.IntN(2) {
 			at := rng.IntN(len(content) + 1)

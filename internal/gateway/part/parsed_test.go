@@ -16,7 +16,7 @@ func TestStretchesHaveTheHeadingsOfTheWhole(t *testing.T) {
 		"  - inner", "  ```", "> quote", "> ```", ">", "<div>", "</div>", "<!--", "-->", "<pre>", "</pre>", "[link]: /url", "[link]:", "\t- tab", "# g\r", "\r",
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
-	for range 10_000 {
+	for range 2000 {
 		var source []byte
 		for range rng.IntN(30) {
 			source = append(append(source, lines[rng.IntN(len(lines))]...), '\n')

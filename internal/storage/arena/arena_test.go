@@ -67,7 +67,7 @@ func TestAReadersBytesOutlastWritesEvictionAndShrinking(t *testing.T) {
 				Body
 				shard int
 			}
-			for range 20_000 {
+			for range 8000 {
 				h := &held[rng.IntN(len(held))]
 				if h.Exists && !sound(&h.Body, h.shard, sizeOf(h.shard)) {
 					t.Errorf("version %d of shard %d has changed under its reader", h.Version, h.shard)

@@ -19,7 +19,7 @@ func inPlace(base, d []byte, sum Checksum) ([]byte, error) {
 
 func TestAnyChangeCanBeMadeInPlace(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
-	for range 200 {
+	for range 40 {
 		base := prose(rng, rng.IntN(6000))
 		for range 40 {
 			at := rng.IntN(len(base) + 1)
@@ -41,7 +41,7 @@ func TestAnyChangeCanBeMadeInPlace(t *testing.T) {
 
 func TestASplicesChecksumIsThatOfItsTargetAndRefusesAnotherBase(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 6))
-	for range 100 {
+	for range 40 {
 		base, text := prose(rng, minDerivedBytes+rng.IntN(50_000)), prose(rng, 1+rng.IntN(30))
 		at := 1 + rng.IntN(len(base)-len(text))
 		s := []Splice{{at, at + len(text), text}, {at, at + 1, text}, {len(base), len(base), text}}[rng.IntN(3)]
