@@ -54,6 +54,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
+| | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
 | | [transport](transport.md), [packets](packets.md), [misses](misses.md) | What do nodes send each other? |
 | | [measurements](measurements.md), [scale](scale.md) | What did each run show, on one machine and on many? |
