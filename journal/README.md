@@ -20,6 +20,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [pruning](pruning.md) | How is a session forgotten safely? |
 | | [shared-names](shared-names.md) | What can be done for agents that share a name? |
 | | [sub-agents](sub-agents.md) | How do sub-agents that share their tools lose no update? |
+| | [handoffs](handoffs.md) | How is what one agent tells another checked, and what survives a compaction? |
+| | [receipts](receipts.md) | How can a rejection spare the fetch, and still stop a blind retry? |
 | | [hot-shards](hot-shards.md) | How do many writers of one shard all get through? |
 | | [patience](patience.md) | How do slow writers get turns, and how long may they be held? |
 | | [blind-operations](blind-operations.md) | How can an append, an add or a take need no read, and stay safe? |
