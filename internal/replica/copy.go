@@ -157,7 +157,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	var events *spool
 	var reached int64
 	into := recovery.Target{
-		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(),
+		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(), Stride: &s.stride,
 		Began: func(index uint64) {
 			s.erase(number)
 			events = s.startSpool(ctx, number, index)

@@ -23,9 +23,11 @@ const (
 	repairAfter, maxRepairPause = 100 * time.Millisecond, 2 * time.Second
 	// repairWorkers is how many replicas are repaired at once.
 	repairWorkers = 16
-	// One call fetches batchBytes of blobs. repairBytes bounds those on their way here, and unsyncedBytes those that
-	// are not yet on the disk, but for a single larger one. Commits' blobs, and the acknowledgements of them, wait behind both.
-	batchBytes, repairBytes, unsyncedBytes = 256 << 10, 1 << 20, 8 << 20
+	// One call fetches a stride of blobs. stridesOnTheWay bounds those on their way here, and unsyncedBytes those that are
+	// not yet on the disk, but for a single larger one. Commits' blobs, and the acknowledgements of them, wait behind both.
+	stridesOnTheWay, unsyncedBytes = 4, 12 << 20
+	// strideWeight is a whole stride's weight in repairer.network.
+	strideWeight = 256
 	// minBlobBytes is what a blob counts for at least, so that those also bound their number.
 	minBlobBytes = 1 << 10
 )
@@ -39,7 +41,7 @@ type repairer struct {
 // repair fetches from peers the blobs that this node lacks, until ctx ends.
 // Replicas take turns, a page each, so that one which lacks a single blob never waits long.
 func (s *Store) repair(ctx context.Context) {
-	p := repairer{s, semaphore.NewWeighted(repairBytes), semaphore.NewWeighted(unsyncedBytes)}
+	p := repairer{s, semaphore.NewWeighted(stridesOnTheWay * strideWeight), semaphore.NewWeighted(unsyncedBytes)}
 	var searching atomic.Bool
 	for s.bells.repair.await(ctx) && (searching.Swap(false) || wait.For(ctx, reviewEvery)) {
 		if s.Directory.Map() == nil || s.lagging() {
@@ -89,7 +91,7 @@ func (p repairer) fetchAll(ctx context.Context, r *replica, blobs []missingBlob)
 	for len(blobs) > 0 {
 		var ids []blob.ID
 		var bytes int64
-		for ; len(blobs) > 0 && (ids == nil || bytes+blobs[0].bytes <= batchBytes); blobs = blobs[1:] {
+		for ; len(blobs) > 0 && (ids == nil || bytes+blobs[0].bytes <= p.stride.Bytes()); blobs = blobs[1:] {
 			ids, bytes = append(ids, blobs[0].id), bytes+max(blobs[0].bytes, minBlobBytes)
 		}
 		if p.LowDisk() || p.disk.Acquire(ctx, min(bytes, unsyncedBytes)) != nil {
@@ -107,12 +109,15 @@ func (p repairer) fetchAll(ctx context.Context, r *replica, blobs []missingBlob)
 
 // fetch fetches one batch once there is room for it on the network, and stores it.
 func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes int64) error {
-	if err := p.network.Acquire(ctx, min(bytes, repairBytes)); err != nil {
+	weight := min(1+(bytes-1)*strideWeight/p.stride.Bytes(), stridesOnTheWay*strideWeight)
+	if err := p.network.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	sources := p.router.Sources(r.number, false)
+	sources, began := p.router.Sources(r.number, false), time.Now()
 	fetched, left, err := p.stager.Fetch(ctx, sources, ids, bytes)
-	p.network.Release(min(bytes, repairBytes))
+	fetchedBytes := bytes * int64(len(fetched)) / int64(len(ids))
+	p.stride.Took(fetchedBytes, time.Since(began))
+	p.network.Release(weight)
 	partition := &p.Directory.Map().Partitions[r.number]
 	// Another node would be no better off with a blob that its sources lack.
 	denied := errors.Is(err, staging.ErrNoBlob)
@@ -125,7 +130,7 @@ func (p repairer) fetch(ctx context.Context, r *replica, ids []blob.ID, bytes in
 			left, denied, err = ids, false, failure
 		}
 		r.suspectUnwanted(ids)
-		p.countFetched(bytes * int64(len(fetched)) / int64(len(ids)))
+		p.countFetched(fetchedBytes)
 	}
 	left = slices.DeleteFunc(left, func(id blob.ID) bool {
 		_, err := p.blobs.Get(id)

@@ -114,6 +114,7 @@ type Store struct {
 	copies  recovery.Sender
 	headway headway
 	rebuild rebuildMeter
+	stride  route.Stride
 	holds   holds
 	losses  losses
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -13,6 +14,7 @@ import (
 
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 	"readgate/internal/storage/pebbledb"
 )
 
@@ -27,6 +29,7 @@ type Target struct {
 	// Tables is how to write a table for DB, and Scratch a directory to do that in.
 	Tables  sstable.WriterOptions
 	Scratch pebbledb.Env
+	Stride  *route.Stride // the size of a page
 	// Began is called once the source has a checkpoint, with its index in the log. It must delete all of the partition's keys.
 	Began func(index uint64)
 	// Copied is told of bytes that have come, or that the node turns out to have.
@@ -152,9 +155,12 @@ func (c *copying) pages(file string) *pager {
 	p := &pager{copying: c, arriving: make(chan arrival)}
 	request := copyRequest{id: c.pin.id, file: file}
 	go func() {
-		for ended := false; !ended; request.page++ {
-			page := new(copyPage)
+		for ended := false; !ended; {
+			page, began := new(copyPage), time.Now()
+			request.bytes = c.Stride.Bytes()
 			err := c.endpoint.CallWatched(c.ctx, c.source, rpc.Copy, &request, page)
+			request.from += int64(len(page.data))
+			c.Stride.Took(int64(len(page.data)), time.Since(began))
 			select {
 			case p.arriving <- arrival{page, err}:
 				ended = err != nil || page.final

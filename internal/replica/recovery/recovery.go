@@ -18,12 +18,7 @@ import (
 	"readgate/internal/storage/tombstone"
 )
 
-const (
-	// A page holds up its lane, and must arrive before its sender gives the copy up for idle.
-	copyPageBytes = 256 << 10
-
-	errCopyLost rpc.Error = "the copy is unknown, or a page of it was lost"
-)
+const errCopyLost rpc.Error = "the copy is unknown, or a page of it was lost"
 
 // A File is one that never changes. Its name means the same bytes on every node.
 type File = tombstone.File
@@ -66,13 +61,15 @@ func (p *pinned) Fields(c *wire.Codec) {
 type copyRequest struct {
 	id   uint64
 	file string
-	page int
+	// from is how many bytes of pages have come, and bytes about how many this one should have.
+	from, bytes int64
 }
 
 func (r *copyRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.id)
 	c.String(&r.file)
-	wire.Int(c, &r.page)
+	wire.Int(c, &r.from)
+	wire.Int(c, &r.bytes)
 }
 
 type copyPage struct {

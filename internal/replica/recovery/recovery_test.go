@@ -18,8 +18,11 @@ import (
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/transport/memnet"
+	"readgate/internal/replica/route"
 	"readgate/internal/storage/pebbledb"
 )
+
+const pageBytes = route.MinStrideBytes
 
 // A shelf is a node's files, of one partition.
 type shelf struct {
@@ -85,7 +88,7 @@ func newPair(t *testing.T) *pair {
 	must(t, err)
 	p.records = db.NewIndexedBatch()
 	p.Target = Target{
-		Files: p.to, DB: db, Tables: sstable.WriterOptions{TableFormat: db.TableFormat()},
+		Files: p.to, Stride: new(route.Stride), DB: db, Tables: sstable.WriterOptions{TableFormat: db.TableFormat()},
 		Scratch: pebbledb.Env{FS: p.to.fs, Fatal: func(err error) { t.Error(err) }}, Began: func(uint64) {}, Copied: func(int64, bool) {},
 	}
 	net := memnet.New(1)
@@ -139,8 +142,8 @@ func TestFilesComeBeforeTheCheckpointAndOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPair(t)
 		must(t, p.records.Set([]byte("marker"), nil, nil))
-		p.addFile(t, "large", 3*copyPageBytes+1)
-		p.addFile(t, "even", copyPageBytes)
+		p.addFile(t, "large", 3*pageBytes+1)
+		p.addFile(t, "even", pageBytes)
 		p.beforeCheckpoint = func() error { return errCopyLost }
 		if err := p.CopyFrom(t.Context(), p.endpoint, "source"); err == nil || len(p.to.adopted) != 2 {
 			t.Fatalf("with no checkpoint it got %v, and %v", p.to.adopted, err)
@@ -164,5 +167,5 @@ func TestFilesComeBeforeTheCheckpointAndOnlyOnce(t *testing.T) {
 // A session's first part is one record, which grows with its reads.
 func TestARecordOfAnySizeIsCopied(t *testing.T) {
 	copyRecords(t, transport.MaxFrameBytes)
-	copyRecords(t, 1, copyPageBytes, 0, copyPageBytes-1, 2*copyPageBytes+1, 7, copyPageBytes)
+	copyRecords(t, 1, pageBytes, 0, pageBytes-1, 2*pageBytes+1, 7, pageBytes)
 }

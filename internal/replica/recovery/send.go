@@ -13,6 +13,7 @@ import (
 
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/route"
 )
 
 // A Pin keeps a partition as it was at one moment.
@@ -36,8 +37,8 @@ type Sender struct {
 type openCopy struct {
 	Pin
 	partition int
-	pages     int // of records that have been sent
-	sent      int // bytes of the iterator's value
+	from      int64 // bytes of pages of records that have been sent
+	sent      int   // bytes of the iterator's value
 	used      time.Time
 }
 
@@ -53,12 +54,14 @@ func (s *Sender) serveCopy(_ context.Context, request *copyRequest) (page *copyP
 	switch {
 	case c == nil:
 		return nil, errCopyLost
+	case request.bytes <= 0 || request.bytes > route.MaxStrideBytes:
+		err = errCopyLost
 	case request.file != "":
 		page, err = s.readFile(c, request)
-	case c.Records == nil || request.page != c.pages:
+	case c.Records == nil || request.from != c.from:
 		err = errCopyLost
 	default:
-		if page, err = c.readRecords(); page.final {
+		if page, err = c.readRecords(int(request.bytes)); page.final {
 			c.close()
 			return page, err
 		}
@@ -83,7 +86,7 @@ func (s *Sender) servePin(ctx context.Context, request *pinRequest) (*pinned, er
 
 func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) {
 	i := slices.IndexFunc(c.Files, func(f File) bool { return f.Name == request.file })
-	from := int64(request.page) * copyPageBytes
+	from := request.from
 	if i < 0 || from < 0 || from > c.Files[i].Bytes {
 		return nil, errCopyLost
 	}
@@ -92,8 +95,8 @@ func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) 
 		return nil, err
 	}
 	left := c.Files[i].Bytes - from
-	page := &copyPage{data: make([]byte, min(left, copyPageBytes)), final: left <= copyPageBytes}
-	_ = file.Prefetch(from, prefetchPages*copyPageBytes) // it is only a hint
+	page := &copyPage{data: make([]byte, min(left, request.bytes)), final: left <= request.bytes}
+	_ = file.Prefetch(from, prefetchPages*request.bytes) // it is only a hint
 	_, err = io.ReadFull(io.NewSectionReader(file, from, left), page.data)
 	return page, errors.Join(err, file.Close())
 }
@@ -101,16 +104,16 @@ func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) 
 // prefetchPages of a file are read from the disk while the first of them is on its way.
 const prefetchPages = 4
 
-func (c *openCopy) readRecords() (*copyPage, error) {
+func (c *openCopy) readRecords(pageBytes int) (*copyPage, error) {
 	const usualOvershootBytes = 1 << 10
-	page, out, it := new(copyPage), wire.Writer(make([]byte, 0, copyPageBytes+usualOvershootBytes)), c.Records
-	for c.pages++; it.Valid() && len(out.Buffer()) < copyPageBytes; it.Next() {
+	page, out, it := new(copyPage), wire.Writer(make([]byte, 0, pageBytes+usualOvershootBytes)), c.Records
+	for ; it.Valid() && len(out.Buffer()) < pageBytes; it.Next() {
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return &copyPage{final: true}, err
 		}
 		key, rest := it.Key(), value[c.sent:]
-		piece := rest[:min(len(rest), copyPageBytes-len(out.Buffer()))]
+		piece := rest[:min(len(rest), pageBytes-len(out.Buffer()))]
 		out.Bytes(&key)
 		out.Bytes(&piece)
 		if page.unfinished = len(piece) < len(rest); page.unfinished {
@@ -120,6 +123,7 @@ func (c *openCopy) readRecords() (*copyPage, error) {
 		c.sent = 0
 	}
 	page.data, page.final = out.Buffer(), !it.Valid()
+	c.from += int64(len(page.data))
 	return page, it.Error()
 }
 
