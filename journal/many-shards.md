@@ -1,0 +1,50 @@
+# Ten million shards
+
+Chosen: **digests in the blob table, a bounded list of missing blobs, claims for the sweep, and 512 open segments.**
+
+## The problem
+
+With 5 million shards at `42a5c23`, 125 bytes for each shard and 320 for each missing blob were outside every budget, and a rebuilding node reached 5.0 GiB of its 5.5.
+Every segment stayed open. After a start the sweep looked up every blob in the database. A bulk load left both followers a minute behind, with 3.9 GB of live heap.
+
+## The table of blobs
+
+| option | bytes a blob | verdict |
+|---|---|---|
+| IDs in a map, and a list of them for each sweep and scrub | 125 | what there was |
+| The location in the shard's head | 0 | Not built. It is one node's own, so heads could not be copied, and compaction would rewrite them |
+| An index on disk | 0 | Not built. A cold read would wait for the disk twice |
+| A 64-bit digest | about 24 to 48 | Not built. A false match makes a node acknowledge a blob that it lacks, once in some years at the peak |
+| **A 96-bit digest in Go's map** | 29 to 58 | 0.39 GB were measured for 7.5 million |
+| The same in a table of our own | about 32 | Not built: it saves a twentieth of the budget |
+
+The table cannot be evicted, so it is taken out of the heads' share. With the default budget that holds up to about 14 million blobs, and beyond those the cache of bodies gives way.
+
+The IDs are now only in the segments' index files, which the sweep, the scrub and the compactor read one at a time.
+**That has a price.** If a record and its index file both fail, the store cannot say which blob it has lost. It says that it has lost some, and every replica searches its records.
+
+## Missing blobs
+
+A replica lists a few hundred and counts the rest. Repair finds those again by scanning the replica's heads, history and attachments, a page at a time.
+I first meant to scan without the replica's lock and fetch straight from the scan. But a chain can be superseded and trimmed meanwhile, and each such race needed a rule of its own.
+Scanning 256 records under the lock, into the one list, needed none.
+
+## The sweep
+
+Loading a replica already asks the store for each blob that it keeps. That question now leaves a claim, in four spare bits of the table, and the sweep skips claimed blobs.
+A claim can only spare a blob. The database is still asked before any is deleted.
+
+## Bulk loads
+
+The log's follower held its lock for a stretch of 2 MiB, and Go's mutex then gave the checkpoints one turn: one partition for 20,000 creates. It now waits while a checkpoint is overdue by memory.
+
+That bounds memory, but not lag: the leader takes bulk commits as fast as its own replicas apply them, and the others have less CPU or none to spare.
+Nodes now report that they lag, and a commit of 16 writes or more waits up to a second while most replicas of some partition do.
+Having the leader refuse such commits was the other choice. A loader would then have to retry, and a small commit costs its gateway more than it costs a replica, so those need no brake.
+
+FIGURES
+
+## What is left
+
+A create looks its absent head up in Pebble, at the gateway and on each replica. At 7.5 million shards that was 37% of a follower's CPU, and nearly all of the time of its one goroutine that applies the log.
+A Bloom filter of heads, at 1.25 bytes a shard, would spare it. So would loading a stretch's heads in parallel before applying it, which would also help a restart.

@@ -1,0 +1,50 @@
+# Rebuilding a node
+
+Chosen: **files first, then one checkpoint as one table, with the partition's events spooled meanwhile; blobs by ID, in batches.**
+The benchmark is `bench/rebuild`. [Many shards](many-shards.md) has the memory that this takes.
+
+## The problem
+
+Three things were measured at `42a5c23`.
+
+| | measured | cause |
+|---|---|---|
+| [A rebuild under load never ended](bugs/rebuild-never-ends.md) | 1,178 MB copied in 45 s, and no partition held | The log was cut past each copy, which started over and said so only at debug level |
+| Records came at 51 MB/s | | Each key went through the memtable, one page at a time |
+| Blobs came at 10,000 a second, whatever their size | | Each of 64 workers fetched one, and waited for a sync that is rationed to one in 6 ms |
+
+The limit is the slower of disk and link. On loopback that is the disk, which took 0.5 to 1.8 GB/s of synced writes here, depending on the neighbours.
+
+## Making it end
+
+| option | verdict |
+|---|---|
+| The leader keeps the log for a copy in progress | Not built. The log's budget is all that protects the other nodes, so a long enough copy must still lose |
+| Copy immutable files before the checkpoint | Built. The time that matters no longer grows with age, and a broken copy keeps its files. It is not enough alone: a slow link or a small log still loses |
+| Spool the partition's events during the copy | Built. One partition is a 256th of the log, so 70 MB of memory outlast a log of many gigabytes |
+
+The spool is in memory. When it is full it just stops, and the log may still have the rest; only if not does the copy start over, with a warning.
+
+Two more ways to lose showed up on the way.
+
+- **The pin's answer waited behind pages.** The first test delayed the bulk lane by a second, and the log was cut past the checkpoint before its index had arrived.
+  A pin is now a call of its own, on the lane of queries.
+- **The rebuild itself filled the log.** A node that lacked one partition held the whole log until its budget. The cut then went to the majority's mark, which can be past the
+  partitions that the node has already got. Such a node is now spared only half of the budget for what it lacks, and all of it for what it has. A node that lags also starts no more copies. Both are by argument; I did not see that loss happen.
+
+## Speed
+
+FIGURES
+
+**Blobs by ID, and not whole segments.** Streaming a source's segments would read its disk in order, and need no search at the receiver. But a segment mixes all partitions,
+so that suits only a node that wants most of what one peer has, and single missing blobs would still need the other path. I did not build it.
+The price is a random read for each blob at the source. A batch starts all its reads before it waits for any.
+
+**What is left.** Small blobs are limited by CPU, about 12 µs each at the receiver and 9 at the source, with a visible share of waits for the store's one lock.
+Large ones are limited by the store's one writer.
+
+## Wrong guesses
+
+- **"A megabyte under way is enough."** It is at an idle round trip. On busy cores a page of 256 KiB took 6 ms, nearly all of it waiting to be scheduled.
+- **"Ingesting is a drop-in."** Pebble compares file systems with `==` before it links a table, and ours held a function, so it panicked.
+- **"The sweep is idle during a rebuild."** Each new partition called for a walk through all blobs, which was 11% of the receiver's CPU. It now waits for the end.
