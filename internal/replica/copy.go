@@ -159,6 +159,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	into := recovery.Target{
 		Partition: number, Files: s.tombstones, DB: s.db, Scratch: s.Env.In(copiesDir), Tables: s.tableOptions(), Stride: &s.stride,
 		Began: func(index uint64) {
+			//sim:plant copy-keeps-old-records skip
 			s.erase(number)
 			events = s.startSpool(ctx, number, index)
 		},

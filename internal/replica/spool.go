@@ -43,9 +43,9 @@ func (s *Store) startSpool(ctx context.Context, partition int, after uint64) *sp
 					if err != nil {
 						return
 					}
+					//sim:plant spool-drops-events insert one := cluster.PartitionSet{}
 					e.Batch = sorted.Select(&one)
 				}
-				//sim:plant spool-drops-events insert e.Batch = nil
 				p.kept.Entries = append(p.kept.Entries, e)
 				after, room = e.Index, room-bytesPerSpooledEntry-int64(len(e.Batch))
 			}

@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"golang.org/x/sync/errgroup"
 
 	"readgate"
 	"readgate/internal/base/timing"
@@ -208,15 +209,8 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.stager = staging.New(staging.Config{Self: cfg.Self, RPC: cfg.RPC, Directory: cfg.Directory, Blobs: s.blobs, Arrived: s.takeInBlob, Stored: s.bells.sweep.ring})
 	s.live.Store(new(replicaSet))
-	for number := range cluster.MaxPartitions {
-		r, err := s.loadReplica(number)
-		if err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
-		if r != nil {
-			r.saved.Store(r.at.index)
-			s.publish(r)
-		}
+	if err := s.loadReplicas(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	if err := errors.Join(s.prepareCopies(), s.migrateTombstones()); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -227,6 +221,23 @@ func Open(cfg Config) (*Store, error) {
 	s.serveQueries()
 	s.copies.Serve(s.RPC, s.tombstones, s.pinForCopy)
 	return s, nil
+}
+
+// loadReplicas puts those on disk in service. With millions of shards that takes seconds of CPU.
+func (s *Store) loadReplicas() error {
+	var loading errgroup.Group
+	loading.SetLimit(copyWorkers)
+	for number := range cluster.MaxPartitions {
+		loading.Go(func() error {
+			r, err := s.loadReplica(number)
+			if err == nil && r != nil {
+				r.saved.Store(r.at.index)
+				s.publish(r)
+			}
+			return err
+		})
+	}
+	return loading.Wait()
 }
 
 // Start begins the store's background work.

@@ -25,11 +25,15 @@ func (s *Store) read(seg *segment, e entry, buf []byte, p patience) ([]byte, err
 func (s *Store) condemn(key digest, seg *segment, at extent, why error) bool {
 	damaged := errors.Is(why, errDamaged)
 	s.mu.Lock()
-	news := s.blobs[key].location() == location{seg.number, at} && (damaged || !s.unreadable[key])
+	found := s.blobs.get(key)
+	news := found.location() == location{seg.number, at} && (damaged || !found.unreadable())
 	if news && damaged {
 		s.drop(key)
 	} else if news {
-		s.unreadable[key] = true
+		s.blobs.update(key, func(was slot) slot {
+			was.offsetAndMark |= unreadableBit
+			return was
+		})
 		s.faulty[seg.number]++
 	}
 	s.mu.Unlock()
@@ -43,17 +47,11 @@ func (s *Store) condemn(key digest, seg *segment, at extent, why error) bool {
 
 // acquit takes the mark off a blob, if it has one. It requires s.mu.
 func (s *Store) acquit(key digest) {
-	if s.unreadable[key] {
-		delete(s.unreadable, key)
-		seg := s.segments[s.blobs[key].segment]
+	if found := s.blobs.get(key); found.unreadable() {
+		s.blobs.update(key, func(was slot) slot { return newSlot(was.location(), was.claim()) })
+		seg := s.segments[found.segment]
 		if s.faulty[seg.number]--; seg.sealed {
 			s.wakeCompactor(seg)
 		}
 	}
-}
-
-// sound reports whether a blob is stored, and not known to be unreadable. It requires s.mu.
-func (s *Store) sound(key digest) bool {
-	_, stored := s.blobs[key]
-	return stored && !s.unreadable[key]
 }

@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// entriesPerLock bounds the time for which a listing or a group of writes holds up the store.
-const entriesPerLock = 256
-
 // A Cursor is a place among the blobs, in the order in which they lie on the disk. Zero is the start.
 type Cursor uint32
 
@@ -75,33 +72,29 @@ func (s *Store) liveEntries(seg *segment) (live []entry) {
 			entries = s.recall(seg)
 		}
 	}
-	for chunk := range slices.Chunk(entries, entriesPerLock) {
-		s.mu.Lock()
-		for _, e := range chunk {
-			if s.blobs[digestOf(e.id)].location() == (location{seg.number, e.extent}) {
-				live = append(live, e)
-			}
+	for _, e := range entries {
+		if s.blobs.get(digestOf(e.id)).location() == (location{seg.number, e.extent}) {
+			live = append(live, e)
 		}
-		s.mu.Unlock()
 	}
 	return live
 }
 
 // recall lists a segment whose index file has failed, from the table and the records themselves.
-// It holds the lock for a walk of the whole table, so the segment keeps the result if that is whole.
+// That takes a walk of the whole table, so the segment keeps the result if that is whole.
 func (s *Store) recall(seg *segment) (entries []entry) {
 	type held struct {
 		key digest
 		extent
 	}
 	var all []held
-	s.mu.Lock()
-	for key, found := range s.blobs {
-		if found.segment == seg.number {
-			all = append(all, held{key, found.location().extent})
+	s.blobs.eachStripe(func(slots map[digest]slot) {
+		for key, found := range slots {
+			if found.segment == seg.number {
+				all = append(all, held{key, found.location().extent})
+			}
 		}
-	}
-	s.mu.Unlock()
+	})
 	slices.SortFunc(all, func(a, b held) int { return cmp.Compare(a.offset, b.offset) })
 	var buf []byte
 	lost := false

@@ -55,13 +55,14 @@ func (s *Store) GetEach(ids []ID, visit func(id ID, data []byte)) error {
 
 func (s *Store) get(id ID, buf *[]byte, p patience) ([]byte, error) {
 	key := digestOf(id)
+	s.blobs.get(key) // so that no wait for memory is under the store's lock
 	s.mu.Lock()
-	found, ok := s.blobs[key]
-	if err := s.err; err != nil || !ok {
+	found := s.blobs.get(key)
+	if err := s.err; err != nil || !found.stored() {
 		s.mu.Unlock()
 		return nil, cmp.Or(err, ErrNotFound)
 	}
-	at, marked := found.location(), s.unreadable[key]
+	at, marked := found.location(), found.unreadable()
 	seg := s.segments[at.segment]
 	s.enter(seg)
 	s.mu.Unlock()

@@ -74,11 +74,11 @@ type Store struct {
 	// running counts the writer, the compactor and the readers.
 	running sync.WaitGroup
 
+	blobs table // only what is synced
+
 	mu    sync.Mutex // guards what follows; never held across I/O or a callback
-	blobs table      // only what is synced
-	// unreadable marks those of them that the disk has refused to read; see damage.go.
-	unreadable map[digest]bool
-	// faulty has the segments that have had any, and the number that each has now.
+	count int64      // of blobs
+	// faulty has the segments that have had an unreadable blob, and the number that each has now.
 	faulty map[uint32]int
 	// segments holds every segment that a location may name.
 	segments map[uint32]*segment
@@ -107,13 +107,11 @@ func Open(opts Options) (*Store, error) {
 	opts.SegmentBytes = min(cmp.Or(opts.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		opts:       opts,
-		dir:        directory{opts.FS, opts.Dir, opts.Sequential},
-		blobs:      table{},
-		unreadable: map[digest]bool{},
-		faulty:     map[uint32]int{},
-		segments:   map[uint32]*segment{},
-		unsynced:   map[ID]*write{},
+		opts:     opts,
+		dir:      directory{opts.FS, opts.Dir, opts.Sequential},
+		faulty:   map[uint32]int{},
+		segments: map[uint32]*segment{},
+		unsynced: map[ID]*write{},
 	}
 	s.writable.L, s.compactable.L = &s.mu, &s.mu
 	last, err := s.load()
@@ -162,9 +160,10 @@ func (s *Store) Put(id ID, data []byte, done func(error)) {
 }
 
 func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err error) {
+	s.Has(id) // so that no wait for memory is under the store's lock
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stored := s.sound(digestOf(id))
+	stored := s.Has(id)
 	switch {
 	case s.err != nil:
 		return false, s.err
@@ -194,7 +193,7 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 // no such blob it reports false, and does not call done.
 func (s *Store) Await(id ID, done func(error)) bool {
 	s.mu.Lock()
-	stored := s.sound(digestOf(id))
+	stored := s.Has(id)
 	w, err := s.unsynced[id], s.err
 	waits := err == nil && !stored && w != nil && !w.deleted
 	if waits {
@@ -206,13 +205,6 @@ func (s *Store) Await(id ID, done func(error)) bool {
 		done(err)
 	}
 	return stored || waits
-}
-
-// Has reports whether the blob is stored and synced, and has not turned out to be unreadable.
-func (s *Store) Has(id ID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.sound(digestOf(id))
 }
 
 // Delete forgets a blob, even one whose Put has not been answered yet.
@@ -247,7 +239,8 @@ func (s *Store) Close() error {
 	for len(s.open) > 0 {
 		open = append(open, s.takeFile(s.open[0]))
 	}
-	s.blobs, s.unreadable, s.segments, s.spares = nil, nil, nil, nil
+	s.blobs.eachStripe(func(slots map[digest]slot) { clear(slots) })
+	s.segments, s.spares = nil, nil
 	s.mu.Unlock()
 	for _, file := range open {
 		file.release()

@@ -300,7 +300,7 @@ func TestIDsMissesNoBlobThatIsMovedMeanwhile(t *testing.T) {
 		go func() { listed <- s.IDs() }()
 		for i := range blobs {
 			s.mu.Lock()
-			s.place(digestOf(testID(i)), s.blobs[digestOf(testID(i))].location())
+			s.place(digestOf(testID(i)), s.blobs.get(digestOf(testID(i))).location())
 			s.mu.Unlock()
 		}
 		ids := map[ID]bool{}

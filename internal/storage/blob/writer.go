@@ -138,12 +138,15 @@ func (w *writer) append(group []*write) error {
 	}
 
 	written := w.entries[first:]
-	for chunk := range slices.Chunk(group, entriesPerLock) {
+	for chunk := range slices.Chunk(group, writesPerLock) {
 		w.publish(chunk, written)
 		written = written[len(chunk):]
 	}
 	return nil
 }
+
+// writesPerLock bounds the time for which a large group holds up the store.
+const writesPerLock = 64
 
 // publish makes some synced writes visible, given their entries.
 func (w *writer) publish(writes []*write, entries []entry) {
@@ -153,7 +156,8 @@ func (w *writer) publish(writes []*write, entries []entry) {
 	seg.fileBytes, seg.entries = max(seg.fileBytes, w.usedBytes), w.entries
 	for i, next := range writes {
 		// A copy counts only if its original still stands, and a put only in place of none or an unreadable one.
-		if key := digestOf(next.id); !next.deleted && (w.blobs[key].location() == next.from || w.unreadable[key]) {
+		key := digestOf(next.id)
+		if found := w.blobs.get(key); !next.deleted && (found.location() == next.from || found.unreadable()) {
 			w.place(key, location{seg.number, entries[i].extent})
 		}
 		w.release(next)

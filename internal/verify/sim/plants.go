@@ -153,9 +153,9 @@ var plants = map[string]int{
 	"early-sweep":        2, // blobs that a commit may still name are deleted
 
 	// Rebuilds.
-	"spool-drops-events":          1, // a copy misses the events that came while it was on its way
-	"unlisted-blob-forgotten":     1, // a missing blob is never fetched if the list of them is full
-	"search-misses-unsaved-heads": 1, // the search for those looks only at the last checkpoint
+	"spool-drops-events":      1, // a copy misses the events that came while it was on its way
+	"unlisted-blob-forgotten": 1, // a missing blob is never fetched if the list of them is full
+	"copy-keeps-old-records":  1, // a copy leaves in place the records that its source has deleted
 	// Pages of records.
 	"revision-dropped-with-page": 1, // a version that is kept goes with its page
 	"session-dropped-with-page":  1, // a session that no cutoff covers goes with its page
