@@ -42,9 +42,25 @@ That bounds memory, but not lag: the leader takes bulk commits as fast as its ow
 Nodes now report that they lag, and a commit of 16 writes or more waits up to a second while most replicas of some partition do.
 Having the leader refuse such commits was the other choice. A loader would then have to retry, and a small commit costs its gateway more than it costs a replica, so those need no brake.
 
-FIGURES
+## Measured
+
+Single runs of `bench/rebuild`, with bodies of 1,030 bytes, just large enough to be blobs, and nearly all files in memory. Agents offered 2,000 attempts a second, with a read skew of 0.8.
+The first column is from cores that were overloaded several times by other work, so only its memory says much. It is from before the table had stripes. The second is a quarter of it, on 7 quiet cores.
+
+| | 10 million, `--memory 5632MiB` | 2.5 million, `--memory 1500MiB` |
+|---|---|---|
+| load | 10,800 a second; all ready 0.8 s later; 5,222 MiB | 42,300 a second; 0.4 s; 1,365 MiB |
+| serve | 2,000 a second; read p99 99 ms; 5,087 MiB | 1,996; 12 ms; 1,366 MiB |
+| restart after a kill | 25.7 s; 2,002 MiB | 3.8 s; 603 MiB |
+| rebuild | 154 s; 2,796 MiB, and 5,237 at a peer | 15.5 s; 976 MiB, and 1,370 at a peer |
+| agents meanwhile | **1,584 a second, and 9 s behind** | 1,996 a second |
+
+Most of that memory is the cache of bodies. At 7.5 million the live heap was 1.9 GB.
+
+**Wrong guess: "one lock is enough for a map."** At ten million a lookup took about 1.5 µs, and a rebuild makes five for each blob. Under the store's lock that came to about 100,000 blobs a second, on under one core.
 
 ## What is left
 
 A create looks its absent head up in Pebble, at the gateway and on each replica. At 7.5 million shards that was 37% of a follower's CPU, and nearly all of the time of its one goroutine that applies the log.
 A Bloom filter of heads, at 1.25 bytes a shard, would spare it. So would loading a stretch's heads in parallel before applying it, which would also help a restart.
+A read whose head is not in memory costs two lookups in Pebble, about 130 µs in all. So ten million shards that are read evenly take several more cores at the peak than 200,000 do.

@@ -34,13 +34,22 @@ Two more ways to lose showed up on the way.
 
 ## Speed
 
-FIGURES
+Three nodes shared 7 cores and one disk, on a machine that was busy with other work. A time runs from the empty node's start until it is ready, so it includes a second or so of joining. These are single runs unless two figures are given.
+
+| what is fetched | change | MB/s idle | MB/s under load | p99 of reads, commits, ms |
+|---|---|---|---|---|
+| 1 million shards of 1,100 bytes | batches, and tables ingested | 176, 186 (114,000 and 130,000 shards a second) | | |
+| 150,000 and 200,000 of 15 KB | the same | 383, 575 | 268, at 3,200 attempts/s | 43, 48 |
+| 2.1 GB of tombstones | pages of 256 KiB | 620, 469 | 353, 353, at 3,200 attempts/s | 47, 50 and 18, 20 |
+| the same, run alternately with those | calls grow to 1 MiB while they take under 12 ms | 731, 640 | 453, 516 | 20, 23 and 15, 17 |
+| 2.5 GB of tombstones, `--log-budget 8MiB` | pages of 256 KiB | 394 | 185, at 4,000 attempts/s | 68, 74 |
+| 2.5 million shards of 1,030 bytes, in memory files | all that, and a lock for each stripe of the blob table | | 221, at 2,000 attempts/s (161,000 shards a second) | 121, 112, with a profiler running |
 
 **Blobs by ID, and not whole segments.** Streaming a source's segments would read its disk in order, and need no search at the receiver. But a segment mixes all partitions,
 so that suits only a node that wants most of what one peer has, and single missing blobs would still need the other path. I did not build it.
 The price is a random read for each blob at the source. A batch starts all its reads before it waits for any.
 
-**What is left.** Small blobs are limited by CPU, about 12 µs each at the receiver and 9 at the source, with a visible share of waits for the store's one lock.
+**What is left.** Small blobs are limited by CPU, about 10 µs each at the receiver and 8 at the source, and so miss half of the disk's speed. Nothing slows a rebuild for a source that is short of CPU, beyond the smaller calls.
 Large ones are limited by the store's one writer.
 
 ## Wrong guesses
