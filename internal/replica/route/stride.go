@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// MinStrideBytes and MaxStrideBytes bound a Stride.
-const MinStrideBytes, MaxStrideBytes = 256 << 10, 1 << 20
+// The bounds of a Stride.
+const (
+	MinStrideBytes = 256 << 10
+	MaxStrideBytes = 4 * MinStrideBytes
+)
 
 // A call that takes under quickCall leaves room for more. Commits' blobs wait behind such calls, so none should take over slowCall.
 const quickCall, slowCall = 12 * time.Millisecond, 30 * time.Millisecond

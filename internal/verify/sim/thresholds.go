@@ -37,7 +37,7 @@ var thresholdEdits = []edit{
 	// A few blobs overflow a replica's list of those that it lacks, and take several pages, batches and open files. A copy takes several pages too.
 	{replicaPackage, "searchPageBytes, searchPageRecords = 4 << 20, 16 << 10", "searchPageBytes, searchPageRecords = 8 << 10, 8"},
 	{replicaPackage, "recordsPerLock = 256", "recordsPerLock = 2"},
-	{routePackage, "MaxStrideBytes = 256 << 10, 1 << 20", "MaxStrideBytes = 4 << 10, 16 << 10"},
+	{routePackage, "MinStrideBytes = 256 << 10", "MinStrideBytes = 4 << 10"},
 	{blobPackage, "const maxOpenFiles = 512", "const maxOpenFiles = 2"},
 
 	// Any commit waits for replicas that lag.
