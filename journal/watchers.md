@@ -24,6 +24,7 @@ A replica notes every event, whether or not anyone waits: 16 bytes, under one lo
 - **A write between a look and its watch.** The news may have been fetched past it already. Looking again after each watch would double the looks. So a new watcher moves its partitions' place in the news back, and each item has its position, so that older watchers are not woken twice.
 - **That can reach past what replicas remember.** Waking all of the partition's watchers would make an overloaded node slower still, so only those that have missed something are woken.
 - **Waking takes eight times the memory of sleeping.** A test whose waits all ended together got 429s. So at most 256 woken requests look at a time, and those that are due go first.
+  That test then still failed two runs in three, because answers that no client had taken yet kept their room. A small answer now gives it back first.
 - **An evicted request held its room until it left the lobby**, a millisecond later. In a burst that refused an agent. The room is now given back at the eviction.
 
 ## Results

@@ -99,6 +99,9 @@ func (s *sleep) Close() error {
 // awake is the step that follows a sleep.
 func (w *waiter) awake(x *exchange) *api.Problem {
 	memory, p := w.sleep.end(x)
+	if p != nil || memory.Watched() <= admission.FreeReads {
+		x.pass.Leave() // or answers that have yet to be taken would use up the room of those that look next
+	}
 	if x.server.sleepers.looked(); p != nil {
 		return p
 	}
