@@ -35,6 +35,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |
+| | [tombstones](tombstones.md) | How are 41 billion used keys and pruned names kept, and found in a page or two? |
+| | [epochs](epochs.md) | How can that store be bounded, when agents may come back at any time? |
 | | [long-rejections](long-rejections.md) | Where is a rejection that names thousands of shards kept? |
 | | [bodies](bodies.md) | Where does content live, and in what form? |
 | | [arena](arena.md) | How is a shard read with no lock of a replica, no system call and no copy? |

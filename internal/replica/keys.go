@@ -45,6 +45,7 @@ const (
 	tombstoneRecords table = 'y' // what package tombstone stores
 	revivedNames     table = 'w' // epoch, session ID → revival; see revive.go
 	uncheckedResets  table = 'u' // → revivalList
+	migrations       table = 'm' // → migration, if the partition had tombstones in format 6 or earlier
 	oldPrunedNames   table = 'p' // up to format 6: session ID → nothing; before format 4, session.State
 	oldExpiredKeys   table = 'x' // up to format 6: key ID → nothing
 )

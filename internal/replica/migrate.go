@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,20 @@ const (
 	maxMigrating = 8
 	// manyTombstones are worth a flush, so that they need not be moved again.
 	manyTombstones = 1 << 20
+	// someTombstones in a partition are worth a compaction. Pebble would leave their tables until as much had been written again.
+	someTombstones = 16 << 10
 )
+
+// A migration is what remains to be known of a partition's.
+type migration struct {
+	hadKeys     bool // that had expired
+	uncompacted bool
+}
+
+func (m *migration) Fields(c *wire.Codec) {
+	c.Bool(&m.hadKeys)
+	c.Bool(&m.uncompacted)
+}
 
 // migrateTombstones moves the tombstones of the replicas that have no set on disk. Nothing else is running.
 func (s *Store) migrateTombstones() error {
@@ -34,8 +48,26 @@ func (s *Store) migrateTombstones() error {
 			group.Go(r.migrateTombstones)
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || !slices.ContainsFunc(s.replicas(), func(r *replica) bool { return r.migration.uncompacted }) {
+		return err
+	}
+	s.Env.Logger.Info("compacting the database, from which tombstones have moved")
+	if !s.flush() {
+		return errNotSaved
+	}
+	if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff, 0xff}, true); err != nil {
+		return pebbledb.Classify(err)
+	}
+	for _, r := range s.replicas() {
+		if r.migration.uncompacted {
+			r.migration.uncompacted = false
+			_ = r.with(func() { r.set(r.key(migrations), r.encode(&r.migration)) }) // a failure has been reported
+		}
+	}
+	return nil
 }
+
+var errNotSaved = errors.New("the moved tombstones could not be saved")
 
 func (r *replica) migrateTombstones() error {
 	moved := 0
@@ -51,6 +83,8 @@ func (r *replica) migrateTombstones() error {
 		return err
 	}
 	_ = r.with(func() { // the checkpoint reports a failure
+		r.migration.uncompacted = moved >= someTombstones
+		r.set(r.key(migrations), r.encode(&r.migration))
 		for _, t := range []table{oldPrunedNames, oldExpiredKeys, usedKeys} {
 			r.check(r.batch.DeleteRange(r.key(t), r.key(t+1), nil))
 		}
@@ -59,7 +93,7 @@ func (r *replica) migrateTombstones() error {
 		return err
 	}
 	if moved >= manyTombstones && !r.store.flush() {
-		return errors.New("the moved tombstones could not be saved")
+		return errNotSaved
 	}
 	return nil
 }
@@ -69,6 +103,7 @@ func (r *replica) eachOldTombstone(visit func(readgate.ID, tombstone.Kind) error
 		var failure error
 		err := pebbledb.Scan(r.store.db, r.key(t), r.key(t+1), func(key, value []byte) bool {
 			var held heldOutcome
+			r.migration.hadKeys = r.migration.hadKeys || t == oldExpiredKeys
 			switch id := readgate.ID(key[2:]); {
 			case t == oldPrunedNames:
 				failure = errors.Join(visit(id, tombstone.PrunedName), r.keepOldState(id, value))

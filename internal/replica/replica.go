@@ -65,7 +65,8 @@ type replica struct {
 	// The mutex does not guard the rest.
 	backlog       backlog
 	tombstones    *tombstone.Set
-	hadTombstones bool // the set was on disk; see migrate.go
+	migration     migration // it changes only at a start
+	hadTombstones bool      // the set was on disk; see migrate.go
 	news          news
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64

@@ -52,6 +52,7 @@ func (r *replica) loadTombstones() (hadRecords bool) {
 	r.tombstones, err = r.store.tombstones.Load(r.number, records)
 	r.checkDecoded(err)
 	r.loadRevivals()
+	r.get(r.key(migrations), &r.migration)
 	return len(records) > 0
 }
 
@@ -169,7 +170,7 @@ func (s *Store) Prefetch(session, key readgate.ID) bool {
 	_ = r.with(func() { // a replica that has gone needs neither
 		cached := r.cachedSession(session)
 		needsName = cached == nil || !cached.standing.known
-		needsKey = !r.allKeysListed || cached != nil && (cached.keys.listed > 0 || cached.standing.unlistedKeys)
+		needsKey = !r.listsAllKeys(key) || cached != nil && (cached.keys.listed > 0 || cached.standing.unlistedKeys)
 	})
 	prefetch := func(id readgate.ID) bool {
 		probe := r.tombstones.Probe(id)
@@ -186,8 +187,14 @@ type keyProbe struct {
 	listedAsNew bool
 }
 
+// listsAllKeys reports whether a session's list and standing account for a key. Earlier formats
+// kept that too, but no verdict of a small cluster rested on it, so their keys are looked up.
+func (r *replica) listsAllKeys(key readgate.ID) bool {
+	return r.allKeysListed && (!r.migration.hadKeys || key.Epoch() != 0)
+}
+
 func (r *replica) probeKey(key readgate.ID, s *cachedSession) keyProbe {
-	return keyProbe{r.tombstones.Probe(key), r.allKeysListed && s.keys.ruleOut(event.HashOfKey(key))}
+	return keyProbe{r.tombstones.Probe(key), r.listsAllKeys(key) && s.keys.ruleOut(event.HashOfKey(key))}
 }
 
 // used ends a probe. With a name for each task, the name's lookup answers for the key too.

@@ -211,7 +211,11 @@ func TestEveryOldTombstoneOutlivesAPowerCutAtAnyPointOfItsMove(t *testing.T) {
 		s.must(s.expireKeys(s.replica(), 1))
 		for i := range each {
 			s.expect(nameOf("pruned", i), nameOf("held", i), "pruned true, 0 reads, expired true, outcome false")
-			s.expect(nameOf("emptied", i), nameOf("expired", i), "pruned false, 0 reads, expired true, outcome false")
+			s.expect(nameOf("emptied", i), nameOf("held", i), "pruned false, 0 reads, expired true, outcome false")
+			s.expect(nameOf("with no list", i), nameOf("expired", i), "pruned false, 0 reads, expired true, outcome false")
+			if s.replica().past(PastRequest{Session: nameOf("emptied", i)}).KeysListed {
+				t.Fatal("a list of keys has gone without a trace")
+			}
 		}
 		if left := s.records(); left[oldPrunedNames]+left[oldExpiredKeys]+left[usedKeys] > 0 {
 			t.Fatalf("records are left: %v", left)
