@@ -42,6 +42,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [arena](arena.md) | How is a shard read with no lock of a replica, no system call and no copy? |
 | | [large-shards](large-shards.md) | What does a small write or question cost on a shard of megabytes? |
 | | [rebuilds](rebuilds.md), [many-shards](many-shards.md) | What makes a rebuild end, and how do ten million shards fit the memory? |
+| | [write-once](write-once.md) | How are sessions, outcomes and deltas written only once? |
 | | [placement](placement.md) | Which nodes hold a partition? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
