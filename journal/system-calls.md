@@ -63,3 +63,16 @@ There were 0.27 for each accept. One took about 120 µs of the nodes' CPU, and n
 - **"The profile's gain is the cluster's."** Before the second row, a profile showed a tenth less CPU. Three alternating runs at saturation on a quiet machine showed 3% less for each attempt: 703, 644 and 765 µs, against 725, 663 and 784.
   We did not find the rest. Prefetching may gain less where the caches are not shared with other work.
 - **"A GET's allocations matter."** It makes two, for its URL and its session's name, which the gateway may keep. They take under 3 µs for each accept, and were left.
+
+## The slow paths
+
+These are µs for each accept in three alternating runs with checked histories, on 5 cores of a quiet machine at `--scale 0.3 --loads 3`. The second build also has other work of the same time, such as the arena.
+
+| | `f79c556` | `1d3965c` |
+|---|---|---|
+| `closed` | 842, 703, 816 | 869, 659, 812 |
+| a new connection for each request | 1,318, 1,143, 1,341 | 1,151, 1,073, 1,264 |
+| TLS with tokens | 1,182, 931, 1,260 | 875, 1,149, 1,039 |
+
+The host's speed changed by a fifth between runs, so the first row shows no gain. Set against the swarm's own CPU in the same run, it shows 7%.
+New connections add 282 to 452 µs, where they added 440 to 525. Most of what is left is the kernel's: `shutdown`, `close`, `accept4` and two `epoll_ctl`. TLS adds 6 to 490, where it added 228 to 444, which settles nothing.

@@ -15,6 +15,7 @@ Status: narrowed, still open.
 **What is left.** A retry at another node is a new arrival if the first node is lost, is still cut off, gave 429, refused it before it knew the session or had the body, or found nothing stale when it judged. That node's cluster then sees the same bytes as for a first copy that was planned after the fetch, which must be accepted. Rejecting that one too would not help, as the agent's next fetch and commit look the same again.
 
 At the same node a retry is dated by its first copy [once that copy's key has come](late-retry-overtakes-first-copy.md), also in [a post that was refused](second-unread-post-forgotten.md). An MCP post has its key in its body, so a retry [waits 2 s](two-long-posts-share-a-date.md) for one whose upload is under way, and is new after that. So is the retry of a copy that is [pipelined](pipelined-first-copy-overtaken.md) behind a slow request, if the node has not read that far.
+A first copy that the node is [held up in reading](retry-overtakes-held-up-copy.md) is waited for, with two exceptions.
 One that broke off before its key dates the next keyed post of about its length, which may be another call. The node cannot tell which of the later posts is the retry, and cannot reject them all.
 A copy that was refused before its token was known is filed under that token, so a retry with a new token is new too.
 

@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,9 @@ import (
 // A node that has stalled reads its sockets in any order, so it may meet a retry before its first copy.
 // Any request that it has not read yet could be that copy. Such entries have nothing to tell them
 // apart, so the table only counts them, and a commit with a key waits until the count is zero.
+//
+// One goroutine can stall too, while the others go on. So a commit with a key also waits for any
+// unread requests that may have come well before it.
 
 // stalls is the part of a Table that has its unread entries.
 type stalls struct {
@@ -21,13 +25,26 @@ type stalls struct {
 	mu       sync.Mutex
 	unread   *sync.WaitGroup // counts the requests that have come since the last call of Stall.Drain
 	previous *Stall          // which made that call
+	groups   []*group        // all that are not read yet, and perhaps others
+}
+
+// A group is requests that were entered together.
+type group struct {
+	since time.Duration // they came after it
+	left  atomic.Int64
+	read  chan struct{} // closed when none is left
 }
 
 // An Unread entry is a request whose first bytes have come. The zero value is one that has been read.
-type Unread struct{ count *sync.WaitGroup }
+type Unread struct {
+	count *sync.WaitGroup
+	group *group
+}
 
-// AddUnread enters some requests. Give each a copy of the result.
-func (t *Table) AddUnread(requests int) Unread {
+// AddUnread enters some requests that came after a time. Give each a copy of the result.
+func (t *Table) AddUnread(requests int, since time.Time) Unread {
+	g := &group{since: t.Since(since), read: make(chan struct{})}
+	g.left.Store(int64(requests))
 	s := &t.stalls
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -35,14 +52,32 @@ func (t *Table) AddUnread(requests int) Unread {
 		s.unread = new(sync.WaitGroup)
 	}
 	s.unread.Add(requests)
-	return Unread{s.unread}
+	s.groups = append(slices.DeleteFunc(s.groups, func(g *group) bool { return g.left.Load() == 0 }), g)
+	return Unread{s.unread, g}
+}
+
+// UnreadBefore looks for requests that may have come before some time and have not been read, other than the caller's own.
+// It returns channels that are all closed once they have been, or nil.
+func (t *Table) UnreadBefore(before time.Time, own Unread) (read []<-chan struct{}) {
+	s := &t.stalls
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.groups {
+		if left := g.left.Load(); g.since < t.Since(before) && (left > 1 || left == 1 && g != own.group) {
+			read = append(read, g.read)
+		}
+	}
+	return read
 }
 
 // Read removes the entry. By then the request's keys, if it may have any, must have been added or hidden. It may be called again.
 func (u *Unread) Read() {
 	if u.count != nil {
 		u.count.Done()
-		u.count = nil
+		if u.group.left.Add(-1) == 0 {
+			close(u.group.read)
+		}
+		*u = Unread{}
 	}
 }
 

@@ -23,13 +23,13 @@ func TestAStallLastsUntilTheRequestsFromBeforeItsFlushAreRead(t *testing.T) {
 				s.End(time.Now())
 			}()
 		}
-		before, flushed := table.AddUnread(1), Unread{}
+		before, flushed := table.AddUnread(1, time.Now()), Unread{}
 		want("before a stall", false)
-		stall(func() { flushed = table.AddUnread(1) })
+		stall(func() { flushed = table.AddUnread(1, time.Now()) })
 		want("after its flush", true)
 		stall(func() {})
 		want("after a second", true)
-		later := table.AddUnread(1)
+		later := table.AddUnread(1, time.Now())
 		defer later.Read()
 		before.Read()
 		before.Read()

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -50,9 +51,18 @@ func (d *descriptor) beforeTaking() {
 	}
 }
 
+// unreadSince returns the poll after which all the input came that has not been taken. It is for the reader.
+func (d *descriptor) unreadSince() int64 {
+	if d.unread.left {
+		return d.unread.since
+	}
+	polled := d.poller.polled.Load()
+	return cmp.Or(d.unread.notified.Load(), polled)
+}
+
 // dateOf returns when the input that has just been taken began to come, given the kernel's stamp or the zero time.
 func (c *pacedConn) dateOf(fd int, stamp time.Time) time.Time {
-	now, since := time.Now(), c.poller.began.Add(time.Duration(c.unread.since))
+	now, since := time.Now(), c.poller.timeOf(c.unread.since)
 	latest := now
 	if !stamp.IsZero() {
 		latest = now.Add(-max(0, now.Sub(stamp)))

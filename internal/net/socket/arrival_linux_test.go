@@ -14,7 +14,7 @@ func pacedPair(t *testing.T) (client net.Conn, server *pacedConn, dial func() ne
 	t.Helper()
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	if err == nil {
-		ln, err = Paced(plain, Pacing{Pause: func() time.Duration { return 0 }, Ready: func([]any) {}})
+		ln, err = Paced(plain, Pacing{Pause: func() time.Duration { return 0 }, Ready: func([]any, time.Time) {}})
 	}
 	if err != nil {
 		t.Fatal(err)

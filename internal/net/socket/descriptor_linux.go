@@ -89,7 +89,7 @@ func (w *direction) change() (unparked bool) {
 // alert has whoever waits in a direction look again, for a reason other than an event.
 func (d *descriptor) alert(w *direction) {
 	if w.change() {
-		d.poller.Ready([]any{d.owner})
+		d.poller.Ready([]any{d.owner}, time.Now())
 	}
 }
 
@@ -151,7 +151,7 @@ func (d *descriptor) setTimer(w *direction) {
 	if d.fd >= 0 {
 		w.timer = time.AfterFunc(time.Until(w.deadline), func() {
 			if w.change() {
-				d.poller.readyAtNextBeat(d.owner) // which spares it a batch of its own
+				d.poller.readyAtNextBeat(d.owner, d.poller.polled.Load()) // which spares it a batch of its own
 			}
 		})
 	}
@@ -202,7 +202,7 @@ func (d *descriptor) park(owner any) {
 		d.setTimer(&d.in)
 	}
 	if !d.in.exhausted || !d.in.state.CompareAndSwap(unchanged, parked) {
-		d.poller.readyAtNextBeat(owner)
+		d.poller.readyAtNextBeat(owner, d.unreadSince())
 	}
 }
 

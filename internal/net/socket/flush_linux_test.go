@@ -13,7 +13,7 @@ func TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			ln, err := Paced(plain, Pacing{Pause: func() time.Duration { return 0 }, Ready: func([]any) {}})
+			ln, err := Paced(plain, Pacing{Pause: func() time.Duration { return 0 }, Ready: func([]any, time.Time) {}})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -54,5 +54,24 @@ func TestFlushAwaitsTheConnectionsThatHadComeAndNoLaterOnes(t *testing.T) {
 			keep(ln.Accept())
 			<-flushed
 		})
+	}
+}
+
+func TestListenerIsBehindUntilItsEarlierConnectionsHaveBeenDealtWith(t *testing.T) {
+	_, server, dial, ln := pacedPair(t)
+	paced := ln.(Listener)
+	say(t, dial())
+	server.poller.hurry()
+	came := time.Now()
+	if !paced.Behind(came) || paced.Behind(server.poller.began) {
+		t.Error("a connection that waits is not dated between the poller's start and now")
+	}
+	acceptPaced(t, ln)
+	if !paced.Behind(came) {
+		t.Error("a connection counts as parked as soon as it is accepted")
+	}
+	go ln.Accept() //nolint:errcheck // it waits until the listener is closed
+	if paced.Flush(); paced.Behind(came) {
+		t.Error("it is behind after a flush")
 	}
 }

@@ -9,12 +9,11 @@ import (
 type Pacing struct {
 	// Pause returns the time from one poll to the next while there are events.
 	Pause func() time.Duration
-	// Ready is given the owners of connections that are no longer parked. It must
-	// neither block, nor use the connections itself, nor keep the slice.
-	Ready func(owners []any)
+	// Ready is given the owners of connections that are no longer parked, and a time after which all their input
+	// came. It must neither block, nor use the connections itself, nor keep the slice.
+	Ready func(owners []any, since time.Time)
 	// Stalled, if set, is called when the sockets have gone unpolled for over timing.MaxBlindSpell, before
-	// Ready is given any of what came meanwhile. It must not block. flush returns once Ready has been
-	// given all of that, provided that each connection is parked before the next is accepted.
+	// Ready is given any of what came meanwhile. It must not block. flush is Listener.Flush.
 	Stalled func(flush func())
 }
 
@@ -23,6 +22,16 @@ type Pacing struct {
 // in one round. That takes 1 ms off a read; see journal/ticks.md. A wrong clock only loses that.
 func untilBeat(now time.Time, pause time.Duration) time.Duration {
 	return pause - time.Duration(now.UnixNano())%pause
+}
+
+// A Listener is a paced listener.
+type Listener interface {
+	net.Listener
+	// Behind reports whether a connection that came before some time may be yet to be parked.
+	Behind(t time.Time) bool
+	// Flush returns once Pacing.Ready has been given all that has come so far, also on connections that are
+	// yet to be accepted. Each connection must be parked before the next is accepted.
+	Flush()
 }
 
 // A Conn is a paced connection. One goroutine at a time may use it, and any may close it.

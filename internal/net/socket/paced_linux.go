@@ -46,6 +46,8 @@ type pacedListener struct {
 	taken, seenTo atomic.Uint64
 	// emptied is set once the queue has been. Until then it may hold connections from before the listener had its options.
 	emptied bool
+	// accepting is the poll after which the connections came that are being accepted, or 0 once the queue is empty.
+	accepting atomic.Int64
 
 	closing sync.Mutex
 	last    []net.Conn // that Close found waiting
@@ -106,8 +108,15 @@ func (l *pacedListener) come() (n uint64) {
 	return n
 }
 
-// flush hands over all that has come so far, also on connections that are yet to be accepted.
-func (l *pacedListener) flush() { l.flushTo(l.come()) }
+// Behind implements Listener.
+func (l *pacedListener) Behind(t time.Time) bool {
+	notified := l.unread.notified.Load() // first, since accept clears it after it has set the other
+	since := cmp.Or(l.accepting.Load(), notified)
+	return since != 0 && l.poller.timeOf(since).Before(t) && l.seenTo.Load() < l.come()
+}
+
+// Flush implements Listener.
+func (l *pacedListener) Flush() { l.flushTo(l.come()) }
 
 func (l *pacedListener) flushTo(come uint64) {
 	for l.seenTo.Load() < come && !l.waits() {
@@ -120,10 +129,14 @@ func (l *pacedListener) flushTo(come uint64) {
 }
 
 func (l *pacedListener) accept(listening int, c *pacedConn) syscall.Errno {
+	l.accepting.Store(l.unreadSince())
 	l.beforeTaking()
 	fd, peer, err := kernel.Accept(listening)
 	l.unread.left = !errors.Is(err, syscall.EAGAIN)
-	if l.emptied = l.emptied || !l.unread.left; err == nil && !l.emptied {
+	if !l.unread.left {
+		l.emptied = true
+		l.accepting.Store(0)
+	} else if err == nil && !l.emptied {
 		kernel.SetOptions(fd)
 	}
 	if err == nil || errors.Is(err, syscall.ECONNABORTED) {

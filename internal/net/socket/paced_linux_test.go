@@ -24,7 +24,7 @@ func eachPace(t *testing.T, test func(t *testing.T, c socket.Conn, client net.Co
 			client, err := net.Dial("tcp", plain.Addr().String())
 			must(t, err)
 			defer client.Close()
-			ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return pause }, Ready: func(owners []any) { ready <- owners[0] }})
+			ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return pause }, Ready: func(owners []any, _ time.Time) { ready <- owners[0] }})
 			must(t, err)
 			c, err := ln.Accept()
 			must(t, errors.Join(err, ln.Close())) // a connection outlives its listener

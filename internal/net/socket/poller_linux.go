@@ -29,8 +29,9 @@ type poller struct {
 	watched  []*descriptor // by their numbers, with gaps
 	watching int
 	unparked []any
-	pausing  bool // the alarm is set, so the next beat will hand those over
-	holding  bool // the last beat has left them to finishBeat
+	earliest int64 // the poll after which their input came
+	pausing  bool  // the alarm is set, so the next beat will hand those over
+	holding  bool  // the last beat has left them to finishBeat
 }
 
 // newPoller returns a poller that runs until the last of its descriptors is closed.
@@ -93,11 +94,12 @@ func (p *poller) hurry() {
 }
 
 // readyAtNextBeat hands over a connection whose next request came before it was parked, or whose deadline has passed.
-func (p *poller) readyAtNextBeat(owner any) {
+// Its input came after the poll since.
+func (p *poller) readyAtNextBeat(owner any, since int64) {
 	p.refresh(timing.MaxBlindSpell) // so that a stall is told of first
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unparked = append(p.unparked, owner)
+	p.unpark(owner, since)
 	if !p.pausing || p.watching == 0 {
 		p.handOver()
 	}
@@ -125,20 +127,29 @@ func (p *poller) poll() (events int) {
 		n = p.sockets.Poll(p.events[:])
 		for _, e := range p.events[:n] {
 			if d := p.watched[e.Fd]; d != nil && d.notify(e.Events, p.polled.Load()) {
-				p.unparked = append(p.unparked, d.owner)
+				p.unpark(d.owner, p.polled.Load())
 			}
 		}
 	}
 	if p.Stalled != nil && time.Since(p.began)-time.Duration(p.polled.Load()) > timing.MaxBlindSpell {
-		p.Stalled(p.listener.flush)
+		p.Stalled(p.listener.Flush)
 	}
 	p.polled.Store(int64(now))
 	return events
 }
 
+func (p *poller) unpark(owner any, since int64) {
+	if len(p.unparked) == 0 || since < p.earliest {
+		p.earliest = since
+	}
+	p.unparked = append(p.unparked, owner)
+}
+
+func (p *poller) timeOf(poll int64) time.Time { return p.began.Add(time.Duration(poll)) }
+
 func (p *poller) handOver() {
 	if len(p.unparked) > 0 {
-		p.Ready(p.unparked)
+		p.Ready(p.unparked, p.timeOf(p.earliest))
 		clear(p.unparked)
 		p.unparked = p.unparked[:0]
 	}

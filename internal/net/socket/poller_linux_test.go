@@ -30,7 +30,7 @@ func newBeatRig(t *testing.T) *beatRig {
 	fd, err := kernel.Adopt(plain)
 	check(err)
 	p := &poller{listener: r.pacedListener, began: time.Now()}
-	p.Ready = func(owners []any) { r.batches <- slices.Clone(owners) }
+	p.Ready = func(owners []any, _ time.Time) { r.batches <- slices.Clone(owners) }
 	p.sockets, err = kernel.NewEpoll()
 	check(err)
 	check(p.watch(&r.descriptor, fd))

@@ -20,7 +20,7 @@ func TestRequestInAStallIsDatedExactlyAfterAnUploadInSeveralPackets(t *testing.T
 	var stalls atomic.Bool
 	server := New(Config{
 		Own: func(conn *Conn) Owner { return &owner{Conn: conn} },
-		Pacing: socket.Pacing{Pause: func() time.Duration { return 0 }, Ready: func(owners []any) {
+		Pacing: socket.Pacing{Pause: func() time.Duration { return 0 }, Ready: func(owners []any, _ time.Time) {
 			if stalls.Swap(false) { // no socket is polled meanwhile
 				close(stalled)
 				<-resumed

@@ -150,7 +150,7 @@ func (c *Conn) Next(keep bool) {
 // park leaves the connection to wait for its next request.
 func (c *Conn) park() {
 	if len(c.pending) > 0 {
-		c.server.cfg.Pacing.Ready([]any{c.owner})
+		c.server.cfg.Pacing.Ready([]any{c.owner}, c.arrived)
 		return
 	}
 	c.owner.Idle()
@@ -176,7 +176,7 @@ func (c *Conn) awaitRequest() {
 		return
 	}
 	c.pending, c.searched = first[:n], false
-	c.server.cfg.Pacing.Ready([]any{c.owner})
+	c.server.cfg.Pacing.Ready([]any{c.owner}, time.Now())
 }
 
 // rest makes the connection idle, and reports whether it may have another request.

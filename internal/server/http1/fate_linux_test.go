@@ -56,7 +56,7 @@ func connect(t *testing.T, secure *tls.Config, paced bool) *client {
 	c := &client{T: t, watched: make(chan struct{}, 8), fates: make(chan Fate, 8)}
 	c.server = New(Config{
 		Own: func(conn *Conn) Owner { return &owner{conn, c.fates} },
-		Pacing: socket.Pacing{Pause: func() time.Duration { return 0 }, Ready: func(owners []any) {
+		Pacing: socket.Pacing{Pause: func() time.Duration { return 0 }, Ready: func(owners []any, _ time.Time) {
 			for _, o := range owners {
 				go o.(*owner).serve(c.watched)
 			}

@@ -165,6 +165,19 @@ func (s *Server) forget(c *Conn) {
 	s.serving.Done()
 }
 
+// Behind returns a listener at which a connection from before some time may still be waiting, or nil.
+func (s *Server) Behind(t time.Time) socket.Listener {
+	s.mu.Lock()
+	listeners := s.listeners
+	s.mu.Unlock()
+	for _, ln := range listeners {
+		if paced, ok := ln.(socket.Listener); ok && paced.Behind(t) {
+			return paced
+		}
+	}
+	return nil
+}
+
 // Running returns a context that ends when Shutdown begins.
 func (s *Server) Running() context.Context { return s.running }
 

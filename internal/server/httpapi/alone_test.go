@@ -42,7 +42,7 @@ func TestRequestThatWaitsHoldsUpNoOtherInItsBatch(t *testing.T) {
 				s := New(Config{Gateway: n.Gateway(), Tokens: TokensOptional})
 				ln, polled := make(pipeListener), make(chan any)
 				s.http1 = http1.New(http1.Config{ // whose connections wait for the test to batch them
-					Own: s.own, MaxConnections: 3, Pacing: socket.Pacing{Ready: func(owners []any) { polled <- owners[0] }},
+					Own: s.own, MaxConnections: 3, Pacing: socket.Pacing{Ready: func(owners []any, _ time.Time) { polled <- owners[0] }},
 				})
 				go func() { _ = s.Serve(ln) }()
 				defer func() { _ = s.Shutdown(t.Context()) }()
@@ -56,7 +56,7 @@ func TestRequestThatWaitsHoldsUpNoOtherInItsBatch(t *testing.T) {
 					clients, ready = append(clients, client), append(ready, <-polled)
 				}
 				began := time.Now()
-				s.serveReady(ready)
+				s.serveReady(ready, time.Now())
 				for _, client := range []net.Conn{clients[0], clients[2]} {
 					answer, err := http.ReadResponse(bufio.NewReader(client), nil)
 					if err != nil || answer.StatusCode != http.StatusNotFound || time.Since(began) > time.Second {

@@ -227,3 +227,23 @@ func TestPostThatIsRefusedUnreadDatesItsRetryAndNoOtherPost(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryIsDatedByAFirstCopyWhoseGoroutineIsHeldUp(t *testing.T) {
+	withOneNode(t, func(t *testing.T, n *pipedNode) {
+		n.leaveStale(asAdmin)
+		request := head("PUT "+bobsBudget, asAdmin, "Idempotency-Key: k", "Content-Length: 5") + "stale"
+		time.Sleep(100 * time.Millisecond)
+		finishFirst, read := n.sendLate(request), n.HoldUp()
+		time.Sleep(30 * time.Millisecond)
+		n.do("GET "+bobsBudget, "", asAdmin).ok()
+		time.Sleep(30 * time.Millisecond)
+		retry := n.sendLate(request)()
+		time.Sleep(30 * time.Millisecond)
+		first := finishFirst()
+		time.Sleep(time.Millisecond)
+		read()
+		for _, a := range []answer{answerOn(t, retry), answerOn(t, first)} {
+			equal(t, "it names the stale read", strings.Contains(a.body, "stale_read"), true)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"readgate/internal/base/assert"
 	"readgate/internal/base/prefetch"
@@ -69,12 +70,12 @@ type readyConn struct {
 }
 
 // serveReady is told of connections that have something to read.
-func (s *Server) serveReady(owners []any) {
+func (s *Server) serveReady(owners []any, since time.Time) {
 	batches := max(1, (len(owners)+maxBatch-1)/maxBatch)
 	if batches > 1 {
 		s.cfg.Gateway.Expect(batches)
 	}
-	unread := s.arrivals.AddUnread(len(owners))
+	unread := s.arrivals.AddUnread(len(owners), since)
 	for chunk := range slices.Chunk(owners, max(1, (len(owners)+batches-1)/batches)) {
 		b := s.batches.Get().(*batch)
 		b.polled = true

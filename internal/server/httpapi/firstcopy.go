@@ -3,6 +3,7 @@ package httpapi
 import (
 	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/api"
 	"readgate/internal/server/mcpapi"
@@ -14,7 +15,7 @@ import (
 // key, and the gateway has its sender's kept notices. post is nil unless the request is one of MCP.
 func (f *filing) recallFirstCopy(x *exchange, post []byte) *api.Problem {
 	table := x.server.arrivals
-	mayOvertake := table.Stalled() != nil || hiddenCopy(x) != nil
+	mayOvertake := table.Stalled() != nil || hiddenCopy(x) != nil || overtakesUnread(x)
 	notices := x.noticesAhead()
 	// The request may itself be the first copy of one that is waiting for it, or that comes while it waits.
 	keyed := (mayOvertake || notices != nil || x.conn.hidden != nil) && f.add(x, mcpapi.Keys(post))
@@ -47,6 +48,9 @@ func awaitEarlierCopies(x *exchange) *api.Problem {
 			return api.ProblemOf(x.ctx.Err())
 		}
 	}
+	if !awaitUnread(x) {
+		return api.ProblemOf(x.ctx.Err())
+	}
 	patience := time.After(min(arrival.MaxWait, time.Until(x.budget.deadline())/2))
 	for shown := hiddenCopy(x); shown != nil; shown = hiddenCopy(x) {
 		select {
@@ -58,6 +62,42 @@ func awaitEarlierCopies(x *exchange) *api.Problem {
 		}
 	}
 	return nil
+}
+
+// firstCopyBy returns the time by which a first copy must have come, for the request to be dated any differently by it.
+func firstCopyBy(x *exchange) time.Time { return x.caller.Arrived.Add(-timing.MaxDatingError) }
+
+// overtakesUnread reports whether a request from before then may be unread, though the node as a whole has not stalled.
+func overtakesUnread(x *exchange) bool {
+	return x.server.http1.Behind(firstCopyBy(x)) != nil || x.server.arrivals.UnreadBefore(firstCopyBy(x), x.filing.unread) != nil
+}
+
+// awaitUnread returns once that is not so. It reports false if the request's time runs out first.
+func awaitUnread(x *exchange) bool {
+	await := func(done <-chan struct{}) bool {
+		select {
+		case <-done:
+			return true
+		case <-x.ctx.Done():
+			return false
+		}
+	}
+	if ln := x.server.http1.Behind(firstCopyBy(x)); ln != nil {
+		flushed := make(chan struct{})
+		go func() {
+			defer close(flushed)
+			ln.Flush()
+		}()
+		if !await(flushed) {
+			return false
+		}
+	}
+	for _, read := range x.server.arrivals.UnreadBefore(firstCopyBy(x), x.filing.unread) {
+		if !await(read) {
+			return false
+		}
+	}
+	return true
 }
 
 // hiddenCopy is arrival.Table.HiddenCopy for each sender that the request's first copy may have been taken for.
