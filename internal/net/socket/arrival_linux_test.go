@@ -4,9 +4,11 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/net/socket/kernel"
 )
 
 // pacedPair returns both ends of a connection whose server end is read only when the test says so.
@@ -155,4 +157,19 @@ func TestPacketThatTookTwoReadsHidesNoneThatIsJoinedInAStall(t *testing.T) {
 	if arrived := arrivalOn(t, server); arrived.After(first) {
 		t.Errorf("they are dated %v after the first was sent", arrived.Sub(first))
 	}
+}
+
+// A clock that is coarse, or simulated, may not have moved by the first poll.
+func TestInputIsDatedByAPollInThePollersFirstInstant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &poller{began: time.Now()}
+		d := &descriptor{poller: p}
+		p.poll()
+		time.Sleep(time.Second) // a stall
+		d.notify(kernel.Input, p.polled.Load())
+		p.poll()
+		if d.beforeTaking(); time.Duration(d.unread.since) > time.Millisecond {
+			t.Errorf("it is dated %v into the stall", time.Duration(d.unread.since))
+		}
+	})
 }

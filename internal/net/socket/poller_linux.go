@@ -134,7 +134,7 @@ func (p *poller) poll() (events int) {
 	if p.Stalled != nil && time.Since(p.began)-time.Duration(p.polled.Load()) > timing.MaxBlindSpell {
 		p.Stalled(p.listener.Flush)
 	}
-	p.polled.Store(int64(now))
+	p.polled.Store(max(1, int64(now))) // 0 stands for no poll
 	return events
 }
 
