@@ -83,13 +83,13 @@ func (w *Windows) observe(e *event.Event) {
 	switch e.Kind {
 	case event.KindDelivered:
 	case event.KindRead:
-		//sim:plant follower-misses-a-read skip
 		p.active = e.Position
 	default:
 		p.active, p.decided = e.Position, e.Position
 		//sim:plant follower-misses-a-key skip
 		p.failed = e.Position
 	}
+	//sim:plant follower-misses-a-read skip if e.Kind == event.KindRead
 	w.setPast(tag, &p, e.Position)
 }
 
