@@ -69,7 +69,7 @@ The same binary varies twofold with the host, so only the whole step from the fi
 - **That a prefetch instruction beats a load.** In profiles 26 of them took 1.1 µs, however they were spread, and 43 loads in a loop took 0.6. Page walks under a hypervisor are the likely cause.
 - **That memory is nearly all of it.** With windows that fit in the cache the second build was hardly quicker. The roofline of 26 random lines is 0.6 to 0.8 µs, and the rest is many small steps with branches that cannot be predicted.
 
-Half of the decoding was an accident: a loop's variable escaped, and so was allocated anew for each operation.
+Much of the decoding was an accident: a loop's variable escaped, and so was allocated anew for each operation.
 
 Three nodes are no slower. On the quiet machine, in turn, an accept took 898, 796 and 860 µs of CPU before, and 913, 817 and 764 after. That build still decoded on the ordering goroutine.
 

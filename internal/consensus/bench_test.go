@@ -152,7 +152,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 	peer = NewPeer(Config{
 		Self: self, Log: log, RPC: endpoint, Directory: directory, Logger: logger, Fatal: fatal,
 		WindowSize: 2 << 20, LogBytes: 1 << 30,
-		Answered: func() readgate.Position { return 0 },
+		Answered: func() readgate.Position { return 0 }, Stalled: func() time.Duration { return 0 },
 		Holdings: func(r *cluster.Report) { // it claims to have saved everything, so that the log is cut
 			for p := range cluster.MaxPartitions {
 				r.Stored.Add(p)

@@ -161,7 +161,7 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 }
 
 // silentAsOfTick is silent, but looks at all nodes only once in a tick, or for one that has just come back.
-// To look for each heartbeat took 7% of the ordering goroutine on 350 nodes.
+// To look for each heartbeat took 8% of the ordering goroutine on 350 nodes.
 func (o *leaderState) silentAsOfTick(asker cluster.NodeID) []cluster.NodeID {
 	if o.silentUntil <= o.ticks || slices.Contains(o.silentNodes, asker) {
 		o.silentNodes, o.silentUntil = o.silent(), o.ticks+1

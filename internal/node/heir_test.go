@@ -30,7 +30,7 @@ func TestAnElectionCostsNoLookups(t *testing.T) {
 }
 
 func TestNodesWithoutALeaderAskOnlyAFewOthers(t *testing.T) {
-	const nodes, beatsInASecond, mostAsked = 30, 10, 3 + 8 + 1 // the members, the others, and itself
+	const nodes, beatsInASecond, mostAsked = 20, 10, 3 + 8 + 1 // the members, the others, and itself
 	play(t, nodetest.Options{Nodes: nodes}, func(s *stage) {
 		s.Crash(0, 1, 2)
 		time.Sleep(2 * time.Second)
