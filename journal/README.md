@@ -11,6 +11,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [validation](validation.md) | Who checks a commit? |
 | | [views](views.md) | How does a commit take one round, without asking a replica? |
 | | [leader](leader.md) | How little can the leader do? |
+| | [claims](claims.md) | How does it order operations without reading their events, and pass on what it knows? |
+| | [members](members.md) | How many attempts can three members order, if they get only claims? |
 | The read rules | [fetches](fetches.md) | When does a fetch let its session write? |
 | | [delivery](delivery.md) | How does a node know that an agent took its answer? |
 | | [arrival](arrival.md) | Which reads judge a slow, pipelined or parallel commit? |

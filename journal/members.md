@@ -14,10 +14,10 @@ The limits were set before the first run. A rate counts as carried if 98% of it 
 
 ## The answer
 
-**No. They order 179,000 to 231,000 at most, and the ordering goroutine ends it, not the link.** 160,000 is at the edge, and 120,000 is comfortable.
-By the limits above no rate was carried: the best p99 was 52 ms, at 120,000. There was no election and no wrong result in any run.
+**No. They order 179,000 to 231,000 at most, and the ordering goroutine ends it, not the link.** 160,000 is at the edge: four of eight steps kept up with it.
+By the limits above no rate was carried on separate machines: the best p99 was 52 ms, at 120,000. There was no election and no wrong result in any run.
 
-The plan to build relays stands. Their ceiling is three to four times today's, and over twice that of compact batches. But 250,000 needs more than one goroutine to decide.
+The plan to build relays stands. Their ceiling is three to four times today's, and over twice the estimate for compact batches. But 250,000 needs more than one goroutine to decide.
 
 ## The method
 
@@ -55,7 +55,8 @@ Members had four cores each, at `dd24b9d`. The machines were virtual and shared 
 An agent waits for each result, so a round of over 0.4 s slows the load. That bounds the waits in the rows that fell behind.
 
 In run 3 the host took 18 to 36% of the leader's cores away during the slow steps, and about 10% during the last. Run 2 had the same leader, and we did not record that figure there.
-So its last two rows are unexplained: the host is the likely cause, but a cost that grows with the log has not been ruled out.
+The host is the likely cause of its last two rows too. A cost that grows with the log is not: on ten cores of one machine, with 18 nodes and the logs in memory, a steady 130,000 for 160 s
+kept a p50 of 5.5 to 7.5 ms and a p99 of 17 to 47, and the last steps were the quickest.
 
 ## Bytes
 

@@ -89,7 +89,6 @@ func (w *Windows) observe(e *event.Event) {
 		//sim:plant follower-misses-a-key skip
 		p.failed = e.Position
 	}
-	//sim:plant follower-misses-a-read skip if e.Kind == event.KindRead
 	w.setPast(tag, &p, e.Position)
 }
 

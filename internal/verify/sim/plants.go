@@ -120,8 +120,7 @@ var plants = map[string]int{
 	"unchecked-key":                1, // a key may have got an outcome since the gateway looked
 	"unchecked-view":               1, // a session may have read more since the gateway looked
 	"dropped-write-leaves-horizon": 1, // a full window drops a write, and still vouches for its time
-	"follower-misses-a-read":       1, // a new leader does not know of its sessions' last reads
-	"follower-misses-a-key":        1, // or that they have used keys
+	"follower-misses-a-key":        1, // a new leader does not know that sessions have used keys
 
 	// Consensus.
 	"early-verdict":        1, // a commit is answered before its batch has committed
