@@ -28,7 +28,8 @@ So for an agent that ignores the changes, each one is a new way to be rejected. 
 So offers to all cost about 3%, which is within these runs' noise, and I had guessed 5 to 10%. The limit was kept for the rejections that it prevents: these agents fetch again within milliseconds, and a model takes seconds.
 
 By HTTP an agent that does not ask takes no new step. In a profile of `closed` at `3cee347`, none of 2,202 samples was in new code, and the two functions of a session that changed had 0.6% in all.
-Timed runs could not resolve 3%. Six alternating pairs gave 774 to 2,087 µs for each accept before that commit and 1,120 to 2,239 after it, on a busy machine, and the later build was the slower in five.
+On a quiet machine of 32 cores, three alternating pairs gave 1,107, 856 and 759 µs for each accept before that commit, and 950, 820 and 782 after it. The attempts for each accept were 1.24 to 1.30, and 1.25 to 1.29.
+Timed runs cannot resolve 3%. On a busy machine six pairs gave 774 to 2,087 µs and 1,120 to 2,239, and the later build was the slower in five.
 
 ## All or nothing
 A rejection could show what fits and link to the rest. But the agent then makes its call for the rest anyway, gains nothing, and carries more versions that count against it. With all or nothing, a receipt always means that no fetch is needed.
