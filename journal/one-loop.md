@@ -5,7 +5,7 @@ This is a design. It has not been built, and its gains are estimates.
 ## Where the CPU goes now
 
 These are µs for each accept, from `perf` on three nodes that were nearly saturated by the `closed` workload. The machine was busy, so both columns are scaled to make the kernel's sending of answers equal.
-Each sample is counted once, so a purpose's allocations are under "allocation". "Least" is an estimate from a prototype that has no elections, recovery, tokens or admission.
+Each sample is counted once, so a purpose's allocations are under "allocation". "Least" is our estimate, guided by a prototype that has no elections, recovery, tokens or admission.
 
 | purpose | `02e449b` | near `0aa0f67` | least |
 |---|---|---|---|

@@ -29,3 +29,4 @@ The answers of a batch that are still overdue share one round. Each is checked a
 
 `TestReadNeedsNoSecondRecordWhereRoundsAreSteadilyALittleSlow` has syncs of 80 ms, and the bug's own test is unchanged.
 The bug is now also planted in the simulation, and 53 of 60 seeds reach a shared second record.
+400 seeds did not find the plant until a client was added that pauses a node just behind its fetch. Then the 74th did.

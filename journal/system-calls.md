@@ -20,6 +20,7 @@ The node therefore asks after each request that has a body, or a head of over 1,
 
 What is left is a short head that came in pieces, or a packet that came twice. Until that connection's next commit, a request in a stall is then dated at the stall's start.
 A client that splits short heads splits its commits too, so those were never dated exactly. The planted bug `joined-packets-pass-for-one` shows that the simulation judges this.
+100 seeds did not find it until a client was added that fetches between two packets at a paused node. Then the 13th did.
 
 That call also told how many bytes were unsent. An `ioctl` now does so whenever 64 KiB have been written since the last question, as it did before that call existed. It adds 1.6 µs.
 
