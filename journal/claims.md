@@ -81,7 +81,7 @@ Followers now note each committed event under its session. They lack the claims,
 **That makes a window of keys needless for them**: a commit whose view is from before its session's last decision is sent back whatever its key. So a follower parses no body, and keeps no keys.
 It also keeps the prunes, and the recent writes, so that the new leader can reject at once. A stored bundle raises its horizon, until followers are given claims.
 
-In `TestAnElectionCostsNoLookups` eight agents commit after an election, and none asks a replica. What this gains under load at size has not been measured.
+In `TestAnElectionCostsNoLookups` eight agents commit after an election, and none asks a replica. With a cold leader up to seven do. The test first passed either way, since the copies were of the very last position. What this gains under load at size has not been measured.
 The simulation finds a planted follower that overlooks decisions at seed 6. It did not find one that overlooks reads, in 240 seeds and in 150 with a cruder form, so that plant was dropped.
 It takes an agent that reads on one node and commits on another, across an election. `TestANewLeaderKnowsEnoughOfSessions` does catch it.
 A deposed leader starts again with empty windows, since its own may hold what never committed.

@@ -10,15 +10,18 @@ import (
 )
 
 func TestAnElectionCostsNoLookups(t *testing.T) {
-	const agents, home = 8, 5
-	play(t, nodetest.Options{Nodes: 6}, func(s *stage) {
+	const agents = 8
+	onEachOfSix(t, nil, func(s *stage, home, other int) {
+		if home == s.Leader() {
+			home = other
+		}
 		each := func(line string) (lines []string) {
 			for i := range agents {
 				lines = append(lines, fmt.Sprintf(line, i, i+1))
 			}
 			return lines
 		}
-		s.on(home, append(each("agent%[1]d get plan%[2]d => v0 absent"), think)...)
+		s.on(home, append(each("agent%[1]d get plan%[2]d => v0 absent"), think, "other get spec => v0 absent")...) // the order goes past their copies
 		old := s.Leader()
 		s.Crash(old)
 		s.on(home, "other get spec => v0 absent")
