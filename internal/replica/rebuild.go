@@ -30,6 +30,9 @@ type rebuildMeter struct {
 // The speed is measured each second, and the older measurements fade over speedSeconds.
 const speedSeconds = 10
 
+// usualMissingBytes are no rebuild: under load some blobs are always named before they have reached the last replica.
+const usualMissingBytes = 1 << 20
+
 // Rebuild returns nil unless the node has been fetching for a second or more. It takes no lock.
 func (s *Store) Rebuild() *Rebuild { return s.rebuild.latest.Load() }
 
@@ -46,7 +49,8 @@ func (s *Store) measureRebuilds(ctx context.Context) {
 		for seconds, last := int64(1), time.Now(); wait.For(ctx, time.Second); seconds, last = seconds+1, time.Now() {
 			fetched := m.fetchedBytes.Load()
 			speed := int64(float64(fetched-now.FetchedBytes) / time.Since(last).Seconds())
-			now.BytesPerSecond += (speed - now.BytesPerSecond) / min(seconds, speedSeconds)
+			weight := min(seconds, speedSeconds)
+			now.BytesPerSecond = (now.BytesPerSecond*(weight-1) + speed) / weight
 			if now.FetchedBytes, now.BytesLeft, now.SecondsLeft = fetched, s.bytesLeft(), -1; now.BytesLeft == 0 {
 				break
 			}
@@ -73,6 +77,9 @@ func (s *Store) bytesLeft() (left int64) {
 		if r.earliestMissing.Load() != 0 {
 			left += r.lackingBytes()
 		}
+	}
+	if uncopied == 0 && left < usualMissingBytes {
+		return 0
 	}
 	return left
 }

@@ -28,8 +28,9 @@ func (s *Store) sweep(ctx context.Context) {
 			now = s.Directory.Stamp().Time
 		}
 		//sim:plant early-sweep insert now += 2 * timing.CommitLifetime
-		// Each partition that comes calls for another walk, so one is enough for a rebuild, unless the disk is short of room.
-		mayWalk := s.Rebuild() == nil || s.stager.Full()
+		// Each partition that comes calls for another walk, so one is enough for a rebuild, unless that stands still or lacks room.
+		rebuild := s.Rebuild()
+		mayWalk := rebuild == nil || rebuild.BytesPerSecond == 0 || s.stager.Full()
 		taken, more := s.stager.Orphans.Take(s.blobs, now-2*timing.CommitLifetime, mayWalk, func(id blob.ID) bool { return s.cleared(m, id) })
 		if more {
 			s.bells.sweep.ring()
