@@ -20,10 +20,12 @@ func Idle() float64 { return float64(idlePercent.Load()) / 100 }
 // watchIdleness keeps Idle up to date. A quota may limit the process to fewer cores than it may run on.
 func watchIdleness(ctx context.Context, limit int) {
 	defer idlePercent.Store(0)
+	defer scarce.Store(false)
 	for last, lastHost := measure(), readHost(); wait.For(ctx, idleWindow); {
 		now, host := measure(), readHost()
 		idle := min(host.idleSince(lastHost), 1-now.since(last).used/float64(limit))
 		idlePercent.Store(int64(100 * max(0, idle)))
+		scarce.Store(idle < scarceBelow && host.all > lastHost.all) // not where the system does not tell
 		last, lastHost = now, host
 	}
 }

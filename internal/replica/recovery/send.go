@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"readgate/internal/base/cores"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -49,7 +50,8 @@ func (s *Sender) Serve(endpoint *rpc.Endpoint, files Files, pin func(ctx context
 	rpc.OnCall(endpoint, rpc.Copy, s.serveCopy)
 }
 
-func (s *Sender) serveCopy(_ context.Context, request *copyRequest) (page *copyPage, err error) {
+func (s *Sender) serveCopy(ctx context.Context, request *copyRequest) (page *copyPage, err error) {
+	defer cores.Yield(ctx)()
 	c := s.take(request.id)
 	switch {
 	case c == nil:
