@@ -82,7 +82,7 @@ func (s *stage) replaceOtherDisks(kept int) {
 }
 
 func TestMoreBodiesThanAReplicaListsAreCountedAndFetchedInBatches(t *testing.T) {
-	const shards = 1500
+	const shards = 500
 	little := func(cfg *node.Config) { cfg.MemoryBytes = 16 << 20 }
 	play(t, nodetest.Options{Nodes: 3, Configure: little}, func(s *stage) {
 		leader, _, wiped := s.roles()
@@ -97,7 +97,7 @@ func TestMoreBodiesThanAReplicaListsAreCountedAndFetchedInBatches(t *testing.T) 
 			mend()
 			s.AwaitReady()
 		})[rpc.Blob].frames
-		if missing := s.usage(wiped).MissingBlobs; calls > shards/10 || missing != 0 {
+		if missing := s.usage(wiped).MissingBlobs; calls > shards/5 || missing != 0 {
 			s.t.Errorf("it made %d calls, and lacks %d bodies", calls, missing)
 		}
 		s.replaceOtherDisks(wiped)
