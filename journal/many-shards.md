@@ -59,6 +59,12 @@ Most of that memory is the cache of bodies. At 7.5 million the live heap was 1.9
 
 **Wrong guess: "one lock is enough for a map."** At ten million a lookup took about 1.5 µs, and a rebuild makes five for each blob. Under the store's lock that came to about 100,000 blobs a second, on under one core.
 
+## Bodies that do not fit
+
+Segments are opened without read-ahead, and a read that finds its blob outside the page cache has started the disk by the time that it gives up, so a batch's misses share one wait.
+With 100,000 shards of 15 KB, `--memory 600MiB` and `--cold-bodies`, on 7 cores, `02e449b` made 3,457 of 4,800 attempts a second and fell 4 s behind. This build made 4,795, with a p99 of 123 ms for reads and 367 for commits.
+Those are single runs, and the second also has the new cache of bodies, so the share of each change is not known.
+
 ## What is left
 
 A create looks its absent head up in Pebble, at the gateway and on each replica. At 7.5 million shards that was 37% of a follower's CPU, and nearly all of the time of its one goroutine that applies the log.

@@ -45,11 +45,24 @@ Three nodes shared 7 cores and one disk, on a machine that was busy with other w
 | 2.5 GB of tombstones, `--log-budget 8MiB` | pages of 256 KiB | 394 | 185, at 4,000 attempts/s | 68, 74 |
 | 2.5 million shards of 1,030 bytes, in memory files | all that, and a lock for each stripe of the blob table | | 221, at 2,000 attempts/s (161,000 shards a second) | 121, 112, with a profiler running |
 
+Old and new in turn, with 100,000 shards of 15 KB and 4,400 attempts a second, which nearly fill the 7 cores. The load lasted 8 s, so the old build ended on an idle cluster.
+
+| | MB/s | read p99, ms | commit p99, ms |
+|---|---|---|---|
+| before (`02e449b`) | 120, 115, 98 | 42, 51, 53 | 52, 56, 68 |
+| without yielding | 268, 340 | 74, 38 | 123, 48 |
+| as built | 178, 331 | 85, 38 | 166, 48 |
+
+**Yielding.** A second run of the 2.5 million, with no profiler, was far worse than the first: on full cores the agents fell 2.5 s behind. A source whose cores are under a quarter idle now serves rebuilds on a quarter of one core.
+In one run the agents then kept their rate, with a p99 of 110 ms for reads and 567 for commits, and the rebuild took 32 s in place of 23. **That still misses 100 and 250 ms**, and I did not find why commits are slower than reads.
+With large bodies yielding showed no gain. At 6,400 attempts a second, which overloaded the cores, the read p99 was 1,203 ms with it and 346 without, in one run each.
+In all these runs the rebuilding node took its CPU from the same cores, which on its own host it would not. So the evidence for yielding is thin; it stays because nothing else bounds what a source gives.
+
 **Blobs by ID, and not whole segments.** Streaming a source's segments would read its disk in order, and need no search at the receiver. But a segment mixes all partitions,
 so that suits only a node that wants most of what one peer has, and single missing blobs would still need the other path. I did not build it.
 The price is a random read for each blob at the source. A batch starts all its reads before it waits for any.
 
-**What is left.** Small blobs are limited by CPU, about 10 µs each at the receiver and 8 at the source, and so miss half of the disk's speed. Nothing slows a rebuild for a source that is short of CPU, beyond the smaller calls.
+**What is left.** Small blobs are limited by CPU, about 10 µs each at the receiver and 8 at the source, and so miss half of the disk's speed.
 Large ones are limited by the store's one writer.
 
 ## Wrong guesses
