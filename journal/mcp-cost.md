@@ -44,6 +44,16 @@ We guessed that changing the imports would do. But a type that decodes itself ge
 Three alternating runs gave 9.8 to 14.5 against 4.3 to 4.8 for a read, and 51 to 93 against 17 to 32 for a commit. A read of Chinese went from 22 to 28 down to 5 to 7,
 of which the check for text had been half: the standard library is vectored only for ASCII, so `charset.Decode` now uses segmentio/asm.
 
+## On a cluster
+The aim of 80 µs has not been shown. By the benchmark above, an accept's calls went from about 230 µs to about 60. On three nodes they cost more, since their memory is cold.
+In profiles, parsing, decoding, checking and escaping were 18 and 20% of the CPU before, and 10 to 12% after. Some of that is the first touch of a body, which plain HTTP pays for in the kernel.
+
+Whole runs on a crowded machine could not settle it. There plain `closed` took 740 to 1,220 µs an accept, and eight runs of MCP took 25, 100, 190, 200, 240, 250, 320 and 360 more than the plain run before each.
+The swarm needs twice the cores for MCP and had too few, so those runs also made fewer accepts over which to spread the ticks. It needs a quiet machine.
+
+What is left, in µs for each accept in the last profile: decoding the arguments 44, much of it a new buffer for the content; escaping 30; parsing 25; checking that content is text 22,
+which the escaper does again; and the heading and the test for base64, 6 each.
+
 ## What it costs elsewhere
 The library decodes from a copy of its input, and keeps that buffer in a pool however large it has grown. One commit of 16 MiB on each core would stay in memory for good.
 So text of over 1 MiB is decoded as a stream. That takes 4.4 ms a megabyte where the old library took 3, and makes five times the garbage. A decoder over a `bytes.Buffer` was no better.

@@ -28,14 +28,14 @@ A replica notes every event, whether or not anyone waits: 16 bytes, under one lo
 - **An evicted request held its room until it left the lobby**, a millisecond later. In a burst that refused an agent. The room is now given back at the eviction.
 
 ## Results
-`bench/idle`, three nodes on seven cores, one run each.
+`bench/idle`, three nodes on seven cores. Old and new alternated, and the first run of the new was before wake-ups were paced.
 
 | 13,000 launchers | polling | woken |
 |---|---|---|
-| cores, over the same load without them | 3.14 | 0.04 |
-| memory for each | 40.8 KB | 5.0 KB |
-| told of their own shard: p50 / p99 | 152 / 532 ms | 65 / 112 ms |
-| all told of one shard: the last | 1.5 s | 1.9 s |
+| cores, over the same load without them | 3.14, 3.24 | 0.04, 0.07, 0.08 |
+| memory for each | 40.8, 41.0 KB | 5.0, 4.9, 4.8 KB |
+| told of their own shard: p99 | 532, 450 ms | 112, 115, 115 ms |
+| all told of one shard: the last | 1.5, 1.5 s | 1.9, 1.4, 1.3 s |
 
 The last row is bound by admission, which lets 64 looks be in progress, each with a barrier. Charging a look less would put 13,000 of them in the queue of agents' reads.
 
