@@ -40,11 +40,19 @@ func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
 	s.advance(h, at)
 	s.changed = at
 	for _, shown := range o.Shown {
+		r := record{Subject: shown.Subject, version: shown.Version, first: at, last: at, answer: shown.Answer, refetched: s.isRefetched(shown.Subject)}
+		// Parallel rejections all show one version. Were each a record, a fetch would be merged with them and replace nothing.
+		s.edit(r.Subject, func(records []record) []record { return s.end(records, at, r.outlasts) })
 		//sim:plant unrecorded-diff skip
-		s.insert(record{Subject: shown.Subject, version: shown.Version, first: at, last: at, answer: shown.Answer})
+		s.insert(r)
 	}
 	s.offer = &offer{Offer: event.Offer{ID: o.ID, Rejection: o.Rejection, Shown: slices.Clone(o.Shown)}, at: at}
 	s.enforceLimit(h.MaxReads)
+}
+
+// outlasts reports whether a new change says all that an older record does, and will count for at least as long.
+func (r *record) outlasts(old *record) bool {
+	return old.version == r.version && old.answer == r.answer && !old.fetched && !old.doubted && !old.written() && old.requestID == 0 && old.undo == nil
 }
 
 // echoOf returns what echoing the offer does to a record. It may be called on nil.
