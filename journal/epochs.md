@@ -29,3 +29,7 @@ A request without a token can spell such a name, and may have done so before the
 It has the operators' commands, whose keys must go on working, and requests without a token, which no revocation reaches. We thought of refusing to retire it, but every existing holder is in it.
 So its names all count as pruned, which operators' commands ignore, and its keys are remembered afresh.
 
+## The disk
+Three nodes of 256 MiB went through 30 epochs, with two holders in turn and 9,000 to 32,000 keyed commits in each. Each epoch was retired once the next had run.
+After every retirement a node had only the last epoch's tombstones. Their files took 596 KiB after epoch 18 and 608 KiB after epoch 30, and went up and down with that epoch's load.
+The database went between 18 and 31 MB over the same epochs. It keeps a retired epoch's sessions and outcomes until their own budgets drop them.

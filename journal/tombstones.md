@@ -52,6 +52,21 @@ Asynchronous I/O would gain another 5 µs, for raw system calls that the simulat
 The plain version is `b894714`, and the change `56d39d7`. On a busy machine, one run each with a cold month gave 1,032 and 1,003 µs an accept, which is within its noise.
 Fetching at a session's first read would hide the wait too, but not for keys, and would be wasted on sessions that never commit. Commits over MCP still read as they need.
 
+## The result
+`bench/age` at `7c8e5fe` on a quiet machine of 32 cores, with 12 for three nodes: `peak-tasks` at 8,000 attempts a second on 80,000 shards, for 20 s, in turn, and checked.
+The month had 41 billion tombstones on each node. They were 9.9 GB of distinct files, shared by hard links and dropped from the page cache every second. The host may have cached them.
+
+| | µs an accept | p99 of reads, ms | of commits | ready in |
+|---|---|---|---|---|
+| new | 783, 744, 730 | 15, 9, 10 | 26, 13, 15 | 0.6 to 0.9 s |
+| a month, cold | 748, 723, 899 | 34, 20, 18 | 103, 49, 42 | 0.3 to 0.5 s |
+
+The medians are level. The third pair gives 81%, and in its old run the machine waited ten times as long for its host's CPUs. Single pairs on a busy machine gave 85% before the reads were overlapped, and 88% after.
+A profile there puts lookups at about 5% of the CPU. An attempt read 1.6 pages, since a rejected session's name is not looked up again.
+
+The waits are not level: a batch stands still while its slowest page comes, and its reads with it. Handing the batch on when a page is late is the next thing to try.
+Runs this short prune nothing and meet no merge of a whole shelf, so the bytes written above are still arithmetic.
+
 ## Resets
 A fingerprint may belong to two names, so a reset must not remove it. Nor may a second fingerprint say "usable again": a false match would be a wrong accept. So a reset leaves a revival with the name's whole ID, which the next pruning deletes.
 
