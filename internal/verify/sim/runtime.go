@@ -26,14 +26,15 @@ var runtimeEdits = []edit{
 
 	// The seed decides all that is random: math/rand, hashing and the order of
 	// maps, the choice in a select, and the order of timers that are due together.
+	// The first goroutine draws from the same source, for the hash seeds that packages make as they start.
 	{"runtime", "\tglobalRand.state.Init(*seed)\n", "globalRand.state.Init([32]byte{})\n"},
-	after("runtime", "func rand() uint64 {\n", "if gp := getg(); gp.bubble != nil && gp != gp.m.g0 { return simRand() }\n"),
+	after("runtime", "func rand() uint64 {\n", "if gp := getg(); (gp.bubble != nil || gp.goid == 1) && gp != gp.m.g0 { return simRand() }\n"),
 	{"runtime", "j := cheaprandn(uint32(norder + 1))\n", "j := randn(uint32(norder + 1))\n"},
 	{"runtime", "t.rand = cheaprand()\n", "t.rand = uint32(simRand())\n"},
 
-	// Real time decides nothing: no goroutine is preempted, one that yields goes to
-	// the back of its own queue, and mutexes measure starvation by the bubble's clock.
+	// Real time decides nothing: no goroutine is preempted, not even in a system call,
+	// one that yields goes to the back of its own queue, and mutexes measure starvation by the bubble's clock.
 	after("runtime", "func Gosched() {\n", "if getg().bubble != nil { goyield(); return }\n"),
-	{"runtime", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
+	after("runtime", "func retake(now int64) uint32 {\n", "if now != 0 { return 0 }\n"),
 	after("runtime", "func internal_sync_nanotime() int64 {\n", "if b := getg().bubble; b != nil { return b.now }\n"),
 }
