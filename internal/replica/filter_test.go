@@ -43,3 +43,20 @@ func TestFilterKeepsHelpingAsSessionsComeAndGo(t *testing.T) {
 		t.Errorf("its one word takes %d of 100 new sessions for old", wrong)
 	}
 }
+
+func TestFilterWithTooManyIDsToLoadDeniesNone(t *testing.T) {
+	s := newLoneStore(t)
+	defer func() { s.must(s.Close()) }()
+	r, h := s.replica(), event.Header{MaxReads: 100}
+	for h.Position = 1; h.Position <= 2*uselessPerWord; h.Position++ {
+		s.happen(&h, event.New(event.KindRead, nameOf("agent", int(h.Position)), readOf("a", h.Position)))
+	}
+	s.moveToTable()
+	r.stored = newFilter(8) // of one word, as at a start
+	s.save()
+	for i := 1; i <= 2*uselessPerWord; i++ {
+		if !r.stored.complete || !r.mayHaveRecord(nameOf("agent", i)) {
+			t.Fatalf("session %d would pass for a new one", i)
+		}
+	}
+}

@@ -290,6 +290,28 @@ func TestPrunedSessionsAreShrunkAFewAtATime(t *testing.T) {
 	}
 }
 
+func TestPagesOfPrunedSessionsAreDroppedAFewAtATime(t *testing.T) {
+	const pruned = 2*maxShrunk + 1
+	s := newLoneStore(t) // whose pages hold one record each
+	defer func() { s.must(s.Close()) }()
+	h := event.Header{MaxReads: 100}
+	for h.Position = 1; h.Position <= pruned+1; h.Position++ {
+		s.happen(&h, event.New(event.KindRead, readgate.SessionID(fmt.Sprint(h.Position)), readOf("a", h.Position)))
+	}
+	s.save()
+	h.Time += 2 * timing.CommitLifetime
+	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: h.Position - 1}))
+	for _, want := range []int{maxShrunk + 2, 2, 0, 0} {
+		s.save()
+		if records, _ := s.stored(); records != want {
+			t.Fatalf("%d records are left, not %d", records, want)
+		}
+	}
+	if !s.view(readgate.SessionID("1"), false).Pruned || !s.view(readgate.SessionID(fmt.Sprint(pruned+1)), false).Pruned {
+		t.Error("a session has gone without a tombstone")
+	}
+}
+
 func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
 	s := newLoneStore(t)
 	defer func() { s.must(s.Close()) }()

@@ -74,6 +74,36 @@ func TestAWaitIsAdmittedLikeAnyLookAtASession(t *testing.T) {
 	}
 }
 
+func TestWaitsThatWakeTogetherLookInTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{})
+		g, script := &slowLooks{Gateway: c.Nodes[0].Gateway()}, c.Script()
+		script.Do("agent get plan")
+		dial := servePipes(t, httpapi.Config{Gateway: g})
+		const requests = 40
+		var conns []net.Conn
+		mostAtOnce := func() (most int) {
+			for _, conn := range conns {
+				answerOn(t, conn).ok()
+			}
+			most, g.most, conns = g.most, 0, nil
+			return most
+		}
+		for range requests {
+			conns = append(conns, start(t, dial, head("GET /s/agent/v1/session")))
+		}
+		usual := mostAtOnce()
+		for range requests {
+			conns = append(conns, start(t, dial, head("GET /s/agent/v1/session?wait=300")))
+			time.Sleep(time.Second)
+		}
+		script.Do("owner put plan 1")
+		if most := mostAtOnce(); most > usual || usual == requests {
+			t.Errorf("%d looks were in progress after the change, and %d without waits", most, usual)
+		}
+	})
+}
+
 func TestWaitsLeaveRoomForOtherRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dial := servePipes(t, httpapi.Config{Gateway: newStub(), Admission: admission.Config{MemoryBytes: 32 << 20}})
