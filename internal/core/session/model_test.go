@@ -186,7 +186,14 @@ func (m *machine) reload(t *rapid.T) {
 
 // check compares all that a commit's verdict can depend on, now and a little earlier.
 func (m *machine) check(t *rapid.T) {
-	if m.state.subjects != m.state.pages.countSubjects() || m.state.pages.count() > m.state.subjects*maxPerSubject {
+	records, crowded := map[readgate.Subject]int{}, false
+	for p := range m.state.pages.all() {
+		for _, r := range p.records {
+			records[r.Subject]++
+			crowded = crowded || records[r.Subject] > maxAwaitingProof || !r.Listing && records[r.Subject] > maxPerSubject
+		}
+	}
+	if m.state.subjects != m.state.pages.countSubjects() || crowded {
 		t.Fatalf("%d subjects in %+v", m.state.subjects, m.state.pages)
 	}
 	if m.state.Pruned() != m.model.pruned && (!m.crowded || m.model.pruned) {
