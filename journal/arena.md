@@ -46,6 +46,13 @@ Three nodes on 12 cores at saturation, in µs for each accept, alternately with 
 | `closed` | 1,172, 993, 962 | 998, 842, 988 |
 | every write a rewrite | 1,313, 1,175, 1,187 | 1,653, 1,301, 1,197 |
 
+Two more trials of `closed`, at a fifth of the scale on a crowded machine, disagree with each other. So the gain in total CPU has yet to be shown on a quiet one.
+
+| | before | after |
+|---|---|---|
+| one after the other on 7 cores, while the machine's load tripled | 725, 781, 1,013 | 993, 919, 1,243 |
+| both at once on the same 14 cores, so under the same noise | 1,210, 1,242, 1,302 | 1,187, 1,106, 1,025 |
+
 With `--memory 400MiB`, 600 MB of shards and the blobs dropped from the page cache twice a second, one run each took 1,677 µs before and 1,715 after.
 The reads' p99 was 28.5 and 23.9 ms, and no node had over 321 MiB resident. So where the shards do not fit, the arena gains no CPU.
 
