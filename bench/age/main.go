@@ -8,12 +8,9 @@ import (
 	"io"
 	"log"
 	"net/http"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -44,18 +41,8 @@ func main() {
 	pflag.DurationVar(&b.duration, "duration", 20*time.Second, "measured time")
 	pflag.BoolVar(&b.holds, "hold", false, "time nothing: start a cluster of the first age, and keep it until interrupted")
 	pflag.StringArrayVar(&b.serverFlags, "server-flag", nil, "a `flag` for readgate up; may be repeated")
-	b.AddFlags(pflag.CommandLine)
-	pflag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/age [flags] [-- flags of readgate swarm]")
-		pflag.PrintDefaults()
-	}
-	pflag.Parse()
-	b.swarmArgs = pflag.Args()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	b.swarmArgs = b.ParseFlags("age")
+	rig.Main(b.run)
 }
 
 func (b *bench) run(ctx context.Context) error {

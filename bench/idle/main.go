@@ -8,9 +8,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
-	"os/signal"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -45,11 +43,7 @@ func main() {
 	b.AddFlags(pflag.CommandLine)
 	pflag.Parse()
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	rig.Main(b.run)
 }
 
 func (b *bench) run(ctx context.Context) (err error) {

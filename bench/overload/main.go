@@ -10,11 +10,9 @@ import (
 	"log"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -51,12 +49,7 @@ func main() {
 	}
 	b.OutDir = filepath.Join(b.OutDir, "overload")
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	stop()
-	if err != nil {
-		log.Fatal(err)
-	}
+	rig.Main(b.run)
 }
 
 func (b *bench) run(ctx context.Context) error {

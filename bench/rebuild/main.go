@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -47,18 +44,8 @@ func main() {
 	pflag.DurationVar(&b.duration, "duration", 30*time.Second, "how long they run in serve and in rebuild")
 	pflag.BoolVar(&b.coldBodies, "cold-bodies", false, "keep dropping the nodes' bodies from the page cache")
 	pflag.StringArrayVar(&b.serverFlags, "server-flag", nil, "a `flag` for readgate up; may be repeated")
-	b.AddFlags(pflag.CommandLine)
-	pflag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/rebuild [flags] [-- flags of readgate swarm]")
-		pflag.PrintDefaults()
-	}
-	pflag.Parse()
-	b.swarmArgs = pflag.Args()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	b.swarmArgs = b.ParseFlags("rebuild")
+	rig.Main(b.run)
 }
 
 func (b *bench) run(ctx context.Context) (err error) {

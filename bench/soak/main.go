@@ -10,7 +10,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -67,12 +66,7 @@ func main() {
 	pflag.StringVar(&s.logBudget, "log-budget", "512MiB", "each node's disk for the log")
 	pflag.DurationVar(&s.keyRetention, "key-retention", 3*time.Minute, "how long outcomes are held")
 	pflag.BoolVar(&s.wipes, "wipe", true, "kill a follower half way, and start it on an empty disk")
-	s.AddFlags(pflag.CommandLine)
-	pflag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/soak [flags] [-- flags of readgate swarm]")
-		pflag.PrintDefaults()
-	}
-	pflag.Parse()
+	s.swarmArgs = s.ParseFlags("soak")
 
 	var known bool
 	var err error
@@ -88,13 +82,9 @@ func main() {
 	if *sessionBudget != "" {
 		s.sessionBudget = *sessionBudget
 	}
-	s.swarmArgs, s.OutDir = pflag.Args(), filepath.Join(s.OutDir, "soak-"+*names)
+	s.OutDir = filepath.Join(s.OutDir, "soak-"+*names)
 
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err = s.run(ctx)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	rig.Main(s.run)
 }
 
 func (s *soak) run(ctx context.Context) error {

@@ -9,10 +9,8 @@ import (
 	"log"
 	"maps"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
-	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -40,18 +38,8 @@ func main() {
 	pflag.DurationVar(&b.every, "every", 2*time.Minute, "the time that a line covers")
 	pflag.StringVar(&b.workload, "workload", "peak-tasks", "the swarm's workload")
 	pflag.StringArrayVar(&b.serverFlags, "server-flag", nil, "a `flag` for readgate up; may be repeated")
-	b.AddFlags(pflag.CommandLine)
-	pflag.Usage = func() {
-		fmt.Fprintln(os.Stderr, "Usage, from the repository's root: go run ./bench/writes [flags] [-- flags of readgate swarm]")
-		pflag.PrintDefaults()
-	}
-	pflag.Parse()
-	b.swarmArgs = pflag.Args()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	if stop(); err != nil {
-		log.Fatal(err)
-	}
+	b.swarmArgs = b.ParseFlags("writes")
+	rig.Main(b.run)
 }
 
 func (b *bench) run(ctx context.Context) error {

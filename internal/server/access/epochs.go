@@ -92,11 +92,7 @@ func (t *table) describeEpochs() []Epoch {
 
 // Epochs returns those that are in use, the common one first.
 func (s *Store) Epochs(ctx context.Context) ([]Epoch, error) {
-	doc, _, err := s.latestTable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	t, err := decodeTable(doc)
+	t, err := s.decodeLatest(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -213,13 +213,17 @@ func (s *Store) adopt(doc readgate.Document, at readgate.Position, asOf time.Tim
 	return nil
 }
 
-// List returns the tokens that are in force, suspended or lately expired, oldest first.
-func (s *Store) List(ctx context.Context) ([]Token, error) {
+func (s *Store) decodeLatest(ctx context.Context) (t *table, _ error) {
 	doc, _, err := s.latestTable(ctx)
 	if err != nil {
-		return nil, err
+		return t, err
 	}
-	t, err := decodeTable(doc)
+	return decodeTable(doc)
+}
+
+// List returns the tokens that are in force, suspended or lately expired, oldest first.
+func (s *Store) List(ctx context.Context) ([]Token, error) {
+	t, err := s.decodeLatest(ctx)
 	if err != nil {
 		return nil, err
 	}
