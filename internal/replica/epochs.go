@@ -20,9 +20,13 @@ func (s *Store) DropEpoch(ctx context.Context, epoch readgate.Epoch) error {
 }
 
 // retire leaves the epoch's sessions and outcomes to their budgets.
-func (r *replica) retire(epoch readgate.Epoch) {
+func (r *replica) retire(epoch readgate.Epoch, fromBackup bool) {
 	r.catchUpAll() // these events came first
-	r.tombstones.Retire(epoch)
+	if fromBackup {
+		r.tombstones.RestoreRetired(epoch)
+	} else {
+		r.tombstones.Retire(epoch)
+	}
 	r.dropRevivals(epoch)
 	r.changedNames++
 	for i := range r.sessions.items {

@@ -52,6 +52,7 @@ func (q *spentQuery) answer(r *replica) (*SpentPage, error) {
 	span, found := r.tombstones.From(readgate.Epoch(epoch), tombstone.Mark(binary.BigEndian.Uint64(q.from[8:])))
 	if !found || epoch > math.MaxUint16 {
 		page.Retired = r.tombstones.Retired() // last, so that it has any whose keys have gone while the pages were read
+		page.FromBackup = true
 		return page, nil
 	}
 	span = r.tombstones.FirstPart(span, spentPageMarks)
@@ -100,7 +101,7 @@ func (r *replica) spend(e *event.Event) {
 		return
 	}
 	for _, epoch := range spent.Retired {
-		r.retire(epoch)
+		r.retire(epoch, spent.FromBackup)
 	}
 	if spent.Count() == 0 {
 		return

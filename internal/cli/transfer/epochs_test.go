@@ -74,13 +74,16 @@ func TestEpochsOutliveARestore(t *testing.T) {
 	old.want("", "a", "PUT", "plan", "1", team, key)
 	old.want("", "a", "PUT", "mine", "1", key) // the first admin token's session
 	old.want("", "-", "DELETE", epochsPath+"/0", "")
+	const keySince = "Idempotency-Key: since"
+	old.want("", "-", "PUT", operator.ShardPath+"?name=since", "1", keySince)
 	file, contents := old.backup()
-	equal(t, "the keys", contents.Keys, 1)
+	equal(t, "the keys", contents.Keys, 2)
 
 	s := foundFor(t, file, nodetest.Options{})
 	must(t, s.restore(file))
 	s.want("", "-", "DELETE", operator.QuarantinePath, "")
 	s.want(readgate.KeyExpired, "a", "PUT", "plan", "1", s.writer("team"), key)
+	s.want(readgate.KeyExpired, "-", "PUT", operator.ShardPath+"?name=since", "1", keySince)
 	s.want("", "a", "PUT", "theirs", "1", s.writer("others"), key)
 	// No agent of epoch 0 can go on, but operators can.
 	for _, s := range []*site{old, s} {

@@ -362,6 +362,8 @@ type Spent struct {
 	Marks []byte
 	// Retired are epochs whose tombstones are to be dropped.
 	Retired []readgate.Epoch
+	// FromBackup is set if those were retired before the backup. Its keys may have been used since, and stay.
+	FromBackup bool
 }
 
 // MarkBytes is the size of a tombstone in a Spent.
@@ -383,6 +385,9 @@ func (s *Spent) Fields(c *wire.Codec) {
 	}
 	if c.Added(2, len(s.Retired) > 0) {
 		wire.Ints(c, &s.Retired)
+	}
+	if c.Added(3, s.FromBackup) {
+		c.Bool(&s.FromBackup)
 	}
 }
 

@@ -402,3 +402,18 @@ func TestAnImportCanBeReadBack(t *testing.T) {
 		t.Fatalf("got %d marks of %d", len(got), len(want))
 	}
 }
+
+func TestARestoredRetirementKeepsLaterKeys(t *testing.T) {
+	r := newRig(t, 64<<10)
+	later := r.addSome(0, 100)
+	r.addSome(1, 100)
+	r.RestoreRetired(0)
+	r.RestoreRetired(1)
+	r.settle()
+	r.losePower()
+	r.expect(used.With(PrunedName), later...)
+	r.expect(allKinds, r.id(1))
+	if marks := r.store.Usage().Marks; marks != 100 {
+		t.Fatalf("%d marks are left", marks)
+	}
+}
