@@ -139,6 +139,9 @@ func Damaged(err error) error { return fmt.Errorf("%w: %w", ErrDamaged, err) }
 
 // Classify marks an error from Pebble with ErrDamaged if that is what it means.
 func Classify(err error) error {
+	if errors.Is(err, io.EOF) { // Pebble checks a file's size only as it opens it
+		return Damaged(fmt.Errorf("a file of the database has been cut short: %w", err))
+	}
 	// Pebble has nothing but its text to tell of a table that was cut short.
 	cutShort := err != nil && strings.Contains(err.Error(), "object size mismatch")
 	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) || cutShort {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -121,4 +123,30 @@ func separating() *pebble.Options {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 10, MaxBlobReferenceDepth: 10}
 	}
 	return options
+}
+
+func TestAFileThatIsCutShortWhileOpenCountsAsDamaged(t *testing.T) {
+	for _, suffix := range []string{valuesSuffix, ".sst"} {
+		env := Env{FS: vfs.Default, Dir: filepath.Join(t.TempDir(), "db"), Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}}
+		db, err := Open(env, separating())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for key := range 200 {
+			err = errors.Join(err, db.Set(bytes.Repeat([]byte{byte(key)}, 50), make([]byte, 50), pebble.NoSync))
+		}
+		err = errors.Join(err, new(Flusher).Flush(env, db))
+		_, _, getErr := Get(db, make([]byte, 50)) // which opens the files
+		paths, globErr := filepath.Glob(filepath.Join(env.Dir, "*"+suffix))
+		for _, path := range paths {
+			err = errors.Join(err, os.Truncate(path, 0))
+		}
+		if err = errors.Join(err, getErr, globErr); err != nil {
+			t.Fatal(err)
+		}
+		if err := Scan(db, nil, []byte{0xff}, func(_, _ []byte) bool { return true }); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: %v", suffix, err)
+		}
+		_ = db.Close()
+	}
 }
