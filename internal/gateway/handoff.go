@@ -9,6 +9,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/core/session"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica"
 )
 
 // maxCopiedBytes bounds the event of a fork or a join. It holds the default limit of reads, with names of 90 bytes.
@@ -21,7 +22,7 @@ type order struct {
 	named []readgate.Subject
 	from  readgate.ID // the session to copy from
 
-	source  *session.View // its reads, once they have been fetched
+	source  *replica.View // its reads, once they have been fetched
 	handoff *event.Handoff
 }
 
@@ -91,13 +92,61 @@ func (c *commit) judgeOrder(ctx context.Context) (*judgement, error) {
 		if err != nil {
 			return nil, err
 		}
-		o.source = &view.View
+		o.source = view
 	}
-	return o.judgeCopy(), nil
+	j := o.judgeCopy()
+	if j.refusal != nil {
+		return j, nil
+	}
+	return j, c.findInherited(ctx)
+}
+
+// findInherited looks for copied listings that the session's own name made stale before its present memory began, as when a
+// launcher uses a child's name again. Rule 10 would excuse those creates and deletes, of which the new agent knows nothing.
+func (c *commit) findInherited(ctx context.Context) error {
+	type listing struct {
+		*event.Copy
+		head *replica.Head
+	}
+	var listings []*listing
+	handoff := c.order.handoff
+	for i := range handoff.Copies {
+		if r := &handoff.Copies[i]; r.Subject.Listing && !hasReadBy(&c.view.View, r.Subject, r.Version) {
+			listings = append(listings, &listing{Copy: r})
+		}
+	}
+	if len(listings) == 0 {
+		return nil
+	}
+	c.beforeWaiting()
+	err := forEach(ctx, listings, func(l *listing) (err error) {
+		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, max(c.order.source.At, c.view.At))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, l := range listings {
+		// A change after the view is the present memory's. One that the view knows nothing of is from before the session was forgotten.
+		earlier := min(l.head.Version, c.view.Reset)
+		if c.view.Progress < l.head.Version && l.head.Version <= c.view.At {
+			earlier = l.head.Version
+		}
+		if l.head.By == c.CommitRequest.Session && l.Version < earlier {
+			handoff.Inherited = max(handoff.Inherited, earlier)
+		}
+	}
+	return nil
+}
+
+// hasReadBy reports whether a view has a read of a subject at some version or an earlier one.
+func hasReadBy(v *session.View, subject readgate.Subject, version readgate.Position) bool {
+	i, found := slices.BinarySearchFunc(v.Reads, subject, func(r session.Counted, s readgate.Subject) int { return r.Compare(s) })
+	return found && v.Reads[i].Version <= version
 }
 
 func (o *order) judgeCopy() *judgement {
-	if refusal := o.refuseUnread(o.source); refusal != nil && !o.source.Pruned {
+	if refusal := o.refuseUnread(&o.source.View); refusal != nil && !o.source.Pruned {
 		return &judgement{refusal: refusal}
 	}
 	copies := o.source.Copies(func(s readgate.Subject) bool { return o.named == nil || session.Names(o.named, s) })

@@ -12,6 +12,8 @@ type Handoff struct {
 	// Copies are the reads that a Copied decision adds. Pruned is set instead if their session has lost some.
 	Copies []Copy
 	Pruned bool
+	// Inherited, unless it is 0, is a position up to which an earlier memory of the session may have changed a copied listing.
+	Inherited readgate.Position
 }
 
 // A Copy is a read that another session made.
@@ -31,6 +33,7 @@ func (h *Handoff) Fields(c *wire.Codec) {
 	}
 	wire.Slice(c, &h.Copies)
 	c.Bool(&h.Pruned)
+	wire.Int(c, &h.Inherited)
 }
 
 // Fields implements wire.Message.

@@ -40,7 +40,7 @@ func standsFor(old, next *event.Copy) bool {
 
 // adopt adds the copies of a decision at a position. No commit of this session has been checked against them.
 func (s *State) adopt(at readgate.Position, h *event.Handoff) {
-	s.changed = at
+	s.changed, s.inherited = at, max(s.inherited, h.Inherited)
 	//sim:plant pruning-does-not-spread false
 	if h.Pruned {
 		s.Lose()

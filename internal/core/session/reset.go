@@ -64,6 +64,15 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 	}
 }
 
+// inheritedBy returns a position up to which the session's name may have written for an earlier memory, unknown to
+// a read. Keys outlive a reset, so a replay can tell the next agent that a folder was empty before then.
+func (s *State) inheritedBy(r *record) readgate.Position {
+	if r.Listing && r.first < s.reset && s.reset < r.last && r.isFact() {
+		return max(s.inherited, s.reset)
+	}
+	return s.inherited
+}
+
 // resetFields codes what only late requests need. It is left out if it says nothing.
 func (s *State) resetFields(c *wire.Codec) {
 	if c.Reading() {

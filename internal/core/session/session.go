@@ -91,7 +91,8 @@ type State struct {
 	accepted readgate.Position // of the last accepted commit
 	// resetFrom is a position that the order had reached before the last of the resets arrived.
 	resetFrom readgate.Position
-	// inherited is the position of the last commit that was accepted after a reset, and may have arrived before it.
+	// inherited is a position up to which the session's name may have written for an earlier memory, unknown to a read that counts.
+	// Either a commit from before a reset was accepted after it, or a listing from before a reset was copied.
 	inherited readgate.Position
 	// changed is that of the last read, late answer, echo, accepted commit or reset. Other
 	// events change no view from their own positions on, but only what earlier ones meant.

@@ -28,8 +28,8 @@ type View struct {
 	// Progress is the position of the latest accepted commit or reset, whatever the
 	// view's own position. Operators are shown it, and no verdict depends on it.
 	Progress readgate.Position
-	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and of the
-	// latest commit that was accepted after a reset though it may have arrived before it.
+	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and up
+	// to which an earlier memory may have written unknown to a read that counts.
 	Changed, Reset, Inherited readgate.Position
 	// ResetFrom is the earliest position at which the latest reset may have arrived.
 	ResetFrom readgate.Position
@@ -105,7 +105,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
-			since = append(since, read)
+			since, v.Inherited = append(since, read), max(v.Inherited, s.inheritedBy(&r.record))
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -113,7 +113,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
-				v.Reads = append(v.Reads, s.counted(r, from, offer))
+				v.Reads, v.Inherited = append(v.Reads, s.counted(r, from, offer)), max(v.Inherited, s.inheritedBy(r))
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}

@@ -197,14 +197,22 @@ func (m *memory) checkPage(r *read) *change {
 }
 
 // firstChangeAfter returns the first create or delete by another session that came after a read of a folder,
-// or is at or above a position that the read surely missed.
+// or is at or above a position that the read surely missed. A copy is as old as its original, and to it
+// the session's own change is another's if a reset came between the two (rule 7).
 func (m *memory) firstChangeAfter(r *read, missed readgate.Position) *change {
+	endedBeforeCopy := func(ch *change) bool {
+		return r.copied && ch.end < r.start && m.resets.has(span{ch.end, r.start}, func(x reset) bool { return x.mends() && ch.end < x.earliest && x.end < r.start })
+	}
+	made := r.span
+	if r.copied {
+		made = r.original.span
+	}
 	sure := m.folders[r.subject.name()].sure
 	first := sort.Search(len(sure), func(i int) bool {
-		return sure[i].by.position >= missed || sure[i].start > r.end+m.clock.uncertaintyNanos
+		return sure[i].by.position >= missed || sure[i].start > made.end+m.clock.uncertaintyNanos
 	})
 	for i := first; i < len(sure); i++ {
-		if sure[i].by.session != m.session {
+		if sure[i].by.session != m.session || endedBeforeCopy(&sure[i]) {
 			return &sure[i]
 		}
 	}
@@ -230,14 +238,15 @@ func lastGap(gaps []gap) (last *gap) {
 // canBeStale reports whether another session may have created or deleted a
 // shard between a listing and a commit. The session's own change is another's
 // if a reset may have come between its arrival and the commit's (rule 7), or if the earlier agent's
-// commit may have been accepted since the listing.
+// commit may have been accepted since the listing. That doubt may extend to any listing from before a reset.
 func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	between := span{listing.start, cm.end}.widen(m.clock.uncertaintyNanos)
 	if listing.copied || m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
 		between.start = dawn // a copy is as old as its original, and a replay records the read that the first answer made
 	}
+	inherited := m.resets.has(between, anything)
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
-		return ch.by.session != m.session || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
+		return ch.by.session != m.session || inherited || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
 			m.deciding.has(span{min(listing.start, between.start), cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })
 	})
 }

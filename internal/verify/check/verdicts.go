@@ -13,9 +13,7 @@ func (m *memory) checkRead(sub *subject, r *read) {
 	}
 	if sub.id.listing() {
 		var missed *change
-		if r.copied {
-			missed = m.firstChangeAfter(r.original, beyond)
-		} else if m.byTake(r) {
+		if r.copied || m.byTake(r) {
 			missed = m.firstChangeAfter(r, beyond)
 		} else {
 			missed = m.checkPage(r)

@@ -58,7 +58,12 @@ func (a *agent) delegate(task func()) {
 	if chance(0.3) { // it knows what it was told, and may write on the strength of that
 		a.memory = maps.Clone(parent.memory)
 	}
-	if task(); chance(0.7) {
+	if task(); chance(0.3) && !a.stopping { // the next child has the same name
+		a.startAgain()
+		a.copyFrom("fork", fork)
+		task()
+	}
+	if chance(0.7) {
 		a.session, a.recollection = fork.From, parent
 		a.copyFrom("join", history.Handoff{From: child, All: true})
 	}
