@@ -16,17 +16,41 @@ type Cache interface {
 	Limit(bytes int64)
 }
 
+// maxGarbageBytes is the most by which room for garbage may take a process past its limit.
+const maxGarbageBytes = 64 << 20
+
 // Yield shares the heap's limit with a cache, until ctx ends. The cache gets what the heap does not need.
 func Yield(ctx context.Context, cache Cache) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	limit := debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(limit)
 	for reserved := int64(0); wait.For(ctx, 100*time.Millisecond); {
-		metrics.Read(samples)
-		reserved = reserve(reserved, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()))
+		h := readHeap()
+		reserved = reserve(reserved, h.liveBytes+h.stackBytes)
 		cache.Limit(limit - reserved)
-		debug.SetMemoryLimit(max(limit-cache.ResidentBytes(), limit/8))
+		debug.SetMemoryLimit(max(limit-cache.ResidentBytes(), limit/8, h.leastLimit()))
 	}
+}
+
+type heap struct {
+	liveBytes, stackBytes int64
+	// overheadBytes is what counts toward the limit and cannot hold objects: stacks, metadata and fragments.
+	overheadBytes int64
+}
+
+func readHeap() heap {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	at := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return heap{liveBytes: at(0), stackBytes: at(1), overheadBytes: at(2) - at(3) - at(4) - at(5)}
+}
+
+// leastLimit returns the lowest limit that leaves room for garbage. Under a lower one the collector
+// runs without a break and frees next to nothing, and requests miss their deadlines.
+func (h heap) leastLimit() int64 {
+	return h.overheadBytes + h.liveBytes + min(h.liveBytes/2, maxGarbageBytes)
 }
 
 // reserve returns the memory to set aside for a live heap, given the last such amount.
