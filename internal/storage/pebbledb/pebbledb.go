@@ -78,8 +78,11 @@ func MakeDir(files vfs.FS, path string, permissions fs.FileMode) error {
 
 // Open opens the database in env.Dir, creating it if it has never been flushed by a Flusher.
 func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
+	opened := new(atomic.Bool)
+	defer opened.Store(true)
+	files := fatalWhileOpening{fatalDirs{env.Gentle(), logger{env}}, logger{env}, opened}
 	// Pebble compares file systems, so this is a pointer.
-	options.FS, options.Logger = &checkedValues{markersLast{fatalDirs{env.Gentle(), logger{env}}}, env.Fatal, new(atomic.Pointer[error])}, logger{env}
+	options.FS, options.Logger = &checkedValues{markersLast{files}, env.Fatal, new(atomic.Pointer[error])}, logger{env}
 	options.FormatMajorVersion = pebble.FormatValueSeparation
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	failed := func(err error) {

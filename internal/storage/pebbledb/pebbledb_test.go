@@ -65,3 +65,26 @@ func TestAFlushOutlastsAWantOfDescriptors(t *testing.T) {
 		t.Errorf("after %d tries: %v", refusals.Load(), err)
 	}
 }
+
+func TestAFullDiskStopsTheNodeBeforePebbleGivesUpOpening(t *testing.T) {
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".dbtmp") { // its last write, of the options
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	fatal, returned, stopped := make(chan error), make(chan error), make(chan struct{})
+	env := pebbledb.Env{FS: files, Dir: "/db", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { fatal <- err }, Stopped: stopped}
+	go func() {
+		_, err := pebbledb.Open(env, &pebble.Options{DisableWAL: true})
+		returned <- err
+	}()
+	select {
+	case err := <-returned:
+		t.Fatal("Pebble was told first:", err)
+	case err := <-fatal:
+		if close(stopped); !errors.Is(err, syscall.ENOSPC) || !errors.Is(<-returned, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
+	}
+}
