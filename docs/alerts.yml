@@ -90,6 +90,14 @@ groups:
           summary: "{{ $labels.instance }} lacks {{ $value }} bodies and is not catching up."
           action: Take no other node down. Check this one's log and disk.
 
+      - alert: ReadgateTombstonesMissing
+        expr: readgate_tombstone_holes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost some tombstones, and has not fetched them again."
+          action: Take no other node down. Check this one's log and disk.
+
       - alert: ReadgateDiskFilling
         expr: readgate_disk_free_bytes / readgate_disk_size_bytes < 0.1
         for: 5m

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 )
 
@@ -51,6 +53,26 @@ func TestANodeThatHasLostItsTombstonesAsksItsPeersAndFetchesThem(t *testing.T) {
 			t.Fatalf("it has %+v", u)
 		}
 		expectExpired(t, c.Nodes[1].Gateway(), "a")
+	})
+}
+
+func TestTombstonesThatNoReplicaHasAreReportedAndGoWithTheirEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log logText
+		c := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: func(cfg *node.Config) { cfg.Logger = slog.New(slog.NewTextHandler(&log, nil)) }})
+		g, session := c.Nodes[0].Gateway(), readgate.Owner("team", 1)+"/a"
+		spendKeys(t, g, session)
+		if err := c.Disks[0].RemoveAll(tombstonesDir + "/" + namesIn(t, c, 0)[0]); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Minute)
+		if err := g.DropEpoch(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		}
+		expectExpired(t, g, session)
+		if reports, holes := log.count("no other replica gives the tombstones"), c.Nodes[0].Tombstones().Holes; reports != 1 || holes > 0 {
+			t.Fatalf("%d reports, and %d holes are left", reports, holes)
+		}
 	})
 }
 
