@@ -20,7 +20,6 @@ either the listing is older than the last reset or the session knows of no such 
 
 Raising it at every such fork would need no look-up. But each child with a reused name would then be rejected for its own creates beneath an inherited listing.
 
-**What is left.** A session that is empty and idle can be [forgotten](../../docs/guarantees.md#what-is-forgotten), and its last reset with it. Its earlier creates are still excused for a take's replay, and for a copy if the name has since changed that folder again or had a later commit accepted.
-The listing must be older than the forgetting. Closing that needs the folder to remember more than a name.
+A reset that has been forgotten with its session is [a bug of its own](forgotten-reset-excuses-a-listing.md).
 
 **Test.** The last three cases of `internal/gateway/testdata/handoffs.txt`, and `TestReceiptsAndHandoffs` for the checker. The simulation now reuses children's names.

@@ -97,8 +97,8 @@ func (h *heritage) addPossible(k *commit, source string, sources map[string]*mem
 	}
 	visited[source] = true
 	for i := range from.subjects {
-		if id := from.subjects[i].id; k.named.has(id) {
-			h.reads = append(h.reads, read{span: k.span, subject: id, op: k.op, copied: true})
+		if sub := &from.subjects[i]; k.named.has(sub.id) {
+			h.reads = append(h.reads, read{span: k.span, subject: sub.id, op: k.op, copied: true, original: from.oldestRead(sub)})
 		}
 	}
 	for shard, questions := range from.parts {
@@ -111,6 +111,19 @@ func (h *heritage) addPossible(k *commit, source string, sources map[string]*mem
 	for _, earlier := range from.copies {
 		h.addPossible(k, earlier.named.From, sources, visited)
 	}
+}
+
+// oldestRead returns the read of a subject that may be the oldest, or nil if that is a take's, which a replay can make any age.
+func (m *memory) oldestRead(sub *subject) (oldest *read) {
+	if sub.reads.has(allTime, func(r *read) bool {
+		if oldest == nil || r.start < oldest.start {
+			oldest = r
+		}
+		return m.byTake(r)
+	}) {
+		return nil
+	}
+	return oldest
 }
 
 // addSure adds what a copy that was answered must have brought.

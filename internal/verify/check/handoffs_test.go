@@ -63,6 +63,7 @@ func TestReceiptsAndHandoffs(t *testing.T) {
 		"a copy decides":            {check.StaleAccepted, moved(copyOf("ann", "bob"), get("ann", "x", 2), put("ann", 3, "y"))},
 		"a parent is not another":   {check.StaleAccepted, []op{list("ann", "d/"), copyOf("kid", "ann"), put("ann", 1, "d/x"), put("kid", 2, "y")}},
 		"nor is an earlier child":   {check.StaleAccepted, []op{list("ann", "d/"), put("kid", 1, "d/x"), reset("kid"), copyOf("kid", "ann"), put("kid", 2, "y")}},
+		"a copy from after a reset": {check.UnjustifiedRejection, []op{reset("kid"), list("ann", "d/"), copyOf("kid", "ann"), put("kid", 1, "d/x"), put("kid", 2, "y").stale("d/", 0, 1)}},
 		"pruning does not spread":   {check.PrunedJudged, []op{put("ann", 1, "x").pruned(), copyOf("kid", "ann"), put("kid", 1, "y")}},
 		"a kept read rejects":       {"", moved(keep("ann", "x"), rejected)},
 		"a kept read ends":          {check.StaleAccepted, moved(keep("ann", "x"), put("ann", 3, "y"))},

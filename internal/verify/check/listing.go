@@ -244,7 +244,11 @@ func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	if listing.copied || m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
 		between.start = dawn // a copy is as old as its original, and a replay records the read that the first answer made
 	}
-	inherited := m.resets.has(between, anything)
+	made := between
+	if listing.original != nil {
+		made.start = listing.original.start - m.clock.uncertaintyNanos
+	}
+	inherited := m.resets.has(made, anything)
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
 		return ch.by.session != m.session || inherited || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
 			m.deciding.has(span{min(listing.start, between.start), cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })

@@ -46,7 +46,7 @@ type read struct {
 	write *commit
 	// advanced marks the read of a narrow write, which permits no more than the session's reads before it did.
 	advanced, permitsNothing bool
-	// unshown marks a change that a rejection may have recorded, and copied a read from a fork or a join. If that is sure, it has its original.
+	// unshown marks a change that a rejection may have recorded, and copied a read from a fork or a join. If that is sure, it has its original, and otherwise the oldest that it may have, if any is known.
 	unshown, copied bool
 	original        *read
 }
