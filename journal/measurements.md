@@ -537,7 +537,7 @@ The host took up to 12 s of CPU from a run, and the slowest run of the new build
 
 `6f82664` was later run against `6f358d0` too, and was slower by more than the runs differ. It made 10,982 to 11,244 accepts a second against 11,296 to 11,793, for about 9% more CPU each.
 
-`4a6d553`, with all the fixes, is on [the performance page](../docs/performance.md#results). The first run of `6f358d0` there waited 31 s for the host's CPUs, and the first of `4a6d553` 7 s. In the other two runs of each, the ranges of CPU per accept do not overlap.
+`4a6d553`, with all the fixes, was on the performance page until `9a0d543`. The first run of `6f358d0` there waited 31 s for the host's CPUs, and the first of `4a6d553` 7 s. In the other two runs of each, the ranges of CPU per accept do not overlap.
 
 The page had these figures until `82e9b8e`, for the build before the fixes against `3862369`, on a quieter host:
 
@@ -551,3 +551,94 @@ The page had these figures until `82e9b8e`, for the build before the fixes again
 | | the last release | 12,791 to 14,086 | 15,682 to 17,018 | 758 to 847 | 13.2 to 15.7 | **41 to 52** | **58 to 75** |
 
 At load 2 this build kept the limits in all three runs, and the last release in one.
+
+## `42c8c64` against `42a5c23`
+
+The performance page had these runs of 10 s, after 6 s of warm-up.
+
+Each ran its own swarm. Ranges are over the three runs. Misses of 25 / 50 ms are in bold.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | `42c8c64` | 6,616 to 6,819 | 8,592 to 8,694 | 909 to 968 | 8.7 to 9.2 | 16 to 18 | 20 to 21 |
+| | `42a5c23` | 6,824 to 7,160 | 8,483 to 8,759 | 761 to 955 | 8.0 to 9.6 | 15 to 24 | 18 to 35 |
+| 2 | `42c8c64` | 10,656 to 11,278 | 13,303 to 13,736 | 843 to 895 | 12.9 to 14.0 | **27 to 32** | 28 to 31 |
+| | `42a5c23` | 10,731 to 11,360 | 13,325 to 14,008 | 767 to 891 | 12.2 to 13.7 | 25 to **35** | 24 to 37 |
+
+At load 2 this version missed the limit for reads in all three runs, and the release in two. The release's worst figures are all from one run.
+By the medians this version makes 4% fewer accepts at load 2, and takes 12% more CPU for each. At load 1 it takes 16% more.
+Most of that is the price of [proving deliveries](../docs/guarantees.md#when-a-fetch-is-delivered), which costs a new connection after each rejection.
+
+Figures vary by about 10% with the host's other tenants. While the host takes cores from the machine (`steal` in `top`), load 2 misses the limit for reads.
+
+It also had these targets and shapes of load, from builds before that one. The shapes ran for 6 s at load 1.
+
+| target | result | |
+|---|---|---|
+| 24,000 accepts/s within 25 / 50 ms, at 450 µs each, for two minutes | 11,928 for two minutes, at 672 µs and a p99 of 25.3 / 30 ms | **missed** |
+| 8,000 attempts/s from 5,000 agents that think for half a second | 8,808 to 8,836 | met |
+| the same in scope `session`, and while the leader is killed | 8,759 with a name for each task, at 18 / 29 ms, in one run of both at once | met |
+| a median read of 4 ms at that load | 7.4 to 7.7 ms | **missed** |
+| the peak on 4 cores | 6 hold it. On 5 the read p99 is 29 ms; 4 make 7,928 attempts/s at 35 ms. One run each | **missed** |
+| a tenth of the peak on a third of the peak's cores | 1.1 of 5.0, in one run | met |
+| 12 nodes at 1.5 times the CPU per accept of three | 1,113 µs against 670, in one run | **missed** |
+
+The floor, which serves the same bytes from memory and tracks nothing, takes 309 to 370 µs for each accept here.
+A request waits for its node's tick, for the leader to gather a round, and for a sync on two disks. Shorter timers [buy 1 to 2 ms for 5 to 15% more CPU](one-path.md#the-optimum-is-flat).
+
+| workload, and flags | runs | accepts/s | attempts/s | server CPU per accept, µs | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|
+| `closed` | 3 | 6,806 to 6,984 | 8,622 to 8,719 | 740 to 801 | 15 to 17 | 30 to 44 |
+| `closed-tls` | 2 | 6,844 to 6,865 | 8,529 to 8,565 | 941 to 950 | 18 to 19 | 25 to 39 |
+| `closed-mcp` | 3 | 6,469 to 6,633 | 8,131 to 8,248 | 1,079 to 1,090 | **32 to 37** | 29 to 37 |
+| `closed-new-connections` | 1 | 6,312 | 7,849 | 1,229 | **42** | **53** |
+
+## `1e2c7e9` against `42a5c23`
+
+[The performance page](../docs/performance.md#method) has the commands. Each cell gives the three runs in order, and the release ran first in each pair. No run had an error or a violation.
+
+Five loads in turn on one cluster, for 7 s each. The release's first run waited 315 s in all for the host's CPUs, and every other run under 1 s.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | `1e2c7e9` | 6,860 / 6,940 / 6,934 | 8,781 / 8,972 / 8,988 | 859 / 860 / 823 | 7.4 / 6.3 / 6.2 | 20.0 / 13.2 / 12.7 | 41.5 / 17.7 / 19.6 |
+| | `42a5c23` | 6,381 / 7,075 / 6,941 | 8,041 / 8,794 / 8,745 | 948 / 726 / 777 | 13.2 / 7.9 / 8.2 | 30.9 / 14.8 / 15.4 | 36.1 / 22.0 / 20.8 |
+| 1.6 | `1e2c7e9` | 9,805 / 10,397 / 10,339 | 12,371 / 12,836 / 12,834 | 768 / 654 / 696 | 9.8 / 8.7 / 8.5 | 26.3 / 16.7 / 17.7 | 30.2 / 19.2 / 19.6 |
+| | `42a5c23` | 7,896 / 9,492 / 10,275 | 10,272 / 12,426 / 12,511 | 970 / 793 / 710 | 18.8 / 10.2 / 9.8 | 48.7 / 19.6 / 19.6 | 53.7 / 20.4 / 21.6 |
+| 2 | `1e2c7e9` | 11,053 / 11,817 / 11,832 | 13,656 / 14,607 / 14,658 | 781 / 685 / 703 | 12.2 / 10.4 / 10.2 | 33.4 / 21.2 / 20.8 | 41.5 / 25.3 / 21.6 |
+| | `42a5c23` | 8,673 / 11,167 / 11,204 | 10,892 / 14,361 / 14,408 | 926 / 760 / 732 | 22.0 / 11.0 / 11.0 | 75.2 / 22.9 / 21.6 | 93.5 / 22.9 / 22.5 |
+| 2.6 | `1e2c7e9` | 12,995 / 13,211 / 13,005 | 15,865 / 16,642 / 16,475 | 718 / 706 / 719 | 12.9 / 11.9 / 12.2 | 36.1 / 26.3 / 30.2 | 62.9 / 26.9 / 31.5 |
+| | `42a5c23` | 11,004 / 12,731 / 13,007 | 13,172 / 15,608 / 15,770 | 808 / 777 / 746 | 18.1 / 14.3 / 14.0 | 65.5 / 31.5 / 32.1 | 72.3 / 30.9 / 29.7 |
+| 4 | `1e2c7e9` | 14,689 / 15,503 / 14,771 | 17,677 / 18,702 / 18,080 | 698 / 672 / 716 | 16.7 / 15.7 / 16.4 | 45.8 / 39.1 / 43.2 | 73.7 / 44.1 / 55.9 |
+| | `42a5c23` | 12,769 / 14,476 / 15,028 | 15,405 / 17,735 / 17,617 | 793 / 734 / 711 | 21.6 / 17.4 / 17.7 | 55.9 / 42.4 / 40.7 | 62.9 / 41.5 / 40.7 |
+
+The rest ran for 6 s each, on a second machine of the same kind. The release's rounds waited 24, 9 and 2 s for the host's CPUs, and the new build's 16, 2 and 2 s.
+
+| load | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|
+| 0.5 | `1e2c7e9` | 4,003 / 4,007 / 4,062 | 4,834 / 4,880 / 4,868 | 1,085 / 949 / 955 | 3.9 / 3.1 / 3.2 | 11.7 / 6.5 / 7.0 | 39.1 / 17.7 / 13.4 |
+| | `42a5c23` | 3,950 / 3,925 / 3,856 | 4,740 / 4,750 / 4,679 | 865 / 807 / 852 | 6.6 / 6.3 / 6.7 | 12.2 / 16.1 / 32.7 | 30.9 / 29.1 / 50.6 |
+| 1, on twelve nodes | `1e2c7e9` | 7,412 / 6,902 / 7,227 | 8,874 / 8,801 / 8,823 | 1,076 / 1,212 / 1,105 | 7.6 / 7.7 / 7.4 | 14.8 / 15.4 / 14.8 | 17.7 / 18.1 / 17.4 |
+| | `42a5c23` | 6,633 / 6,982 / 6,986 | 8,250 / 8,728 / 8,735 | 1,442 / 1,215 / 1,190 | 11.2 / 8.2 / 8.0 | 34.1 / 17.0 / 17.0 | 36.9 / 19.6 / 19.2 |
+
+At load 2, with all but TLS in this order on one cluster:
+
+| workload | build | accepts/s | attempts/s | server CPU per accept, µs | read p50, ms | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|---|---|
+| `closed` | `1e2c7e9` | 10,254 / 11,627 / 11,856 | 12,756 / 14,474 / 14,344 | 906 / 742 / 736 | 14.5 / 10.6 / 11.0 | 44.9 / 22.5 / 22.9 | 73.7 / 28.5 / 38.4 |
+| | `42a5c23` | 10,283 / 10,652 / 11,109 | 12,674 / 13,430 / 14,017 | 902 / 878 / 757 | 14.3 / 13.7 / 11.9 | 51.6 / 29.1 / 26.3 | 66.8 / 45.8 / 43.2 |
+| `closed-mcp` | `1e2c7e9` | 8,625 / 9,886 / 10,104 | 10,824 / 12,115 / 12,099 | 1,165 / 1,017 / 973 | 22.5 / 17.0 / 16.7 | 62.9 / 48.7 / 53.7 | 68.1 / 47.7 / 52.7 |
+| | `42a5c23` | 8,238 / 8,964 / 9,660 | 10,224 / 10,729 / 11,530 | 1,258 / 1,175 / 1,071 | 24.3 / 23.4 / 19.6 | 91.7 / 65.5 / 52.7 | 101.2 / 60.5 / 50.6 |
+| `closed-new-connections` | `1e2c7e9` | 6,082 / 5,472 / 5,814 | 7,413 / 7,534 / 7,649 | 1,381 / 1,621 / 1,489 | 43.2 / 44.1 / 43.2 | 114.0 / 75.2 / 86.4 | 147.5 / 123.4 / 159.6 |
+| | `42a5c23` | 3,258 / 3,291 / 4,913 | 6,660 / 7,030 / 7,074 | 2,642 / 2,619 / 1,660 | 55.9 / 49.6 / 52.7 | 91.7 / 76.7 / 91.7 | 389.1 / 396.9 / 105.3 |
+| `closed-rewrites` | `1e2c7e9` | 8,069 / 8,992 / 11,010 | 9,972 / 11,460 / 13,726 | 1,169 / 1,008 / 893 | 18.1 / 16.4 / 11.9 | 45.8 / 40.7 / 26.3 | 283.5 / 223.5 / 40.7 |
+| `closed-tls` | `1e2c7e9` | 9,948 / 9,928 / 10,211 | 12,257 / 12,140 / 12,348 | 1,063 / 1,094 / 1,068 | 17.0 / 17.0 / 17.0 | 48.7 / 51.6 / 43.2 | 70.9 / 75.2 / 54.8 |
+| | `42a5c23` | 10,083 / 10,581 / 10,515 | 12,325 / 12,812 / 12,554 | 990 / 960 / 981 | 17.4 / 15.7 / 16.4 | 41.5 / 34.7 / 39.1 | 44.1 / 40.7 / 48.7 |
+
+- The aim was twice the release's accepts. The gain is 2 to 6% by the medians, which is less than the runs differ. The builds between were slower than the release: see the section above.
+- The clear gains are the median read at load 0.5, which halved, and a new connection for each request. There the ranges do not overlap.
+- The clear losses are CPU at load 0.5, and TLS. Under TLS the swarm also took 9.5 to 9.8 cores against 7.2 to 7.3, which fits more handshakes. No profile was taken.
+- The new build's first run of five loads missed the limit for reads from load 1.6 on, though it had not waited for the host. The cause is unknown.
+- Two of three runs of rewrites had a commit p99 of over 200 ms. That was not looked into.
+- With a new connection for each request the swarm took 13 to 15 of its 20 cores, and the servers under 9 of 12, so that rate may not be the servers' limit.
+- The figures at load 2 cannot be compared with the older ones of these shapes, which were at load 1. Load 2 was chosen because the short tick adds CPU to `closed` at load 1, which would hide part of a slow path's cost.

@@ -208,7 +208,7 @@ With a name for each task the load fell behind by up to 31 s in minutes 5 to 7, 
 They ran side by side, to fit the time that was left, with 13 cores each and one disk. [Faults](../docs/faults.md#pruning) has the table. Both passed every row, and each ran once.
 
 The waits were far worse than in the runs above. The clusters fell behind from the 4th and the 6th minute, and both were at their slowest at about the 7th and the 14th, with 5,900 to 7,200 attempts a second.
-That points at something that they shared: the disk, the host, or the memory that six busy cores of tests used too. The same build kept a p99 of 17 ms at that load on a quiet machine, in [runs of 10 s](../docs/performance.md#results).
+That points at something that they shared: the disk, the host, or the memory that six busy cores of tests used too. The same build kept a p99 of 17 ms at that load on a quiet machine, in [runs of 10 s](measurements.md).
 We did not run the release beside it, so we cannot say that the fixes played no part. They do cost 8 to 16% more CPU, and 9 cores left little room.
 
 The row on memory passed for a poor reason: the backlog held one node near its budget through the middle third. With a name for each task, the other two were at about 4,150 MiB from the 13th minute to the end.
