@@ -637,7 +637,7 @@ At load 2, with all but TLS in this order on one cluster:
 
 - The aim was twice the release's accepts. The gain is 2 to 6% by the medians, which is less than the runs differ. The builds between were slower than the release: see the section above.
 - The clear gains are the median read at load 0.5, which halved, and a new connection for each request. There the ranges do not overlap.
-- The clear losses are CPU at load 0.5, and TLS. Under TLS the swarm also took 9.5 to 9.8 cores against 7.2 to 7.3, which fits more handshakes. No profile was taken.
+- The clear losses are CPU at load 0.5, and TLS. Under TLS the swarm also took 9.5 to 9.8 cores against 7.2 to 7.3, which fits more handshakes. A later profile of one node (`4c011c1`, a fifth of the scale, 18% of attempts rejected) had 10.4% in handshakes, of which 4.0% was the hybrid key exchange. The swarm resumes no TLS sessions, and resumption would not spare that part.
 - The new build's first run of five loads missed the limit for reads from load 1.6 on, though it had not waited for the host. The cause is unknown.
 - Two of three runs of rewrites had a commit p99 of over 200 ms. That was not looked into.
 - With a new connection for each request the swarm took 13 to 15 of its 20 cores, and the servers under 9 of 12, so that rate may not be the servers' limit.
