@@ -88,6 +88,7 @@ func (l *pacedListener) Close() error {
 	l.closing.Lock()
 	defer l.closing.Unlock()
 	_ = l.Control(func(fd uintptr) { // if it is closed already, so says the next line
+		kernel.StopHandshakes(int(fd)) // or one could come after the last accept
 		for c := (&pacedConn{local: l.addr}); l.accept(int(fd), c) == 0; c = (&pacedConn{local: l.addr}) {
 			l.last = append(l.last, c)
 		}

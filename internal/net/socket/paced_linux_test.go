@@ -68,6 +68,22 @@ func TestClosedListenerStillYieldsTheConnectionsThatHadCome(t *testing.T) {
 	}
 }
 
+func TestNoConnectionIsMadeBetweenAListenersLastAcceptAndItsClose(t *testing.T) {
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	// A second descriptor keeps the socket listening, as if the close were slow to come.
+	kept, err := plain.(*net.TCPListener).File()
+	must(t, err)
+	defer kept.Close()
+	ln, err := socket.Paced(plain, socket.Pacing{Pause: func() time.Duration { return 0 }})
+	must(t, err)
+	must(t, ln.Close())
+	if client, err := net.DialTimeout("tcp", ln.Addr().String(), 200*time.Millisecond); err == nil {
+		must(t, client.Close())
+		t.Error("a client got a connection that nobody will accept")
+	}
+}
+
 func TestPacedConnEchoesMoreThanItsSocketHolds(t *testing.T) {
 	eachPace(t, func(t *testing.T, c socket.Conn, client net.Conn, _ <-chan any) {
 		want := bytes.Repeat([]byte("0123456789a"), 1<<19)

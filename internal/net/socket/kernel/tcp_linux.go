@@ -50,6 +50,19 @@ func Close(fd int) error {
 	return errorOf(errno)
 }
 
+// StopHandshakes has a listener ignore each further SYN. Its client sends it again, and is refused once the listener has closed.
+func StopHandshakes(fd int) {
+	const flagsOffset, syn, wholePacket = 13, 0x02, 1<<32 - 1
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: syn, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K},
+		{Code: unix.BPF_RET | unix.BPF_K, K: wholePacket},
+	}
+	// If this fails, a connection that comes just before the close is reset.
+	_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+}
+
 // CloseWrite ends this side's stream.
 func CloseWrite(fd int) error {
 	_, _, errno := syscall.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0)

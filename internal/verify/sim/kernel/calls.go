@@ -139,6 +139,9 @@ func LimitUnsent(int) {}
 // SetOptions does nothing, since every server's socket has them.
 func SetOptions(int) {}
 
+// StopHandshakes does nothing: a connection that comes before the close is reset, as if that had failed.
+func StopHandshakes(int) {}
+
 // Acknowledge does nothing, since no acknowledgement is delayed.
 func Acknowledge(int) {}
 
