@@ -42,6 +42,11 @@ func (w *world) loseSite() {
 	if w.settings.Replicas < 3 || len(members) != w.settings.Replicas || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.tainted }) {
 		return
 	}
+	// Past its budget the log is cut behind a majority of each partition's replicas. If the site is that
+	// majority, a survivor that is no member may be left with neither a usable checkpoint nor the log.
+	if len(w.hosts) > len(members) && w.config.LogBytes < 1<<30 {
+		return
+	}
 	w.reach("fault: site lost")
 	*showsFloor = true
 	without := func(hosts []*host) []*host {
