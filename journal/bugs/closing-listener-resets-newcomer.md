@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** `TestARollingRestartLosesNoRequest`, which lost one request of 21,484, once. It does not record why, so that this was the cause is not proved.
+**Found by** `TestARollingRestartLosesNoRequest`, which lost one request of 21,484, once. One of 50 further runs did too, by a reset of the connection. That fits this cause, and does not prove it.
 
 **Cause.** A stopping node accepts all that is queued, and then closes its listener. The kernel went on completing handshakes in between, and reset those connections at the close.
 Their clients had sent their requests. Proofs by close make new connections common, and a busy host makes the gap long.
