@@ -2,12 +2,14 @@ package world
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/server/httpapi"
@@ -148,7 +150,8 @@ func (h *host) shutDown() {
 	case <-l.ended:
 		return
 	case err := <-closed:
-		if err != nil && !l.excused && !h.tainted {
+		removed := h.removed && errors.Is(err, consensus.ErrRemoved) // it may learn that as it stops
+		if err != nil && !removed && !l.excused && !h.tainted {
 			h.failf("%v did not close cleanly: %v", h, err)
 		}
 	case <-time.After(2 * time.Minute):
