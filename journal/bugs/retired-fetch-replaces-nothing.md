@@ -11,4 +11,4 @@ By reasoning, an edit that rule 12 would let through is then rejected needlessly
 
 **Not tried.** Let a receipt find its fetch among the ended records, and have the commit wait for that proof.
 
-**Test.** None that fails for it. The strict check allows an older read to be named only if the shard is stale anyway, by a parallel accept in scope `commit`.
+**Test.** None that fails for it. The strict check allows an older read to be named only if the commit replaces the whole shard, and that is stale anyway, by a parallel accept in scope `commit`.
