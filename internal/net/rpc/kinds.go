@@ -72,6 +72,10 @@ const (
 
 	Parcel   // the claims of a stored bundle's submissions, from its relay to the leader
 	Returned // their results
+	Relay    // a gateway's submission, to its relay
+	Relayed  // the relay's word that it has passed one on, or will not
+	Bundle   // a new bundle, from its relay to a holder
+	Stored   // the holder's word that it is on disk
 
 	kinds
 )
@@ -87,7 +91,7 @@ func (k Kind) IsReply() bool { return k&reply != 0 }
 
 func (k Kind) lane() transport.Lane {
 	switch k {
-	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts, Parcel, Returned:
+	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts, Parcel, Returned, Relay, Relayed, Bundle, Stored:
 		return transport.Control
 	case Stage, Staged, Blob, Copy, Attachment:
 		return transport.Bulk

@@ -64,5 +64,9 @@ var kindNames = map[Kind]string{
 	Observed:       "observed",
 	Parcel:         "parcel",
 	Returned:       "returned",
+	Relay:          "relay",
+	Relayed:        "relayed",
+	Bundle:         "bundle",
+	Stored:         "stored",
 	Tokens:         "tokens",
 }
