@@ -40,6 +40,7 @@ func newRuleFlags() ruleFlags {
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
 	f.String(cluster.SessionFrom, "request", "the `source` of the session's name where a request gives none, on every node: request (none), address or certificate")
 	f.String(cluster.SessionNetworks, "", "for --session-from address: the `networks`, between commas, in which each agent has exactly one address, of its own")
+	f.String(cluster.Groups, cluster.DefaultGroups, "the `number` of groups of nodes that store payloads in place of the leader, or auto for one to each 35 nodes from 40 on")
 	return ruleFlags{f}
 }
 

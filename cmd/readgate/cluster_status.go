@@ -113,10 +113,36 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%s\t%s\n", m.ID, state, role, m.Partitions, cmp.Or(m.Zone, "-"), m.Address, m.URL)
 	}
+	printGroups(table, s)
 	err := table.Flush()
 	printReasons(out, reasons)
 	printSettings(out, s.Settings)
 	return err
+}
+
+// printGroups adds a table of the groups, if there are any.
+func printGroups(table io.Writer, s *node.Status) {
+	if len(s.Groups) > 0 {
+		fmt.Fprintln(table, "\nGROUP\tHOLDERS\tSTATE")
+	}
+	list := func(ids []cluster.NodeID) string {
+		return strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(ids))), "[]")
+	}
+	for _, g := range s.Groups {
+		state := "open"
+		if g.Closed {
+			state = "closing"
+		}
+		for _, m := range s.Nodes {
+			if !m.Up && slices.Contains(g.Holders, m.ID) {
+				state += fmt.Sprintf(", node %d is down", m.ID)
+			}
+		}
+		if g.Next != nil {
+			state += ", moving to " + list(g.Next)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\n", g.ID, list(g.Holders), state)
+	}
 }
 
 // printReasons prints each once, and leaves out those that have a headline of their own.

@@ -27,6 +27,8 @@ type controller struct {
 	// born holds, for each node, an epoch by which the map had its present incarnation.
 	born   map[cluster.NodeID]uint64
 	chases map[cluster.NodeID]chase
+	// closedBy holds, for each closed group, a log index after which no entry names a bundle of it.
+	closedBy map[cluster.GroupID]uint64
 
 	// outheard is how long another member has heard more nodes. It leaves out a pause of this process.
 	outheard time.Duration
@@ -45,7 +47,10 @@ type received struct {
 }
 
 func newController(current *cluster.Map) controller {
-	s := controller{current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{}, chases: map[cluster.NodeID]chase{}}
+	s := controller{
+		current: current, reports: map[cluster.NodeID]received{}, born: map[cluster.NodeID]uint64{},
+		chases: map[cluster.NodeID]chase{}, closedBy: map[cluster.GroupID]uint64{},
+	}
 	for _, n := range current.Nodes {
 		s.born[n.ID] = current.Epoch
 	}
@@ -132,7 +137,7 @@ func (o *leaderState) tick() {
 	}
 	//sim:plant early-cut insert o.cut = o.applied.index
 	o.cut = max(o.cut, o.cutIndex())
-	if !o.reconfigure() {
+	if !o.reconfigure() && !o.dropSpentGroup() {
 		o.next = placement.Next(o.current, o.health(), o.applied.voters(), o.Placement)
 	}
 	for _, n := range o.next.AllNodes() {
@@ -343,7 +348,7 @@ func (o *leaderState) cutIndex() uint64 {
 			}
 		}
 	}
-	switch bytes := o.Log.DiskBytes(); {
+	switch bytes := o.keptBytes(); {
 	case bytes > o.LogBytes:
 		return byMajority
 	case bytes > o.LogBytes/2:

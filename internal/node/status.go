@@ -32,6 +32,7 @@ type Status struct {
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
+	Groups []Group  `json:"groups,omitempty"`
 	Usage  Usage    `json:"usage"`
 	// Rebuild is set while this node is fetching what it lacks.
 	Rebuild *replica.Rebuild `json:"rebuild,omitempty"`
@@ -47,6 +48,16 @@ type Member struct {
 	Sequencer  bool           `json:"sequencer"`
 	Leaving    bool           `json:"leaving,omitempty"`
 	Partitions int            `json:"partitions"`
+}
+
+// A Group is one group of a Status: the nodes that store some of the log's payloads.
+type Group struct {
+	ID      cluster.GroupID  `json:"id"`
+	Holders []cluster.NodeID `json:"holders"`
+	// Next is set while a holder is being replaced, and has the holders as they will be.
+	Next []cluster.NodeID `json:"next,omitempty"`
+	// Closed is set if it takes no new payloads, and only keeps those that the log still names.
+	Closed bool `json:"closed,omitempty"`
 }
 
 // Usage is what the node that made a Status holds.
@@ -92,6 +103,13 @@ func (n *Node) Status() Status {
 		if p.Incoming != cluster.NoNode {
 			s.Moving++
 		}
+	}
+	for _, g := range m.Groups {
+		shown := Group{ID: g.ID, Holders: g.Replicas, Closed: g.Closed}
+		if g.Incoming != cluster.NoNode {
+			shown.Next = g.Next()
+		}
+		s.Groups = append(s.Groups, shown)
 	}
 	for _, peer := range m.Nodes {
 		if peer.ID == n.self.ID && n.hasLeft() { // it may be refused before it gets the map that says so

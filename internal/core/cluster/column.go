@@ -30,9 +30,7 @@ func (m *Map) NearestFirst(self *Node, nodes []NodeID) []NodeID {
 		}
 		return d
 	}
-	sorted := slices.Sorted(slices.Values(nodes))
-	first := int(self.ID) / m.columns() % max(1, len(sorted))
-	sorted = slices.Concat(sorted[first:], sorted[:first])
+	sorted := rotated(slices.Sorted(slices.Values(nodes)), int(self.ID)/m.columns())
 	slices.SortStableFunc(sorted, func(a, b NodeID) int { return cmp.Compare(distance(a), distance(b)) })
 	return sorted
 }

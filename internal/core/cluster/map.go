@@ -121,7 +121,9 @@ type Map struct {
 	Replaced []HostID
 	// Losses has the latest last.
 	Losses []Loss
-	Groups []Group
+	Groups []Group // oldest first
+	// LastGroup is the ID of the latest group that was made.
+	LastGroup GroupID
 }
 
 // MaxPartitions is the most partitions that a map can have, and the default.
@@ -269,6 +271,10 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	}
 	if c.Added(20, len(m.Groups) > 0) {
 		wire.Slice(c, &m.Groups)
+	}
+	if c.Added(21, m.LastGroup != 0 || m.Settings.Rules.Layout != Layout{}) {
+		wire.Int(c, &m.LastGroup)
+		m.Settings.Rules.Layout.Fields(c)
 	}
 }
 

@@ -36,6 +36,10 @@ type Report struct {
 	Whole PartitionSet
 	// Stranded lists those that lack only bodies which their sources have denied having.
 	Stranded []int
+	// WholeGroups lists the groups of which its disk has every bundle that the log names, from the cut up to that map at least.
+	WholeGroups []GroupID
+	// BundleBytes is what its bundles take on disk.
+	BundleBytes int64
 	// Full is set if its disk has no room for more partitions.
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
@@ -66,6 +70,8 @@ func (r *Report) Fields(c *wire.Codec) {
 	c.Bool(&r.Lags)
 	wire.Ints(c, &r.Stranded)
 	wire.Int(c, &r.Hears)
+	wire.Ints(c, &r.WholeGroups)
+	wire.Int(c, &r.BundleBytes)
 }
 
 // Health is the leader's knowledge of one node.

@@ -38,6 +38,8 @@ type Rules struct {
 	Parts Prefixes
 	// Patience is how long clients wait for an answer, unless their token says otherwise. The same holds for it.
 	Patience time.Duration
+	// Layout is chosen and stored like the rest. The map codes it apart too.
+	Layout Layout
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -147,6 +149,7 @@ var choosable = []rule{
 	sessionNetworksRule,
 	partsRule,
 	patienceRule,
+	groupsRule,
 }
 
 func parseSwitch(text string) (bool, error) {

@@ -53,24 +53,32 @@ func settled(replicas []cluster.NodeID) cluster.Partition {
 	return cluster.Partition{Replicas: replicas, Incoming: cluster.NoNode, Outgoing: cluster.NoNode}
 }
 
-// endMoves completes the moves whose copy is whole, and calls off those that are
-// to a node which will not stay, or has no room, or is stuck with a partition that cannot wait.
+// endMoves ends the moves of partitions that can end, and calls off those to a node that is stuck with a partition that cannot wait.
 func (p *plan) endMoves() {
 	for i := range p.Partitions {
 		part := &p.Partitions[i]
-		if part.Incoming == cluster.NoNode {
+		if p.endMove(part, func(to *member) bool { return to.whole.Has(i) }); part.Incoming == cluster.NoNode {
 			continue
 		}
-		switch to := p.member(part.Incoming); {
-		case !to.staying(), to.full:
-			*part, p.changed = settled(part.Replicas), true
-		case to.reborn:
-			part.Since = p.Epoch // It must vouch for its copy in this incarnation.
-		case to.live && to.epoch >= part.Since && to.whole.Has(i):
-			*part, p.changed = settled(part.Next()), true
-		case to.stuck && p.short(part) && slices.ContainsFunc(p.members, func(m *member) bool { return m.takes() && !m.stuck && !part.Holds(m.ID) }):
+		other := func(m *member) bool { return m.takes() && !m.stuck && !part.Holds(m.ID) }
+		if to := p.member(part.Incoming); to.stuck && !to.reborn && p.short(part) && slices.ContainsFunc(p.members, other) {
 			*part, p.changed = settled(part.Replicas), true
 		}
+	}
+}
+
+// endMove completes a move whose copy is whole, and calls off one to a node which will not stay, or has no room.
+func (p *plan) endMove(part *cluster.Partition, whole func(*member) bool) {
+	if part.Incoming == cluster.NoNode {
+		return
+	}
+	switch to := p.member(part.Incoming); {
+	case !to.staying(), to.full:
+		*part, p.changed = settled(part.Replicas), true
+	case to.reborn:
+		part.Since = p.Epoch // It must vouch for its copy in this incarnation.
+	case to.live && to.epoch >= part.Since && whole(to):
+		*part, p.changed = settled(part.Next()), true
 	}
 }
 
@@ -81,11 +89,11 @@ func (p *plan) short(part *cluster.Partition) bool {
 
 // weigh fills in every node's tally.
 func (p *plan) weigh() {
-	staying, large, total := count(p.members, (*member).staying), p.Large(), 0.0
+	staying, total := count(p.members, (*member).staying), 0.0
 	for _, m := range p.members {
 		m.weight, m.partners = 1, map[*member]int{}
 		switch {
-		case !m.staying(), m.chosen() && large:
+		case !m.staying(), m.chosen() && p.large:
 			m.weight = noWeight
 		case m.chosen() && staying >= lightenAtNodes:
 			m.weight = lightWeight

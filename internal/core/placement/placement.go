@@ -43,7 +43,7 @@ type Policy struct {
 func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *cluster.Map {
 	m := &cluster.Map{Epoch: 1, Settings: settings, Formed: len(nodes) >= settings.Replicas, Nodes: slices.Clone(nodes)}
 	slices.SortFunc(m.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
-	p := &plan{Map: m, founding: true}
+	p := &plan{Map: m, founding: true, large: m.Large()}
 	for i := range m.Nodes {
 		n := &m.Nodes[i]
 		p.members = append(p.members, &member{Node: n, live: true, offer: n.MemberID})
@@ -56,6 +56,7 @@ func Genesis(nodes []cluster.Node, partitions int, settings cluster.Settings) *c
 		}
 	}
 	m.Partitions = slices.Repeat([]cluster.Partition{settled(nil)}, partitions)
+	p.arrangeGroups()
 	p.weigh()
 	for i := range m.Partitions {
 		for range copies {
@@ -75,9 +76,11 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	p := &plan{Map: m.Clone(), voters: voters, movesPerNode: cmp.Or(policy.MovesPerNode, DefaultMovesPerNode)}
 	p.Epoch++
 	p.join(health)
+	p.large = p.Large()
 	p.observe(health, cmp.Or(policy.GoneAfter, DefaultGoneAfter))
 	p.renewMemberIDs()
 	p.moveMember()
+	p.arrangeGroups()
 	p.endMoves()
 	p.weigh()
 	for i := range p.Partitions {
@@ -92,10 +95,13 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	for i := range p.Partitions {
 		p.assertSafeStep(&m.Partitions[i], &p.Partitions[i])
 	}
+	for i := range m.Groups {
+		p.assertSafeStep(&m.Groups[i].Partition, &p.Groups[i].Partition)
+	}
 	return p.Map
 }
 
-// assertSafeStep checks what keeps a partition's data through one change of the map.
+// assertSafeStep checks what keeps a partition's data, or a group's, through one change of the map.
 func (p *plan) assertSafeStep(before, after *cluster.Partition) {
 	assert.That(len(after.Replicas) >= len(before.Replicas), "a partition loses a replica only to a successor")
 	holders := after.Holders()
@@ -127,6 +133,7 @@ type plan struct {
 	changed bool
 	// founding is set for the first map. There is no data yet, so moves take no time.
 	founding     bool
+	large        bool // what Large returns
 	movesPerNode int
 	voters       []cluster.MemberID
 	members      []*member // one for each of Nodes
@@ -145,9 +152,11 @@ type member struct {
 	running, offer cluster.MemberID
 	epoch          uint64
 	whole          cluster.PartitionSet
+	wholeGroups    []cluster.GroupID
 	stranded       []int
 	full, stuck    bool
 
+	groups int // that it will hold once the moves in progress are done
 	tally
 }
 
@@ -212,7 +221,7 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		}
 		r := h.Report
 		m.reborn, m.running, m.offer, m.epoch = r.Node.Incarnation != n.Incarnation, r.Node.MemberID, r.Offer, r.Epoch
-		m.stuck, m.stranded = r.Stuck, r.Stranded
+		m.stuck, m.stranded, m.wholeGroups = r.Stuck, r.Stranded, r.WholeGroups
 		m.full = r.Full && p.Formed // until then there are no bodies to make room for
 		if !h.BehindCut {           // or a move would give up a durable copy for one that is not
 			m.whole = r.Whole
@@ -244,7 +253,7 @@ func (p *plan) remove() {
 		return
 	}
 	for i, n := range p.Nodes {
-		if n.Leaving && n.MemberID == 0 &&
+		if n.Leaving && n.MemberID == 0 && len(p.GroupsOf(n.ID)) == 0 &&
 			!slices.ContainsFunc(p.voters, func(s cluster.MemberID) bool { return s.Node() == n.ID }) &&
 			!slices.ContainsFunc(p.Partitions, func(part cluster.Partition) bool { return part.Holds(n.ID) }) {
 			p.Nodes, p.Removed, p.changed = slices.Delete(p.Nodes, i, i+1), append(p.Removed, n.ID), true

@@ -276,6 +276,7 @@ func TestAnyHistorySettles(t *testing.T) {
 			"stall":   func(t *rapid.T) { w.hosts[pick(t)].stalled = true },
 			"fill":    func(t *rapid.T) { w.hosts[pick(t)].report.Full = true },
 			"restart": func(t *rapid.T) { w.restart(pick(t)) },
+			"groups":  func(t *rapid.T) { w.choose(cluster.Groups, fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "groups"))) },
 			"leave": func(t *rapid.T) {
 				if n := w.m.Node(pick(t)); n != nil {
 					n.Leaving = true
@@ -304,6 +305,14 @@ func TestAnyHistorySettles(t *testing.T) {
 			if len(p.Replicas) != replicas || p.Incoming != cluster.NoNode || w.crowding(p.Replicas) > unavoidable {
 				t.Fatalf("partition %d ends as %+v", i, p)
 			}
+		}
+		for _, g := range w.m.OpenGroups() {
+			if g.Incoming != cluster.NoNode || w.crowding(g.Replicas) > unavoidable {
+				t.Fatalf("a group ends as %+v", g)
+			}
+		}
+		if len(w.m.OpenGroups()) != w.m.WantedGroups() {
+			t.Fatalf("the groups end as %+v", w.m.Groups)
 		}
 		if w.crowding(w.members()) > unavoidable || distinct == 1 && w.spread() > 1 {
 			t.Fatalf("members %v, loads %v", w.members(), w.loads())

@@ -132,7 +132,10 @@ func (w *world) follow(h *host) {
 	if n := w.m.Node(r.Node.ID); n != nil && n.MemberID == r.Offer {
 		r.Node.MemberID, r.Offer = r.Offer, w.newMemberID(n.ID)
 	}
-	r.Whole = cluster.PartitionSet{}
+	r.Whole, r.WholeGroups = cluster.PartitionSet{}, nil
+	if !h.stalled {
+		r.WholeGroups = w.m.GroupsOf(r.Node.ID)
+	}
 	for i, p := range w.m.Partitions {
 		if p.Incoming == r.Node.ID {
 			r.Stuck = h.stalled
@@ -190,6 +193,7 @@ func (w *world) checkStep(next *cluster.Map) {
 			w.t.Fatalf("a member ID was taken with %d of the other %d voters live", live, left)
 		}
 	}
+	w.checkGroups(next)
 	copying := map[cluster.NodeID]int{}
 	for i, p := range next.Partitions {
 		w.checkPartition(i, next)
