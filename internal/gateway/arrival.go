@@ -226,6 +226,7 @@ func (c *commit) asker(read readgate.Read) replica.Asker {
 var stranger = replica.Asker{Arrival: math.MaxInt64}
 
 func askerOf(name string, inherited readgate.Position, read readgate.Read, arrival readgate.Position) replica.Asker {
+	//sim:plant earlier-memory-excused false
 	if read.Listing && read.Version < inherited {
 		return stranger
 	}

@@ -135,12 +135,12 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	return new(b)
 }
 
-// tell records that the session is about to learn a fact of the outcome at a position.
+// tell records that the session is about to learn the fact of an outcome.
 // It fails with a 503, whose retry is a replay and comes here again.
-func (c *commit) tell(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
+func (c *commit) tell(ctx context.Context, read event.Read) error {
 	//sim:plant unrecorded-fact insert return nil
 	wait.Before(ctx)
-	read := event.Read{Receipt: event.Receipt{Subject: fact.Subject, RequestID: newRequestID()}, Fact: fact, Outcome: outcome}
+	read.Receipt = event.Receipt{Subject: read.Fact.Subject, RequestID: newRequestID()}
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, c.session, &read)}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {
 		return errUnavailable

@@ -98,45 +98,15 @@ func (c *commit) judgeOrder(ctx context.Context) (*judgement, error) {
 	if j.refusal != nil {
 		return j, nil
 	}
-	return j, c.findInherited(ctx)
-}
-
-// findInherited looks for copied listings that the session's own name made stale before its present memory began, as when a
-// launcher uses a child's name again. Rule 10 would excuse those creates and deletes, of which the new agent knows nothing.
-func (c *commit) findInherited(ctx context.Context) error {
-	type listing struct {
-		*event.Copy
-		head *replica.Head
-	}
-	var listings []*listing
-	handoff := c.order.handoff
-	for i := range handoff.Copies {
-		if r := &handoff.Copies[i]; r.Subject.Listing && !hasReadBy(&c.view.View, r.Subject, r.Version) {
-			listings = append(listings, &listing{Copy: r})
+	var listings []readgate.Read
+	for _, r := range o.handoff.Copies {
+		if r.Subject.Listing && !hasReadBy(&c.view.View, r.Subject, r.Version) {
+			listings = append(listings, readgate.Read{Subject: r.Subject, Version: r.Version})
 		}
 	}
-	if len(listings) == 0 {
-		return nil
-	}
-	c.beforeWaiting()
-	err := forEach(ctx, listings, func(l *listing) (err error) {
-		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, max(c.order.source.At, c.view.At))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for _, l := range listings {
-		// A change after the view is the present memory's. One that the view knows nothing of is from before the session was forgotten.
-		earlier := min(l.head.Version, c.view.Reset)
-		if c.view.Progress < l.head.Version && l.head.Version <= c.view.At {
-			earlier = l.head.Version
-		}
-		if l.head.By == c.CommitRequest.Session && l.Version < earlier {
-			handoff.Inherited = max(handoff.Inherited, earlier)
-		}
-	}
-	return nil
+	var err error
+	o.handoff.Inherited, err = c.findInherited(ctx, listings, max(o.source.At, c.view.At))
+	return j, err
 }
 
 // hasReadBy reports whether a view has a read of a subject at some version or an earlier one.

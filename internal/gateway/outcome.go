@@ -21,7 +21,7 @@ func (c *commit) finish(ctx context.Context, j *judgement, at readgate.Position)
 		}
 	}
 	if j.outcome.Verdict != readgate.Accepted && c.isNews(j.outcome.Fact) {
-		if err := c.tell(ctx, j.outcome.Fact, at); err != nil {
+		if err := c.tell(ctx, event.Read{Fact: j.outcome.Fact, Outcome: at}); err != nil {
 			return readgate.Outcome{}, err
 		}
 	}
@@ -66,7 +66,7 @@ func (c *commit) replay(ctx context.Context) (readgate.Outcome, error) {
 			return readgate.Outcome{}, err
 		}
 		if held.Verdict != readgate.Accepted && held.Fact != nil && !c.onlyRejects {
-			if err := c.tell(ctx, held.Fact, c.view.Decided); err != nil {
+			if err := c.tellAgain(ctx, held.Fact, c.view.Decided); err != nil {
 				return readgate.Outcome{}, err
 			}
 		}

@@ -210,5 +210,5 @@ func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *rea
 		return doc, receipt, nil
 	}
 	g.retract(receipt, event.KindWithdrawn)
-	return readgate.Document{}, Receipt{}, c.tell(ctx, taken, outcome.Position)
+	return readgate.Document{}, Receipt{}, c.tell(ctx, event.Read{Fact: taken, Outcome: outcome.Position})
 }

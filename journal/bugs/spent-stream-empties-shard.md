@@ -1,6 +1,6 @@
 # spent-stream-empties-shard
 
-Status: narrowed, still open.
+Status: fixed.
 
 **Found by** a trial of real clients, by a model.
 
@@ -8,8 +8,13 @@ Status: narrowed, still open.
 
 **Cause.** An empty body was content like any other.
 
-**Fix.** An empty chunked body is refused. axios sends `Content-Length: 0` instead, so for two minutes a node also refuses that after a streamed write of the same session and shard that has had no final answer. Every node refuses it from a `User-Agent` of axios, which costs such a client the raw way to write an empty shard.
+**Fix.** An empty body never replaces content, unless a digest shows that it is whole. The gateway decides that at the commit's place in the order, so it holds on every node and for every client, and answers 422.
+A client that means it sends `"content": ""` to `/v1/commits`. `If-Match` and a key prove nothing, since a retry has the first copy's headers.
 
-**What is left.** A retry by a Node client with another `User-Agent` that reaches another node, or whose first copy reached none, is byte for byte a request to empty the shard. So is one without a key whose accept was lost on the way back. A stream that is partly spent gives a retry with only its end. A `Content-Digest` stops all of these, and `readgate revert` undoes them.
+The same retry may also *create* an empty shard, and its client then believes its content stored. An empty chunked body is therefore refused. axios sends `Content-Length: 0` instead, so a node also refuses that
+from a `User-Agent` of axios, and for two minutes after a streamed write of the same session and shard that has had no final answer. We had hoped to drop these two guesses, but they are all that guards a creation.
 
-**Tests.** `TestARetryWhoseStreamIsSpentEmptiesNothing`, `TestAnEmptyBodyFromAxiosEmptiesNothingOnAnyNode`, and `TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode`, which is expected to fail, in `internal/server/httpapi`.
+**What is left** is [a limit of the idea](../../docs/guarantees.md#a-body-does-not-say-that-it-is-whole). The contract has a PUT store its body byte for byte, so `curl -d ''` must create an empty shard, and a short text must replace a long one.
+A retry whose first copy reached no node is byte for byte such a request, if its stream was wholly or partly spent. No rule can accept the one and refuse the other. A `Content-Digest` stops both.
+
+**Tests.** `TestARetryWhoseStreamIsSpentEmptiesNothing`, `TestAnEmptyBodyFromAxiosEmptiesNothingOnAnyNode` and `TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode`, in `internal/server/httpapi`.

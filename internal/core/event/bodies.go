@@ -102,6 +102,8 @@ type Read struct {
 	// Fact is set if the session is about to be told the outcome at position Outcome, and not the present.
 	Fact    *Fact
 	Outcome readgate.Position
+	// Inherited is as in a Handoff, for a fact that is a listing.
+	Inherited readgate.Position
 }
 
 // Fields implements wire.Message.
@@ -113,6 +115,7 @@ func (r *Read) Fields(c *wire.Codec) {
 	if c.Added(3, r.Fact != nil) {
 		wire.Optional(c, &r.Fact)
 		wire.Int(c, &r.Outcome)
+		wire.Int(c, &r.Inherited)
 	} else if c.Reading() {
 		r.Fact = nil
 	}

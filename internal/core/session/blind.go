@@ -28,10 +28,12 @@ func (r *record) isFact() bool {
 }
 
 // learn records the fact of the outcome at a position. It replaces the same fact, if that was told no later.
-func (s *State) learn(at, outcome readgate.Position, fact *event.Fact) {
+func (s *State) learn(at readgate.Position, read *event.Read) {
+	fact, outcome := read.Fact, read.Outcome
 	r := record{Subject: fact.Subject, version: cmp.Or(fact.Version, outcome), first: outcome, last: at, answer: fact.Answer}
 	if r.Listing {
 		r.setNames(noNames(r.Name))
+		s.inherit(&r, max(s.reset, read.Inherited))
 	}
 	s.endFacts(r.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })
 	s.insert(r)

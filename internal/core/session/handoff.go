@@ -39,7 +39,8 @@ func standsFor(old, next *event.Copy) bool {
 }
 
 // adopt adds the copies of a decision at a position. No commit of this session has been checked against them.
-func (s *State) adopt(at readgate.Position, h *event.Handoff) {
+func (s *State) adopt(at readgate.Position, d *event.Decision) {
+	h := d.Handoff
 	s.changed, s.inherited = at, max(s.inherited, h.Inherited)
 	//sim:plant pruning-does-not-spread false
 	if h.Pruned {
@@ -50,6 +51,9 @@ func (s *State) adopt(at readgate.Position, h *event.Handoff) {
 		//sim:plant copy-permits insert r.fetched = true
 		if c.Empty {
 			r.setNames(noNames(r.Name))
+		}
+		if d.View < s.reset { // its gateway did not know of that reset
+			s.inherit(&r, s.reset)
 		}
 		// Every child of a session brings the same reads back. Were each a record, they would be merged with the session's fetches.
 		records := s.pages.of(r.Subject)

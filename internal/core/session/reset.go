@@ -30,6 +30,13 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	s.takenBack, s.offer = false, nil
 	//sim:plant reset-ends-later-reads insert arrived = at
 	s.retire(at, func(r *record) bool { return r.last <= arrived && !Names(kept, r.Subject) })
+	for p := range s.pages.all() {
+		for i := range p.records {
+			if r := &p.records[i]; r.last > arrived {
+				s.inherit(r, s.accepted)
+			}
+		}
+	}
 	s.disown(at)
 	s.forgetRefetched()
 }
@@ -64,13 +71,12 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 	}
 }
 
-// inheritedBy returns a position up to which the session's name may have written for an earlier memory, unknown to
-// a read. Keys outlive a reset, so a replay can tell the next agent that a folder was empty before then.
-func (s *State) inheritedBy(r *record) readgate.Position {
-	if r.Listing && r.first < s.reset && s.reset < r.last && r.isFact() {
-		return max(s.inherited, s.reset)
+// inherit notes that the session has a listing which it may have been given after an earlier memory of its name
+// changed the folder: a copy, a replay, or a read within a reset's doubt. Rule 10 must not excuse that change.
+func (s *State) inherit(r *record, earlierMemory readgate.Position) {
+	if r.Listing && r.version < earlierMemory {
+		s.inherited = max(s.inherited, earlierMemory)
 	}
-	return s.inherited
 }
 
 // resetFields codes what only late requests need. It is left out if it says nothing.

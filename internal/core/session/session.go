@@ -143,7 +143,7 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 	s.advance(h, at)
 	s.changed = at
 	if read.Fact != nil {
-		s.learn(at, read.Outcome, read.Fact)
+		s.learn(at, read)
 		s.enforceLimit(h.MaxReads)
 		return
 	}
@@ -233,7 +233,7 @@ func (s *State) Decide(h *event.Header, at readgate.Position, d *event.Decision)
 	s.redeem(at, d.Echoed)
 	switch {
 	case d.Effect == event.Copied:
-		s.adopt(at, d.Handoff)
+		s.adopt(at, d)
 	case d.View < s.reset && !d.Dated: // a dated reset spares what may be a later memory's
 		s.decideLate(at, d)
 	case d.Effect == event.Reset, d.Effect == event.Compacted:

@@ -31,7 +31,6 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 	records := s.pages.of(receipt.Subject)
 	for i := range records {
 		stake.consider(&records[i], at)
-		stake.Inherited = max(stake.Inherited, s.inheritedBy(&records[i]))
 	}
 	for part := range s.partsOf(receipt.Subject) {
 		stake.consider(part, at)
@@ -40,7 +39,6 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 		for i := range s.ended {
 			if old := &s.ended[i]; old.until > at && receipt.Subject.Covers(old.Subject) {
 				stake.consider(&old.record, at)
-				stake.Inherited = max(stake.Inherited, s.inheritedBy(&old.record))
 			}
 		}
 	}

@@ -105,7 +105,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
-			since, v.Inherited = append(since, read), max(v.Inherited, s.inheritedBy(&r.record))
+			since = append(since, read)
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
@@ -113,7 +113,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
-				v.Reads, v.Inherited = append(v.Reads, s.counted(r, from, offer)), max(v.Inherited, s.inheritedBy(r))
+				v.Reads = append(v.Reads, s.counted(r, from, offer))
 				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
 			}
 		}

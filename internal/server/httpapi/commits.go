@@ -73,7 +73,7 @@ func (x *exchange) readContent(request *meaning.Request, w *readgate.Write) (p *
 	case streamed:
 		spent.add(x.stream())
 	case x.req.Length == 0 && (request.HidesSpentStream() || spent.mayHave(x.stream())):
-		return meaning.SpentStream(`POST "content": "" to /v1/commits`)
+		return meaning.SpentStream()
 	}
 	w.ContentType = string(x.req.Header.ContentType())
 	if w.Content, p = x.readChecked(request, readgate.MaxShardBytes); p != nil {

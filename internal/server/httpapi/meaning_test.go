@@ -9,13 +9,13 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 const (
-	asForm    = "Content-Type: application/x-www-form-urlencoded"
-	asChunks  = "Transfer-Encoding: chunked"
-	lastChunk = "0\r\n\r\n"
+	asForm     = "Content-Type: application/x-www-form-urlencoded"
+	asChunks   = "Transfer-Encoding: chunked"
+	meantEmpty = "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg=="
+	lastChunk  = "0\r\n\r\n"
 )
 
 func TestAWriteThatAsksForSomethingElseIsRefusedWithTheCause(t *testing.T) {
@@ -145,7 +145,7 @@ func TestARetryWhoseStreamIsSpentEmptiesNothing(t *testing.T) {
 		s.dial(head(line, asChunks)+lastChunk).answer().want(400, api.BadRequest)
 	}
 	equal(t, "content", s.do("GET", annsShards+"plan", "").body, "plan")
-	s.dial(head(put, "Content-Length: 0")).answer().ok()
+	s.dial(head("PUT /s/a/v1/shards/new", "Content-Length: 0")).answer().ok()
 }
 
 func TestMCPHeadersMustAgreeWithTheBody(t *testing.T) {
@@ -192,6 +192,17 @@ func TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode(t *testing.T) {
 	cutOff := newStub()
 	cutOff.err = &readgate.Refusal{Code: readgate.Unavailable, Detail: "Try again."}
 	serve(t, httpapi.Config{Gateway: cutOff}).dial(head(put, asChunks)+"4\r\nplan\r\n"+lastChunk).answer().want(503, readgate.Unavailable)
-	status := serve(t, httpapi.Config{Gateway: newStub()}).dial(head(put, "Content-Length: 0")).answer().status
-	knownbug.Open(t, "spent-stream-empties-shard", status != 200, "the retry got %d", status)
+
+	s := serveUnchecked(t, httpapi.Config{})
+	for _, content := range []string{"x", strings.Repeat("long ", 100_000)} {
+		s.do("PUT", "/s/a/v1/shards/plan", content).ok()
+		s.dial(head(put, "Content-Length: 0")).answer().want(422, readgate.AmbiguousWrite)
+		s.dial(head(put, "Content-Length: 0", "If-Match: *")).answer().want(422, readgate.AmbiguousWrite)
+		equal(t, "content", s.do("GET", "/s/a/v1/shards/plan", "").body, content)
+	}
+	s.dial(head(put, "Content-Length: 0", meantEmpty)).answer().ok()
+	s.dial(head(put, "Content-Length: 0")).answer().ok() // it is empty already
+	s.do("PUT", "/s/a/v1/shards/plan", "x").ok()
+	s.do("POST", "/s/a/v1/commits", `{"writes": [{"shard": "plan", "content": ""}]}`).ok()
+	equal(t, "content", s.do("GET", annsShards+"plan", "").body, "")
 }

@@ -166,8 +166,12 @@ func (r *Request) CheckDigests(body []byte) *api.Problem {
 // CheckContent refuses a body that is not meant as a shard's content. It returns
 // the doubts that are left, which only the shard's present state can settle.
 func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Problem) {
-	if len(body) == 0 && r.Header.ContentLength() == http1.Chunked {
-		return 0, SpentStream("send it with Content-Length: 0")
+	switch {
+	case len(body) > 0 || len(r.digests) > 0: // a digest shows that the body is whole
+	case r.Header.ContentLength() == http1.Chunked:
+		return 0, SpentStream()
+	default:
+		doubts |= readgate.MayBeSpent
 	}
 	mediaType, _, _ := bytes.Cut(r.Header.ContentType(), []byte(";"))
 	mediaType = bytes.TrimSpace(mediaType)
@@ -201,12 +205,12 @@ func CheckDelete(body []byte) *api.Problem {
 }
 
 // HidesSpentStream reports whether the request's client is known to retry a used stream with Content-Length: 0.
-// Its empty body proves nothing, on whichever node it arrives.
+// Its empty body may not even create a shard, on whichever node it arrives.
 func (r *Request) HidesSpentStream() bool {
 	return bytes.HasPrefix(r.Header.Peek("User-Agent"), []byte("axios/"))
 }
 
-// SpentStream refuses an empty body that may be a retry of a streamed one. instead says how to write an empty shard.
-func SpentStream(instead string) *api.Problem {
-	return api.Problemf(api.BadRequest, "This request wrote nothing, because its body is empty, as when a retry sends a stream that is used up: send the content again from its start, or %s if it is meant to be empty.", instead)
+// SpentStream refuses an empty body that may be a retry of a streamed one.
+func SpentStream() *api.Problem {
+	return api.Problemf(api.BadRequest, `This request wrote nothing, because its body is empty, as when a retry sends a stream that is used up: send the content again from its start, or POST "content": "" to /v1/commits if it is meant to be empty.`)
 }

@@ -239,9 +239,11 @@ func lastGap(gaps []gap) (last *gap) {
 // shard between a listing and a commit. The session's own change is another's
 // if a reset may have come between its arrival and the commit's (rule 7), or if the earlier agent's
 // commit may have been accepted since the listing. That doubt may extend to any listing from before a reset.
+// A session that may have been forgotten also takes what its name did before a copy or a replay for an earlier agent's.
 func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	between := span{listing.start, cm.end}.widen(m.clock.uncertaintyNanos)
-	if listing.copied || m.byTake(listing) && (m.row(listing.op).flag || !listing.sure) {
+	older := listing.copied || m.byTake(listing) && (m.row(listing.op).flag || !listing.sure)
+	if older {
 		between.start = dawn // a copy is as old as its original, and a replay records the read that the first answer made
 	}
 	made := between
@@ -250,7 +252,8 @@ func (m *memory) canBeStale(listing *read, cm *commit) bool {
 	}
 	inherited := m.resets.has(made, anything)
 	return m.folders[listing.subject.name()].possible.has(between, func(ch change) bool {
-		return ch.by.session != m.session || inherited || m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
+		return ch.by.session != m.session || inherited || m.Prunes && older && ch.start <= listing.end+m.clock.uncertaintyNanos ||
+			m.resets.has(span{min(ch.by.doubt().start, cm.doubt().start), cm.end}, anything) ||
 			m.deciding.has(span{min(listing.start, between.start), cm.end}, func(d *commit) bool { return !d.verdict.rejection() && m.straddlesReset(d) })
 	})
 }

@@ -61,6 +61,7 @@ var plants = map[string]int{
 
 	// Forks, joins, and resets that keep reads.
 	"copy-is-newest":          1, // of several reads of a shard, only the latest is copied
+	"earlier-memory-excused":  1, // a listing that is older than a reset is excused what its name did before that
 	"copy-permits":            1, // a copy lets its session write
 	"pruning-does-not-spread": 1, // a pruned session passes for one that has read nothing
 	"kept-reads-end":          1, // a reset ends the reads that it was told to keep

@@ -1,0 +1,72 @@
+package gateway
+
+// Rule 10 excuses the creates and deletes of a session's own name. But a fork, a join or a replay can give a session a listing
+// that is older than its memory, as when a launcher uses a name again. The new agent knows nothing of what the name did meanwhile.
+
+import (
+	"context"
+	"slices"
+
+	"readgate"
+	"readgate/internal/base/wait"
+	"readgate/internal/core/event"
+	"readgate/internal/replica"
+)
+
+// findInherited returns a position up to which an earlier memory of the session may have made some listings stale, or 0.
+// It knows of every change up to atLeast.
+func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, atLeast readgate.Position) (readgate.Position, error) {
+	type listing struct {
+		readgate.Read
+		head *replica.Head
+	}
+	if len(listings) == 0 {
+		return 0, nil
+	}
+	changed := make([]*listing, len(listings))
+	for i, read := range listings {
+		changed[i] = &listing{Read: read}
+	}
+	c.beforeWaiting()
+	err := forEach(ctx, changed, func(l *listing) (err error) {
+		l.head, err = c.Partitions.Head(ctx, l.Subject, stranger, atLeast)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Another name's change is never excused, so it does not matter what came before one.
+	changed = slices.DeleteFunc(changed, func(l *listing) bool { return l.head.By != c.CommitRequest.Session || l.head.Version <= l.Version })
+	if len(changed) == 0 {
+		return 0, nil
+	}
+	view, err := c.latestView(ctx, c.session) // only a replica knows the cutoff
+	if err != nil {
+		return 0, err
+	}
+	// A session that was empty and idle at the cutoff has been forgotten, and its resets with it.
+	began := max(view.Reset, view.Inherited, view.Cutoff)
+	var inherited readgate.Position
+	for _, l := range changed {
+		if l.Version < began {
+			inherited = max(inherited, min(l.head.Version, began))
+		}
+	}
+	return inherited, nil
+}
+
+// tellAgain is tell for a replay.
+func (c *commit) tellAgain(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
+	read := event.Read{Fact: fact, Outcome: outcome}
+	if fact.Subject.Listing {
+		wait.Before(ctx)
+		now, err := c.Gateway.barrier(ctx)
+		if err == nil {
+			read.Inherited, err = c.findInherited(ctx, []readgate.Read{{Subject: fact.Subject, Version: outcome}}, now)
+		}
+		if err != nil {
+			return errUnavailable
+		}
+	}
+	return c.tell(ctx, read)
+}
