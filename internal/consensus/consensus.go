@@ -93,7 +93,8 @@ type Peer struct {
 	feeds      *feed.Source
 	committed  watermark.Mark // the log index applied here
 	silent     atomic.Pointer[[]cluster.NodeID]
-	lag        atomic.Bool // see ReplicasLag
+	lag        atomic.Bool  // see ReplicasLag
+	bundled    atomic.Int64 // see fullestHolder
 	voting     atomic.Bool
 	counted    atomic.Bool
 	waiting    atomic.Pointer[Waiting]
@@ -264,6 +265,7 @@ func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 {
 		p.sendHeartbeats()
 		p.reviewWait()
+		p.bundled.Store(p.leaderState().fullestHolder())
 	}
 	p.ticks++
 	p.reviewMemberID()

@@ -28,8 +28,13 @@ func (o *leaderState) dropSpentGroup() bool {
 }
 
 // keptBytes returns the most that any one node spends on keeping the log: this member on its entries, or a holder on their bundles.
-func (o *leaderState) keptBytes() int64 {
-	bytes := o.Log.DiskBytes()
+func (o *leaderState) keptBytes() int64 { return max(o.Log.DiskBytes(), o.fullestHolder()) }
+
+// fullestHolder returns the most bytes of bundles that one node keeps for the log. It is 0 on a node that does not lead.
+func (o *leaderState) fullestHolder() (bytes int64) {
+	if o == nil {
+		return 0
+	}
 	for id, r := range o.reports {
 		if placement.Live(o.healthOf(id)) {
 			bytes = max(bytes, r.BundleBytes)

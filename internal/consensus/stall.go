@@ -42,5 +42,5 @@ func (p *Peer) reviewProgress() {
 // in office, but cannot help it to commit. For a node that has restarted, such a leader is as good as none.
 func (p *Peer) logMoves() bool { return time.Since(p.search.moved) < timing.LeaderSilence }
 
-// Sheds reports whether the node's log is so long that a leader refuses reads and commits.
-func (p *Peer) Sheds() bool { return p.Log.Bytes() > 2*p.LogBytes }
+// Sheds reports whether the log is so long that a leader refuses reads and commits. Only the leader knows that of the holders' share.
+func (p *Peer) Sheds() bool { return max(p.Log.Bytes(), p.bundled.Load()) > 2*p.LogBytes }

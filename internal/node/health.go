@@ -41,6 +41,7 @@ const (
 	DiskBehind    ReasonCode = "disk_behind"
 	DiskFull      ReasonCode = "disk_nearly_full"
 	PartitionLost ReasonCode = "partitions_lost"
+	BundleAway    ReasonCode = "bundle_out_of_reach"
 	NotVoting     ReasonCode = "not_voting"
 	CatchingUp    ReasonCode = "catching_up"
 	InQuarantine  ReasonCode = "quarantine"
@@ -62,7 +63,7 @@ var kinds = map[ReasonCode]struct {
 }{
 	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, NotFormed: {Unserving, false}, AwaitsRestore: {Unserving, false},
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
-	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true},
+	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
 	InQuarantine: {Notable, false},
 }
@@ -116,7 +117,7 @@ func (n *Node) Check(effect Effect) Reasons {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	at, err := n.sequencer.Barrier(ctx)
-	for effect < Unserving && len(n.store.Lacking(at)) > 0 && ctx.Err() == nil {
+	for effect < Unserving && (len(n.store.Lacking(at)) > 0 || !n.holder.Usage().Whole) && ctx.Err() == nil {
 		wait.For(ctx, 5*time.Millisecond)
 	}
 	return n.reasons(at, err == nil).With(effect)
@@ -163,8 +164,11 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	}
 	lacking, lost := n.store.Lacking(at), n.store.Sourceless()
 	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node holds: put its directory back, or restore a backup.", id, len(lost))
+	unreached, held := n.peer.Feeds().Unreached(), n.holder.Usage()
+	add(unreached != nil, BundleAway, "Node %d cannot apply the log, since %s.", id, describeUnreached(unreached))
 	add(known.MemberID != 0 && !n.peer.Voting() || !n.peer.Counted(), NotVoting, "Node %d has yet to take up, or give up, its vote in the sequencer.", id)
 	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.%s", id, len(lacking)-len(lost), describeRebuild(n.store.Rebuild()))
+	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
 }

@@ -15,6 +15,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
+	"readgate/internal/consensus/holder"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
@@ -41,6 +42,7 @@ type Node struct {
 	sequencer *submit.Client
 	bodies    *arena.Arena
 	store     *replica.Store
+	holder    *holder.Holder
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
 	surveys   surveys
@@ -85,6 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()
+	n.holder.Start()
 	n.stopRules = n.startRules()
 	ctx, cancel := context.WithCancel(context.Background())
 	n.stopWatching = cancel
@@ -148,11 +151,17 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Answered:        func() readgate.Position { return n.sequencer.Answered() },
 		Holdings: func(r *cluster.Report) {
 			n.store.Holdings(r)
+			n.holder.Holdings(r)
 			r.Stalled = n.stalledFor()
 		},
 		OneHost: cfg.OneHost, NoteLasts: cfg.NoteLasts, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})
 	n.sequencer = submit.NewClient(cfg.ID, n.endpoint, n.directory)
+	if err := n.openHolder(env); err != nil {
+		n.sequencer.Stop()
+		n.bodies.Close()
+		return nil, errors.Join(err, n.log.Close())
+	}
 	n.store, err = replica.Open(replica.Config{
 		Self: n.self, Env: env, RPC: n.endpoint, Directory: n.directory, Peer: n.peer, Sequencer: n.sequencer, Bodies: n.bodies,
 		Budgets: replica.Budgets{
@@ -164,7 +173,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 	if err != nil {
 		n.sequencer.Stop()
 		n.bodies.Close()
-		return nil, errors.Join(fmt.Errorf("%w: %w", errInDatabase, err), n.log.Close())
+		return nil, errors.Join(fmt.Errorf("%w: %w", errInDatabase, err), n.holder.Close(), n.log.Close())
 	}
 	n.keeper = turns.NewKeeper(n.endpoint, n.directory, cfg.ID)
 	n.gateway = gateway.New(gateway.Config{
@@ -269,11 +278,12 @@ func (n *Node) stop() error {
 	n.stopWatching()
 	n.watchers.Wait()
 	n.keeper.Stop()
+	n.holder.Stop()
 	n.store.Stop()
 	n.sequencer.Stop()
 	if n.peer.Stop(); !n.failing.Load() {
 		n.peer.LeaveStopNote()
 	}
 	defer n.bodies.Close()
-	return errors.Join(n.endpoint.Close(), n.store.Close(), n.log.Close())
+	return errors.Join(n.endpoint.Close(), n.holder.Close(), n.store.Close(), n.log.Close())
 }

@@ -29,6 +29,8 @@ type Status struct {
 	Waiting *consensus.Waiting `json:"waiting,omitempty"`
 	// Reasons says what is wrong with this node, if anything.
 	Reasons Reasons `json:"reasons,omitempty"`
+	// AwaitedHolders is set while a bundle is out of reach. One of them must return.
+	AwaitedHolders []cluster.NodeID `json:"awaited_holders,omitempty"`
 	// Moving counts the partitions that are being copied to another node.
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
@@ -73,14 +75,20 @@ type Usage struct {
 	// CachedBytes is the memory that shards' content takes, and CacheLimitBytes the most that it may now.
 	CachedBytes     int64 `json:"cached_bytes"`
 	CacheLimitBytes int64 `json:"cache_limit_bytes"`
+	// BundleBytes is the size of the files of its groups' bundles. It has yet to find or fetch MissingBundles.
+	BundleBytes    int64 `json:"bundle_bytes"`
+	MissingBundles int   `json:"missing_bundles"`
 }
 
 // Status returns what the node knows now, without asking any other.
 func (n *Node) Status() Status {
-	u := n.store.Usage()
+	u, bundles := n.store.Usage(), n.holder.Usage()
 	s := Status{
 		Leader: cluster.NoNode, Node: n.self.ID, Position: n.directory.Stamp().Position, Reasons: n.Reasons(), Rebuild: n.store.Rebuild(),
-		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes()},
+		Usage: Usage{u.Partitions, u.Applied, n.log.DiskBytes(), u.DatabaseBytes, u.BlobBytes, u.SessionBytes, u.HistoryBytes, u.MissingBlobs, n.bodies.Bytes(), n.bodies.LimitBytes(), bundles.DiskBytes, bundles.Missing},
+	}
+	if unreached := n.peer.Feeds().Unreached(); unreached != nil {
+		s.AwaitedHolders = unreached.Awaited
 	}
 	if leader, alive := n.directory.Leader(); alive {
 		s.Leader, s.Term = leader.Node, leader.Term

@@ -1,6 +1,16 @@
 // Package feed brings the committed log to a node's replicas. A member reads its own copy.
 // Any other node asks a member for the events of its partitions, and is pushed them once it
 // has caught up. Only committed entries are ever served, so any source is as good as another.
+//
+// An entry may name bundles that groups have stored. The node then follows one holder of each group in the same way,
+// and merges the streams. Its invariants are:
+//
+//  1. An entry leaves the feed whole or not at all. A replica that had applied some of it would answer as of
+//     a position whose reads it lacks, and the leader would vouch for that view.
+//  2. Only the log says which bundles an entry has. A holder's part counts if it names the same bundle at the same positions.
+//     So a holder's silence about a bundle is never taken to mean that it had no events.
+//
+// Reading is in feed.go (the merge), stream.go, pull.go and push.go. Serving is in source.go, and for a group in package holder.
 package feed
 
 import (
@@ -10,228 +20,166 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"readgate/internal/base/timing"
-	"readgate/internal/base/watermark"
-	"readgate/internal/core/bundle"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
-	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
-	"readgate/internal/storage/raftlog"
 )
 
-// ErrCut means that the log no longer reaches back to the entries asked for.
-const ErrCut rpc.Error = "the log has been cut beyond that index"
-
+// What a source answers in place of a stretch.
 const (
-	errNothingNew rpc.Error = "nothing new has committed"
-	errNoSource   rpc.Error = "no other member is up"
+	ErrCut        rpc.Error = "the log has been cut beyond that index"
+	ErrNothingNew rpc.Error = "nothing new has committed"
+	ErrLacking    rpc.Error = "the holder lacks a bundle of that entry"
 )
 
 const (
-	// feedPenalty is how long a source that has failed is passed over.
-	feedPenalty      = 2 * time.Second
-	feedStretchBytes = 2 << 20
-	// sortedBatches is how many batches a member keeps sorted for its subscribers. It must cover
-	// several of their ticks, or each would have every batch sorted again for itself.
-	sortedBatches = 128
+	errNoSource rpc.Error = "no other source is up"
+	errPartial  rpc.Error = "the next entry lacks a part"
 )
 
-// A Feed follows the committed log: from this node's own copy if that keeps up,
-// and else from a member, which sends only the partitions asked for.
+// retryAfter lies between two tries to reach the members.
+const retryAfter = 2 * time.Millisecond
+
+// A Feed follows the committed log. It is for use by one goroutine.
 type Feed struct {
-	local *Source
-	// reached is the log time that its last stretch brought it to, or 0 if more had committed.
-	reached  time.Duration
-	failed   string // the last source to fail
-	failedAt time.Time
-	// patience is the least that a source has before the next is asked too. It is 0 unless stretches
-	// have been slow to arrive. Asking twice would then only take the link from the first answer.
-	patience time.Duration
-
+	local  *Source
 	tick   func() time.Duration // set if it subscribes
-	pushed *pushed              // set while it is subscribed
+	log    *stream
+	groups []*stream
 }
 
-// Config is what a Source needs.
-type Config struct {
-	Self      cluster.Node
-	Log       *raftlog.Log
-	RPC       *rpc.Endpoint
-	Directory *cluster.Directory
-	// Committed is the index up to which Log is known to have committed.
-	Committed *watermark.Mark
-	// Voting reports whether Log keeps up, and Silent returns the nodes not to ask.
-	Voting func() bool
-	Silent func() []cluster.NodeID
-}
+// Feed returns a new feed.
+func (p *Source) Feed() *Feed { return p.PushedFeed(nil) }
 
-// A Source is a node's access to the committed log. It opens the node's own feeds, and serves those of others.
-type Source struct {
-	Config
-	pushes chan *push // for the node's pushed feed
-	sorted sortedCache
+// PushedFeed returns a feed that is sent new entries once in each of the node's ticks. It must be read until the node stops.
+func (p *Source) PushedFeed(tick func() time.Duration) *Feed {
+	return &Feed{local: p, tick: tick, log: &stream{local: p, tick: tick}}
 }
-
-// NewSource registers the source's handlers.
-func NewSource(cfg Config) *Source {
-	p := &Source{Config: cfg, pushes: make(chan *push, maxPushesWaiting)}
-	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
-	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
-	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
-	return p
-}
-
-// Feed returns a new feed, for use by one goroutine.
-func (p *Source) Feed() *Feed { return &Feed{local: p} }
 
 // Next waits for entries after an index. They hold at least the events of the
 // given partitions, each partition's in order. It fails only with ErrCut, or
 // when ctx ends.
 func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.PartitionSet) (*Stretch, error) {
-	p := f.local
-	var asked pulls
-	defer asked.forget(p.RPC)
+	var held holdup
+	defer f.rest(&held)
 	for {
-		var ownErr error
-		if p.Voting() || p.Committed.Get() > after {
-			var stretch *Stretch
-			if stretch, ownErr = p.read(ctx, after, nil); ownErr == nil {
-				return stretch, nil
-			}
-		}
-		request := feedRequest{after, *partitions}
-		if stretch := f.takePush(ctx, request); stretch != nil {
-			f.reached = stretch.reaches()
-			return stretch, nil
-		}
-		stretch, err := f.pull(ctx, &request, &asked)
+		stretch, err := f.try(ctx, Request{After: after, Partitions: *partitions})
+		pause := retryAfter
 		switch {
-		case err == nil:
-			f.reached = stretch.reaches()
-			return stretch, nil
-		case errors.Is(err, ErrCut), errors.Is(err, errNoSource) && errors.Is(ownErr, ErrCut):
-			return nil, ErrCut
+		case err == nil, errors.Is(err, ErrCut):
+			return stretch, err
+		case errors.Is(err, errPartial):
+			f.noteHoldup(&held)
+			pause = timing.FeedHedgeAfter
 		}
-		select {
-		case <-time.After(2 * time.Millisecond):
-		case <-ctx.Done():
+		if !wait.For(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// owed reports whether more is known to have committed than the feed has had.
-func (f *Feed) owed() bool { return f.reached != 0 && f.local.Directory.Stamp().Time > f.reached }
-
-// sources returns the other members that are not known to be down, best first.
-// Nodes share out the followers and spare the leader, which has the most to do.
-func (f *Feed) sources() []string {
-	p := f.local
-	leader, _ := p.Directory.Leader()
-	var followers, last []string
-	for _, n := range p.Directory.Map().AllNodes() {
-		switch {
-		case n.MemberID == 0 || n.ID == p.Self.ID || slices.Contains(p.Silent(), n.ID):
-		case n.Address == f.failed && time.Since(f.failedAt) < feedPenalty:
-			last = append(last, n.Address)
-		case n.ID == leader.Node:
-			last = slices.Insert(last, 0, n.Address)
-		default:
-			followers = append(followers, n.Address)
+// Rulings tries once for entries after an index, with no events, and with the rulings on some groups' bundles.
+func (f *Feed) Rulings(ctx context.Context, after uint64, groups ...cluster.GroupID) (*Stretch, error) {
+	if err := f.log.fill(ctx, Request{After: after, rulings: filterOf(groups...)}); err != nil {
+		if f.tick == nil { // there may be no next try
+			f.log.asked.forget(f.local.RPC)
 		}
+		return nil, err
 	}
-	first := int(p.Self.ID) % max(1, len(followers))
-	return slices.Concat(followers[first:], followers[:first], last)
+	return f.log.take(len(f.log.ahead.Entries)), nil
 }
 
-// reaches returns the log time of the stretch's end, or 0 if its source had more.
-func (s *Stretch) reaches() time.Duration {
-	for _, e := range slices.Backward(s.Entries) {
-		if len(e.Batch) > 0 && !s.More {
-			return event.Open(e.Batch).Header.Time
-		}
+// try returns as many entries as are whole. It waits only for the parts of the first.
+func (f *Feed) try(ctx context.Context, r Request) (*Stretch, error) {
+	if err := f.log.fill(ctx, r); err != nil {
+		return nil, err
 	}
-	return 0
-}
-
-func (p *Source) serveFeed(ctx context.Context, r *feedRequest) (*Stretch, error) {
-	if !p.Voting() {
-		return nil, errNothingNew
-	}
-	return p.read(ctx, r.after, &r.partitions)
-}
-
-// read returns committed entries from this node's log, filtered unless keep is nil.
-func (p *Source) read(ctx context.Context, after uint64, keep *cluster.PartitionSet) (*Stretch, error) {
-	committed := p.Committed.Await(ctx, after+1, timing.FeedTimeout)
-	if committed <= after {
-		return nil, errNothingNew
-	}
-	entries, err := p.Log.Entries(after+1, committed+1, feedStretchBytes)
-	if errors.Is(err, raft.ErrCompacted) {
+	entries, whole := f.log.ahead.Entries, 0
+	if len(entries[0].Parts) > 0 && errors.Is(f.fillGroups(ctx, r, &entries[0]), ErrCut) {
 		return nil, ErrCut
-	} else if err != nil {
-		return nil, err
 	}
-	stretch := &Stretch{Entries: make([]Entry, len(entries)), More: after+uint64(len(entries)) < committed}
-	for i, e := range entries {
-		out := &stretch.Entries[i]
-		out.Index = e.GetIndex()
-		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
-			continue
+	for whole < len(entries) && f.merge(r, &entries[whole]) {
+		whole++
+	}
+	if whole == 0 {
+		return nil, errPartial
+	}
+	return f.log.take(whole), nil
+}
+
+// fillGroups asks all the groups that an entry names for it, at the same time.
+func (f *Feed) fillGroups(ctx context.Context, r Request, e *Entry) error {
+	var behind []*stream
+	for i := range e.Parts {
+		if name := e.Parts[i].Bundle.Name; name != nil {
+			if s := f.streamOf(name.Group); !s.ready(r) && !slices.Contains(behind, s) {
+				behind = append(behind, s)
+			}
 		}
-		if out.Batch, err = p.batchOf(e, keep); err != nil {
-			return nil, err
+	}
+	var filling sync.WaitGroup
+	errs := make([]error, len(behind))
+	for i, s := range behind {
+		if fill := func() { errs[i] = s.fill(ctx, r) }; i < len(behind)-1 {
+			filling.Go(fill)
+		} else {
+			fill()
 		}
 	}
-	return stretch, nil
+	filling.Wait()
+	return errors.Join(errs...)
 }
 
-// batchOf joins an entry, and filters its events unless keep is nil.
-func (p *Source) batchOf(e *pb.Entry, keep *cluster.PartitionSet) ([]byte, error) {
-	if keep == nil {
-		return bundle.Join(e.GetData())
-	}
-	sorted, err := p.sorted.get(e.GetIndex(), e.GetData())
-	if err != nil {
-		return nil, err
-	}
-	return sorted.Select(keep), nil
-}
-
-func joinAndSort(entry []byte) (*event.Sorted, error) {
-	batch, err := bundle.Join(entry)
-	if err != nil {
-		return nil, err
-	}
-	return event.Sort(batch)
-}
-
-// A sortedCache has the latest committed batches sorted by partition. All
-// subscribers want a batch at the same moment, and only the first sorts it.
-type sortedCache [sortedBatches]struct {
-	mu    sync.Mutex
-	index uint64
-	batch *event.Sorted
-}
-
-func (c *sortedCache) get(index uint64, entry []byte) (*event.Sorted, error) {
-	slot := &c[index%sortedBatches]
-	slot.mu.Lock()
-	if index < slot.index { // for a node that is catching up, which must not hold up the rest
-		slot.mu.Unlock()
-		return joinAndSort(entry)
-	}
-	defer slot.mu.Unlock()
-	if index > slot.index {
-		sorted, err := joinAndSort(entry)
-		if err != nil {
-			return nil, err
+// streamOf starts a group's stream if need be. It then ends those of groups that have gone.
+func (f *Feed) streamOf(group cluster.GroupID) *stream {
+	for _, s := range f.groups {
+		if s.group == group {
+			return s
 		}
-		slot.index, slot.batch = index, sorted
 	}
-	return slot.batch, nil
+	f.groups = slices.DeleteFunc(f.groups, func(s *stream) bool {
+		// One that has just been asked is of a group that this node's map has yet to show.
+		gone := s.request.After != 0 && s.request.After < f.log.request.After && len(s.local.Holders(s.group)) == 0
+		if gone {
+			s.unsubscribe()
+		}
+		return gone
+	})
+	f.groups = append(f.groups, &stream{local: f.local, tick: f.tick, group: group})
+	return f.groups[len(f.groups)-1]
+}
+
+// merge adds an entry's parts to its batch, if they have all come.
+func (f *Feed) merge(r Request, e *Entry) bool {
+	if len(e.Parts) == 0 {
+		return true
+	}
+	r.After = e.Index - 1
+	for i := range e.Parts {
+		if p := &e.Parts[i]; p.Bundle.Name != nil {
+			//sim:plant entry-applied-in-part false
+			if !f.streamOf(p.Bundle.Name.Group).complete(r, p) {
+				return false
+			}
+		}
+	}
+	//sim:probe entry merged from parts
+	batch := append(make([]byte, 0, e.bytes()), e.Batch...)
+	for i := range e.Parts {
+		batch = append(batch, e.Parts[i].Events...)
+	}
+	e.Batch, e.Parts = batch, nil
+	return true
+}
+
+// rest follows each Next, since there may be no other.
+func (f *Feed) rest(held *holdup) {
+	f.log.asked.forget(f.local.RPC)
+	for _, s := range f.groups {
+		s.asked.forget(f.local.RPC)
+	}
+	if held.shown != nil {
+		f.local.unreached.CompareAndSwap(held.shown, nil)
+	}
 }

@@ -3,6 +3,8 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"readgate/internal/base/timing"
@@ -14,7 +16,7 @@ const (
 	answerWithin = timing.FeedTimeout + timing.FeedHedgeAfter
 	// A stretch of largeBytes that takes slowAfter to arrive shows that the link is slow.
 	largeBytes, slowAfter = 64 << 10, 4 * timing.FeedHedgeAfter
-	// maxPulls is more than there are members.
+	// maxPulls is more than a stream has sources.
 	maxPulls = 16
 )
 
@@ -30,7 +32,7 @@ type openPull struct {
 	at   time.Time
 }
 
-func (p *pulls) ask(endpoint *rpc.Endpoint, source string, request *feedRequest) {
+func (p *pulls) ask(endpoint *rpc.Endpoint, source string, request *Request) {
 	if p.open == nil {
 		p.open, p.replies = map[string]openPull{}, make(chan rpc.Reply, maxPulls)
 	}
@@ -52,65 +54,79 @@ func (p *pulls) forget(endpoint *rpc.Endpoint) {
 	for _, o := range p.open {
 		endpoint.Forget(o.call)
 	}
+	*p = pulls{}
 }
 
-// pull asks one member, and the next as well if the first has failed or is overdue.
+// pull asks one source, and the next as well if the first has failed or is overdue.
 // It gives up once that is so of all, but a later pull still takes their answers.
-func (f *Feed) pull(ctx context.Context, request *feedRequest, calls *pulls) (*Stretch, error) {
-	p, sources := f.local, f.sources()
+func (s *stream) pull(ctx context.Context) error {
+	p, sources, calls := s.local, s.sources(), &s.asked
 	if len(sources) == 0 {
-		return nil, errNoSource
+		return errNoSource
 	}
-	calls.ask(p.RPC, sources[0], request)
+	calls.ask(p.RPC, sources[0], &s.request)
 	review := time.NewTicker(timing.FeedHedgeAfter)
 	defer review.Stop()
-	unasked, asked, owed := sources[1:], time.Now(), false
+	unasked, asked, owed := sources[1:], time.Now(), s.group != 0
 	for err := error(nil); ; {
 		select {
 		case reply := <-calls.replies:
-			stretch, took := new(Stretch), time.Since(calls.open[reply.From].at)
-			delete(calls.open, reply.From)
-			if err = reply.Into(stretch); err != nil || reply.From != sources[0] {
-				f.failed, f.failedAt = sources[0], time.Now()
+			if err = s.takeReply(reply); err != nil || reply.From != sources[0] {
+				s.passOver(sources[0])
 			}
-			if err == nil {
-				f.learnPace(stretch, took)
-				f.subscribe(reply.From, *request, stretch)
-			}
-			if err == nil || len(unasked)+len(calls.open) == 0 {
-				return stretch, err
+			// A holder speaks of the cut that the leader has ordered, and a member only of its own log.
+			if err == nil || len(unasked)+len(calls.open) == 0 || s.group != 0 && errors.Is(err, ErrCut) {
+				return err
 			}
 		case <-review.C:
 			calls.watch(p.RPC)
 			if len(unasked) == 0 && time.Since(asked) > answerWithin {
-				return nil, cmp.Or[error](err, rpc.ErrUnreachable)
+				return cmp.Or[error](err, rpc.ErrUnreachable)
 			}
-			overdue := f.overdue(asked, owed)
-			if owed = f.owed(); !overdue {
+			overdue := s.overdue(asked, owed)
+			if owed = s.owed(); !overdue {
 				continue
 			}
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 		if len(unasked) > 0 {
-			calls.ask(p.RPC, unasked[0], request)
+			calls.ask(p.RPC, unasked[0], &s.request)
 			unasked, asked = unasked[1:], time.Now()
 		}
 	}
 }
 
-// overdue reports whether a source should have sent a stretch by now. owed is what Feed.owed said at the last review.
-func (f *Feed) overdue(asked time.Time, owed bool) bool {
-	waited := time.Since(asked)
-	return waited >= f.patience && (owed || waited > answerWithin)
+// takeReply makes the stream ready, if the reply is a stretch.
+func (s *stream) takeReply(reply rpc.Reply) error {
+	stretch, took := new(Stretch), time.Since(s.asked.open[reply.From].at)
+	delete(s.asked.open, reply.From)
+	switch err := reply.Into(stretch); {
+	case errors.Is(err, ErrLacking) && !slices.Contains(s.lacking, reply.From):
+		s.lacking = append(s.lacking, reply.From)
+		return err
+	case err != nil, len(stretch.Entries) == 0:
+		return cmp.Or[error](err, ErrNothingNew)
+	}
+	s.asked.forget(s.local.RPC)
+	s.learnPace(stretch, took)
+	s.subscribe(reply.From, stretch)
+	s.receive(stretch)
+	return nil
 }
 
-func (f *Feed) learnPace(stretch *Stretch, took time.Duration) {
+// overdue reports whether a source should have sent a stretch by now. owed is what stream.owed said at the last review.
+func (s *stream) overdue(asked time.Time, owed bool) bool {
+	waited := time.Since(asked)
+	return waited >= s.patience && (owed || waited > answerWithin)
+}
+
+func (s *stream) learnPace(stretch *Stretch, took time.Duration) {
 	bytes := 0
-	for _, e := range stretch.Entries {
-		bytes += len(e.Batch)
+	for i := range stretch.Entries {
+		bytes += stretch.Entries[i].bytes()
 	}
-	if f.patience /= 2; bytes >= largeBytes && took > slowAfter {
-		f.patience = max(f.patience, 2*took)
+	if s.patience /= 2; bytes >= largeBytes && took > slowAfter {
+		s.patience = max(s.patience, 2*took)
 	}
 }

@@ -19,73 +19,76 @@ const (
 	maxPushesWaiting = 256
 )
 
-// pushed is a feed's end of a subscription.
+// pushed is a stream's end of a subscription.
 type pushed struct {
 	subscription // whose index is that of the last push
 	source       string
 	call         uint64
+	pushes       chan *Stretch
 	ended        chan rpc.Reply
 }
 
-// PushedFeed returns a feed that is sent new entries once in each of the node's ticks. A node may have only one.
-func (p *Source) PushedFeed(tick func() time.Duration) *Feed { return &Feed{local: p, tick: tick} }
-
 // subscribe asks a source to push what follows a stretch that it has sent.
-func (f *Feed) subscribe(source string, request feedRequest, last *Stretch) {
-	if f.tick == nil || last.More || len(last.Entries) == 0 {
+func (s *stream) subscribe(source string, last *Stretch) {
+	if s.tick == nil || last.More {
 		return
 	}
-	request.after = last.Entries[len(last.Entries)-1].Index
-	s := &pushed{
-		subscription: subscription{request, rand.Uint64(), f.local.Self.Address, f.tick()},
-		source:       source, ended: make(chan rpc.Reply, 1),
+	p := &pushed{
+		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, s.tick()},
+		source:       source, pushes: make(chan *Stretch, maxPushesWaiting), ended: make(chan rpc.Reply, 1),
 	}
-	s.call, f.pushed = f.local.RPC.Go(source, rpc.Subscribe, &s.subscription, s.ended), s
+	p.After = last.Entries[len(last.Entries)-1].Index
+	s.local.subscribed.Store(p.id, p)
+	p.call, s.pushed = s.local.RPC.Go(source, rpc.Subscribe, &p.subscription, p.ended), p
 }
 
-// takePush returns the stretch that a request would, if the subscription brings it. Otherwise it ends the subscription.
-func (f *Feed) takePush(ctx context.Context, request feedRequest) *Stretch {
-	s := f.pushed
-	if s == nil {
+func (s *stream) unsubscribe() {
+	if p := s.pushed; p != nil {
+		s.local.RPC.Forget(p.call)
+		s.local.subscribed.Delete(p.id)
+		s.pushed = nil
+	}
+}
+
+// accept takes a pushed stretch, if it follows the last and leads to what the stream wants. Otherwise it ends the subscription.
+func (s *stream) accept(next *Stretch) bool {
+	p := s.pushed
+	if next == nil || len(next.Entries) == 0 || next.Entries[0].Index != p.After+1 || !p.leadsTo(s.request) {
+		s.unsubscribe()
+		return false
+	}
+	p.After += uint64(len(next.Entries))
+	s.receive(next)
+	return true
+}
+
+// awaitPush returns the subscription's next stretch, or nil if it has ended, is overdue or is of no use.
+func (s *stream) awaitPush(ctx context.Context) *Stretch {
+	p := s.pushed
+	if !p.leadsTo(s.request) {
 		return nil
 	}
-	if s.feedRequest == request {
-		if stretch := f.awaitPush(ctx); stretch != nil && len(stretch.Entries) > 0 && stretch.Entries[0].Index == s.after+1 {
-			s.after += uint64(len(stretch.Entries))
-			return stretch
-		}
-	}
-	f.local.RPC.Forget(s.call)
-	f.pushed = nil
-	return nil
-}
-
-// awaitPush returns the subscription's next stretch, or nil if it has ended or is overdue.
-func (f *Feed) awaitPush(ctx context.Context) *Stretch {
-	s, pushes := f.pushed, f.local.pushes
 	review := time.NewTicker(timing.FeedHedgeAfter)
 	defer review.Stop()
-	for began, owed := time.Now(), false; ; {
-		ended := s.ended
-		if len(pushes) > 0 {
+	for began, owed := time.Now(), s.group != 0; ; {
+		ended := p.ended
+		if len(p.pushes) > 0 {
 			ended = nil // those were sent before the end
 		}
 		select {
-		case next := <-pushes:
-			if next.id == s.id {
-				return &next.Stretch
-			}
+		case next := <-p.pushes:
+			return next
 		case reply := <-ended:
 			if reply.Into(&rpc.None{}) != nil {
-				f.failed, f.failedAt = s.source, time.Now()
+				s.passOver(p.source)
 			}
 			return nil
 		case <-review.C:
-			if f.overdue(began, owed) {
-				f.failed, f.failedAt = s.source, time.Now()
+			if s.overdue(began, owed) {
+				s.passOver(p.source)
 				return nil
 			}
-			owed = f.owed()
+			owed = s.owed()
 		case <-ctx.Done():
 			return nil
 		}
@@ -93,23 +96,25 @@ func (f *Feed) awaitPush(ctx context.Context) *Stretch {
 }
 
 func (p *Source) onPush(_ string, m *push) {
-	select {
-	case p.pushes <- m:
-	default: // the feed sees the gap, and asks
+	if to, found := p.subscribed.Load(m.id); found {
+		select {
+		case to.(*pushed).pushes <- &m.Stretch:
+		default: // the feed sees the gap, and asks
+		}
 	}
 }
 
 // serveSubscription pushes stretches until the lease is over, or the subscriber has fallen behind.
 func (p *Source) serveSubscription(ctx context.Context, s *subscription) (*rpc.None, error) {
 	for began := time.Now(); time.Since(began) < timing.FeedLease; {
-		stretch, err := p.serveFeed(ctx, &s.feedRequest)
+		stretch, err := p.serveFeed(ctx, &s.Request)
 		if err != nil {
 			return nil, err
 		}
 		if !p.RPC.NotifyWith(transport.Now, s.address, rpc.Push, &push{*stretch, s.id}) || stretch.More {
 			break
 		}
-		s.after += uint64(len(stretch.Entries))
+		s.After += uint64(len(stretch.Entries))
 		if s.every > 0 {
 			wait.For(ctx, s.every)
 		}

@@ -66,6 +66,9 @@ func (r *Ruled) Fields(c *wire.Codec) {
 	c.Bytes(&r.Carried)
 }
 
+// Bytes returns about what the bundle takes in its entry.
+func (r *Ruled) Bytes() int { return len(r.Carried) + len(r.rulings) + len(r.writes) }
+
 // Writes calls visit for each write, in order. That takes no payload.
 func (r *Ruled) Writes(visit func(Tag, readgate.Position)) error {
 	list := wire.Reader(r.writes)

@@ -19,12 +19,21 @@ var (
 
 // Join returns the batch of an entry that carries all its bundles.
 func Join(data []byte) ([]byte, error) {
+	batch, rest, err := JoinCarried(data)
+	if len(rest) > 0 {
+		return nil, ErrStored
+	}
+	return batch, err
+}
+
+// JoinCarried returns an entry's batch as far as the first bundle that it only names, and the bundles from that one on.
+func JoinCarried(data []byte) (start []byte, rest []Ruled, err error) {
 	if !bytes.HasPrefix(data, prefix) {
-		return data, nil
+		return data, nil, nil
 	}
 	e, err := Open(data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	batch := wire.Writer(make([]byte, 0, len(data)+len(data)/8))
 	e.Header.Fields(&batch)
@@ -32,16 +41,12 @@ func Join(data []byte) ([]byte, error) {
 		sentSet := event.New(event.KindSentSet, readgate.ID{}, &e.SentSets[i])
 		sentSet.Fields(&batch)
 	}
-	for i := range e.Bundles {
-		r := &e.Bundles[i]
-		if r.Name != nil {
-			return nil, ErrStored
-		}
-		if err := r.Join(r.Carried, e.Partitions, func(next *event.Event) { next.Fields(&batch) }); err != nil {
-			return nil, err
+	for rest = e.Bundles; len(rest) > 0 && rest[0].Name == nil; rest = rest[1:] {
+		if err := rest[0].Join(rest[0].Carried, e.Partitions, func(next *event.Event) { next.Fields(&batch) }); err != nil {
+			return nil, nil, err
 		}
 	}
-	return batch.Buffer(), nil
+	return batch.Buffer(), rest, nil
 }
 
 // Join calls visit for each event that the rulings make of a bundle, in order. After an error, those events are void.

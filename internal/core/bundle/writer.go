@@ -75,7 +75,7 @@ func (w *Writer) Bytes() int {
 	if w.open == nil {
 		return 0
 	}
-	return w.bytes + len(w.open.Carried) + len(w.open.rulings) + len(w.open.writes)
+	return w.bytes + w.open.Bytes()
 }
 
 // Close returns the entry's encoding.

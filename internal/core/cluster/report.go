@@ -38,7 +38,7 @@ type Report struct {
 	Stranded []int
 	// WholeGroups lists the groups of which its disk has every bundle that the log names, from the cut up to that map at least.
 	WholeGroups []GroupID
-	// BundleBytes is what its bundles take on disk.
+	// BundleBytes is the size of its bundles that the log names after the cut.
 	BundleBytes int64
 	// Full is set if its disk has no room for more partitions.
 	Full bool

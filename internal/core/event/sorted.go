@@ -16,10 +16,19 @@ type Sorted struct {
 
 // Sort groups a batch's events. Those of one partition keep their order.
 func Sort(batch []byte) (*Sorted, error) {
-	type span struct{ partition, bytes uint32 }
 	r := Open(batch)
 	r.Header.Map = nil
-	s, events := &Sorted{header: wire.Marshal(&r.Header)}, r.codec.Buffer()
+	return r.sort(wire.Marshal(&r.Header))
+}
+
+// SortEvents is Sort for events that follow no header. Select then returns none either.
+func SortEvents(events []byte) (*Sorted, error) {
+	return (&Reader{codec: wire.Reader(events)}).sort(nil)
+}
+
+func (r *Reader) sort(header []byte) (*Sorted, error) {
+	type span struct{ partition, bytes uint32 }
+	s, events := &Sorted{header: header}, r.codec.Buffer()
 	const usualEventBytes = 64
 	spans := make([]span, 0, len(events)/usualEventBytes)
 	for left := len(events); r.Next(); left = len(r.codec.Buffer()) {

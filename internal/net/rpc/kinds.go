@@ -76,6 +76,7 @@ const (
 	Relayed  // the relay's word that it has passed one on, or will not
 	Bundle   // a new bundle, from its relay to a holder
 	Stored   // the holder's word that it is on disk
+	Bundles  // those that a holder lacks
 
 	kinds
 )
@@ -93,7 +94,7 @@ func (k Kind) lane() transport.Lane {
 	switch k {
 	case Raft, Heartbeat, HeartbeatReply, Refusal, Submission, Verdicts, Parcel, Returned, Relay, Relayed, Bundle, Stored:
 		return transport.Control
-	case Stage, Staged, Blob, Copy, Attachment:
+	case Stage, Staged, Blob, Copy, Attachment, Bundles:
 		return transport.Bulk
 	default:
 		return transport.Query

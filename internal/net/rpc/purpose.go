@@ -68,5 +68,6 @@ var kindNames = map[Kind]string{
 	Relayed:        "relayed",
 	Bundle:         "bundle",
 	Stored:         "stored",
+	Bundles:        "bundles",
 	Tokens:         "tokens",
 }

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -167,6 +168,11 @@ func (s scrape) holdings(status *node.Status) {
 	s.gauge("log_bytes", "Size of the log that this node keeps.", u.LogBytes)
 	s.gauge("database_bytes", "Size of the partitions' database.", u.DatabaseBytes)
 	s.gauge("blob_bytes", "Size of the files of bodies.", u.BlobBytes)
+	s.gauge("bundle_bytes", "Size of the files of its groups' bundles.", u.BundleBytes)
+	s.gauge("missing_bundles", "Bundles that it should have and is still looking for.", int64(u.MissingBundles))
+	for _, id := range status.AwaitedHolders {
+		s.gauge("awaits_holder", "Set for each node that may have a bundle without which this node cannot apply the log.", 1, "holder", strconv.Itoa(int(id)))
+	}
 	s.gauge("session_bytes", "What counts against --session-budget.", u.SessionBytes)
 	s.gauge("history_bytes", "What counts against --history-budget.", u.HistoryBytes)
 }

@@ -132,7 +132,7 @@ func (l *Log) Remember(peer cluster.NodeID, generation Generation) {
 // Salvage remembers what a log that was given up as damaged knew of its peers' disks.
 // This node may be the only one that can tell them that theirs are old.
 func (l *Log) Salvage(damaged pebbledb.Env) error {
-	blobs, err := openBlobs(damaged, segmentBytes(l.cacheBytes))
+	blobs, err := OpenSegments(damaged, segmentBytes(l.cacheBytes))
 	if err != nil {
 		return err
 	}

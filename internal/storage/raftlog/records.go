@@ -55,7 +55,8 @@ func lockDir(env pebbledb.Env) (io.Closer, error) {
 	return lock, nil
 }
 
-func openBlobs(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
+// OpenSegments opens a store whose blobs are deleted in about the order in which they were written.
+func OpenSegments(env pebbledb.Env, segmentBytes int64) (*blob.Store, error) {
 	return blob.Open(blob.Options{FS: aheadFS{env.Gentle(), segmentBytes}, Dir: env.Dir, Logger: env.Logger, SegmentBytes: segmentBytes, Sequential: true})
 }
 
@@ -64,7 +65,7 @@ func openRecords(env pebbledb.Env, segmentBytes int64) (r *records, err error) {
 	if r.lock, err = lockDir(env); err != nil {
 		return nil, err
 	}
-	if r.blobs, err = openBlobs(env, segmentBytes); err != nil {
+	if r.blobs, err = OpenSegments(env, segmentBytes); err != nil {
 		return nil, errors.Join(err, r.lock.Close())
 	}
 	for _, id := range r.blobs.IDs() {

@@ -152,6 +152,13 @@ var plants = map[string]int{
 	"swept-attachment":   1, // a replica that restarts forgets the blobs that hold long rejections
 	"early-sweep":        2, // blobs that a commit may still name are deleted
 
+	// Holders, and the merged feed.
+	"empty-part":                    1, // a holder that lacks a bundle sends a part with no events
+	"entry-applied-in-part":         1, // a feed goes on before the slowest group's part has come
+	"bundle-acknowledged-unsynced":  1, // a holder acknowledges what it has not synced
+	"bundle-deleted-before-the-cut": 1, // it deletes a bundle that can no longer be named, though the log has named it
+	"holder-whole-at-once":          1, // a new or restarted holder counts as whole before it has fetched anything
+
 	// Rebuilds.
 	"spool-drops-events":      1, // a copy misses the events that came while it was on its way
 	"unlisted-blob-forgotten": 1, // a missing blob is never fetched if the list of them is full

@@ -1,0 +1,147 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/base/watermark"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/rpc"
+	"readgate/internal/storage/raftlog"
+)
+
+// StretchBytes is about the most that a source reads for one stretch.
+const StretchBytes = 2 << 20
+
+// Config is what a Source needs.
+type Config struct {
+	Self      cluster.Node
+	Log       *raftlog.Log
+	RPC       *rpc.Endpoint
+	Directory *cluster.Directory
+	// Committed is the index up to which Log is known to have committed.
+	Committed *watermark.Mark
+	// Voting reports whether Log keeps up, and Silent returns the nodes not to ask.
+	Voting func() bool
+	Silent func() []cluster.NodeID
+}
+
+// A Source is a node's access to the committed log. It opens the node's own feeds, and serves those of others.
+type Source struct {
+	Config
+	// ServeGroup answers a request for a group's events. The node's holder sets it, before the endpoint starts.
+	ServeGroup func(context.Context, *Request) (*Stretch, error)
+
+	subscribed sync.Map // the node's own subscriptions: *pushed by ID
+	sorted     Cache[outline]
+	unreached  atomic.Pointer[Unreached]
+}
+
+// NewSource registers the source's handlers.
+func NewSource(cfg Config) *Source {
+	p := &Source{Config: cfg}
+	rpc.OnCall(p.RPC, rpc.Feed, p.serveFeed)
+	rpc.OnCall(p.RPC, rpc.Subscribe, p.serveSubscription)
+	rpc.OnNotice(p.RPC, rpc.Push, p.onPush)
+	return p
+}
+
+func (p *Source) serveFeed(ctx context.Context, r *Request) (*Stretch, error) {
+	switch {
+	case r.Group != 0:
+		return p.ServeGroup(ctx, r)
+	case !p.Voting():
+		return nil, ErrNothingNew
+	}
+	return p.read(ctx, r, false)
+}
+
+// read returns committed entries from this node's log. For its own replicas it may leave batches unfiltered, which saves sorting them.
+func (p *Source) read(ctx context.Context, r *Request, unfiltered bool) (*Stretch, error) {
+	first := r.After + 1
+	if r.After == 0 {
+		first, _ = p.Log.FirstIndex() // which never fails
+	}
+	committed := p.Committed.Await(ctx, first, timing.FeedTimeout)
+	if committed < first {
+		return nil, ErrNothingNew
+	}
+	entries, err := p.Log.Entries(first, committed+1, StretchBytes)
+	if errors.Is(err, raft.ErrCompacted) {
+		return nil, ErrCut
+	} else if err != nil {
+		return nil, err
+	}
+	stretch := &Stretch{Entries: make([]Entry, len(entries)), More: first+uint64(len(entries)) <= committed}
+	for i, e := range entries {
+		stretch.Entries[i].Index = e.GetIndex()
+		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+			continue
+		}
+		if err := p.fillIn(&stretch.Entries[i], e.GetData(), r, unfiltered); err != nil {
+			return nil, err
+		}
+	}
+	return stretch, nil
+}
+
+// An outline is what a member can make of an entry. Its batch ends before the first bundle that is stored elsewhere.
+type outline struct {
+	batch  []byte        // unless it is
+	sorted *event.Sorted // sorted
+	rest   []Joined
+}
+
+func (p *Source) outlineOf(entry []byte, sorts bool) (o outline, err error) {
+	var rest []bundle.Ruled
+	if o.batch, rest, err = bundle.JoinCarried(entry); err == nil && sorts {
+		o.sorted, err = event.Sort(o.batch)
+		o.batch = nil
+	}
+	for i := 0; i < len(rest) && err == nil; i++ {
+		j := Joined{Ruled: &rest[i]}
+		if j.Through == j.After { // it has no events, so nobody need wait for it
+			continue
+		}
+		if j.Name == nil {
+			j, err = Join(j.Ruled, j.Carried, len(p.Directory.Map().Partitions))
+		}
+		o.rest = append(o.rest, j)
+	}
+	return o, err
+}
+
+// fillIn gives an entry what a request asks for.
+func (p *Source) fillIn(e *Entry, data []byte, r *Request, unfiltered bool) (err error) {
+	var o outline
+	if unfiltered {
+		o, err = p.outlineOf(data, false)
+	} else if o, err = p.sorted.Get(e.Index, func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
+		o.batch = o.sorted.Select(&r.Partitions)
+	}
+	if e.Batch = o.batch; err != nil || len(o.rest) == 0 {
+		return err
+	}
+	e.Parts = make([]Part, len(o.rest))
+	for i, j := range o.rest {
+		switch {
+		case j.Name == nil:
+			e.Parts[i] = j.Part(&r.Partitions)
+		case r.rulings&filterOf(j.Name.Group) != 0:
+			e.Parts[i].Bundle = *j.Ruled
+		case r.Partitions != cluster.PartitionSet{} && p.Directory.Map().Group(j.Name.Group) == nil:
+			return ErrCut // a group goes once the cut has passed its bundles, and a member keeps a little of the log before the cut
+		default:
+			e.Parts[i] = PartOf(j.Ruled, nil)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package holder
+
+import (
+	"context"
+	"slices"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/consensus/feed"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+)
+
+const errNoHolder rpc.Error = "the node does not hold that group"
+
+// serve answers a feed with a group's parts of the next entries. It stops before the first of which it lacks a bundle.
+func (h *Holder) serve(ctx context.Context, r *feed.Request) (*feed.Stretch, error) {
+	l := h.ledger.Load()
+	if l == nil || !slices.Contains(l.groups, r.Group) {
+		return nil, errNoHolder
+	}
+	stretch, err := h.rulings(ctx, l, r)
+	if err != nil {
+		return nil, err
+	}
+	bytes := 0
+	for i := range stretch.Entries {
+		e := &stretch.Entries[i]
+		var joined []feed.Joined
+		if bytes < feed.StretchBytes {
+			joined, err = h.join(l, r.Group, e)
+		}
+		switch {
+		case err != nil && i == 0:
+			return nil, err
+		case err != nil, bytes >= feed.StretchBytes:
+			return &feed.Stretch{Entries: stretch.Entries[:i], More: true}, nil
+		}
+		e.Batch, e.Parts = nil, make([]feed.Part, len(joined))
+		for k, j := range joined {
+			e.Parts[k], bytes = j.Part(&r.Partitions), bytes+j.Name.Bytes
+		}
+	}
+	return stretch, nil
+}
+
+// rulings returns the entries that a feed asks for, in a list that is the caller's. A member has those that the ledger has dropped.
+func (h *Holder) rulings(ctx context.Context, l *ledger, r *feed.Request) (*feed.Stretch, error) {
+	if l.reached.Await(ctx, r.After+1, timing.FeedTimeout) <= r.After {
+		return nil, feed.ErrNothingNew
+	}
+	if stretch := l.after(r.After); stretch != nil {
+		return stretch, nil
+	}
+	//sim:probe old rulings asked for
+	return h.Feeds.Feed().Rulings(ctx, r.After, r.Group)
+}
+
+// join returns the events of a group's bundles in an entry.
+func (h *Holder) join(l *ledger, group cluster.GroupID, e *feed.Entry) ([]feed.Joined, error) {
+	if len(e.Parts) == 0 {
+		return nil, nil
+	}
+	return l.joined[slices.Index(l.groups, group)].Get(e.Index, func() (all []feed.Joined, _ error) {
+		for _, p := range partsOf(e, group) {
+			data, found := h.store.Get(p.Bundle.Name)
+			//sim:plant empty-part insert if !found { j, _ := feed.Join(&new(feed.Part).Bundle, nil, 1); j.Ruled = &p.Bundle; all = append(all, j); continue }
+			if !found && e.Index <= l.cut.Load() {
+				return nil, feed.ErrCut
+			} else if !found {
+				l.doubt(&p.Bundle)
+				signal(h.doubted)
+				return nil, feed.ErrLacking
+			}
+			j, err := feed.Join(&p.Bundle, data, len(h.Directory.Map().Partitions))
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, j)
+		}
+		return all, nil
+	})
+}
