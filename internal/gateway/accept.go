@@ -50,17 +50,17 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	}
 
 	var unstaged []*target
-	room := maxLoggedBytes
+	left := maxLoggedBytes
 	for _, t := range c.targets {
 		if t == c.riding {
 			continue
 		} else if t.revision == nil {
-			t.revision = t.revise(author{c.CommitRequest.Session, c.born, c.Forced}, room)
+			t.revision = t.revise(c.room, author{c.CommitRequest.Session, c.born, c.Forced}, left)
 		}
 		if !t.needsBase() {
 			t.base.Withhold() // so that the log's follower can change it in place
 		}
-		if room -= len(t.revision.Data); t.unstaged() {
+		if left -= len(t.revision.Data); t.unstaged() {
 			unstaged = append(unstaged, t)
 		}
 	}
@@ -71,7 +71,8 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 		}
 	}
 
-	j := &judgement{outcome: event.Outcome{Verdict: readgate.Accepted}, events: make([]event.Event, 0, len(c.targets)+1)}
+	j := c.room.judgements.New()
+	j.outcome.Verdict, j.events = readgate.Accepted, c.room.events.Make(len(c.targets) + len(folders))[:0]
 	if c.Take != nil {
 		j.outcome.Taken = c.Writes[1].Shard
 	}
@@ -80,7 +81,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 			j.rides = true
 			continue
 		}
-		j.events = append(j.events, event.New(event.KindRevision, t.subject.id, t.revision))
+		j.events = append(j.events, c.room.event(event.KindRevision, t.subject.id, t.revision))
 		j.staged = t.appendStaged(j.staged)
 	}
 	if c.takesLine() {
@@ -118,23 +119,23 @@ type author struct {
 	forced  bool
 }
 
-// revise chooses the cheapest form for a write that puts at most room bytes in the log.
-func (t *target) revise(by author, room int) *event.Revision {
-	rev := &event.Revision{Shard: t.Shard, Session: by.session}
+// revise chooses the cheapest form for a write that puts at most so many bytes in the log.
+func (t *target) revise(r *room, by author, maxBytes int) *event.Revision {
+	rev := r.revisions.Of(event.Revision{Shard: t.Shard, Session: by.session})
 	if t.Kind == readgate.Delete {
 		return rev
 	}
 	size, base := len(t.content), &t.base
 	rev.Bytes, rev.ContentType = size, t.contentType(by.forced)
-	if size <= min(maxInlineBytes, room) {
+	if size <= min(maxInlineBytes, maxBytes) {
 		rev.Form, rev.Data, rev.Checksum = event.Inline, t.content, xxh3.Hash(t.content)
 		return rev
 	}
 	// A chain ends once its deltas would come to half the content.
-	limit := min(maxDeltaBytes, room, size/2-base.DeltaBytes)
+	limit := min(maxDeltaBytes, maxBytes, size/2-base.DeltaBytes)
 	diffable := base.Exists && !base.Withheld() && (t.changesBase() || base.Size() <= maxDiffedBytes(size))
 	if diffable && base.Depth < min(max(size/bytesPerDepth, minDepth), maxDepth) && limit > 0 {
-		if d, ok := t.diff(limit); ok {
+		if d, ok := t.diff(r, limit); ok {
 			rev.Form, rev.Data, rev.Base = event.Delta, d, base.Version
 			rev.Depth, rev.DeltaBytes = base.Depth+1, base.DeltaBytes+len(d)
 			return rev
@@ -146,11 +147,14 @@ func (t *target) revise(by author, room int) *event.Revision {
 }
 
 // diff returns the write's delta, unless that is over a size.
-func (t *target) diff(maxBytes int) (d []byte, ok bool) {
+func (t *target) diff(r *room, maxBytes int) (d []byte, ok bool) {
 	if t.delta != nil {
 		return t.delta, len(t.delta) <= maxBytes
 	}
-	return delta.Make(t.base.Content, t.content, maxBytes)
+	if d, ok = delta.Append(r.spare(), t.base.Content, t.content, maxBytes); !ok {
+		return nil, false
+	}
+	return r.keep(d), true
 }
 
 // touched returns the prefixes whose listings the writes change. It stops once they are too many.

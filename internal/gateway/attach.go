@@ -40,13 +40,13 @@ func (c *commit) attachIfLong(ctx context.Context, j *judgement) error {
 }
 
 // loggedOutcome encodes a judgement's outcome for the log.
-func (j *judgement) loggedOutcome() []byte {
+func (j *judgement) loggedOutcome(r *room) []byte {
 	if j.attached.Bytes == 0 {
-		return wire.Marshal(&j.outcome)
+		return r.marshal(&j.outcome)
 	}
 	short := j.outcome
 	short.Stale, short.Shards, short.Attached = nil, nil, &j.attached.Blob
-	return wire.Marshal(&short)
+	return r.marshal(&short)
 }
 
 // fetchAttached completes the outcome of the commit's key, if its lists are attached.

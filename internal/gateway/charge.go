@@ -130,7 +130,7 @@ func (b *bill) refusal(err error) error {
 
 // payForLog charges the session for what a placed operation has in the log that its client did not send.
 func (c *commit) payForLog(a *attempt) {
-	if op := a.op; len(op.Events) > 0 {
+	if op := &a.op; len(op.Events) > 0 {
 		decision := op.Events[len(op.Events)-1]
 		c.bill.pass.Logged(len(decision.Body) + int(a.attached.Bytes) + c.bill.folders/admission.EventWork*touchBytes)
 	}

@@ -22,6 +22,7 @@ import (
 func (g *Gateway) Commit(ctx context.Context, request CommitRequest) (readgate.Outcome, error) {
 	var round Round
 	c := g.BeginCommit(ctx, &round, request)
+	defer c.Release()
 	round.Submit(ctx, false)
 	return g.FinishCommit(ctx, c)
 }
@@ -48,6 +49,7 @@ func (g *Gateway) BeginCommit(ctx context.Context, round *Round, request CommitR
 }
 
 // FinishCommit takes whatever steps a commit has left, mostly none, and returns what Commit does.
+// Release the commit once there is no Offer or FetchTaken left to call.
 func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.Outcome, error) {
 	c := begun.commit
 	outcome, err := c.run(ctx)
@@ -63,7 +65,9 @@ func (g *Gateway) FinishCommit(ctx context.Context, begun Committing) (readgate.
 // An attempt is a judgement on its way through the sequencer.
 type attempt struct {
 	*judgement
-	op *sequencer.Op
+	op       sequencer.Op
+	evidence sequencer.Commit
+	decision event.Decision
 	// inRound is set once it has been added to a round, and submitted once it has its answer.
 	inRound, submitted bool
 	answer             submit.Answer
@@ -73,6 +77,7 @@ type attempt struct {
 type commit struct {
 	*Gateway
 	CommitRequest
+	room         *room
 	order        *order // set in place of writes
 	session, key readgate.ID
 	keyHash      readgate.ID // the client's key before it is put in an epoch, by which its copies are dated
@@ -124,8 +129,10 @@ type commit struct {
 }
 
 func (g *Gateway) newCommit(request CommitRequest, o *order) *commit {
-	c := &commit{
-		Gateway: g, CommitRequest: request, order: o,
+	r := rooms.Get().(*room)
+	c := &r.commit
+	*c = commit{
+		Gateway: g, CommitRequest: request, room: r, order: o,
 		session: readgate.SessionID(request.Session), requestID: newRequestID(), asCall: g.call(request.Call, request.Arrived),
 	}
 	c.span = arrival.Since(g.arrivals.Since(orNow(request.Arrived)))
@@ -200,14 +207,14 @@ func (c *commit) prepare(ctx context.Context) error {
 	}
 	if err == nil {
 		c.insists = c.checked && !j.rides
-		c.attempt = &attempt{judgement: j, op: c.op(j)}
+		c.attempt = c.newAttempt(j)
 	}
 	return err
 }
 
 func (c *commit) addAttempt(round *Round) {
 	c.attempt.inRound = true
-	round.add(c.Gateway, c, c.attempt.op)
+	round.add(c.Gateway, c, &c.attempt.op)
 }
 
 // take notes the sequencer's answer to the attempt.

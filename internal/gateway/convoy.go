@@ -64,12 +64,13 @@ func (c *commit) rideable() *target {
 func (c *commit) ride(ctx context.Context) {
 	t := c.riding
 	t.base.Withhold()
+	c.room.lent = true
 	r := &rider{
 		write: readgate.Write{
 			Shard: strings.Clone(t.Shard), Kind: t.Kind, ContentType: strings.Clone(t.ContentType), Content: bytes.Clone(t.Content), Add: t.Add, Doubts: t.Doubts,
 		},
 		author: author{session: strings.Clone(c.CommitRequest.Session), born: c.born},
-		op:     c.attempt.op, hungUp: c.HungUp,
+		op:     &c.attempt.op, hungUp: c.HungUp,
 		check: slices.IndexFunc(c.subjects, func(s subject) bool { return s.id == t.subject.id }),
 		done:  make(chan struct{}),
 	}
@@ -255,7 +256,7 @@ func (v *convoy) compose(ctx context.Context) {
 			v.riders = slices.Delete(v.riders, n, n+1)
 			continue
 		}
-		if t.revision = t.revise(r.author, maxLoggedBytes); t.revision.Form != event.Delta {
+		if t.revision = t.revise(new(room), r.author, maxLoggedBytes); t.revision.Form != event.Delta {
 			t.content = bytes.Clone(t.content) // the next write changes the draft
 			if staged += len(t.content); t.revision.Form == event.Inline {
 				t.revision.Data = t.content

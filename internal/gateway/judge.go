@@ -137,7 +137,7 @@ func (c *commit) judge(ctx context.Context) (*judgement, error) {
 }
 
 func (c *commit) judgeReads(ctx context.Context) (*judgement, error) {
-	c.fetches = nil
+	c.fetches = c.room.fetches.Make(len(c.targets))[:0]
 	//sim:plant partial-view-hides-stale insert if c.view.Partial && !c.Forced { return c.rejectUnproved(), nil }
 	stale, err := c.stale(ctx)
 	if err == nil && stale != nil {

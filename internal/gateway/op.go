@@ -10,11 +10,13 @@ import (
 	"readgate/internal/core/sequencer"
 )
 
-// op returns the operation that orders a judgement, if all that it rests on holds.
-func (c *commit) op(j *judgement) *sequencer.Op {
-	evidence := c.evidence(j)
-	if j.refusal != nil || j.deferred {
-		return &sequencer.Op{Commit: evidence} // it decides nothing, but must rest on the truth too
+// newAttempt makes the operation that orders a judgement, if all that it rests on holds.
+func (c *commit) newAttempt(j *judgement) *attempt {
+	a := c.room.attempts.New()
+	evidence, decision := &a.evidence, &a.decision
+	a.judgement, a.op.Commit = j, evidence
+	if c.giveEvidence(j, evidence); j.refusal != nil || j.deferred {
+		return a // it decides nothing, but must rest on the truth too
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")
@@ -22,7 +24,7 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	} else {
 		assert.That(len(j.events) == 0, "a rejected commit writes nothing")
 	}
-	decision := c.decision(j)
+	c.decide(j, decision)
 	assert.That(decision.View <= c.view.At, "a decision validates no read that its commit was not judged by")
 	evidence.Seen, evidence.Revokes = c.seen(evidence), c.Revokes
 	evidence.Retires = decision.Effect == event.Reset || decision.Effect == event.AcceptedOnly && decision.View == c.view.At && !c.view.TakenBack
@@ -30,12 +32,13 @@ func (c *commit) op(j *judgement) *sequencer.Op {
 	if j.attached.Bytes > 0 {
 		j.events = append(j.events, event.New(event.KindAttachment, c.session, &j.attached))
 	}
-	return &sequencer.Op{Commit: evidence, Events: append(j.events, event.New(event.KindDecision, c.session, &decision))}
+	a.op.Events = append(append(c.room.events.Make(len(j.events) + 1)[:0], j.events...), c.room.event(event.KindDecision, c.session, decision))
+	return a
 }
 
-// evidence returns the claims that a judgement rests on.
-func (c *commit) evidence(j *judgement) *sequencer.Commit {
-	evidence := &sequencer.Commit{
+// giveEvidence makes the claims that a judgement rests on.
+func (c *commit) giveEvidence(j *judgement, evidence *sequencer.Commit) {
+	*evidence = sequencer.Commit{
 		Began:   c.born,
 		Session: sequencer.Check{Subject: c.session, AsOf: c.view.At}, Fenced: c.span.Closed() || c.Forced,
 		Key:     sequencer.Check{Subject: c.key, AsOf: c.view.KeyAt},
@@ -44,7 +47,7 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 	}
 	// What is stale stays stale, so a rejection needs checks only to be complete.
 	if j.outcome.Verdict != readgate.StaleRead || !c.checked {
-		evidence.ReadSet, evidence.Checks = c.readSet, make([]sequencer.Check, len(c.subjects))
+		evidence.ReadSet, evidence.Checks = c.readSet, c.room.checks.Make(len(c.subjects))
 		for i := range c.subjects {
 			evidence.Checks[i] = sequencer.Check{Subject: c.subjects[i].id, AsOf: c.subjects[i].head.AsOf}
 		}
@@ -52,7 +55,6 @@ func (c *commit) evidence(j *judgement) *sequencer.Commit {
 			c.waiveChecks(evidence)
 		}
 	}
-	return evidence
 }
 
 // seen describes the counted reads, so that the sequencer can reject the commit by itself.
@@ -61,7 +63,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 	if evidence.Checks == nil || evidence.ReadSet != nil || c.span.Wide() || c.view.Partial || c.isObserved() {
 		return nil
 	}
-	seen := make([]sequencer.Seen, 0, len(c.subjects))
+	seen := c.room.seen.Make(len(c.subjects))[:0]
 	for i := range c.subjects {
 		if s := &c.subjects[i]; s.counted { // those come first
 			seen = append(seen, sequencer.Seen{Version: s.Version, Carried: s.Carried})
@@ -73,17 +75,17 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 	return seen
 }
 
-// decision marks the judgement's outcome as this request's, and says what it does to the session.
-func (c *commit) decision(j *judgement) event.Decision {
+// decide marks the judgement's outcome as this request's, and says what it does to the session.
+func (c *commit) decide(j *judgement, decision *event.Decision) {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
 	j.outcome.Strong, j.outcome.Undelivered = true, c.lacksDelivery(j.outcome.Verdict)
-	decision := event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome()}
+	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
 	if c.Echo == c.view.Offer {
 		decision.Echoed = c.Echo
 	}
 	switch {
 	case c.order != nil:
-		c.describeOrder(&decision)
+		c.describeOrder(decision)
 	case j.outcome.Verdict != readgate.Accepted:
 		decision.Effect = event.Rejected
 	case c.scope() == readgate.ScopeCommit:
@@ -106,6 +108,5 @@ func (c *commit) decision(j *judgement) event.Decision {
 			}
 		}
 	}
-	decision.Blind = c.blindEffects(j, &decision)
-	return decision
+	decision.Blind = c.blindEffects(j, decision)
 }

@@ -64,7 +64,7 @@ func (c *commit) submit(ctx context.Context) {
 	if c.err == nil && c.attempt.rides {
 		c.ride(ctx)
 	} else if c.err == nil {
-		answer, err := c.Sequencer.Submit(ctx, c.attempt.op, c.HungUp)
+		answer, err := c.Sequencer.Submit(ctx, &c.attempt.op, c.HungUp)
 		c.take(answer, err)
 	}
 }

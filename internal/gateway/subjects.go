@@ -20,16 +20,18 @@ const maxCheckedReads = 64
 // gather lists the subjects of the view and the writes. Of a large read set it lists only those
 // that need attention, as of atLeast or later, and the rest become one claim.
 func (c *commit) gather(ctx context.Context, atLeast readgate.Position) {
-	if c.targets == nil {
+	if len(c.targets) == 0 {
+		c.targets = c.room.lists.Make(len(c.Writes))
 		for i := range c.Writes {
-			c.targets = append(c.targets, &target{Write: &c.Writes[i]})
+			c.targets[i] = c.room.targets.New()
+			c.targets[i].Write = &c.Writes[i]
 		}
 	}
 	c.checked, c.readSet = false, nil
 	if len(c.view.Reads) > cmp.Or(c.MaxCheckedReads, maxCheckedReads) {
 		c.subjects = c.sift(ctx, atLeast)
 	} else {
-		c.subjects = make([]subject, 0, len(c.view.Reads)+len(c.Writes))
+		c.subjects = c.room.subjects.Make(len(c.view.Reads) + len(c.Writes))[:0]
 		for reads := range byShard(c.view.Reads) {
 			c.subjects = append(c.subjects, subjectOf(reads, reads[0].ID()))
 		}

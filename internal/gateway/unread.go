@@ -29,16 +29,20 @@ func (c *commit) unread() (shards []string) {
 // claimFetch reports whether any of some reads has sent its content.
 // Where only a gateway's sent set can tell, it notes the claim for the sequencer to check.
 func (c *commit) claimFetch(reads []session.Counted) bool {
-	settled, requestIDs := fetchesAmong(reads, c.unheard)
-	if requestIDs != nil {
+	settled, requestIDs := appendFetches(c.room.requestIDs.Make(len(reads))[:0], reads, c.unheard)
+	if len(requestIDs) > 0 {
 		c.fetches = append(c.fetches, sequencer.Fetch{RequestIDs: requestIDs})
 	}
-	return settled || requestIDs != nil
+	return settled || len(requestIDs) > 0
 }
 
 // fetchesAmong reports whether any of some reads is known to have sent its content,
 // and if not, returns the fetches that may have.
 func fetchesAmong(reads []session.Counted, except []event.RequestID) (settled bool, requestIDs []event.RequestID) {
+	return appendFetches(nil, reads, except)
+}
+
+func appendFetches(requestIDs []event.RequestID, reads []session.Counted, except []event.RequestID) (settled bool, _ []event.RequestID) {
 	for _, r := range reads {
 		switch {
 		case r.Fetched && r.RequestID == 0:

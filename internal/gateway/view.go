@@ -28,7 +28,7 @@ func (c *commit) firstLook(ctx context.Context, atLeast readgate.Position) error
 
 // lookAtLatest uses the gateway's own copy of the session if that will do, and otherwise asks a replica.
 func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) error {
-	if c.view = c.views.View(c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon()); c.view != nil {
+	if c.view = c.views.View(&c.room.view, c.session, c.key, c.givenKey() != "", c.Sequencer.SessionHorizon()); c.view != nil {
 		//sim:probe commit judged by a kept view
 		return c.adoptView(ctx)
 	}
@@ -39,7 +39,9 @@ func (c *commit) lookAtLatest(ctx context.Context, atLeast readgate.Position) er
 // look takes the session's reads and the key's outcome from a replica that has
 // applied a position.
 func (c *commit) look(ctx context.Context, atLeast readgate.Position) (err error) {
-	c.view, err = c.Gateway.view(ctx, c.viewRequest(atLeast), c.beforeWaiting)
+	request := c.viewRequest(atLeast)
+	request.Room = &c.room.view
+	c.view, err = c.Gateway.view(ctx, request, c.beforeWaiting)
 	if errors.Is(err, replica.ErrGone) || err == nil && c.span.Closed() && c.forgettable() {
 		c.view, err = c.lookAtHeldReads(ctx, atLeast)
 	}
@@ -85,6 +87,9 @@ func (g *Gateway) lasts(p timeout) bool {
 // view returns a session's reads, once it is known which of them were replaced.
 func (g *Gateway) view(ctx context.Context, request replica.ViewRequest, beforeWaiting func()) (*replica.View, error) {
 	view, err := g.Partitions.View(ctx, request)
+	if err != nil || !view.Unsettled {
+		return view, err
+	}
 	for p := g.newTimeout(); err == nil && view.Unsettled && view.Outcome == nil && g.lasts(p); {
 		beforeWaiting()
 		if err = pause(ctx); err == nil {

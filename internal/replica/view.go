@@ -60,6 +60,8 @@ type ViewRequest struct {
 	Earliest readgate.Position
 	// OrPartial asks for a partial view in place of ErrGone.
 	OrPartial bool
+	// Room, if it is not nil, is where this node's own replica makes the view.
+	Room *ViewRoom
 }
 
 // Arrival returns the earliest position at which the commit may have arrived, given the latest.
@@ -73,7 +75,9 @@ func (r *ViewRequest) Arrival(latest readgate.Position) readgate.Position {
 // View returns a session's reads and a key's outcome. It fails with ErrGone if
 // the fence is too far back.
 func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
-	return ask[View](ctx, s, rpc.View, &viewQuery{s.target(request.Session, request.AtLeast), request})
+	q := request.Room.newQuery()
+	*q = viewQuery{s.target(request.Session, request.AtLeast), request}
+	return ask[View](ctx, s, rpc.View, q)
 }
 
 // expectView loads at once what a view would otherwise wait for piece by piece.
@@ -107,7 +111,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	if m == nil {
 		return nil, route.ErrBehind
 	}
-	v, kept := new(View), false
+	v, kept := q.Room.New(), false
 	var name nameProbe
 	var key keyProbe
 	var ifPruned session.View
@@ -123,7 +127,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 		if v.Quarantined = r.inQuarantine(m) && s.Active().Position == 0; v.Quarantined {
 			state = new(session.Lost()) // only an event may change the session itself
 		}
-		v.View, kept = state.Between(q.Arrival(v.At), v.At)
+		kept = state.Fill(&v.View, q.Arrival(v.At), v.At, q.Room.Reads)
 		name, ifPruned = r.probeName(q.Session, s), s.AsPruned()
 		if held := &r.scratch.outcome; r.outcome(q.Key, held) {
 			v.Outcome, v.Decided = new(event.Outcome), held.Position

@@ -87,14 +87,20 @@ func (s *State) View(at readgate.Position) (View, bool) { return s.Between(at, a
 
 // Between is View for a commit that arrived somewhere between two positions. A read
 // counts if it did at any of them, and lets the session write only if it did at the first.
-func (s *State) Between(from, to readgate.Position) (View, bool) {
-	v := View{
+func (s *State) Between(from, to readgate.Position) (v View, ok bool) {
+	ok = s.Fill(&v, from, to, func(n int) []Counted { return make([]Counted, n) })
+	return v, ok
+}
+
+// Fill is Between in the caller's memory. It calls room with the most reads that the view may have.
+func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
+	*v = View{
 		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched,
 		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
 	}
 	if s.pruned {
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
-		return v, true
+		return true
 	}
 	offer := s.offerFor(from, to)
 	if offer != nil {
@@ -109,7 +115,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
 		}
 	}
-	v.Reads = make([]Counted, 0, s.pages.count()+len(since))
+	v.Reads = room(s.pages.count() + len(since))[:0]
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.first <= to {
@@ -119,7 +125,7 @@ func (s *State) Between(from, to readgate.Position) (View, bool) {
 		}
 	}
 	v.Reads = merge(v.Reads, since)
-	return v, from >= s.floor
+	return from >= s.floor
 }
 
 // merge adds a few reads to many that are in order. It works from the end, so each moves only once.

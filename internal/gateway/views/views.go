@@ -80,7 +80,7 @@ func (t *Table) Placed(h *event.Header, e *event.Event, link sequencer.Link) {
 
 // View returns a session's reads, if they are known as of notBefore or later. If the commit is
 // keyed, its key must also be known to be new. Otherwise it returns nil, and a replica has to be asked.
-func (t *Table) View(session, key readgate.ID, keyed bool, notBefore readgate.Position) (view *replica.View) {
+func (t *Table) View(room *replica.ViewRoom, session, key readgate.ID, keyed bool, notBefore readgate.Position) (view *replica.View) {
 	t.withCopy(session, func(c *sessionCopy) {
 		if !c.reaches(notBefore) {
 			return
@@ -89,8 +89,8 @@ func (t *Table) View(session, key readgate.ID, keyed bool, notBefore readgate.Po
 		if keyed && !c.isNew(key) {
 			return
 		}
-		if reads, ok := c.state.View(c.through); ok && !reads.Unsettled {
-			view = &replica.View{View: reads, At: c.through, KeyAt: c.through}
+		if v := room.New(); c.state.Fill(&v.View, c.through, c.through, room.Reads) && !v.Unsettled {
+			view, v.At, v.KeyAt = v, c.through, c.through
 		}
 	})
 	return view

@@ -52,7 +52,7 @@ func TestPastFromBeforeAGapIsNotUsed(t *testing.T) {
 		placeRead(table, agent, 10, 0)
 		placeRead(table, agent, 30, 20) // while the past is on its way
 		awaitFetch()
-		if view := table.View(agent, readgate.ID{}, false, 0); view != nil {
+		if view := table.View(nil, agent, readgate.ID{}, false, 0); view != nil {
 			t.Errorf("it shows %+v without the event at 20", view)
 		}
 	})
@@ -66,7 +66,7 @@ func TestKeyIsNotCalledNewUnlessAllWereListed(t *testing.T) {
 		placeRead(table, agent, 10, 0)
 		awaitFetch()
 		key := readgate.KeyID(agent, "k")
-		if table.View(agent, key, true, 0) != nil || table.View(agent, key, false, 0) == nil {
+		if table.View(nil, agent, key, true, 0) != nil || table.View(nil, agent, key, false, 0) == nil {
 			t.Error("only a commit without a key should get the view")
 		}
 	})
@@ -84,7 +84,7 @@ func TestSessionsShareAFetchAndKeepToTheBudget(t *testing.T) {
 		if kept := len(table.young) + len(table.old); r.calls != 1 || kept*usualBacklogBytes > budgetBytes {
 			t.Errorf("it fetched %d times, and keeps %d sessions", r.calls, kept)
 		}
-		if table.View(readgate.SessionID(fmt.Sprint(sessions-1)), readgate.ID{}, false, 0) == nil {
+		if table.View(nil, readgate.SessionID(fmt.Sprint(sessions-1)), readgate.ID{}, false, 0) == nil {
 			t.Error("the latest session was dropped")
 		}
 	})

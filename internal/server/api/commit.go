@@ -31,8 +31,13 @@ func (c *Caller) begin(ctx context.Context, round *gateway.Round, key string, wr
 	}), nil
 }
 
-// FinishCommit returns the position of an accepted commit. A rejection is a Problem, like a refusal.
+// FinishCommit returns the position of an accepted commit. A rejection is a Problem, like a refusal. It releases the commit.
 func (c *Caller) FinishCommit(ctx context.Context, committing gateway.Committing) (readgate.Position, *Problem) {
+	defer committing.Release()
+	return c.finish(ctx, committing)
+}
+
+func (c *Caller) finish(ctx context.Context, committing gateway.Committing) (readgate.Position, *Problem) {
 	outcome, err := c.Gateway.FinishCommit(ctx, committing)
 	if err != nil {
 		return 0, c.unanswered(err)

@@ -85,7 +85,8 @@ func (c *Caller) checkFolder(member, prefix string) *Problem {
 
 // FinishTake returns what a take has taken. The answer is a fetch, and must be delivered like one.
 func (c *Caller) FinishTake(ctx context.Context, committing gateway.Committing) (Taken, *Problem) {
-	if _, p := c.FinishCommit(ctx, committing); p != nil {
+	defer committing.Release()
+	if _, p := c.finish(ctx, committing); p != nil {
 		return Taken{}, p
 	}
 	taken := Taken{Accepted: c.Accepted(), Shard: c.Outcome.Taken}

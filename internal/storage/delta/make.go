@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"readgate"
 	"readgate/internal/net/wire"
@@ -23,21 +24,29 @@ const (
 // Make returns a delta that turns base into target, or false if it found none
 // within maxBytes. The delta shares no memory with the inputs.
 func Make(base, target []byte, maxBytes int) (d []byte, ok bool) {
+	return Append(nil, base, target, maxBytes)
+}
+
+// Append is Make, but appends the delta to buf.
+func Append(buf, base, target []byte, maxBytes int) (_ []byte, ok bool) {
 	if max(len(base), len(target)) > readgate.MaxShardBytes {
 		return nil, false
 	}
-	m := maker{spareBytes: min(maxBytes, 2*readgate.MaxShardBytes)}
+	m := maker{edits: wire.Writer(buf), spareBytes: min(maxBytes, 2*readgate.MaxShardBytes)}
 	if !m.diff(base, target) {
 		return nil, false
 	}
-	c := wire.Writer(make([]byte, 0, maxHeaderBytes+len(m.edits.Buffer())))
+	// The header is made last, which spares a rewrite the checksum. It is then moved to the front.
+	edited := len(m.edits.Buffer())
 	h := header{targetBytes: uint32(len(target)), checksum: ChecksumOf(target)}
-	h.Fields(&c)
-	c.Array(m.edits.Buffer())
-	if len(c.Buffer()) > maxBytes {
+	h.Fields(&m.edits)
+	all := m.edits.Buffer()
+	if len(all)-len(buf) > maxBytes {
 		return nil, false
 	}
-	return c.Buffer(), true
+	var front [maxHeaderBytes]byte
+	n := copy(front[:], all[edited:])
+	return slices.Insert(all[:edited], len(buf), front[:n]...), true
 }
 
 type maker struct {
