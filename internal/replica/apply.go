@@ -87,8 +87,8 @@ type routedEvent struct {
 	event.Event
 }
 
-// postponedAtOnce bounds the events that go into backlogs under one lock.
-const postponedAtOnce = 128
+// eventsAtOnce bounds the events that wait for memory together, and go into backlogs under one lock.
+const eventsAtOnce = 128
 
 func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 	// Usually all replicas need the batch, and then none has to be looked at to know that.
@@ -99,51 +99,61 @@ func (s *Store) applyBatch(at *cursor, index uint64, batch *event.Reader) {
 		if r == nil || e.Kind == event.KindSentSet || !allNeedIt && r.progress.Load().index >= index {
 			continue
 		}
-		bytes += len(e.Body)
-		at.news = append(at.news, itemOf(r, e))
-		if e.Kind.OfSession() {
-			at.forSessions = append(at.forSessions, routedEvent{r, *e})
-		}
 		// A cutoff must find the sessions' events that came before it.
-		if len(at.forSessions) == postponedAtOnce || e.Kind == event.KindPrune {
-			s.postpone(at, &batch.Header)
+		if len(at.events) == eventsAtOnce || e.Kind == event.KindPrune {
+			s.applyEvents(at, &batch.Header)
 		}
-		if e.Kind == event.KindRevision {
-			s.followBody(e)
+		s.expect(r, e)
+		at.events, bytes = append(at.events, routedEvent{r, *e}), bytes+len(e.Body)
+	}
+	s.applyEvents(at, &batch.Header)
+	s.appliedBytes.Add(int64(bytes))
+}
+
+// applyEvents applies the events that a cursor has gathered, but for the sessions', which it postpones.
+func (s *Store) applyEvents(at *cursor, h *event.Header) {
+	s.expectRevisions(at.events, (*replica).expectSlot)
+	s.expectRevisions(at.events, (*replica).expectHead)
+	for i := range at.events {
+		r, e := at.events[i].to, &at.events[i].Event
+		if e.Kind.OfSession() {
+			continue
 		}
-		if !e.Kind.OfSession() && r.lock() == nil {
-			r.apply(&batch.Header, e)
+		served := e.Kind == event.KindRevision && s.followBody(e) && s.servesFromArena()
+		if r.lock() == nil {
+			r.apply(h, e, served)
 			r.mu.Unlock()
 		}
 	}
-	s.postpone(at, &batch.Header)
-	s.noteNews(at)
-	s.appliedBytes.Add(int64(bytes))
+	s.postpone(at.events, h)
+	clear(at.events)
+	at.events = at.events[:0]
 }
 
 // maxBacklogBytes bounds a backlog, and so the time that applying it all takes.
 const maxBacklogBytes = 1 << 20
 
-// postpone puts the sessions' events that a cursor has gathered in their replicas' backlogs.
-func (s *Store) postpone(at *cursor, h *event.Header) {
-	limit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare)))
+// postpone puts the sessions' events in their replicas' backlogs, and all events in their news.
+func (s *Store) postpone(events []routedEvent, h *event.Header) {
+	limit, newsLimit := int(min(maxBacklogBytes, s.share(s.MemoryBytes/backlogShare))), s.newsLimit()
 	var full []*replica
 	s.backlogs.Lock()
-	// Nothing depends on these loads, so many of them wait for memory at once.
-	var loaded uint32
-	for i := range at.forSessions {
-		loaded += at.forSessions[i].to.backlog.expect(at.forSessions[i].Owner)
+	for i := range events {
+		e := &events[i]
+		if e.to.news.expect(); e.Kind.OfSession() {
+			e.to.backlog.expect(&e.Event)
+		}
 	}
-	for i := range at.forSessions {
-		e := &at.forSessions[i]
-		e.to.backlog.add(h, &e.Event)
-		if len(e.to.backlog.entries) > limit && !slices.Contains(full, e.to) {
+	for i := range events {
+		e := &events[i]
+		if e.to.news.add(&e.Event, newsLimit); !e.Kind.OfSession() {
+			continue
+		}
+		if e.to.backlog.add(h, &e.Event); e.to.backlog.bytes > limit && !slices.Contains(full, e.to) {
 			full = append(full, e.to)
 		}
 	}
 	s.backlogs.Unlock()
-	clear(at.forSessions)
-	at.forSessions, at.loaded = at.forSessions[:0], loaded
 	for _, r := range full {
 		_ = r.with(r.emptyBacklog) // a replica that has gone is given no more
 	}
@@ -155,11 +165,11 @@ type scratch struct {
 	codec   wire.Codec
 }
 
-// apply applies an event that is not a session's.
-func (r *replica) apply(h *event.Header, e *event.Event) {
+// apply applies an event that is not a session's. served is set for a revision whose readers will use the arena.
+func (r *replica) apply(h *event.Header, e *event.Event, served bool) {
 	switch e.Kind {
 	case event.KindRevision:
-		r.revise(h, e)
+		r.revise(h, e, served)
 	case event.KindTouch:
 		r.touch(e)
 	case event.KindAttachment:
@@ -175,7 +185,7 @@ func (r *replica) apply(h *event.Header, e *event.Event) {
 	}
 }
 
-func (r *replica) revise(h *event.Header, e *event.Event) {
+func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	r.store.lastWrites.of(e.Owner).Store(uint64(e.Position))
 	var rev outline
 	if !r.checkDecoded(rev.read(e.Body)) {
@@ -210,7 +220,12 @@ func (r *replica) revise(h *event.Header, e *event.Event) {
 	}
 	now.only = now.version == 0
 	now.version, now.bytes = e.Position, now.bytes+int64(len(e.Body))
-	r.addRevision(e.Owner, &now.chain, e.Position, now.extend(e.Position, h.WallMillis, e.Body))
+	var room [2 << 10]byte
+	encoded := append(binary.AppendUvarint(room[:0], uint64(h.WallMillis)), e.Body...) // a Revision
+	now.extend(e.Position)
+	if r.addRevision(e.Owner, &now.chain, e.Position, encoded); now.sought || !served {
+		now.adopt(e.Position, encoded)
+	}
 	r.linkBytes += now.linkBytes()
 	r.changeHead(e.Owner, now)
 

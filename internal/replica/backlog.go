@@ -3,9 +3,11 @@ package replica
 import (
 	"encoding/binary"
 	"math"
+	"sync"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 )
@@ -22,10 +24,23 @@ import (
 // backlogs, and is taken once for a batch. An entry never changes until the backlog is
 // emptied, which needs the replica's mutex too, so holding either is enough to read one.
 type backlog struct {
-	// entries has the events one after the other, each an entry and then its body.
-	entries []byte
+	free    []byte // the rest of the last block
 	buckets *[backlogBuckets]bucket
+	end     uint32 // the offset of free
+	bytes   int    // of the events
+	entries entries
 }
+
+// entries are blocks of events, each an entry and then its body. All replicas share a pool of blocks, so a
+// backlog is never copied, and takes the memory that another has just given up. An event that is larger has a block of its own.
+type entries [][]byte
+
+const blockBytes = 16 << 10
+
+var blocks = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+
+// from returns the rest of a block from an offset.
+func (es entries) from(offset uint32) []byte { return es[offset/blockBytes][offset%blockBytes:] }
 
 // backlogBuckets is about as many as the sessions that a busy partition sees between checkpoints.
 const backlogBuckets = 1024
@@ -72,9 +87,10 @@ func (d *deferred) header() event.Header {
 
 // add appends an event. The caller holds Store.backlogs.
 func (b *backlog) add(h *event.Header, e *event.Event) {
-	k, at := &b.buckets[bucketOf(e.Owner)], len(b.entries)
-	b.entries = append(append(b.entries, make([]byte, entryBytes)...), e.Body...)
-	entry, order := (*[entryBytes]byte)(b.entries[at:]), binary.LittleEndian
+	k := &b.buckets[bucketOf(e.Owner)]
+	room, at := b.take(entryBytes + len(e.Body))
+	copy(room[entryBytes:], e.Body)
+	entry, order := (*[entryBytes]byte)(room), binary.LittleEndian
 	*(*readgate.ID)(entry[ownerAt:]) = e.Owner
 	order.PutUint64(entry[positionAt:], uint64(e.Position))
 	order.PutUint64(entry[versionAt:], uint64(e.Version))
@@ -83,29 +99,42 @@ func (b *backlog) add(h *event.Header, e *event.Event) {
 	order.PutUint32(entry[beforeAt:], k.newest)
 	order.PutUint32(entry[bodyBytesAt:], uint32(len(e.Body)))
 	order.PutUint32(entry[maxReadsAt:], uint32(min(h.MaxReads, math.MaxInt32)))
-	entry[kindAt] = byte(e.Kind)
+	entry[kindAt], entry[restoredAt] = byte(e.Kind), 0
 	if h.Restored {
 		entry[restoredAt] = 1
 	}
-	k.newest = uint32(at) + 1
+	k.newest = at + 1
 	if e.Kind == event.KindDecision || e.Kind == event.KindBroken {
 		k.decided |= decidedBits(e.Owner)
 	}
 }
 
-// expect loads what add will touch for a session. The caller holds Store.backlogs.
-func (b *backlog) expect(session readgate.ID) (loaded uint32) {
-	const usualBodyBytes = 48
-	if room := b.entries[len(b.entries):cap(b.entries)]; len(room) > entryBytes+usualBodyBytes {
-		loaded = uint32(room[0]) + uint32(room[entryBytes]) + uint32(room[entryBytes+usualBodyBytes])
+// take returns the room for an event, and its offset.
+func (b *backlog) take(bytes int) (room []byte, offset uint32) {
+	if bytes > len(b.free) {
+		if bytes > blockBytes {
+			b.free = make([]byte, bytes)
+		} else {
+			b.free = blocks.Get().(*[blockBytes]byte)[:]
+		}
+		b.end, b.entries = uint32(len(b.entries)*blockBytes), append(b.entries, b.free)
 	}
-	return loaded + b.buckets[bucketOf(session)].newest
+	room, offset = b.free[:bytes], b.end
+	b.free, b.end, b.bytes = b.free[bytes:], b.end+uint32(bytes), b.bytes+bytes
+	return room, offset
+}
+
+// expect prefetches what add will touch for an event. The caller holds Store.backlogs.
+func (b *backlog) expect(e *event.Event) {
+	prefetch.Object(&b.buckets[bucketOf(e.Owner)])
+	prefetch.Room(b.free[:0:min(len(b.free), entryBytes+len(e.Body))])
 }
 
 // chainOf appends the events of a chain, newest first. Their bodies point into entries.
-func chainOf(events []deferred, entries []byte, newest uint32) []deferred {
+func chainOf(events []deferred, entries entries, newest uint32) []deferred {
 	for order := binary.LittleEndian; newest != 0; {
-		entry, body := (*[entryBytes]byte)(entries[newest-1:]), entries[newest-1+entryBytes:]
+		rest := entries.from(newest - 1)
+		entry, body := (*[entryBytes]byte)(rest), rest[entryBytes:]
 		events = append(events, deferred{
 			Event: event.Event{
 				Kind: event.Kind(entry[kindAt]), Owner: readgate.ID(entry[ownerAt:]), Body: body[:order.Uint32(entry[bodyBytesAt:])],
@@ -121,7 +150,7 @@ func chainOf(events []deferred, entries []byte, newest uint32) []deferred {
 
 // takeBuckets moves some buckets out of the backlog, and returns the entries that they refer to.
 // The caller holds the replica's mutex, and applies their events before it lets go.
-func (r *replica) takeBuckets(first int, into []bucket) (entries []byte) {
+func (r *replica) takeBuckets(first int, into []bucket) entries {
 	r.store.backlogs.Lock()
 	defer r.store.backlogs.Unlock()
 	taken := r.backlog.buckets[first:][:len(into)]
@@ -137,15 +166,18 @@ func (r *replica) mayHaveDecision(session readgate.ID) bool {
 	return r.backlog.buckets[bucketOf(session)].decided&decidedBits(session) == decidedBits(session)
 }
 
-// emptyBacklog applies the backlog and starts it afresh. It keeps the memory unless little of it was used.
+// emptyBacklog applies the backlog and starts it afresh.
 // The caller holds the replica's mutex, and either Store.applying or a replica that is not live yet.
 func (r *replica) emptyBacklog() {
 	r.catchUpAll()
 	r.store.backlogs.Lock()
 	defer r.store.backlogs.Unlock()
 	b := &r.backlog
-	if 4*len(b.entries) < cap(b.entries) {
-		b.entries = nil
+	for _, block := range b.entries {
+		if len(block) == blockBytes {
+			blocks.Put((*[blockBytes]byte)(block))
+		}
 	}
-	b.entries = b.entries[:0]
+	clear(b.entries)
+	b.free, b.end, b.bytes, b.entries = nil, 0, 0, b.entries[:0]
 }

@@ -27,25 +27,30 @@ func Describe(version, asOf readgate.Position, rev *event.Revision) arena.Body {
 	}
 }
 
-// followBody applies a revision to the arena.
-func (s *Store) followBody(e *event.Event) {
-	s.Bodies.Expect(e.Owner)
+// servesFromArena reports whether hardly anyone will need the deltas of a version that is in the arena.
+// That is so if the arena has room for all shards, and every node has its own replica of each.
+func (s *Store) servesFromArena() bool {
+	m := s.Directory.Map()
+	return m != nil && len(m.Nodes) <= m.Settings.Replicas && s.Bodies.Bytes() < s.Bodies.LimitBytes()/16*15
+}
+
+// followBody applies a revision to the arena, and reports whether that now has it.
+func (s *Store) followBody(e *event.Event) (kept bool) {
 	var rev outline
 	if rev.read(e.Body) != nil {
-		return // the replica reports it
+		return false // the replica reports it
 	}
 	next := Describe(e.Position, e.Position, &event.Revision{
 		Form: rev.form, ContentType: s.Bodies.Intern(rev.contentType), Depth: rev.depth, DeltaBytes: rev.deltaBytes,
 	})
 	if rev.form == event.Delta {
-		s.Bodies.Advance(e.Owner, rev.base, rev.data, next)
-		return
+		return s.Bodies.Advance(e.Owner, rev.base, rev.data, next)
 	}
 	if rev.form == event.Inline {
 		next.Content = rev.data
-		s.Bodies.Put(e.Owner, next, s.urgency(e.Owner))
+		kept = s.Bodies.Put(e.Owner, next, s.urgency(e.Owner))
 	} else if o, ok := s.unnamed.take(rev.blob); ok {
-		if o.checksum == rev.checksum {
+		if kept = o.checksum == rev.checksum; kept {
 			next.Content = o.Content
 			o.Document, o.AsOf = next.Document, next.AsOf
 			s.Bodies.Keep(e.Owner, &o.Body)
@@ -53,6 +58,7 @@ func (s *Store) followBody(e *event.Event) {
 		o.Release()
 	}
 	s.Bodies.Drop(e.Owner, e.Position) // an earlier chain is of no use, and a deleted shard should take no room
+	return kept
 }
 
 func (s *Store) urgency(shard readgate.ID) arena.Urgency { return arena.Urgency(s.Bodies.InUse(shard)) }

@@ -51,10 +51,12 @@ func (r *replica) catchUpGently() {
 }
 
 // warm brings memory into the processor's cache. Reading it in order is many times quicker than following chains through it.
-func warm(memory []byte) (loaded byte) {
+func warm(blocks entries) (loaded byte) {
 	const lineBytes = 64
-	for i := 0; i < len(memory); i += lineBytes {
-		loaded += memory[i]
+	for _, block := range blocks {
+		for i := 0; i < len(block); i += lineBytes {
+			loaded += block[i]
+		}
 	}
 	return loaded
 }
@@ -67,7 +69,7 @@ func (r *replica) catchUpFrom(first int) {
 
 // applyBuckets applies events that have been taken from the backlog, one session's at a time.
 // Unless asked is nil, the caller is about to use that session.
-func (r *replica) applyBuckets(entries []byte, buckets []bucket, asked *readgate.ID) {
+func (r *replica) applyBuckets(entries entries, buckets []bucket, asked *readgate.ID) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	byOwner := func(a, b deferred) int { return bytes.Compare(a.Owner[:], b.Owner[:]) }

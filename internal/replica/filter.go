@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/pebbledb"
 )
@@ -28,9 +29,9 @@ func (b bitmap) bits(id readgate.ID) (word *uint64, mask uint64) {
 	return &b[binary.LittleEndian.Uint64(id[8:])%uint64(len(b))], mask
 }
 
-func (b bitmap) word(id readgate.ID) uint64 {
+func (b bitmap) expect(id readgate.ID) {
 	word, _ := b.bits(id)
-	return *word
+	prefetch.Object(word)
 }
 
 func (b bitmap) set(id readgate.ID) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 )
 
 // An index maps IDs to values. Its zero value is empty.
@@ -41,12 +42,22 @@ func (x *index[V]) find(id readgate.ID) uint64 {
 	}
 }
 
-// home returns the slot at which a search for id begins.
-func (x *index[V]) home(id readgate.ID) uint64 {
+// home returns the slot at which a search for id begins, or nil.
+func (x *index[V]) home(id readgate.ID) *uint64 {
 	if len(x.slots) == 0 {
-		return 0
+		return nil
 	}
-	return x.slots[hashOf(id)&uint64(len(x.slots)-1)]
+	return &x.slots[hashOf(id)&uint64(len(x.slots)-1)]
+}
+
+// expectSlot prefetches what a search for id needs first.
+func (x *index[V]) expectSlot(id readgate.ID) { prefetch.Object(x.home(id)) }
+
+// expectItem prefetches what it most likely needs next.
+func (x *index[V]) expectItem(id readgate.ID) {
+	if slot := x.home(id); slot != nil && *slot != 0 {
+		prefetch.Object(&x.items[uint32(*slot)-1])
+	}
 }
 
 // get returns the value of an ID, or nil. The pointer is good until the next put or keep.

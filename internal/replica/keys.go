@@ -119,6 +119,8 @@ type head struct {
 	only     bool // the shard has had no earlier version; formats 4 and 5 do not say
 	// These are not stored. A dirty head is in replica.dirtyHeads, and an evicted one is about to leave memory.
 	dirty, evicted bool
+	// sought is set once someone has needed a revision. Later ones are then cached even if the arena has their content.
+	sought bool
 	chain
 }
 
@@ -145,7 +147,7 @@ type chain struct {
 	// recordBytes is the chain's part of checkpoint.revisionBytes.
 	recordBytes int64
 	links       []link
-	// cached holds the revisions that were applied while the chain was in memory,
+	// cached holds the revisions that are likely to be needed,
 	// one after the other. It is not stored: it spares a read the database. As one
 	// slice it is also one object for the garbage collector to mark.
 	cached []byte
@@ -156,13 +158,13 @@ type link struct {
 	from, to int32 // in cached; equal if it is not there
 }
 
-// extend adds an encoded event.Revision to the chain, and returns it as an encoded Revision.
-func (ch *chain) extend(version readgate.Position, wallMillis int64, revision []byte) []byte {
-	from, c := len(ch.cached), wire.Writer(slices.Grow(ch.cached, binary.MaxVarintLen64+len(revision)))
-	wire.Int(&c, &wallMillis)
-	ch.cached = append(c.Buffer(), revision...)
-	ch.links = append(ch.links, link{version, int32(from), int32(len(ch.cached))})
-	return ch.cached[from:]
+// extend adds a version to the chain.
+func (ch *chain) extend(version readgate.Position) {
+	const usualLinks = 4
+	if len(ch.links) == 1 {
+		ch.links = slices.Grow(ch.links, usualLinks-1)
+	}
+	ch.links = append(ch.links, link{version: version})
 }
 
 // start returns the chain's first version.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 )
 
 // lineageWrites is how many writes of a partition its lineage has.
@@ -33,6 +34,13 @@ func (l *lineage) add(d descent) {
 		return
 	}
 	l.writes[l.oldest], l.oldest = d, (l.oldest+1)%lineageWrites
+}
+
+// expect prefetches what add will touch.
+func (l *lineage) expect() {
+	if len(l.writes) == lineageWrites {
+		prefetch.Object(&l.writes[l.oldest])
+	}
 }
 
 // find returns nil if the lineage does not have the write.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/event"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -72,36 +73,31 @@ const (
 	minItems, maxItems   = 16, 2048
 )
 
-// A routedItem is an item and the replica that it is for.
-type routedItem struct {
-	to *replica
-	Item
+func (s *Store) newsLimit() int {
+	return int(min(max(s.share(s.MemoryBytes/newsShare)/itemBytes, minItems), maxItems))
 }
 
-func itemOf(r *replica, e *event.Event) routedItem {
+func topicOfEvent(e *event.Event) Topic {
 	//sim:plant silent-cutoff false
 	if e.Kind == event.KindPrune {
-		return routedItem{r, Item{e.Position, Pruning}}
+		return Pruning
 	}
-	return routedItem{r, Item{e.Position, TopicOf(e.Owner)}}
+	return TopicOf(e.Owner)
 }
 
-// noteNews adds what a cursor has gathered to its replicas' news. Their positions must not have reached those events yet.
-func (s *Store) noteNews(at *cursor) {
-	limit := int(min(max(s.share(s.MemoryBytes/newsShare)/itemBytes, minItems), maxItems))
-	s.backlogs.Lock()
-	for _, item := range at.news {
-		n := &item.to.news
-		if half := len(n.items) / 2; len(n.items) >= limit {
-			//sim:plant forgotten-news skip
-			n.since = n.items[half-1].Position
-			n.items = n.items[:copy(n.items, n.items[half:])]
-		}
-		n.items = append(n.items, item.Item)
+// expect prefetches what add will touch.
+func (n *news) expect() {
+	prefetch.Room(n.items[len(n.items):len(n.items):min(len(n.items)+1, cap(n.items))])
+}
+
+// add adds an event, which the replica's position must not have reached yet.
+func (n *news) add(e *event.Event, limit int) {
+	if half := len(n.items) / 2; len(n.items) >= limit {
+		//sim:plant forgotten-news skip
+		n.since = n.items[half-1].Position
+		n.items = n.items[:copy(n.items, n.items[half:])]
 	}
-	s.backlogs.Unlock()
-	clear(at.news)
-	at.news = at.news[:0]
+	n.items = append(n.items, Item{e.Position, topicOfEvent(e)})
 }
 
 // bulletin fills in one that has its Partition and Since.

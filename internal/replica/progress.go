@@ -45,10 +45,8 @@ type cursor struct {
 	// progresses has each of the replicas' once, the earliest first.
 	progresses []*progress
 
-	// These are for Store.apply.
-	forSessions []routedEvent
-	news        []routedItem
-	loaded      uint32
+	// events are those that Store.apply has yet to apply.
+	events []routedEvent
 }
 
 // point makes it the cursor of a set, and has the replicas that have come into step share their progress.

@@ -69,9 +69,9 @@ func (s *loneStore) happen(h *event.Header, e event.Event) {
 	e.Position = h.Position
 	r := s.replica()
 	if e.Kind.OfSession() {
-		s.postpone(&cursor{forSessions: []routedEvent{{r, e}}}, h)
+		s.postpone([]routedEvent{{r, e}}, h)
 	} else {
-		s.must(r.with(func() { r.apply(h, &e) }))
+		s.must(r.with(func() { r.apply(h, &e, false) }))
 	}
 	r.progress.Load().reach(h.Stamp)
 }

@@ -63,11 +63,10 @@ type replica struct {
 	unsavedObserved *observe.Counter // nil unless it has changed since the last checkpoint
 
 	// The mutex does not guard the rest.
-	backlog       backlog
+	inbox
 	tombstones    *tombstone.Set
 	migration     migration // it changes only at a start
 	hadTombstones bool      // the set was on disk; see migrate.go
-	news          news
 	// saved is the log index of a checkpoint that is known to be on disk.
 	saved atomic.Uint64
 	// tenure is nil until the node has seen a map that gives it the partition, in this incarnation.
@@ -91,6 +90,12 @@ type replica struct {
 	warmed bool
 	// readers counts those that are using the database without mu.
 	readers sync.WaitGroup
+}
+
+// An inbox is what every event touches. Store.backlogs guards it.
+type inbox struct {
+	news    news
+	backlog backlog
 }
 
 // loadReplica returns the partition as the database has it, or nil if it has none.

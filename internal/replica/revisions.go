@@ -77,9 +77,18 @@ func (r *replica) storedRevision(shard readgate.ID, version readgate.Position) (
 			encoded = paged.Page(encoded).At(shard, version)
 		}
 	}
-	if err == nil && encoded == nil {
-		err = r.with(func() { encoded = r.encodedRevision(shard, r.head(shard), version) })
+	if err != nil {
+		return nil, err
 	}
+	err = r.with(func() {
+		h := r.head(shard)
+		if encoded == nil {
+			encoded = r.encodedRevision(shard, h, version)
+		}
+		if int64(r.headBytes()) < r.store.share(r.store.headBudget()) {
+			r.adopt(h, version, encoded)
+		}
+	})
 	return encoded, err
 }
 

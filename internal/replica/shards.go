@@ -101,7 +101,7 @@ func (q *headQuery) answer(r *replica) (*Head, error) {
 		}
 		var rev Revision
 		current := r.head(q.subject)
-		if h.Version = current.version; h.Version != 0 {
+		if h.Version, current.sought = current.version, true; h.Version != 0 {
 			r.revision(q.subject, current, h.Version, &rev)
 		}
 		h.AsOf, h.By = r.asOf(h.Version), rev.Session
@@ -250,7 +250,7 @@ func (q *contentQuery) answer(r *replica) (*Content, error) {
 		if t.Version, t.AsOf = q.Want, q.Want; q.Want == 0 || q.Want == h.version {
 			t.Version, t.AsOf = h.version, r.asOf(h.version)
 		}
-		version = t.Version
+		version, h.sought = t.Version, true
 		walk(func() []byte { return h.revision(version) })
 	})
 	if err == nil && !found && q.Room != nil {

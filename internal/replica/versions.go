@@ -86,8 +86,8 @@ func (s *Store) versionsHere(ctx context.Context, q *versionsQuery) versions {
 // versions sets answer[i] to the version of shards[i], for some indexes.
 func (r *replica) versions(shards []readgate.ID, indexes []int32, answer versions) {
 	err := r.with(func() {
-		for _, i := range indexes { // these loads wait for memory side by side, and the next find it at hand
-			answer[i] = readgate.Position(r.heads.home(shards[i]))
+		for _, i := range indexes {
+			r.heads.expectSlot(shards[i])
 		}
 		for _, i := range indexes {
 			answer[i] = r.head(shards[i]).version

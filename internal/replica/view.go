@@ -80,11 +80,6 @@ func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
 	return ask[View](ctx, s, rpc.View, q)
 }
 
-// expectView loads at once what a view would otherwise wait for piece by piece.
-func (r *replica) expectView(session, key readgate.ID) byte {
-	return byte(r.stored.word(session) + r.stored.word(key) + r.sessions.home(session))
-}
-
 type viewQuery struct {
 	target
 	ViewRequest
@@ -116,7 +111,8 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	var key keyProbe
 	var ifPruned session.View
 	err := r.with(func() {
-		r.loaded = r.expectView(q.Session, q.Key)
+		r.expectSession(q.Session)
+		r.stored.expect(q.Key)
 		v.KeyAt, v.Cutoff = r.position(), r.cutoff.Position
 		if v.At = v.KeyAt; q.Fenced {
 			v.At = q.At

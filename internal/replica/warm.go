@@ -29,9 +29,7 @@ func (s *Store) warm(r *replica) {
 		more = false
 		_ = r.with(func() { // if it has gone, so has the need
 			if h := r.heads.get(shard); h != nil {
-				r.linkBytes -= h.linkBytes()
-				h.adopt(version, encoded)
-				r.linkBytes += h.linkBytes()
+				r.adopt(h, version, encoded)
 			}
 			more = r.headBytes() < room
 		})
@@ -53,6 +51,12 @@ func (s *Store) warm(r *replica) {
 	if err != nil {
 		s.Env.Fatal(err)
 	}
+}
+
+func (r *replica) adopt(h *head, version readgate.Position, encoded []byte) {
+	r.linkBytes -= h.linkBytes()
+	h.adopt(version, encoded)
+	r.linkBytes += h.linkBytes()
 }
 
 // adopt caches a revision, if the chain has that version and lacks it.

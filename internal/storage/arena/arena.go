@@ -222,14 +222,14 @@ func (a *Arena) Drop(shard readgate.ID, before readgate.Position) {
 	}
 }
 
-// Advance applies a delta, if the arena has the version that it was made from. next describes the result.
-func (a *Arena) Advance(shard readgate.ID, base readgate.Position, d []byte, next Body) {
+// Advance applies a delta, if the arena has the version that it was made from, and reports whether it did. next describes the result.
+func (a *Arena) Advance(shard readgate.ID, base readgate.Position, d []byte, next Body) (applied bool) {
 	patch, err := delta.Parse(d)
 	next.Checksum = patch.Checksum
 	line, slot, c := a.lock(shard)
 	if slot == nil || c.version != base || err != nil {
 		line.Unlock()
-		return
+		return false
 	}
 	//sim:plant patched-under-a-reader true 1
 	if undisturbed := c.holders.Load() == listed || patch.Appends(int(c.size)); undisturbed && c.suits(next.ContentType, patch.Size) {
@@ -240,18 +240,19 @@ func (a *Arena) Advance(shard readgate.ID, base readgate.Position, d []byte, nex
 		if line.Unlock(); unused {
 			a.free(c)
 		}
-		return
+		return err == nil
 	}
 	//sim:probe body advanced in a copy
 	old := a.read(c)
 	line.Unlock()
 	defer old.Release()
 	if a.Allot(&next, patch.Size, Displaces) {
-		if delta.Apply(next.Content, old.Content, d) == nil {
+		if applied = delta.Apply(next.Content, old.Content, d) == nil; applied {
 			a.Keep(shard, &next)
 		}
 		next.Release()
 	}
+	return applied
 }
 
 func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }

@@ -47,6 +47,21 @@ func (a *Arena) Expect(shard readgate.ID) {
 	prefetch.Object(&a.table.lines[number])
 }
 
+// ExpectChunk starts to load what the lookup will need next. It waits for what Expect loads, so call it a while after that.
+func (a *Arena) ExpectChunk(shard readgate.ID) {
+	number, tag := a.table.home(shard)
+	l := &a.table.lines[number]
+	if !l.TryLock() {
+		return
+	}
+	defer l.Unlock()
+	for _, s := range &l.slots {
+		if s.tag() == tag {
+			prefetch.Room(a.memory[int(s.place())*granule:][:0:minHeadBytes])
+		}
+	}
+}
+
 // lock locks a shard's line, and returns its slot and chunk if it has any.
 func (a *Arena) lock(shard readgate.ID) (*line, *slot, *chunk) {
 	number, tag := a.table.home(shard)
