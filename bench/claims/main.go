@@ -98,7 +98,7 @@ func (o *options) runAll(ctx context.Context) error {
 		o.authority = filepath.Join(o.dir, fmt.Sprint("claims-", os.Getpid(), ".pem"))
 		defer func() { _ = os.Remove(o.authority) }()
 	}
-	authority, err := credentials.NewAuthority(clusterID)
+	authority, err := credentials.NewAuthority(clusterID, 0)
 	if err = errors.Join(err, os.WriteFile(o.authority, authority, 0o600)); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -125,7 +126,7 @@ func (o *options) openNode(ctx context.Context, self cluster.Node, genesis *clus
 	log.Append(nil, nil, nil, func() { close(stored) })
 	<-stored
 
-	network := &meteredNetwork{TCP: transport.NewTCP(listener, transport.Config{ClusterID: clusterID, Address: self.Address, TLS: identity.TLS})}
+	network := &meteredNetwork{TCP: transport.NewTCP(listener, transport.Config{ClusterID: clusterID, Address: self.Address, TLS: func() *tls.Config { return identity.TLS }})}
 	n := &node{endpoint: rpc.New(self.Address, network), directory: cluster.NewDirectory(time.Now)}
 	self.MemberID = 0
 	n.peer = consensus.NewPeer(consensus.Config{

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 
@@ -18,18 +19,37 @@ func clientFlags(cmd *cobra.Command) func() (*admin.Client, error) {
 	f := cmd.PersistentFlags()
 	url := f.String("url", "", "any node's URL (default $READGATE_URL, or "+defaultURL+")")
 	token := f.String("token", "", "the token to send (default $READGATE_TOKEN, which other users cannot see)")
+	tokenFile := f.String("token-file", "", "a `file` with the token to send (default $READGATE_TOKEN_FILE)")
 	caFile := f.String("ca", "", "the PEM file of the authority that signed the node's certificate (default $READGATE_CA)")
 	return func() (*admin.Client, error) {
-		for _, name := range []string{"url", "token"} {
+		for _, name := range []string{"url", "token", "token-file"} {
 			// That is what an unset variable gives, and the default may be another cluster or a wider right.
 			if given := f.Lookup(name); given.Changed && given.Value.String() == "" {
 				return nil, fmt.Errorf("--%s is empty; leave it out for the default", name)
 			}
 		}
+		secret, err := chooseToken(*token, *tokenFile)
+		if err != nil {
+			return nil, err
+		}
 		return admin.New(
 			cmp.Or(*url, os.Getenv("READGATE_URL"), defaultURL),
-			cmp.Or(*token, os.Getenv("READGATE_TOKEN")),
+			secret,
 			cmp.Or(*caFile, os.Getenv("READGATE_CA")),
 		)
 	}
+}
+
+// chooseToken takes the token from the flags, or else from the environment, where the token beats the file.
+func chooseToken(token, file string) (string, error) {
+	switch {
+	case token != "" && file != "":
+		return "", errors.New("give --token or --token-file, and not both")
+	case token == "" && file == "":
+		token, file = os.Getenv("READGATE_TOKEN"), os.Getenv("READGATE_TOKEN_FILE")
+	}
+	if token != "" || file == "" {
+		return token, nil
+	}
+	return readAdminToken(file)
 }

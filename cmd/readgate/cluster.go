@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"readgate/internal/base/textfile"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
 	"readgate/internal/cli/local"
@@ -19,6 +18,7 @@ import (
 func clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "cluster", Short: "Found, grow, shrink, inspect and set a cluster that spans hosts"}
 	cmd.AddCommand(clusterInitCommand(), clusterJoinCommand(), clusterFoundCommand(), clusterRemoveCommand(), clusterVouchCommand(), clusterStatusCommand(), clusterSetCommand())
+	cmd.AddCommand(clusterSecretCommand(), clusterRotateCommand())
 	return cmd
 }
 
@@ -90,7 +90,7 @@ the node runs in another container, give the command with readgate cluster found
 				return err
 			}
 			clusterID := credentials.NewClusterID()
-			secret, err := enroll.NewSecret(clusterID, e.address)
+			secret, err := enroll.NewSecret(clusterID, 0, e.address)
 			if err != nil {
 				return err
 			}
@@ -153,13 +153,9 @@ If node 0 may be down, name other nodes with --seeds.`,
 				return err
 			}
 			e.nodeFlags.AddFlagSet(rules.FlagSet) // the node checks them against the cluster's
-			text, err := textfile.Read(string(secretFile))
+			secret, err := enroll.ReadSecret(string(secretFile))
 			if err != nil {
 				return err
-			}
-			secret, err := enroll.ParseSecret(text)
-			if err != nil {
-				return fmt.Errorf("%s: %w", secretFile, err)
 			}
 			home, err := e.newHome()
 			if err != nil {

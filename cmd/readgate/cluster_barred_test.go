@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -80,7 +81,7 @@ func expectKeyRefused(t *testing.T, keyFile, address, reason string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	var k knocker
-	peer := transport.NewTCP(listener, transport.Config{ClusterID: identity.ClusterID, Address: listener.Addr().String(), TLS: identity.TLS})
+	peer := transport.NewTCP(listener, transport.Config{ClusterID: identity.ClusterID, Address: listener.Addr().String(), TLS: func() *tls.Config { return identity.TLS }})
 	peer.SetGuard(&k)
 	peer.Listen(&k)
 	defer peer.Close()

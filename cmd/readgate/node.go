@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -22,10 +21,10 @@ import (
 
 	"readgate/internal/base/cores"
 	"readgate/internal/base/memory"
-	"readgate/internal/base/textfile"
 	"readgate/internal/base/wait"
 	"readgate/internal/cli/credentials"
 	"readgate/internal/cli/enroll"
+	"readgate/internal/cli/rotate"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway/admission"
@@ -48,13 +47,14 @@ type nodeOptions struct {
 	place
 	*tuning
 	dir, identityFile, seedsFile pathValue
-	noteFilePath                 pathValue
+	noteFilePath, secretFile     pathValue
 	id                           uint16
 	host                         cluster.HostID
 	clusterID                    string
 	insecurePeers                bool
 	certificateExpiry            func() time.Time // nil unless agents are served over TLS
-	peerTLS                      *tls.Config
+	keys                         *enroll.Keyring  // nil without an identity
+	ordinal                      *enroll.Ordinal  // nil without --secret
 	rules                        cluster.Choices
 	replaceRules                 bool
 	formerAddresses              []string
@@ -84,15 +84,17 @@ readgate cluster set changes them.`,
 			}
 			outliveReaders()
 			logger, flush := o.logger(cmd.ErrOrStderr())
-			defer flush()
-			return o.run(cmd.Context(), logger.With("node", o.id))
+			err = o.run(cmd.Context(), logger.With("node", o.id))
+			flush()
+			return o.startOverIfRemoved(err)
 		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.Var(&o.dir, "dir", "`directory` for the node's data")
 	f.Var(&o.identityFile, "identity", "PEM `file` that names the node and its cluster, and secures traffic between nodes")
-	f.Uint16Var(&o.id, "id", 0, "the node's `number`, if there is no --identity")
+	f.Var(&o.secretFile, "secret", "the cluster.secret `file`, from which the node makes its --identity and --admin-token-file if they are missing or older")
+	f.Uint16Var(&o.id, "id", 0, "the node's `number`, with --secret or if there is no --identity")
 	f.StringVar(&o.clusterID, "cluster-id", "", "the cluster's `ID`, if there is no --identity")
 	f.BoolVar(&o.insecurePeers, "insecure-peers", false, "allow traffic between nodes off loopback with no authentication or encryption")
 	o.addFlags(f)
@@ -107,7 +109,6 @@ readgate cluster set changes them.`,
 	f.StringSliceVar(&o.formerAddresses, formerAddressesFlag, nil, "`addresses` that the cluster has left, and that are never called")
 	f.Lookup(formerAddressesFlag).Hidden = true
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
-	cmd.MarkFlagsMutuallyExclusive("identity", "id")
 	cmd.MarkFlagsMutuallyExclusive("identity", "cluster-id")
 	return configurable(cmd)
 }
@@ -117,22 +118,8 @@ func outliveReaders() { signal.Ignore(syscall.SIGPIPE) }
 
 // resolve works out who the node is, where it is, and how much memory it has.
 func (o *nodeOptions) resolve(hasID bool) error {
-	if o.identityFile != "" {
-		pem, err := textfile.Read(string(o.identityFile))
-		if err != nil {
-			return err
-		}
-		identity, err := credentials.ParseIdentity(pem)
-		if err != nil {
-			return fmt.Errorf("%s: %w", o.identityFile, err)
-		}
-		o.id, o.clusterID, o.peerTLS = uint16(identity.Node), identity.ClusterID, identity.TLS
-		o.host = identity.Host
-	} else if !hasID || o.clusterID == "" {
-		return errors.New("give --identity, or --id and --cluster-id; readgate cluster init and join make an identity")
-	}
-	if o.insecurePeers {
-		o.peerTLS = nil
+	if err := o.identify(hasID); err != nil {
+		return err
 	}
 	return errors.Join(o.place.resolve(), o.resolveMemory(1))
 }
@@ -192,9 +179,11 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	if o.seedsFile != "" {
 		go enroll.KeepSeeds(ctx, string(o.seedsFile), func() []string { return addressesOf(n.Status().Nodes) }, logger)
+		defer enroll.KeepPlaces(ctx, enroll.PlacesFile(string(o.seedsFile)), network.Places, logger)()
 		go enroll.KeepBars(ctx, enroll.BarsFile(string(o.seedsFile)), o.clusterID, n.KnownBars, logger)
 	}
 	go o.obeyInit(ctx, n, logger)
+	go o.noteJoining(ctx, n, logger)
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
 	config.Naming = n.Naming
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
@@ -203,6 +192,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	config.Status = func() any { return n.Status() }
 	server := httpapi.New(config)
 	operator.Mount(server, n)
+	rotate.Mount(server, n, o.keys, logger)
 	o.mountMonitoring(ctx, n, network.Traffic(), server, logger)
 	err = o.serve(ctx, n, server, logger)
 	if errors.Is(err, errNodeFailed) {
@@ -279,14 +269,21 @@ func (o *nodeOptions) openNetwork(logger *slog.Logger) (*transport.TCP, error) {
 	if err != nil {
 		return nil, err
 	}
-	if o.peerTLS == nil && !o.insecurePeers && !address.IP.IsLoopback() {
+	if o.keys == nil && !o.insecurePeers && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("%s is not on loopback, so nodes must prove who they are: give --identity (see readgate cluster init), or --insecure-peers", o.peerListen)
 	}
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewTCP(listener, transport.Config{ClusterID: o.clusterID, Address: o.address, TLS: o.peerTLS, Identify: keyOf, Logger: logger, Dial: o.dial}), nil
+	config := transport.Config{ClusterID: o.clusterID, Address: o.address, Identify: keyOf, Logger: logger, Dial: o.dial}
+	if o.keys != nil && !o.insecurePeers {
+		config.TLS, config.Admits = o.keys.TLS, o.keys.Admits
+	}
+	if o.seedsFile != "" {
+		config.Places, _ = enroll.ReadSeeds(enroll.PlacesFile(string(o.seedsFile))) // without them it only waits for DNS
+	}
+	return transport.NewTCP(listener, config), nil
 }
 
 func (o *nodeOptions) dial(ctx context.Context, network, address string) (net.Conn, error) {

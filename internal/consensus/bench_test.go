@@ -123,7 +123,7 @@ func startNodes(b *testing.B, count int) (clients []benchNode) {
 	genesis := placement.Genesis(nodes, cluster.MaxPartitions, cluster.Settings{Replicas: 3})
 	for i, self := range nodes {
 		self.MemberID, self.Incarnation = 0, 1
-		network := transport.NewTCP(listeners[i], transport.Config{ClusterID: "bench", Address: self.Address, TLS: security})
+		network := transport.NewTCP(listeners[i], transport.Config{ClusterID: "bench", Address: self.Address, TLS: func() *tls.Config { return security }})
 		clients = append(clients, startNode(b, self, genesis, rpc.New(self.Address, network)))
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
@@ -174,7 +174,7 @@ func startNode(b *testing.B, self cluster.Node, genesis *cluster.Map, endpoint *
 }
 
 func newSecurity(b *testing.B) *tls.Config {
-	authorityPEM, err1 := credentials.NewAuthority("bench")
+	authorityPEM, err1 := credentials.NewAuthority("bench", 0)
 	authority, err2 := credentials.ParseAuthority(authorityPEM)
 	identityPEM, err3 := authority.Issue(0)
 	identity, err4 := credentials.ParseIdentity(identityPEM)

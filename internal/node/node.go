@@ -45,7 +45,8 @@ type Node struct {
 	holder    *holder.Holder
 	keeper    *turns.Keeper
 	gateway   *gateway.Gateway
-	surveys   surveys
+	surveys   errands
+	rotations errands
 	tokens    tokenCopies
 	written   *meter.FS
 
@@ -78,6 +79,7 @@ func Start(cfg Config) (*Node, error) {
 	n.written = written
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
+	rpc.OnCall(n.endpoint, rpc.Rotation, n.rotations.answer)
 	if cfg.Note != nil {
 		n.peer.Note = cfg.Note()
 	}

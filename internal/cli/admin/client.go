@@ -68,6 +68,16 @@ func (c *Client) Once() *Client {
 	return &once
 }
 
+// Token returns the one that the client sends.
+func (c *Client) Token() string { return c.token }
+
+// WithToken returns a client that sends another.
+func (c *Client) WithToken(token string) *Client {
+	other := *c
+	other.token = token
+	return &other
+}
+
 // Close ends the client's idle connections, for which a node that stops would wait.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

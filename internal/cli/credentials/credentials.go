@@ -12,11 +12,9 @@ package credentials
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -46,10 +44,14 @@ func NewClusterID() string { return rand.Text() }
 // An Authority admits nodes to one cluster.
 type Authority struct{ pair tls.Certificate }
 
-// NewAuthority returns the PEM of a new cluster's authority, private key included.
-func NewAuthority(clusterID string) ([]byte, error) {
+// NewAuthority returns the PEM of a cluster's authority, private key included. A new cluster's is of generation 0.
+func NewAuthority(clusterID string, generation int) ([]byte, error) {
+	subject := pkix.Name{CommonName: "Readgate cluster", SerialNumber: clusterID}
+	if generation > 0 {
+		subject.OrganizationalUnit = []string{fmt.Sprintf(generationFormat, generation)}
+	}
 	return certify(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Readgate cluster", SerialNumber: clusterID},
+		Subject:               subject,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
@@ -75,12 +77,30 @@ func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber
 // Issue returns the PEM of a new identity: its certificate, the authority's
 // certificate, and its private key.
 func (a *Authority) Issue(node cluster.NodeID) ([]byte, error) {
-	return certify(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Readgate node", SerialNumber: strconv.Itoa(int(node)), OrganizationalUnit: []string{recordedUnit}},
+	return certify(nodeTemplate(pkix.Name{CommonName: "Readgate node", SerialNumber: strconv.Itoa(int(node)), OrganizationalUnit: []string{recordedUnit}}), a)
+}
+
+// Renew returns the authority's certificate for the node and the key of an earlier one.
+func (a *Authority) Renew(earlier *x509.Certificate) (*x509.Certificate, error) {
+	template := nodeTemplate(earlier.Subject)
+	template.NotBefore, template.NotAfter = validity()
+	der, err := x509.CreateCertificate(rand.Reader, template, a.pair.Leaf, earlier.PublicKey, a.pair.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(der)
+}
+
+// Certificate returns the authority's own, which is no secret.
+func (a *Authority) Certificate() *x509.Certificate { return a.pair.Leaf }
+
+func nodeTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:     subject,
 		DNSNames:    []string{peerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, a)
+	}
 }
 
 // certify makes a key and its certificate, which signs itself if by is nil.
@@ -107,60 +127,4 @@ func certify(template *x509.Certificate, by *Authority) ([]byte, error) {
 
 func block(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
-}
-
-// An Identity is one node's proof that it belongs to a cluster.
-type Identity struct {
-	ClusterID string
-	Node      cluster.NodeID
-	Host      cluster.HostID
-	// TLS serves for both ends of a connection between nodes, and verifies both.
-	TLS *tls.Config
-}
-
-// Holder returns the node that a certificate names, or cluster.NoNode, and the host that has its key.
-func Holder(certificate *x509.Certificate) (cluster.NodeID, cluster.HostID) {
-	sum := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
-	host := cluster.HostID(binary.BigEndian.Uint64(sum[:]) | 1)
-	if slices.Contains(certificate.Subject.OrganizationalUnit, recordedUnit) {
-		host = (host | 2) &^ 1
-	}
-	node, err := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 16)
-	if err != nil {
-		return cluster.NoNode, host
-	}
-	return cluster.NodeID(node), host
-}
-
-// ParseIdentity reads what Issue made.
-func ParseIdentity(data []byte) (*Identity, error) {
-	pair, err := tls.X509KeyPair(data, data)
-	if err != nil {
-		return nil, fmt.Errorf("not a node's identity: %w", err)
-	}
-	node, host := Holder(pair.Leaf)
-	if node == cluster.NoNode || len(pair.Certificate) != 2 {
-		return nil, errors.New("not a node's identity: it must hold a node's certificate and its authority's")
-	}
-	authority, err := x509.ParseCertificate(pair.Certificate[1])
-	if err != nil {
-		return nil, fmt.Errorf("not a node's identity: %w", err)
-	}
-	trusted := x509.NewCertPool()
-	trusted.AddCert(authority)
-	return &Identity{
-		ClusterID: authority.Subject.SerialNumber,
-		Node:      node,
-		Host:      host,
-		TLS: &tls.Config{
-			MinVersion:                  tls.VersionTLS13,
-			Certificates:                []tls.Certificate{pair},
-			ServerName:                  peerName,
-			RootCAs:                     trusted,
-			ClientCAs:                   trusted,
-			ClientAuth:                  tls.RequireAndVerifyClientCert,
-			SessionTicketsDisabled:      true,
-			DynamicRecordSizingDisabled: true, // small records would each cost a write
-		},
-	}, nil
 }

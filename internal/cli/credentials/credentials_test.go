@@ -9,7 +9,7 @@ import (
 
 func issue(t testing.TB) (authorityPEM, identityPEM []byte) {
 	t.Helper()
-	authorityPEM, err := credentials.NewAuthority("blue")
+	authorityPEM, err := credentials.NewAuthority("blue", 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,7 +26,7 @@ func TestEveryNameInAHomeIsSynced(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	secret, err := NewSecret("test", "seed")
+	secret, err := NewSecret("test", 0, "seed")
 	for _, err := range []error{err, home.SaveSecret(secret), home.SaveCredentials(secret, 0), home.SaveConfig(nil)} {
 		if err != nil {
 			t.Fatal(err)

@@ -7,9 +7,7 @@ package enroll
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,44 +18,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"readgate/internal/cli/credentials"
 	"readgate/internal/core/cluster"
-	"readgate/internal/server/access"
 	"readgate/internal/storage/pebbledb"
 )
 
-const secretVersion = 1
-
 // files makes and syncs directories. A test replaces it to watch.
 var files = vfs.Default
-
-// A Secret is all that a new host needs to join a cluster. Whoever has it can add
-// nodes and act as an admin. No running node needs it.
-type Secret struct {
-	Version    int    `json:"version"`
-	Authority  string `json:"authority"` // PEM
-	AdminToken string `json:"admin_token"`
-	// Seeds are where the cluster's first nodes were.
-	Seeds []string `json:"seeds"`
-}
-
-// NewSecret returns the secret of a new cluster, whose first node is at seed.
-func NewSecret(clusterID, seed string) (*Secret, error) {
-	authority, err := credentials.NewAuthority(clusterID)
-	return &Secret{secretVersion, string(authority), access.SecretPrefix + rand.Text(), []string{seed}}, err
-}
-
-// ParseSecret reads what SaveSecret wrote.
-func ParseSecret(data []byte) (*Secret, error) {
-	var s Secret
-	if err := json.Unmarshal(data, &s); err != nil {
-		return nil, fmt.Errorf("not a cluster's secret: %w", err)
-	}
-	if s.Version != secretVersion {
-		return nil, fmt.Errorf("not a cluster's secret of version %d", secretVersion)
-	}
-	return &s, nil
-}
 
 // A Home is the directory that holds everything of one node.
 type Home struct {
@@ -75,14 +41,14 @@ func NewHome(dir string) (*Home, error) {
 		return nil, err
 	}
 	in := func(name string) string { return filepath.Join(dir, name) }
-	h := &Home{dir, in("node.toml"), in("node.pem"), in("admin.token"), in("cluster.secret"), in("seeds"), in("data")}
+	h := &Home{dir, in("node.toml"), in("node.pem"), in(AdminTokenName), in(SecretName), in("seeds"), in("data")}
 	if _, err := os.Stat(h.Config); err == nil {
 		return nil, fmt.Errorf("%s has a node already: run it with readgate node --config %s", dir, h.Config)
 	}
 	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil || !h.isFounding() {
 		return h, err
 	}
-	left, err := h.dataFiles()
+	left, err := dataFiles(h.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +65,7 @@ func NewHome(dir string) (*Home, error) {
 
 // BeginFounding comes before the data of a new cluster with a secret is made, which is kept only if SaveConfig follows.
 func (h *Home) BeginFounding(s *Secret) error {
-	held, err := h.dataFiles()
+	held, err := dataFiles(h.Data)
 	if err != nil {
 		return err
 	}
@@ -121,8 +87,7 @@ func (s *Secret) mark() []byte {
 // holdsDraftSecret reports whether the home's secret is that of the founding which was cut short. It may have been put there since.
 func (h *Home) holdsDraftSecret() bool {
 	draft, _ := os.ReadFile(h.draft()) // a file that cannot be read matches nothing
-	text, _ := os.ReadFile(h.Secret)
-	s, err := ParseSecret(text)
+	s, err := ReadSecret(h.Secret)
 	return err == nil && bytes.Contains(draft, s.mark())
 }
 
@@ -131,40 +96,26 @@ func (h *Home) isFounding() bool {
 	return err == nil
 }
 
-// dataFiles lists what is in the data directory, which may be a volume of its own.
-func (h *Home) dataFiles() (paths []string, err error) {
-	entries, err := os.ReadDir(h.Data)
+// dataFiles lists what is in a data directory, which may be a volume of its own.
+func dataFiles(dir string) (paths []string, err error) {
+	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, e := range entries {
 		if e.Name() != "lost+found" {
-			paths = append(paths, filepath.Join(h.Data, e.Name()))
+			paths = append(paths, filepath.Join(dir, e.Name()))
 		}
 	}
 	return paths, err
 }
 
 // SaveSecret writes the cluster's secret, for the operator to take to other hosts.
-func (h *Home) SaveSecret(s *Secret) error {
-	text, err := json.MarshalIndent(s, "", "  ")
-	if err != nil {
-		return err
-	}
-	return writePrivate(h.Secret, append(text, '\n'))
-}
+func (h *Home) SaveSecret(s *Secret) error { return s.save(h.Secret) }
 
 // SaveCredentials writes a new identity for the node, and the admin token.
 func (h *Home) SaveCredentials(s *Secret, id cluster.NodeID) error {
-	authority, err := credentials.ParseAuthority([]byte(s.Authority))
-	if err != nil {
-		return err
-	}
-	identity, err := authority.Issue(id)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writePrivate(h.Identity, identity), writePrivate(h.AdminToken, []byte(s.AdminToken+"\n")))
+	return s.issue(id, h.Identity, h.AdminToken)
 }
 
 // SaveConfig writes the node's settings, which completes the home.

@@ -12,7 +12,7 @@ import (
 func newHome(t testing.TB) *enroll.Home {
 	t.Helper()
 	home, err1 := enroll.NewHome(t.TempDir())
-	secret, err2 := enroll.NewSecret("blue", "10.0.0.1:7500")
+	secret, err2 := enroll.NewSecret("blue", 0, "10.0.0.1:7500")
 	if err := errors.Join(err1, err2, home.SaveSecret(secret)); err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +30,7 @@ func read(t testing.TB, path string) []byte {
 
 func TestASecretGivesPrivateCredentialsToOneNodePerHome(t *testing.T) {
 	home := newHome(t)
-	secret, err := enroll.ParseSecret(read(t, home.Secret))
+	secret, err := enroll.ReadSecret(home.Secret)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"readgate/internal/base/textfile"
@@ -28,10 +29,9 @@ func ReadSeeds(path string) ([]string, error) {
 // first, or if all the nodes that it joined through have since left.
 func KeepSeeds(ctx context.Context, path string, current func() []string, logger *slog.Logger) {
 	var kept []string
-	for tick := time.Tick(seedsInterval); ; {
+	for tick := time.Tick(seedsInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-			return
 		case <-tick:
 		}
 		if now := current(); len(now) > 0 && !slices.Equal(now, kept) {
@@ -40,5 +40,19 @@ func KeepSeeds(ctx context.Context, path string, current func() []string, logger
 				logger.Warn("cannot record the nodes' addresses", "error", err)
 			}
 		}
+	}
+}
+
+// PlacesFile returns the file beside that of the seeds in which a node keeps the IPs behind its peers' names.
+func PlacesFile(seedsFile string) string { return seedsFile + ".ips" }
+
+// KeepPlaces keeps that file as KeepSeeds does, until the function that it returns is called. That writes it a last time.
+func KeepPlaces(ctx context.Context, path string, current func() []string, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var keeping sync.WaitGroup
+	keeping.Go(func() { KeepSeeds(ctx, path, current, logger) })
+	return func() {
+		cancel()
+		keeping.Wait()
 	}
 }

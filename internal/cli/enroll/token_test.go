@@ -13,14 +13,15 @@ import (
 func TestAHostJoinsWithTheAdminTokenThatWasWrittenIntoTheSecret(t *testing.T) {
 	first, err1 := enroll.NewHome(t.TempDir())
 	joining, err2 := enroll.NewHome(t.TempDir())
-	secret, err3 := enroll.NewSecret("test", "seed")
+	secret, err3 := enroll.NewSecret("test", 0, "seed")
 	if err := errors.Join(err1, err2, err3); err != nil {
 		t.Fatal(err)
 	}
 	err1 = first.SaveSecret(secret)
 	text, err2 := os.ReadFile(first.Secret)
-	edited, err3 := enroll.ParseSecret(bytes.Replace(text, []byte(`"admin_token": "`+secret.AdminToken), []byte(`"admin_token": "new`), 1))
-	if err := errors.Join(err1, err2, err3); err != nil {
+	err3 = os.WriteFile(first.Secret, bytes.Replace(text, []byte(`"admin_token": "`+secret.AdminToken), []byte(`"admin_token": "new`), 1), 0o600)
+	edited, err4 := enroll.ReadSecret(first.Secret)
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		t.Fatal(err)
 	}
 	err1 = joining.SaveCredentials(edited, 1)

@@ -78,6 +78,8 @@ const (
 	Stored   // the holder's word that it is on disk
 	Bundles  // those that a holder lacks
 
+	Rotation // a step in replacing the cluster's secret
+
 	kinds
 )
 

@@ -54,6 +54,7 @@ var kindNames = map[Kind]string{
 	Marks:          "marks",
 	Advance:        "advance",
 	Witness:        "witness",
+	Rotation:       "rotation",
 	Survey:         "survey",
 	SentSet:        "ledger",
 	Contents:       "contents",

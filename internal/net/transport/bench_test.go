@@ -35,7 +35,7 @@ func benchmarkCalls(b *testing.B, security *tls.Config, callers, frameBytes int)
 		if err != nil {
 			b.Fatal(err)
 		}
-		t := NewTCP(listener, Config{Address: listener.Addr().String(), TLS: security})
+		t := NewTCP(listener, Config{Address: listener.Addr().String(), TLS: fixed(security)})
 		b.Cleanup(func() { _ = t.Close() })
 		return t
 	}

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -31,8 +33,9 @@ type connection struct {
 	theirs hello
 	r      *bufio.Reader
 
-	process uint64 // of the peer's introduction
-	key     Key    // of its certificate, or zero
+	process     uint64            // of the peer's introduction
+	certificate *x509.Certificate // the peer's, under TLS
+	key         Key               // of that, or zero
 
 	writing sync.Mutex
 	w       *bufio.Writer
@@ -45,8 +48,8 @@ type connection struct {
 	receiving  atomic.Bool  // a frame is arriving, or being handled
 }
 
-// greet trades hellos and introductions over raw, and closes it if that fails.
-func (t *TCP) greet(raw net.Conn, as role, lane Lane) (*connection, error) {
+// greet trades hellos and introductions over raw, and closes it if that fails, or if the peer has an address that is not wanted.
+func (t *TCP) greet(raw net.Conn, as role, lane Lane, wanted func(address string) bool) (*connection, error) {
 	// Only Close interrupts a greeting: the peer would take that for a loss.
 	defer context.AfterFunc(t.ctx, func() { _ = raw.Close() })()
 	c := &connection{framing: t.framing, raw: raw, traffic: &t.traffic}
@@ -55,12 +58,15 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane) (*connection, error) {
 	switch {
 	case t.config.TLS == nil:
 	case as == accepting:
-		stream = tls.Server(stream, t.config.TLS)
+		stream = tls.Server(stream, t.config.TLS())
 	default:
-		stream = tls.Client(stream, t.config.TLS)
+		stream = tls.Client(stream, t.config.TLS())
 	}
 	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
 	err := c.tradeHellos(hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane})
+	if err == nil && !wanted(c.theirs.address) {
+		err = fmt.Errorf("%s answers in its place", c.theirs.address)
+	}
 	if err == nil {
 		if secured, ok := stream.(*tls.Conn); ok {
 			t.identify(c, secured)
@@ -77,6 +83,8 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane) (*connection, error) {
 	c.socket.writes = 0
 	return c, nil
 }
+
+func anyone(string) bool { return true }
 
 func (c *connection) tradeHellos(ours hello) error {
 	if err := c.raw.SetDeadline(time.Now().Add(silenceTimeout)); err != nil {

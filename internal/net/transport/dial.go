@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"readgate/internal/base/wait"
@@ -23,14 +24,14 @@ type attempt struct {
 	err error
 }
 
-// knock connects to the link's peer. While its first attempt is unanswered it makes
+// knock connects to an address. While its first attempt is unanswered it makes
 // short ones beside it, one at a time.
-func (l *link) knock(ctx context.Context) (net.Conn, error) {
+func (l *link) knock(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errNoAnswer)
 	defer cancel()
 	ended := make(chan attempt)
 	for timeout := dialTimeout; ; timeout = knockInterval {
-		l.net.running.Go(func() { l.try(ctx, timeout, ended) })
+		l.net.running.Go(func() { l.try(ctx, address, timeout, ended) })
 		select {
 		case a := <-ended:
 			return a.raw, a.err
@@ -42,11 +43,11 @@ func (l *link) knock(ctx context.Context) (net.Conn, error) {
 }
 
 // try makes one attempt to connect, and reports it unless that has taken too long.
-func (l *link) try(ctx context.Context, timeout time.Duration, ended chan<- attempt) {
+func (l *link) try(ctx context.Context, address string, timeout time.Duration, ended chan<- attempt) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(timeout, cancel).Stop() // a deadline could fail the dial before it ends ctx
-	raw, err := l.net.config.Dial(ctx, "tcp", l.to.peer)
+	raw, err := l.net.config.Dial(ctx, "tcp", address)
 	if err != nil && ctx.Err() != nil {
 		return
 	}
@@ -59,9 +60,11 @@ func (l *link) try(ctx context.Context, timeout time.Duration, ended chan<- atte
 	}
 }
 
-// adopt greets the peer over a connection that this node has opened, and takes it into use.
-func (l *link) adopt(raw net.Conn) error {
-	c, err := l.net.greet(raw, dialling, l.to.lane)
+// adopt greets the peer over a connection that this node has opened to an address, and takes it into use.
+func (l *link) adopt(raw net.Conn, dialled string) error {
+	c, err := l.net.greet(raw, dialling, l.to.lane, func(answered string) bool {
+		return answered == l.to.peer || dialled == l.to.peer && !l.net.isAnother(dialled, answered)
+	})
 	if err != nil {
 		return err
 	}
@@ -70,12 +73,45 @@ func (l *link) adopt(raw net.Conn) error {
 	return nil
 }
 
+// dial connects to the peer by its name. If that fails or is slow, it also tries the peer's last place.
 func (l *link) dial(ctx context.Context) error {
-	raw, err := l.knock(ctx)
-	if err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		adopting sync.Mutex // a second connection would end the first
+		adopted  bool
+		byPlace  sync.WaitGroup
+	)
+	reach := func(address string) error {
+		raw, err := l.knock(ctx, address)
+		if err != nil {
+			return err
+		}
+		adopting.Lock()
+		defer adopting.Unlock()
+		if adopted {
+			return raw.Close()
+		}
+		if err = l.adopt(raw, address); err == nil {
+			adopted = true
+			cancel()
+		}
 		return err
 	}
-	return l.adopt(raw)
+	headStart, endHeadStart := context.WithCancel(ctx)
+	if place := l.net.places.of(l.to.peer); place != "" {
+		byPlace.Go(func() {
+			if wait.For(headStart, knockInterval); ctx.Err() == nil {
+				_ = reach(place) // the name's error says more
+			}
+		})
+	}
+	err := reach(l.to.peer)
+	endHeadStart()
+	if byPlace.Wait(); adopted {
+		return nil
+	}
+	return err
 }
 
 // patrol looks after every connection, until Close.
@@ -96,7 +132,7 @@ func (l *link) patrol() {
 	for _, each := range both {
 		switch {
 		case each == nil:
-		case l.net.bars(each) != "":
+		case l.net.bars(each) != "", l.net.hasLapsed(each):
 			each.reset()
 		case each.review():
 			l.net.running.Go(each.beat)
@@ -112,12 +148,12 @@ func (l *link) patrol() {
 
 // bypass replaces a connection if a new one gets through while it is still backing off.
 func (l *link) bypass(old *connection) {
-	raw, err := l.knock(l.net.ctx)
+	raw, err := l.knock(l.net.ctx, l.to.peer)
 	switch {
 	case err != nil:
 	case !l.net.config.BackingOff(old.raw):
 		_ = raw.Close()
-	case l.adopt(raw) == nil:
+	case l.adopt(raw, l.to.peer) == nil:
 		old.reset()
 		l.net.config.Logger.Info("replaced a connection that was losing packets", "peer", l.to.peer, "lane", l.to.lane)
 	}

@@ -22,7 +22,7 @@ const (
 	beat = "\xff\xff\xff\xff\x00\x00\x00\x00"
 	// Frames that are queued together leave in writes of this size.
 	bufferBytes   = 64 << 10
-	maxHelloBytes = 1 << 10
+	maxHelloBytes = 16 << 10
 	helloMagic    = "readgate"
 )
 

@@ -43,6 +43,7 @@ type introduction struct {
 	barred   string // why it refuses the other's key, if it does
 	probing  bool   // it has dialled only to see who answers
 	occupied bool   // another process answers at the address that the other has named
+	places   []Place
 }
 
 // Fields implements wire.Message.
@@ -51,6 +52,7 @@ func (i *introduction) Fields(c *wire.Codec) {
 	c.String(&i.barred)
 	c.Bool(&i.probing)
 	c.Bool(&i.occupied)
+	c.Strings(&i.places)
 }
 
 var (
@@ -69,7 +71,7 @@ const (
 
 // introduce trades introductions, and fails if the connection is not to be used.
 func (t *TCP) introduce(c *connection, as role) error {
-	ours, theirs := introduction{process: t.process, barred: t.bars(c), probing: as == probing}, introduction{}
+	ours, theirs := introduction{process: t.process, barred: t.bars(c), probing: as == probing, places: t.placesToTell()}, introduction{}
 	if as != accepting {
 		if err := c.write(c.w, wire.Marshal(&ours)); err != nil {
 			return err
@@ -86,6 +88,8 @@ func (t *TCP) introduce(c *connection, as role) error {
 		}
 	}
 	switch {
+	case t.hasLapsed(c):
+		return fmt.Errorf("%w: its authority has been replaced", errStranger)
 	case ours.barred != "":
 		return fmt.Errorf("%w: %s", errStranger, ours.barred)
 	case theirs.barred != "":
@@ -98,6 +102,7 @@ func (t *TCP) introduce(c *connection, as role) error {
 	case theirs.probing:
 		return errProbe
 	}
+	t.hearOf(theirs.places)
 	return nil
 }
 
@@ -111,9 +116,14 @@ func (t *TCP) bars(c *connection) string {
 
 // identify notes whose key the peer has shown.
 func (t *TCP) identify(c *connection, secured *tls.Conn) {
-	if t.config.Identify != nil {
-		c.key = t.config.Identify(secured.ConnectionState().PeerCertificates[0])
+	if c.certificate = secured.ConnectionState().PeerCertificates[0]; t.config.Identify != nil {
+		c.key = t.config.Identify(c.certificate)
 	}
+}
+
+// hasLapsed reports whether the certificate of a connection's peer is from an authority that has been replaced.
+func (t *TCP) hasLapsed(c *connection) bool {
+	return t.config.Admits != nil && !t.config.Admits(c.certificate)
 }
 
 // rivals returns the connections under an address that lead to any process but one.
@@ -148,7 +158,7 @@ func (t *TCP) occupied(c *connection) bool {
 	if err != nil {
 		return false
 	}
-	answer, err := t.greet(raw, probing, Control)
+	answer, err := t.greet(raw, probing, Control, func(address string) bool { return address == c.theirs.address })
 	if err != nil {
 		return false
 	}
@@ -165,6 +175,7 @@ func (t *TCP) occupied(c *connection) bool {
 // take attaches a connection to a link, and ends those to any other process with its peer's address.
 func (t *TCP) take(l *link, place **connection, c *connection) {
 	l.attach(place, c)
+	t.see(c)
 	for _, rival := range t.rivals(l.to.peer, c.process) {
 		rival.reset()
 	}

@@ -53,7 +53,7 @@ func TestABarredKeyLosesItsConnectionsAndIsToldWhy(t *testing.T) {
 			l := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
 			s.listeners.Store(address, l)
 			identify := func(*x509.Certificate) Key { return Key{Host: 1} }
-			p := peer{NewTCP(l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff, TLS: security, Identify: identify}), &recorder{frames: make(chan arrival, 1<<14)}}
+			p := peer{NewTCP(l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff, TLS: fixed(security), Identify: identify}), &recorder{frames: make(chan arrival, 1<<14)}}
 			p.SetGuard(guard)
 			p.Listen(p.recorder)
 			t.Cleanup(func() { _ = p.Close() })
@@ -72,6 +72,27 @@ func TestABarredKeyLosesItsConnectionsAndIsToldWhy(t *testing.T) {
 		}
 		if synctest.Wait(); len(a.frames)+len(b.frames) > 0 || barred.told.Load() != "it was removed" || strict.told.Load() != nil {
 			t.Errorf("%d frames passed, and the two ends were told %v and %v", len(a.frames)+len(b.frames), strict.told.Load(), barred.told.Load())
+		}
+	})
+}
+
+func TestAConnectionEndsWithTheTrustInItsAuthority(t *testing.T) {
+	security := newSecurity(t)
+	synctest.Test(t, func(t *testing.T) {
+		s, lapsed := &switchboard{t: t}, new(atomic.Bool)
+		startAt := func(address string, admits func(*x509.Certificate) bool) peer {
+			l := &pipeListener{conns: make(chan net.Conn), closed: make(chan struct{})}
+			s.listeners.Store(address, l)
+			return start(t, l, Config{Address: address, Dial: s.dial, BackingOff: s.isBackingOff, TLS: fixed(security), Admits: admits})
+		}
+		a, b := startAt("a", func(*x509.Certificate) bool { return !lapsed.Load() }), startAt("b", nil)
+		b.Send("a", Query, nil)
+		<-a.frames
+		lapsed.Store(true)
+		time.Sleep(2 * knockInterval)
+		pester(b, "a", 100*time.Millisecond)
+		if synctest.Wait(); len(a.frames) > 0 {
+			t.Errorf("%d frames passed", len(a.frames))
 		}
 	})
 }

@@ -28,14 +28,18 @@ type Config struct {
 	ClusterID string
 	// Address is the name under which peers send to this node and hear from it.
 	Address string
-	// TLS, if set, is used at both ends and must verify both.
-	TLS *tls.Config
+	// TLS, if set, gives the settings for each new connection. They are used at both ends and must verify both.
+	TLS func() *tls.Config
+	// Admits, if set, says whether a certificate that was verified when its connection began is still good.
+	Admits func(*x509.Certificate) bool
 	// Identify, if set, says whose a peer's certificate is, for the Guard.
 	Identify func(*x509.Certificate) Key
 	// Logger is told when a peer becomes unreachable or reachable. It may be nil.
 	Logger *slog.Logger
 	// Dial opens a connection to a peer. The default is TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Places is what Places returned in the node's last process.
+	Places []Place
 	// BackingOff says whether a connection is waiting to retransmit. The default asks the kernel.
 	BackingOff func(net.Conn) bool
 }
@@ -53,6 +57,7 @@ type TCP struct {
 	twins    rate.Sometimes // for the log
 	gap      atomic.Int64   // see Pace
 	traffic  Traffic
+	places   places
 
 	ctx     context.Context // ends at Close, and every connection with it
 	cancel  context.CancelFunc
@@ -86,6 +91,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 		links:    map[route]*link{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.hearOf(config.Places)
 	return t
 }
 
@@ -181,7 +187,7 @@ func (t *TCP) accept() {
 
 // serve takes an accepted connection into use, until it breaks.
 func (t *TCP) serve(raw net.Conn) {
-	c, err := t.greet(raw, accepting, Control)
+	c, err := t.greet(raw, accepting, Control, anyone)
 	if err != nil {
 		// The node that dialled logs the reason, once.
 		t.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr().String(), "error", err)

@@ -57,12 +57,19 @@ func startOnLoopback(t testing.TB, clusterID string, security *tls.Config) peer 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return start(t, listener, Config{ClusterID: clusterID, Address: listener.Addr().String(), TLS: security})
+	return start(t, listener, Config{ClusterID: clusterID, Address: listener.Addr().String(), TLS: fixed(security)})
+}
+
+func fixed(security *tls.Config) func() *tls.Config {
+	if security == nil {
+		return nil
+	}
+	return func() *tls.Config { return security }
 }
 
 func newSecurity(t testing.TB) *tls.Config {
 	t.Helper()
-	authorityPEM, err1 := credentials.NewAuthority("blue")
+	authorityPEM, err1 := credentials.NewAuthority("blue", 0)
 	authority, err2 := credentials.ParseAuthority(authorityPEM)
 	identityPEM, err3 := authority.Issue(0)
 	identity, err4 := credentials.ParseIdentity(identityPEM)

@@ -16,10 +16,27 @@ import (
 // firstHolder is that token's. It is always in epoch 0, and goes on as an operator's when that is retired.
 const firstHolder = "admin"
 
-func (s *Store) isFirst(sum digest) bool { return s.first != nil && s.first.source.sum == sum }
+func (s *Store) setFirst(secret string) {
+	s.first.Store(&Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(secret)}})
+}
+
+// ReplaceFirst has the node honour another first admin token in place of its own, if it has one.
+func (s *Store) ReplaceFirst(secret string) {
+	if s.first.Load() != nil && s.firstOf(digestOf(secret)) == nil {
+		s.setFirst(secret)
+	}
+}
+
+// firstOf returns the grant of the first admin token if that has a digest, or else nil.
+func (s *Store) firstOf(sum digest) *Grant {
+	if first := s.first.Load(); first != nil && first.source.sum == sum {
+		return first
+	}
+	return nil
+}
 
 // IsFirst reports whether the grant is that of the node's first admin token.
-func (g *Grant) IsFirst() bool { return g.source.store != nil && g == g.source.store.first }
+func (g *Grant) IsFirst() bool { return g.source.store != nil && g == g.source.store.first.Load() }
 
 // endedIn returns why a copy of the table does not honour the grant's token, or nil if it does.
 func (g *Grant) endedIn(table *snapshot, now time.Time) error {

@@ -49,7 +49,7 @@ type Shards interface {
 // by the requests that use it, or by Follow, so a tokenless node pays nothing.
 type Store struct {
 	shards Shards
-	first  *Grant // of the node's first admin token, if it has one; see first.go
+	first  atomic.Pointer[Grant] // of the node's first admin token, if it has one; see first.go
 
 	cache    atomic.Pointer[snapshot]
 	saved    atomic.Pointer[snapshot] // from before the node started; see Follow
@@ -80,7 +80,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{shards: shards, fetching: make(chan struct{}, 1)}
 	if adminSecret != "" {
-		s.first = &Grant{Holder: firstHolder, Admin: true, source: source{s, digestOf(adminSecret)}}
+		s.setFirst(adminSecret)
 	}
 	s.cache.Store(&snapshot{})
 	return s
@@ -89,8 +89,8 @@ func NewStore(shards Shards, adminSecret string) *Store {
 // Known returns what a secret allows, or nil unless that can be told at once.
 func (s *Store) Known(secret string, now time.Time) *Grant {
 	sum, cached := digestOf(secret), s.cache.Load()
-	if s.isFirst(sum) && !s.lastCopy().retired[sum] {
-		return s.first
+	if first := s.firstOf(sum); first != nil && !s.lastCopy().retired[sum] {
+		return first
 	}
 	if cached.age(now) >= refreshAge {
 		return nil
@@ -126,7 +126,7 @@ func (s *Store) Authenticate(ctx context.Context, secret string, now time.Time) 
 
 // Resembles reports whether a secret is meant for us, be it in force or not.
 func (s *Store) Resembles(secret string) bool {
-	return strings.HasPrefix(secret, SecretPrefix) || s.isFirst(digestOf(secret))
+	return strings.HasPrefix(secret, SecretPrefix) || s.firstOf(digestOf(secret)) != nil
 }
 
 // tryRefresh makes one request fetch the table while the others carry on.

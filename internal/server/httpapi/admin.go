@@ -103,6 +103,9 @@ func (s *Server) removeNode(r *http.Request) (any, error) {
 // ShareTokens has revocations reach the other nodes before they are acknowledged. Call it before Serve.
 func (s *Server) ShareTokens(peers access.Peers) { s.tokens.Join(peers) }
 
+// ReplaceAdminToken puts another token in the place of Config.AdminToken.
+func (s *Server) ReplaceAdminToken(secret string) { s.tokens.ReplaceFirst(secret) }
+
 func (s *Server) listTokens(r *http.Request) (any, error) {
 	tokens, err := s.tokens.List(r.Context())
 	return TokenList{Tokens: tokens}, err

@@ -642,6 +642,13 @@ paths:
       summary: Check that a load balancer should send agents to the node. It can serve, perhaps while it copies partitions, and is not being kept free for the sequencer's work.
       security: []
       responses: *healthy
+  /servez:
+    get:
+      operationId: checkServing
+      tags: *operators
+      summary: Check that a pod is ready. The node has caught up since it started, and can serve now.
+      security: []
+      responses: *healthy
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}

@@ -79,7 +79,7 @@ func TestHeadOfAListingOrADiffCountsAndReplacesNothing(t *testing.T) {
 
 func TestPublicPathsTakeNoWrite(t *testing.T) {
 	s := serveNode(t, httpapi.Config{})
-	for _, path := range []string{"/healthz", "/readyz", "/routez", "/v1/openapi.json"} {
+	for _, path := range []string{"/healthz", "/readyz", "/routez", "/servez", "/v1/openapi.json"} {
 		equal(t, path, s.do("PUT", path, "text").want(http.StatusMethodNotAllowed, api.MethodNotAllowed).header.Get("Allow"), "GET, HEAD, OPTIONS")
 	}
 	s.do("HEAD", "/healthz", "").ok()

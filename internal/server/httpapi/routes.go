@@ -118,6 +118,8 @@ func handlerOf(h *http1.Header, path string) (Kind, handler) {
 		return KindPublic, unlessWrite(h, (*exchange).ready)
 	case path == "/routez":
 		return KindPublic, unlessWrite(h, (*exchange).routable)
+	case path == "/servez":
+		return KindPublic, unlessWrite(h, (*exchange).serving)
 	case h.IsConnect():
 		return KindOther, (*exchange).openTunnel
 	}
@@ -150,6 +152,16 @@ func (x *exchange) alive() *api.Problem {
 }
 
 func (x *exchange) ready() *api.Problem { return x.freeOf(node.Unready) }
+
+// serving answers a pod's readiness probe, which both paces a rollout and fills the Service. So it waits for the node
+// to catch up once. After that it asks only whether the node serves, or full disks would take all pods out at once.
+func (x *exchange) serving() *api.Problem {
+	if !x.server.caughtUp.Load() && !x.server.cfg.Check(node.Unready).LeftToOperator() {
+		return x.ready()
+	}
+	x.server.caughtUp.Store(true)
+	return x.freeOf(node.Unserving)
+}
 
 // freeOf answers 200 unless the node is stopping, or has a reason with an effect.
 func (x *exchange) freeOf(effect node.Effect) *api.Problem {

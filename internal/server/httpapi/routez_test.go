@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"readgate"
@@ -31,4 +32,20 @@ func TestLoadBalancersAreTurnedAwayFromANodeThatIsSparedOrCannotServe(t *testing
 	copying := serve(t, httpapi.Config{Gateway: newStub(), Check: unwellFor(node.CatchingUp), Spared: no})
 	copying.do("GET", "/readyz", "").want(503, readgate.Unavailable)
 	copying.do("GET", "/routez", "").ok()
+}
+
+func TestAPodIsReadyOnceItHasCaughtUpAndWhileItServes(t *testing.T) {
+	var reason atomic.Value
+	check := func(e node.Effect) node.Reasons { return unwellFor(reason.Load().(node.ReasonCode))(e) }
+	s := serve(t, httpapi.Config{Gateway: newStub(), Check: check, Spared: func() bool { return true }})
+	for _, step := range []struct {
+		reason node.ReasonCode
+		ready  bool
+	}{{node.NotJoined, false}, {node.CatchingUp, false}, {node.NotVoting, false}, {node.DiskFull, true}, {node.CatchingUp, true}, {node.NoLeader, false}} {
+		if reason.Store(step.reason); step.ready {
+			s.do("GET", "/servez", "").ok()
+		} else {
+			s.do("GET", "/servez", "").want(503, readgate.Unavailable)
+		}
+	}
 }

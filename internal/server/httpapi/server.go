@@ -100,7 +100,8 @@ type Server struct {
 	openAPI   func() []byte
 	observers []func(*Event)
 
-	forLaunchers []string // patterns of admin
+	forLaunchers []string    // patterns of admin
+	caughtUp     atomic.Bool // since the node started
 
 	clock     schedule.Clock
 	admission *admission.Controller

@@ -27,7 +27,7 @@ type ShardMount struct {
 var (
 	agentsPaths    = []string{"/v1/shards", "/v1/commits", "/v1/takes", "/v1/diffs", "/v1/parts", "/v1/session", "/mcp", "/s", "/t"}
 	commandsPaths  = []string{"/v1/admin", "/v1/cluster"}
-	operatorsPaths = []string{"/v1/openapi.json", "/healthz", "/readyz", "/routez", metricsPath, "/dashboard", "/debug"}
+	operatorsPaths = []string{"/v1/openapi.json", "/healthz", "/readyz", "/routez", "/servez", metricsPath, "/dashboard", "/debug"}
 )
 
 func beneathAny(path string, parents []string) bool {

@@ -10,16 +10,17 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// A survey is a question that one node's monitor puts to another's. The node
-// carries it without knowing what it says.
+// An errand is a question that a node carries to another without knowing what it says:
+// a survey by its monitor, or a step in the rotation of the cluster's secret.
 
 const (
-	surveyTimeout = time.Second
+	surveyTimeout   = time.Second
+	rotationTimeout = 3 * time.Second
 
-	errNoMonitor rpc.Error = "the node has no monitor yet"
+	errStarting rpc.Error = "the node is still starting"
 )
 
-type surveys struct {
+type errands struct {
 	handler atomic.Pointer[func(question []byte) ([]byte, error)]
 }
 
@@ -27,10 +28,10 @@ type opaque []byte
 
 func (o *opaque) Fields(c *wire.Codec) { c.Bytes((*[]byte)(o)) }
 
-func (s *surveys) answer(_ context.Context, question *opaque) (*opaque, error) {
+func (s *errands) answer(_ context.Context, question *opaque) (*opaque, error) {
 	handler := s.handler.Load()
 	if handler == nil {
-		return nil, errNoMonitor
+		return nil, errStarting
 	}
 	answer, err := (*handler)(*question)
 	return (*opaque)(&answer), err
@@ -45,6 +46,18 @@ func (n *Node) OnSurvey(handler func(question []byte) ([]byte, error)) {
 func (n *Node) Survey(ctx context.Context, address string, question []byte) ([]byte, error) {
 	var answer opaque
 	err := n.endpoint.Call(ctx, surveyTimeout, address, rpc.Survey, (*opaque)(&question), &answer)
+	return answer, err
+}
+
+// OnRotation has the handler take the steps of rotations from now on.
+func (n *Node) OnRotation(handler func(step []byte) ([]byte, error)) {
+	n.rotations.handler.Store(&handler)
+}
+
+// Rotate gives a step to the node at an address, which may be this one's.
+func (n *Node) Rotate(ctx context.Context, address string, step []byte) ([]byte, error) {
+	var answer opaque
+	err := n.endpoint.Call(ctx, rotationTimeout, address, rpc.Rotation, (*opaque)(&step), &answer)
 	return answer, err
 }
 

@@ -1,0 +1,103 @@
+package enroll
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"readgate/internal/base/textfile"
+	"readgate/internal/cli/credentials"
+	"readgate/internal/core/cluster"
+	"readgate/internal/server/access"
+	"readgate/internal/storage/pebbledb"
+)
+
+const secretVersion = 1
+
+// The names of the secret's file, and of the one beside it that has only its admin token.
+const (
+	SecretName     = "cluster.secret"
+	AdminTokenName = "admin.token"
+)
+
+// A Secret is all that a new host needs to join a cluster. Whoever has it can add
+// nodes and act as an admin. No running node needs it.
+type Secret struct {
+	Version    int    `json:"version"`
+	Authority  string `json:"authority"` // PEM
+	AdminToken string `json:"admin_token"`
+	// Seeds are where some of the cluster's nodes were when the secret was made.
+	Seeds []string `json:"seeds"`
+}
+
+// NewSecret returns a cluster's first secret, which is of generation 0, or a later one.
+func NewSecret(clusterID string, generation int, seeds ...string) (*Secret, error) {
+	authority, err := credentials.NewAuthority(clusterID, generation)
+	return &Secret{secretVersion, string(authority), access.SecretPrefix + rand.Text(), seeds}, err
+}
+
+// ReadSecret reads what SaveSecret or SaveIn wrote.
+func ReadSecret(path string) (*Secret, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var s Secret
+	if err := json.Unmarshal(text, &s); err != nil {
+		return nil, fmt.Errorf("%s: not a cluster's secret: %w", path, err)
+	}
+	if s.Version != secretVersion {
+		return nil, fmt.Errorf("%s: not a cluster's secret of version %d", path, secretVersion)
+	}
+	return &s, nil
+}
+
+// Signer returns the secret's authority.
+func (s *Secret) Signer() (*credentials.Authority, error) {
+	return credentials.ParseAuthority([]byte(s.Authority))
+}
+
+// SaveIn writes the secret and its admin token into a directory that has neither.
+func (s *Secret) SaveIn(dir string) error {
+	secret, token := filepath.Join(dir, SecretName), filepath.Join(dir, AdminTokenName)
+	for _, path := range []string{secret, token} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s exists, and may be the only copy: choose another directory", path)
+		}
+	}
+	if err := pebbledb.MakeDir(files, dir, 0o700); err != nil {
+		return err
+	}
+	if err := saveAdminToken(token, s.AdminToken); err != nil {
+		return err
+	}
+	return s.save(secret)
+}
+
+func (s *Secret) save(path string) error {
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writePrivate(path, append(text, '\n'))
+}
+
+// issue writes the admin token, and then a new identity for a node.
+func (s *Secret) issue(id cluster.NodeID, identityFile, adminTokenFile string) error {
+	authority, err := s.Signer()
+	if err != nil {
+		return err
+	}
+	identity, err := authority.Issue(id)
+	if err != nil {
+		return err
+	}
+	if err := saveAdminToken(adminTokenFile, s.AdminToken); err != nil {
+		return err
+	}
+	return writePrivate(identityFile, identity)
+}

@@ -1,0 +1,160 @@
+package rotate
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"slices"
+
+	"readgate/internal/cli/admin"
+	"readgate/internal/cli/credentials"
+	"readgate/internal/cli/enroll"
+	"readgate/internal/core/cluster"
+	"readgate/internal/node"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// maxSeeds is how many nodes' addresses a new secret has.
+const maxSeeds = 5
+
+// A Rotation is one run of the operator's command. A run that fails leaves the cluster serving, and another with the same Dir goes on from there.
+type Rotation struct {
+	Client  *admin.Client
+	Dir     string           // of the new secret, which is made unless it is there
+	LeftOut []cluster.NodeID // nodes that are down
+	Out     io.Writer
+
+	nodes  []node.Member
+	states []state // of those
+	secret *enroll.Secret
+}
+
+// Run replaces the cluster's secret.
+func (r *Rotation) Run(ctx context.Context) (err error) {
+	if r.secret, err = enroll.ReadSecret(filepath.Join(r.Dir, enroll.SecretName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, stage := range []func(context.Context) error{r.survey, r.makeSecret, r.replace, r.retireToken} {
+		if err := stage(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rotation) members(ctx context.Context) ([]node.Member, error) {
+	var status node.Status
+	if err := r.call(ctx, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
+		return nil, err
+	}
+	for _, id := range r.LeftOut {
+		if !slices.ContainsFunc(status.Nodes, func(m node.Member) bool { return m.ID == id && !m.Up }) {
+			return nil, fmt.Errorf("--leave-out %d: the cluster has no such node that is down", id)
+		}
+	}
+	if len(status.Nodes) == 0 {
+		return nil, errors.New("that node has not found its cluster")
+	}
+	return slices.DeleteFunc(status.Nodes, func(m node.Member) bool { return slices.Contains(r.LeftOut, m.ID) }), nil
+}
+
+func (r *Rotation) survey(ctx context.Context) (err error) {
+	if r.nodes, err = r.members(ctx); err != nil {
+		return err
+	}
+	r.states = make([]state, len(r.nodes))
+	return r.onEach(ctx, func(int) step { return step{Action: show} })
+}
+
+func (r *Rotation) makeSecret(context.Context) (err error) {
+	if r.secret != nil {
+		fmt.Fprintf(r.Out, "%s has a secret, so no new one is made.\n", r.Dir)
+		return nil
+	}
+	latest, seeds := 0, []string(nil)
+	for i, s := range r.states {
+		latest, seeds = max(latest, s.Latest), append(seeds, r.nodes[i].Address)
+	}
+	if r.secret, err = enroll.NewSecret(r.states[0].ClusterID, latest+1, seeds[:min(len(seeds), maxSeeds)]...); err != nil {
+		return err
+	}
+	return r.secret.SaveIn(r.Dir)
+}
+
+func (r *Rotation) replace(ctx context.Context) error {
+	authority, err := r.secret.Signer()
+	if err != nil {
+		return err
+	}
+	var (
+		certificates [][]byte
+		hosts        []cluster.HostID
+	)
+	for _, s := range r.states {
+		certificate, err := x509.ParseCertificate(s.Certificate)
+		if err == nil {
+			certificate, err = authority.Renew(certificate)
+		}
+		if err != nil {
+			return err
+		}
+		_, host := credentials.Holder(certificate)
+		certificates, hosts = append(certificates, certificate.Raw), append(hosts, host)
+	}
+	next := authority.Certificate().Raw
+	for _, stage := range []struct {
+		stepOf func(int) step
+		done   string
+	}{
+		{func(int) step { return step{Action: trust, Certificate: next} }, "trust the new authority"},
+		{func(i int) step {
+			return step{Action: renew, Certificate: certificates[i], AdminToken: r.secret.AdminToken}
+		}, "have its certificates, and the new admin token"},
+		{func(int) step { return step{Action: finish, Certificate: next, Renewed: hosts} }, "refuse the old authority"},
+	} {
+		if err := r.onEach(ctx, stage.stepOf); err != nil {
+			return err
+		}
+		fmt.Fprintf(r.Out, "%d nodes %s.\n", len(r.nodes), stage.done)
+	}
+	return nil
+}
+
+// onEach has every node take a step. It fails if another has joined meanwhile, since the next step would cut that one off.
+func (r *Rotation) onEach(ctx context.Context, stepOf func(int) step) error {
+	for i, m := range r.nodes {
+		s := stepOf(i)
+		s.Node = m.ID
+		if err := r.call(ctx, http.MethodPost, path, s, &r.states[i]); err != nil {
+			return err
+		}
+	}
+	now, err := r.members(ctx)
+	if err == nil && !slices.EqualFunc(now, r.nodes, func(a, b node.Member) bool { return a.ID == b.ID }) {
+		return errors.New("a node has joined or left meanwhile: run the same command again")
+	}
+	return err
+}
+
+// retireToken has a node that was left out refuse the old admin token too.
+func (r *Rotation) retireToken(ctx context.Context) error {
+	if r.Client.Token() == r.secret.AdminToken {
+		return nil
+	}
+	return r.Client.WithToken(r.secret.AdminToken).Call(ctx, http.MethodPost, "/v1/admin/tokens/retire", httpapi.Retirement{Secret: r.Client.Token()}, nil)
+}
+
+// call sends a request with the old admin token, or with the new one if the node has taken that.
+func (r *Rotation) call(ctx context.Context, method, path string, in, out any) error {
+	err := r.Client.Call(ctx, method, path, in, out)
+	if p, refused := errors.AsType[*api.Problem](err); refused && p.Status == http.StatusUnauthorized && r.secret != nil {
+		return r.Client.WithToken(r.secret.AdminToken).Call(ctx, method, path, in, out)
+	}
+	return err
+}

@@ -1,0 +1,30 @@
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{ include "readgate.labels" . }}
+data:
+  node.toml: |
+    secret = "/etc/readgate/secret/cluster.secret"
+    dir = "/var/lib/readgate/data"
+    identity = "/var/lib/readgate/node.pem"
+    admin-token-file = "/var/lib/readgate/admin.token"
+    seeds-file = "/var/lib/readgate/seeds"
+    note-file = "/var/lib/readgate-note/note"
+    listen = ":7400"
+    peer-listen = ":7500"
+    tokens = "required"
+    drain = "{{ int .Values.drainSeconds }}s"
+    # With every pod as a seed, no second cluster can be founded while any has its data.
+    seeds = [
+    {{- range until (int .Values.nodes) }}
+      "{{ $.Release.Name }}-{{ . }}.{{ include "readgate.domain" $ }}",
+    {{- end }}
+    ]
+    {{- if .Values.tlsSecretName }}
+    tls-cert = "/etc/readgate/tls/tls.crt"
+    tls-key = "/etc/readgate/tls/tls.key"
+    {{- end }}
+    {{- range $flag, $value := .Values.config }}
+    {{ $flag }} = {{ toRawJson $value }}
+    {{- end }}
