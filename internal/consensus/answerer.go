@@ -26,6 +26,11 @@ type answer struct {
 	dated []readgate.Position // for each; see protocol.Submission
 }
 
+// answerTo returns an answer with no verdicts yet.
+func answerTo(p *parcel) answer {
+	return answer{to: p.from, stored: p.stored, Returned: protocol.Returned{Group: p.Bundle.Group, Number: p.Bundle.Number}}
+}
+
 // An answerer sends the verdicts of committed batches, in order. A few are sent at once.
 // Many are encoded on its own goroutine, so that the leader can order the next batch meanwhile.
 type answerer struct {

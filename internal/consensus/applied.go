@@ -35,6 +35,7 @@ type applied struct {
 	// windows have observed every committed entry. They are nil while the leaderState has them.
 	windows    *sequencer.Windows
 	windowSize int
+	overheard  overheard
 
 	// cutPoints are snapshots at which the log could start, oldest first. A
 	// snapshot has no events, so the log must stay until partitions have saved them.
@@ -101,7 +102,7 @@ func (a *applied) observe(e *bundle.Entry) error {
 	if a.windows == nil {
 		return nil
 	}
-	return a.windows.Observe(e)
+	return a.windows.Observe(e, a.overheard.claims)
 }
 
 // addCutPoint makes room, if need be, by dropping the point whose neighbours are

@@ -6,8 +6,8 @@
 // the map. One goroutine runs all of that, in three layers:
 //
 //	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
-//	the member  member.go, election.go, applied.go, voters.go, catchup.go
-//	the leader  intake.go, gather.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
+//	the member  member.go, election.go, applied.go, overheard.go, voters.go, catchup.go
+//	the leader  intake.go, leader.go, answerer.go, pace.go, stall.go; controller.go for the map
 //
 // What runs on other goroutines has its own package. Package submit sends operations to the
 // leader, in the messages of package protocol. Package sentset tells the leader which fetches

@@ -92,7 +92,7 @@ func (in *intake) setFull(full bool) {
 	}
 }
 
-// takeIn gives the intake to the sequencer. A node that does not lead keeps the sent sets for when it does.
+// takeIn gives the intake to the sequencer. A node that does not lead keeps the sent sets, and relays' claims, for when it does.
 func (p *Peer) takeIn() {
 	in := &p.intake
 	in.mu.Lock()
@@ -106,8 +106,12 @@ func (p *Peer) takeIn() {
 		for _, l := range sentSets {
 			p.heard.Add(l)
 		}
-		for _, dropped := range in.taken {
-			dropped.release()
+		for _, next := range in.taken {
+			if next.stored && p.member != nil {
+				p.member.applied.overheard.add(next)
+			} else {
+				next.release()
+			}
 		}
 		return
 	}

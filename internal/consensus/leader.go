@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/base/assert"
 	"readgate/internal/base/timing"
+	"readgate/internal/consensus/gather"
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -45,7 +46,7 @@ type leaderState struct {
 	proposed     time.Time
 	busy         bool // see busyOps
 	pace         pace
-	gathering    gathering
+	gathering    gather.Wait
 	gathered     *time.Timer // wakes the peer at its end
 	// notBefore keeps positions behind the clock; see cluster.TimeOwed.
 	notBefore time.Time
@@ -79,7 +80,7 @@ func openLeaderState(m *member) *leaderState {
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{},
-		gathering: gathering{ticked: map[uint64]time.Time{}}, gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
+		gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
 	}
 }
 
@@ -96,17 +97,18 @@ func (o *leaderState) admit(p *parcel) {
 	case !slices.Contains(p.admitted, true):
 		return
 	case p.stored:
-		o.gathering.add(p.Bundle.Relay, true, now)
+		o.gathering.Add(p.Bundle.Relay, slices.ContainsFunc(p.Submissions, func(s protocol.Submission) bool { return s.Ticking }), now)
 	default:
 		s := &p.Submissions[0]
 		o.pace.count(s.Client, now)
-		o.gathering.add(s.Client, s.Ticking, now)
+		o.gathering.Add(s.Client, s.Ticking, now)
 	}
 	o.waiting, o.waitingBytes = append(o.waiting, p), o.waitingBytes+p.bytes
 }
 
 // follows reports whether a submission is for this term and later than its client's last, which it then becomes.
 func (o *leaderState) follows(s protocol.Stream, now time.Time) bool {
+	//sim:plant overtaken-submission-placed false 2
 	if s.Term != o.term || s.Number <= o.latest[s.Client].number {
 		return false
 	}
@@ -146,7 +148,7 @@ func (o *leaderState) propose() {
 		return
 	case o.next != nil, since >= timing.IdleBatchEvery:
 	case len(o.waiting) > 0:
-		left := o.gathering.left(time.Now())
+		left := o.gathering.Left(time.Now())
 		if left > 0 && o.waitingBytes < maxBatchBytes {
 			o.gathered.Reset(left)
 			return
@@ -155,7 +157,7 @@ func (o *leaderState) propose() {
 		return
 	}
 	o.gathered.Stop()
-	o.gathering.end()
+	o.gathering.End()
 	header := event.Header{
 		Stamp:      cluster.Stamp{Time: o.logTime(time.Now())},
 		Barrier:    o.applied.stamp.Position,
@@ -196,6 +198,8 @@ func (o *leaderState) order() (answers []answer) {
 	for ; taken < len(o.waiting) && bytes < maxBatchBytes; taken++ {
 		p := o.waiting[taken]
 		if bytes += p.bytes; p.stored && !o.sequencer.Name(&p.Bundle, p.Incarnations) {
+			//sim:probe parcel refused
+			answers = append(answers, answerTo(p))
 			continue
 		}
 		answers = append(answers, o.orderParcel(p, shed))
@@ -208,11 +212,11 @@ func (o *leaderState) order() (answers []answer) {
 }
 
 func (o *leaderState) orderParcel(p *parcel, shed bool) answer {
-	a := answer{to: p.from, stored: p.stored}
+	a := answerTo(p)
 	a.Verdicts, a.dated = make([]protocol.Verdicts, 0, len(p.Submissions)), make([]readgate.Position, 0, len(p.Submissions))
 	for i := range p.Submissions {
 		s := &p.Submissions[i]
-		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(p.received)}
+		v := protocol.Verdicts{Stream: s.Stream, Tick: o.pace.tick, Received: o.logTime(p.received) - s.Held}
 		switch {
 		case !p.admitted[i]:
 			o.sequencer.Skip(s.Ops.Count)

@@ -14,6 +14,7 @@ const bundlesDir = "bundles"
 
 func (n *Node) openHolder(env pebbledb.Env) (err error) {
 	const segmentBytes = 32 << 20
+	n.useRelays()
 	n.holder, err = holder.Open(holder.Config{
 		Self: n.self, Env: env.In(bundlesDir), RPC: n.endpoint, Directory: n.directory, Feeds: n.peer.Feeds(),
 		Tick: n.sequencer.Tick, LowDisk: func() bool { return n.store.LowDisk() },

@@ -35,7 +35,9 @@ type Status struct {
 	Moving int      `json:"moving"`
 	Nodes  []Member `json:"nodes"`
 	Groups []Group  `json:"groups,omitempty"`
-	Usage  Usage    `json:"usage"`
+	// Relay is the node through which this one submits, unless it submits straight to the leader.
+	Relay *cluster.NodeID `json:"relay,omitempty"`
+	Usage Usage           `json:"usage"`
 	// Rebuild is set while this node is fetching what it lacks.
 	Rebuild *replica.Rebuild `json:"rebuild,omitempty"`
 }
@@ -102,7 +104,7 @@ func (n *Node) Status() Status {
 	}
 	s.Epoch, s.Formed, s.Replicas = m.Epoch, m.Formed, m.Settings.Replicas
 	s.Restoring, s.Quarantine = m.Settings.Awaits != 0, m.Settings.Restored && m.Settings.Awaits == 0
-	s.Settings = m.Settings.Stored()
+	s.Settings, s.Relay = m.Settings.Stored(), n.relayIn(m)
 	held := map[cluster.NodeID]int{}
 	for _, p := range m.Partitions {
 		for _, id := range p.Replicas {

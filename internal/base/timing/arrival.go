@@ -10,6 +10,8 @@ const (
 	// DatingSlack is how much later than the leader says a gateway may take a position to have been reached.
 	// The leader allows for that, so an agent's next request never seems to come before its last answer.
 	DatingSlack = 250 * time.Microsecond
+	// DriftShare is how much faster one clock may run than another: by one part in so many.
+	DriftShare = 2000
 	// MaxBlindSpell is how long a node may have left a socket alone before it counts as having stalled.
 	MaxBlindSpell = 100 * time.Millisecond
 	// PromptAnswer is how soon after its read was placed an answer must be complete to need no second record.

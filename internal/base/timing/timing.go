@@ -76,6 +76,23 @@ const (
 	IdleBatchEvery = 200 * time.Millisecond
 )
 
+// Relays.
+const (
+	// RelayReview is how often a busy relay looks at its timers, and SubmitReview the same for a gateway.
+	RelayReview  = 5 * time.Millisecond
+	SubmitReview = 20 * time.Millisecond
+	// ReassureEvery is how often a relay speaks to a gateway whose verdicts have not come.
+	ReassureEvery = 25 * time.Millisecond
+	// SlowStore is how long a bundle may take to be stored before its relay stops doing so.
+	SlowStore = 50 * time.Millisecond
+	// RelaySilence is the silence after which a gateway leaves its relay.
+	RelaySilence = 80 * time.Millisecond
+	// StoreWithin is how long a relay waits for a bundle to be stored, before it drops all that it holds.
+	StoreWithin = 200 * time.Millisecond
+	// ShunRelay is how long a gateway does not try a relay that has failed it.
+	ShunRelay = time.Second
+)
+
 // RaftTick is how often a member looks at its timers.
 const RaftTick = 10 * time.Millisecond
 

@@ -43,6 +43,13 @@ func TestTimeoutsKeepTheirOrder(t *testing.T) {
 		{RefreshTableEvery + FailoverWithin, MaxTableAge, "a failover makes every request wait for the table of tokens"},
 		{FailoverWithin + ResendAfter + MaxTableAge, RequestTimeout, "a revocation gets 503 because the leader is lost"},
 
+		// Relays.
+		{ReassureEvery + 2*RelayReview, RelaySilence - SubmitReview, "a slow leader makes every gateway leave its relay"},
+		{SlowStore + RelaySilence, StoreWithin, "a relay drops submissions for which their gateways still wait"},
+		{SlowStore + RelaySilence + lastCampaign, FailoverWithin, "accepts stop for too long when the leader is lost together with holders"},
+		{SilentAfter + report, ShunRelay, "a gateway tries a dead relay again before it hears of its silence"},
+		{LeaderSilence + StoreWithin + ResendAfter, BundleLifetime, "a bundle is too old when the leader comes to it"},
+
 		// Ticks and submissions.
 		{MaxTick, TickSlack, "a gateway that keeps its longest tick does not count as ticking"},
 		{TickSlack + MaxAskedTick, TickingFor, "a gateway that keeps the longest tick is not waited for"},

@@ -34,6 +34,9 @@ type Submission struct {
 	Ticking bool
 	// Dated is the position up to which its node has the order's Timeline.
 	Dated readgate.Position
+	// Held is how long it lay at a relay, at least. Verdicts lie nowhere, so without
+	// this the way out would seem longer than the way back, and the two clocks further apart.
+	Held time.Duration
 }
 
 // Fields implements wire.Message.
@@ -42,6 +45,7 @@ func (s *Submission) Fields(c *wire.Codec) {
 	s.Ops.Fields(c)
 	c.Bool(&s.Ticking)
 	wire.Int(c, &s.Dated)
+	wire.Int(c, &s.Held)
 }
 
 // Verdicts answers a submission, once the batch that it went into has committed.
@@ -56,7 +60,7 @@ type Verdicts struct {
 	SessionHorizon readgate.Position
 	MaxReads       int // of the batch's header
 
-	// These are on the leader's clock: when the submission reached it, when this message was
+	// These are on the leader's clock: when the submission reached it, less its Held, when this message was
 	// ready to leave, and when the positions after the submission's Dated were reached.
 	Received, Released time.Duration
 	Timeline           Timeline

@@ -62,11 +62,14 @@ type Announcer struct {
 	own event.SentSet
 	// witnessed has other gateways' sent sets; see witness.go.
 	witnessed event.SentSets
-	unrelayed bool
+	unpassed  bool
 
 	announcing sync.Mutex
 	announced  uint64      // the request IDs in the last sent set that was
 	owed       atomic.Bool // a timer is going to announce
+
+	// Relay, if it is set, sends sent sets by way of the node's relay. It reports false if there is none.
+	Relay func([]event.SentSet) bool
 
 	lastTerm atomic.Uint64 // whose leader has been told all sent sets
 	lastTold time.Time     // the client's goroutine owns it
@@ -105,7 +108,7 @@ func (l *Announcer) Announce() {
 	own := l.snapshot()
 	l.announced = own.Len()
 	if witnesses := l.tellWitnesses(own); witnesses != nil {
-		l.urge(own)
+		l.urgeByRelay(own)
 		l.rpc.Flush(rpc.Witness, tellTimeout, witnesses)
 		return
 	}
@@ -144,7 +147,7 @@ func (l *Announcer) Greet(leader cluster.Leader) {
 // Retell sends all sent sets from time to time, in case the leader has missed them.
 func (l *Announcer) Retell() {
 	if time.Since(l.lastTold) < timing.RetellEvery {
-		l.relay()
+		l.passOn()
 		return
 	}
 	l.lastTold = time.Now()
@@ -158,12 +161,19 @@ func (l *Announcer) tellAll() {
 	if l.own.Len() > 0 {
 		all = append(all, l.own.Clone())
 	}
-	l.unrelayed = false
+	l.unpassed = false
 	l.mu.Unlock()
 	l.urge(all...)
 }
 
-// urge sends sent sets the way of submissions, so a node whose reads are ordered is also heard.
+// urgeByRelay is urge for sent sets that come too often for a leader with relays to get a packet for each.
+func (l *Announcer) urgeByRelay(sentSets ...event.SentSet) {
+	if len(sentSets) > 0 && (l.Relay == nil || !l.Relay(sentSets)) {
+		l.urge(sentSets...)
+	}
+}
+
+// urge sends sent sets on the lane of submissions, so a node whose reads are ordered is also heard.
 func (l *Announcer) urge(sentSets ...event.SentSet) {
 	if len(sentSets) > 0 {
 		l.tell(l.rpc.Urge, sentSets...)

@@ -52,17 +52,17 @@ func (l *Announcer) onWitness(_ string, theirs *event.SentSet) {
 	defer l.mu.Unlock()
 	if l.witnessed.Add(*theirs) {
 		l.witnessed.Keep(maxWitnessed)
-		l.unrelayed = true
+		l.unpassed = true
 	}
 }
 
-// relay passes on the witnessed sent sets, if any has grown.
-func (l *Announcer) relay() {
+// passOn passes on the witnessed sent sets, if any has grown.
+func (l *Announcer) passOn() {
 	l.mu.Lock()
 	var grown []event.SentSet
-	if l.unrelayed {
-		grown, l.unrelayed = l.witnessed.List(), false
+	if l.unpassed {
+		grown, l.unpassed = l.witnessed.List(), false
 	}
 	l.mu.Unlock()
-	l.urge(grown...)
+	l.urgeByRelay(grown...)
 }

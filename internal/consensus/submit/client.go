@@ -1,5 +1,5 @@
 // Package submit is a node's way to have operations ordered. Its Client sends them to
-// whoever leads, one message in a tick, and sends them again until it has their results.
+// whoever leads, straight or through a relay, one message in a tick, and sends them again until it has their results.
 // An operation may therefore be placed twice; its Answer says when that is possible.
 package submit
 
@@ -35,7 +35,6 @@ const (
 	// maxQueuedOps does not keep out retractions: each follows a read that it let in.
 	maxQueuedOps       = 1 << 18
 	maxSubmissionBytes = 1 << 20
-	reviewEvery        = 20 * time.Millisecond
 	// minPause is the shortest pause that is worth a timer.
 	minPause = 200 * time.Microsecond
 	// maxQueryPace bounds the part of a tick for which queries wait to share a packet.
@@ -58,6 +57,7 @@ type Answer struct {
 // It submits them again, to whoever leads, until it has their results.
 type Client struct {
 	*sentset.Announcer
+	self      cluster.NodeID
 	rpc       *rpc.Endpoint
 	directory *cluster.Directory
 	id        uint64
@@ -81,6 +81,7 @@ type Client struct {
 	sent   []sent // oldest first
 	number uint64
 	closed bool
+	relays
 
 	// These say when the queue is next sent; see schedule.
 	lastTick    time.Time // when a batch of a tick was last queued
@@ -91,6 +92,7 @@ type Client struct {
 
 	sending    sync.Mutex // keeps submissions in order
 	submission protocol.Submission
+	via        way // that it is to go
 }
 
 type sent struct {
@@ -104,15 +106,18 @@ type sent struct {
 func NewClient(self cluster.NodeID, endpoint *rpc.Endpoint, directory *cluster.Directory) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
-		Announcer: sentset.NewAnnouncer(self, endpoint, directory), rpc: endpoint, directory: directory, id: rand.Uint64(),
+		Announcer: sentset.NewAnnouncer(self, endpoint, directory), self: self, rpc: endpoint, directory: directory, id: rand.Uint64(),
 		wake: make(chan struct{}, 1), running: ctx, stop: stop, stopped: make(chan struct{}), dating: dating{epoch: time.Now()},
 	}
 	c.waiters.New = func() any { return new(Ops) }
+	c.Relay = c.relaySentSets
 	rpc.OnNotice(endpoint, rpc.Verdicts, c.onVerdicts)
+	rpc.OnNotice(endpoint, rpc.Relayed, c.onRelayed)
 	endpoint.OnLost(func(peer string) {
 		if leader, _ := directory.Leader(); leader.Address == peer {
 			c.requeueAll()
 		}
+		c.steer(func(r *route) { r.lose(peer) })
 	})
 	go c.run(ctx)
 	return c
@@ -128,7 +133,7 @@ func (c *Client) Stop() {
 func (c *Client) Running() context.Context { return c.running }
 
 // Submit returns the operation's result. After an error it may have been placed.
-// It notices the end of ctx within reviewEvery.
+// It notices the end of ctx within timing.SubmitReview.
 //
 // If unwanted is set, it is asked each time that the operation is about to be
 // sent, on another goroutine.
@@ -255,7 +260,7 @@ func signal(c chan<- struct{}) {
 
 func (c *Client) run(ctx context.Context) {
 	defer close(c.stopped)
-	review := time.NewTicker(reviewEvery)
+	review := time.NewTicker(timing.SubmitReview)
 	defer review.Stop()
 	for changed := c.directory.Changed(); ; {
 		select {
@@ -264,9 +269,11 @@ func (c *Client) run(ctx context.Context) {
 			return
 		case <-changed:
 			changed = c.directory.Changed()
+			c.steer(c.learnRelays)
 		case <-c.wake:
 		case <-review.C:
 			c.expire(context.Context.Err)
+			c.reviewRoute()
 			if c.Retell(); c.scheduled() {
 				continue
 			}
@@ -288,7 +295,8 @@ func (c *Client) send() {
 	defer c.sending.Unlock()
 	leader, alive := c.directory.Leader()
 	c.Greet(leader)
-	if !c.fill(&c.submission, leader, alive) || c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
+	if !c.fill(&c.submission, leader, alive) || c.sendToRelay(c.via, &c.submission) ||
+		c.rpc.NotifyWith(transport.Now, leader.Address, rpc.Submission, &c.submission) {
 		return
 	}
 	c.mu.Lock()
@@ -378,6 +386,7 @@ func (c *Client) fill(s *protocol.Submission, leader cluster.Leader, alive bool)
 	c.number++
 	c.lastSent, c.refusedTerm = time.Now(), 0
 	c.coming.Store(0)
+	c.via = c.route.taken.way
 	s.Stream = protocol.Stream{Term: leader.Term, Client: c.id, Number: c.number}
 	s.Dated = c.dating.end()
 	s.Ticking = c.tick.Load() > 0 && c.lastSent.Sub(c.lastTick) < timing.TickSlack
@@ -410,7 +419,11 @@ func (c *Client) requeue(n int) {
 // Answered returns the position of the leader's latest answer.
 func (c *Client) Answered() readgate.Position { return readgate.Position(c.answered.Load()) }
 
-func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
+func (c *Client) onVerdicts(from string, v *protocol.Verdicts) {
+	if v.Client == c.trialID() {
+		c.steer(func(r *route) { r.pass(v.Number) })
+		return
+	}
 	c.asked.Store(int64(v.Tick))
 	c.directory.Learn(v.Stamp, nil)
 	c.answered.Store(uint64(v.Stamp.Position))
@@ -418,6 +431,7 @@ func (c *Client) onVerdicts(_ string, v *protocol.Verdicts) {
 	c.sessionHorizon.Store(uint64(v.SessionHorizon))
 	all, err := sequencer.DecodeResults(v.Results)
 	c.mu.Lock()
+	c.route.taken.hear(from, true)
 	lost := 0
 	for lost < len(c.sent) && c.sent[lost].Term == v.Term && v.Client == c.id && c.sent[lost].Number < v.Number {
 		lost++

@@ -24,9 +24,6 @@ import (
 // has stood still, as in a suspended host, and nothing says when. The positions that are news then keep the
 // old difference, so that none of them seems earlier than a request from before the standstill.
 
-// driftShare is how much faster one clock may run than another: by one part in so many.
-const driftShare = 2000
-
 // A dating is the order's timeline on this node's clock.
 type dating struct {
 	epoch time.Time // this node's times count from it
@@ -46,7 +43,7 @@ func (d *dating) hear(v *protocol.Verdicts, sent time.Time) (placed time.Time) {
 	least, most := v.Released-now, v.Received-sent.Sub(d.epoch)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	drift := (now - d.measured).Abs() / driftShare
+	drift := (now - d.measured).Abs() / timing.DriftShare
 	stoodStill := d.term != 0 && least > d.most+drift
 	if d.term == v.Term && d.least-drift <= most && !stoodStill { // or the leader's clock has
 		least, most = max(least, d.least-drift), min(most, d.most+drift)

@@ -20,7 +20,7 @@ func (w *Writer) Open(partitions int, sentSets []event.SentSet) {
 
 // Begin starts the rulings on a bundle, which follow a position. One with no name is carried, and is made one with any such before it.
 func (w *Writer) Begin(name *Name, after readgate.Position) {
-	if name == nil && w.open != nil && w.open.Name == nil {
+	if w.dropFruitless(); name == nil && w.open != nil && w.open.Name == nil {
 		return
 	}
 	w.bytes = w.Bytes()
@@ -33,6 +33,13 @@ func (w *Writer) Begin(name *Name, after readgate.Position) {
 	r := &(*all)[len(*all)-1]
 	*r = Ruled{Name: name, Carried: r.Carried[:0], After: after, Through: after, rulings: r.rulings[:0], writes: r.writes[:0]}
 	w.open = r
+}
+
+// dropFruitless takes back the last bundle if it is stored and nothing in it was placed, so that no replica waits for it.
+func (w *Writer) dropFruitless() {
+	if r := w.open; r != nil && r.Name != nil && r.After == r.Through {
+		w.open, w.entry.Bundles = nil, w.entry.Bundles[:len(w.entry.Bundles)-1]
+	}
 }
 
 // Rule adds the ruling on a stored bundle's next payload.
@@ -73,7 +80,7 @@ func (w *Writer) Wrote(tag Tag, at readgate.Position) {
 // Bytes returns the size of the entry's bundles.
 func (w *Writer) Bytes() int {
 	if w.open == nil {
-		return 0
+		return w.bytes
 	}
 	return w.bytes + w.open.Bytes()
 }
@@ -81,6 +88,7 @@ func (w *Writer) Bytes() int {
 // Close returns the entry's encoding.
 func (w *Writer) Close(header event.Header) []byte {
 	const headerBytes, bytesPerPart = 64, 64
+	w.dropFruitless()
 	e := &w.entry
 	e.Header = header
 	room := headerBytes + len(header.Map) + bytesPerPart*(len(e.Bundles)+len(e.SentSets)) + w.Bytes()

@@ -164,6 +164,12 @@ func TestABundleIsNamedOnlyWhileItIsSafelyStored(t *testing.T) {
 			t.Errorf("a bundle that is %s should be named: %t", why, c.named)
 		}
 	}
+	if named := opened(t, s.Close()).Bundles; len(named) > 0 {
+		t.Errorf("an entry names a bundle of which it places nothing: %+v", named)
+	}
+	s.Open(s.header, s.cluster)
+	s.Name(&bundle.Name{Group: 1, Born: time.Minute}, []uint64{10, 11})
+	s.OrderStored(decode(splitOf(&Op{Events: []event.Event{{Kind: event.KindRead}}})), false)
 	if _, err := bundle.Join(s.Close()); !errors.Is(err, bundle.ErrStored) {
 		t.Errorf("an entry that lacks its bundle was joined: %v", err)
 	}
@@ -220,7 +226,7 @@ func TestAPlainBatchIsItsOwnEntry(t *testing.T) {
 		heard, revision := event.New(event.KindSentSet, readgate.ID{}, &sentSet), event.Event{Kind: event.KindRevision, Owner: id(1), Position: number}
 		batch, windows := wire.Marshal(&header, &heard, &revision), NewWindows(8, 0)
 		e := opened(t, batch)
-		if err := windows.Observe(e); err != nil || !bytes.Equal(joined(t, batch), batch) ||
+		if err := windows.Observe(e, nil); err != nil || !bytes.Equal(joined(t, batch), batch) ||
 			e.Header.Stamp != header.Stamp || len(e.SentSets) != 1 || windows.writes.last(bundle.TagOf(id(1))) != number {
 			t.Errorf("at %d: %+v, %v", number, e, err)
 		}
@@ -228,21 +234,27 @@ func TestAPlainBatchIsItsOwnEntry(t *testing.T) {
 }
 
 // A follower that takes over confirms no commit that the leader would have sent back, and links no event further back.
-// If the entries carry their bundles, it confirms each whose view has its session's last event.
+// If it has had every bundle or its claims, it confirms each whose view has its session's last event.
 func TestANewLeaderKnowsEnoughOfSessions(t *testing.T) {
 	for seed := range uint64(60) {
-		w, m, stored := newSwarm(seed), withGroup(sevenPartitions()), seed%3 == 0
+		w, m, misses := newSwarm(seed), withGroup(sevenPartitions()), seed%3 == 0
 		leader, windows := New(0, NewWindows(1<<10, 0), event.SentSets{}), NewWindows(1<<10, 0)
 		for range 30 {
 			leader.Hear(w.sentSet())
 			leader.Open(event.Header{Barrier: w.position}, m)
-			if ops := splitOf(w.op(), w.op(), w.op(), w.op()); stored && w.rarely() {
+			skipped, ops := splitOf(w.op()), splitOf(w.op(), w.op(), w.op(), w.op())
+			claims := []*Decoded{new(Decoded).Decode(skipped), new(Decoded).Decode(ops)}
+			if misses && w.rarely() {
+				claims = nil
+			}
+			if claims == nil || seed%2 == 0 {
 				leader.Name(&bundle.Name{Group: 1}, []uint64{10, 11})
+				leader.Skip(skipped.Count)
 				leader.OrderStored(decode(ops), false)
 			} else {
 				leader.Order(decode(ops), false)
 			}
-			if w.position = leader.Position(); windows.Observe(opened(t, leader.Close())) != nil {
+			if w.position = leader.Position(); windows.Observe(opened(t, leader.Close()), func(*bundle.Name) []*Decoded { return claims }) != nil {
 				t.Fatal("an entry was not observed")
 			}
 		}
@@ -256,11 +268,11 @@ func TestANewLeaderKnowsEnoughOfSessions(t *testing.T) {
 			op.Events, c.Right, c.Insists, c.Seat, c.Follows = nil, Right{}, false, 0, 0
 			want, got := orderOne(t, leader, op), orderOne(t, heir, op)
 			tag := bundle.TagOf(c.Session.Subject)
-			current := !stored && min(c.Session.AsOf, c.Key.AsOf) >= leader.pastOf(tag).linked
+			current := !misses && min(c.Session.AsOf, c.Key.AsOf) >= leader.pastOf(tag).linked
 			if got.Status != want.Status && (got.Status == Placed || current) {
 				t.Fatalf("seed %d: %+v got %+v, and not %+v", seed, c, got, want)
 			}
-			if old, now := leader.pastOf(tag), heir.pastOf(tag); now.linked < old.linked || now.decided < old.decided || !stored && now.linked != old.linked {
+			if old, now := leader.pastOf(tag), heir.pastOf(tag); now.linked < old.linked || now.decided < old.decided || !misses && now.linked != old.linked {
 				t.Fatalf("seed %d: %+v was %+v", seed, now, old)
 			}
 		}

@@ -82,7 +82,7 @@ func TestSequencerAgreesWithAFullTable(outer *testing.T) {
 				}
 			},
 			"change of leader": func(*rapid.T) {
-				if err := follower.Observe(opened(outer, s.Close())); err != nil {
+				if err := follower.Observe(opened(outer, s.Close()), nil); err != nil {
 					t.Fatal(err)
 				}
 				at := s.Position()

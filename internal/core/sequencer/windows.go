@@ -40,8 +40,8 @@ func NewWindows(size int, horizon readgate.Position) *Windows {
 	}
 }
 
-// Observe takes the next committed entry.
-func (w *Windows) Observe(e *bundle.Entry) error {
+// Observe takes the next committed entry. For each stored bundle it asks for the claims, in their order. They are nil if they are not known.
+func (w *Windows) Observe(e *bundle.Entry, claimsOf func(*bundle.Name) []*Decoded) error {
 	w.age(e.Header.Time)
 	if e.Plain != nil {
 		batch := event.Open(e.Plain)
@@ -51,45 +51,77 @@ func (w *Windows) Observe(e *bundle.Entry) error {
 		return batch.Err()
 	}
 	for i := range e.Bundles {
-		if err := w.observeBundle(&e.Bundles[i], e.Partitions); err != nil {
+		if err := w.observeBundle(&e.Bundles[i], e.Partitions, claimsOf); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *Windows) observeBundle(r *bundle.Ruled, partitions int) error {
+func (w *Windows) observeBundle(r *bundle.Ruled, partitions int, claimsOf func(*bundle.Name) []*Decoded) error {
 	if r.Name == nil {
 		return r.Join(r.Carried, partitions, w.observe)
 	}
-	// Any session may have been active in a stored bundle, or pruned.
+	if all := claimsOf(r.Name); all != nil {
+		return w.observeClaims(r, partitions, all)
+	}
+	//sim:probe follower lacked a bundle's claims
+	// Any session may have been active in the bundle, or pruned.
+	//sim:plant missed-claims-leave-horizon skip
 	w.sessions.forget(r.Through)
 	w.recent.horizon = r.Through
 	return r.Writes(func(tag bundle.Tag, at readgate.Position) { w.writes.write(tag, at, struct{}{}) })
 }
 
-// observe takes a committed event. The log lacks the claims behind it, so all but the
+func (w *Windows) observeClaims(r *bundle.Ruled, partitions int, all []*Decoded) error {
+	//sim:probe follower observed a bundle's claims
+	rulings := r.Rulings()
+	for _, ops := range all {
+		for i := range ops.count {
+			if !rulings.Next() {
+				continue
+			}
+			if i >= len(ops.claims) || len(ops.claims[i].marks) == 0 {
+				return bundle.ErrMismatch
+			}
+			marks := ops.claims[i].marks
+			//sim:plant follower-misses-claimed-writes true
+			if len(rulings.Stale) > 0 {
+				marks = marks[len(marks)-1:]
+			}
+			for j := range marks {
+				w.observeMark(&marks[j], rulings.At, marks[j].owner.Partition(partitions))
+			}
+		}
+	}
+	return rulings.Finish()
+}
+
+func (w *Windows) observe(e *event.Event) {
+	m := markOf(e)
+	w.observeMark(&m, e.Position, e.Partition)
+}
+
+// observeMark takes a committed event. The log lacks the claims behind it, so all but the
 // commonest count as whatever they may have been. That errs only toward asking a replica.
 //
 // A decision and a setback thus count as failed. That stands in for the window of keys, which a new leader lacks.
-func (w *Windows) observe(e *event.Event) {
-	tag := bundle.TagOf(e.Owner)
-	if !e.Kind.OfSession() {
-		m := markOf(e)
-		w.placeOutsideSessions(&m, e.Position, e.Partition)
+func (w *Windows) observeMark(m *mark, at readgate.Position, partition int) {
+	if !m.kind.OfSession() {
+		w.placeOutsideSessions(m, at, partition)
 		return
 	}
-	p := w.pastOf(tag)
-	switch e.Kind {
+	p := w.pastOf(m.owner)
+	switch m.kind {
 	case event.KindDelivered:
 	case event.KindRead:
-		p.active = e.Position
+		p.active = at
 	default:
-		p.active, p.decided = e.Position, e.Position
+		p.active, p.decided = at, at
 		//sim:plant follower-misses-a-key skip
-		p.failed = e.Position
+		p.failed = at
 	}
-	w.setPast(tag, &p, e.Position)
+	w.setPast(m.owner, &p, at)
 }
 
 // placeOutsideSessions takes an event that is not a session's.

@@ -123,6 +123,12 @@ var plants = map[string]int{
 	"dropped-write-leaves-horizon": 1, // a full window drops a write, and still vouches for its time
 	"follower-misses-a-key":        1, // a new leader does not know that sessions have used keys
 
+	// Relays.
+	"overtaken-submission-placed":    1, // the leader takes what a gateway's old relay passes on late
+	"any-acknowledgement-counts":     1, // a bundle passes for stored once another is
+	"missed-claims-leave-horizon":    1, // a follower that lacks a bundle's claims still vouches for its sessions
+	"follower-misses-claimed-writes": 1, // it takes only the last event of each operation from the claims
+
 	// Consensus.
 	"early-verdict":        1, // a commit is answered before its batch has committed
 	"early-cut":            1, // the log is cut behind what has been applied, saved or not

@@ -23,6 +23,8 @@ type scenario struct {
 	hasKeys                           bool // as in a cluster that spans hosts
 	grown                             bool // node 0 begins alone, as it does there
 	soonLarge, alwaysTicks, shortTags bool // see thresholds.go in command sim
+	groups                            int  // at first
+	regroups                          bool
 
 	scope          readgate.Scope
 	agents, shards int
@@ -62,6 +64,7 @@ func newScenario() scenario {
 		network: memnet.Conditions{Delay: spread(50*time.Microsecond, 3*time.Millisecond), Jitter: spread(10*time.Microsecond, 3*time.Millisecond)},
 
 		hasKeys: chance(0.7), grown: chance(0.3), soonLarge: chance(0.6), alwaysTicks: chance(0.3), shortTags: chance(0.2),
+		groups: pick(0, 1, 2), regroups: chance(0.3),
 
 		scope:  pick(readgate.ScopeSession, readgate.ScopeCommit),
 		agents: 2 + rand.IntN(7), shards: pick(3, 10, 40), pace: spread(30*time.Millisecond, 300*time.Millisecond),
@@ -91,9 +94,9 @@ func newScenario() scenario {
 
 func (s *scenario) String() string {
 	c := &s.config
-	return fmt.Sprintf("%d nodes (keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
+	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
 		"memory %d, bodies %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
-		s.nodes, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
+		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
 		s.network, s.stallChance, s.faultEvery, s.faults)
 }

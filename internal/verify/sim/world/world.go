@@ -81,6 +81,9 @@ func run(seed uint64, trace bool) {
 	w.sharedPool = w.newPool()
 	w.found()
 	go w.liftQuarantines()
+	if w.regroups {
+		go w.regroup()
+	}
 
 	if w.faults != nil {
 		w.stallAtLocks(w.stallChance, 50*time.Millisecond)
@@ -128,6 +131,7 @@ func run(seed uint64, trace bool) {
 
 func (w *world) found() {
 	w.config.Rules[cluster.Parts] = partsPrefix
+	w.settings = must(w.settings.With(groupsOf(w.groups)))
 	w.net.SetConditions(w.network)
 	var founders []cluster.Node
 	for range w.nodes {

@@ -1,0 +1,46 @@
+package consensus
+
+import (
+	"slices"
+
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/sequencer"
+)
+
+// These bound what a follower keeps. They are several times what relays let the leader have at once.
+const maxOverheard, maxOverheardBytes = 1024, 16 << 20
+
+// overheard is the parcels that a follower has been sent, and that the log has yet to name. An entry has nothing of a
+// stored bundle's sessions, so without them the follower would begin its term as leader knowing of none.
+type overheard struct {
+	parcels []*parcel // oldest first
+	bytes   int
+}
+
+func (h *overheard) add(p *parcel) {
+	h.parcels, h.bytes = append(h.parcels, p), h.bytes+p.bytes
+	for len(h.parcels) > maxOverheard || h.bytes > maxOverheardBytes {
+		h.release(h.parcels[0])
+		h.parcels = slices.Delete(h.parcels, 0, 1)
+	}
+}
+
+// claims returns those of a bundle, which are good until the next call, or nil. It drops its relay's earlier parcels.
+func (h *overheard) claims(name *bundle.Name) (found []*sequencer.Decoded) {
+	h.parcels = slices.DeleteFunc(h.parcels, func(p *parcel) bool {
+		if p.Bundle == *name {
+			found = p.decoded
+		}
+		earlier := p.Bundle.Relay == name.Relay && p.Bundle.Group == name.Group && p.Bundle.Number < name.Number
+		if earlier {
+			h.release(p)
+		}
+		return earlier
+	})
+	return found
+}
+
+func (h *overheard) release(p *parcel) {
+	h.bytes -= p.bytes
+	p.release()
+}

@@ -1,0 +1,81 @@
+package submit
+
+import (
+	"testing"
+	"time"
+
+	"readgate/internal/base/timing"
+)
+
+var straight, first, second, third = way{}, way{1, "first"}, way{1, "second"}, way{2, "third"}
+
+// settledRoute returns a route that has taken the first of three relays.
+func settledRoute(t *testing.T) *route {
+	r := new(route)
+	r.offer([]way{first, second, third})
+	r.review(false)
+	r.expect(t, straight, first)
+	r.pass(r.trials)
+	r.expect(t, first, straight)
+	return r
+}
+
+func (r *route) expect(t *testing.T, taken, trial way) {
+	t.Helper()
+	if r.taken.way != taken || r.trial.way != trial {
+		t.Fatalf("at %v it takes %v and tries %v, want %v and %v", r.clock, r.taken.way, r.trial.way, taken, trial)
+	}
+}
+
+func (r *route) wait(d time.Duration, owed bool) {
+	for range d / timing.SubmitReview {
+		r.review(owed)
+	}
+}
+
+func TestRequestsWaitForOneSilentRelayAtMost(t *testing.T) {
+	r := settledRoute(t)
+	r.wait(time.Minute, false)
+	r.wait(timing.RelaySilence-1, true)
+	r.expect(t, first, straight)
+	r.review(true)
+	r.expect(t, straight, second)
+	late := r.trials
+	r.wait(timing.RelaySilence, true)
+	r.pass(late)
+	r.expect(t, straight, third)
+	r.pass(r.trials)
+	r.wait(timing.ShunRelay-timing.RelaySilence, false)
+	r.expect(t, third, first)
+	r.wait(timing.RelaySilence, false)
+	r.expect(t, third, second)
+}
+
+func TestASlowLeaderMovesNoGateway(t *testing.T) {
+	r := settledRoute(t)
+	const reviewsPerVerdict = int(timing.ResendAfter/timing.SubmitReview) - 1
+	for i := range 5 * reviewsPerVerdict {
+		r.taken.hear(first.address, i%reviewsPerVerdict == 0)
+		r.review(true)
+		r.expect(t, first, straight)
+	}
+	// A relay that brings no verdicts at all may be cut off from it.
+	r.taken.hear(first.address, false)
+	r.taken.hear(second.address, true)
+	r.review(true)
+	r.expect(t, straight, second)
+}
+
+func TestARelayIsLeftAtOnceIfItIsLostOrItsGroupCloses(t *testing.T) {
+	r := settledRoute(t)
+	r.lose(second.address)
+	r.offer([]way{third, first})
+	r.expect(t, first, straight)
+	r.lose(first.address)
+	r.expect(t, straight, straight)
+
+	r = settledRoute(t)
+	r.offer(nil)
+	r.review(true)
+	r.expect(t, straight, straight)
+}
