@@ -91,20 +91,36 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if err := charge(ctx, admission.ReadWork); err != nil {
 		return refusal(err)
 	}
-	r.g = g
-	guess, ok := r.guessHere(g.Sequencer.Horizon())
-	if !ok {
-		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
-	}
-	if g.Partitions.Remote(r.shard) {
-		r.beginRemote(ctx, round, &guess, ok)
-	} else if r.doc.Version < guess.Version {
-		r.takeLocal(guess.Version) // or else this starts the disk, so a batch's misses are read together, beside its round
-	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
-	round.add(g, r, round.scratch.of(r, &guess))
+	if !g.Partitions.Remote(r.shard) {
+		round.addLocal(r)
+		return nil
+	}
+	guess, ok := r.firstGuess()
+	r.beginRemote(ctx, round, &guess, ok)
+	round.addRead(r, &guess)
 	return nil
 }
+
+// firstGuess returns the shard's version, if this node knows one that the sequencer would take.
+func (r *Reading) firstGuess() (guess replica.Head, ok bool) {
+	if guess, ok = r.guessHere(r.g.Sequencer.Horizon()); !ok {
+		guess = replica.Head{} // which is true, and does if the sequencer's window has the shard
+	}
+	return guess, ok
+}
+
+// guessLocal is firstGuess for a shard of which this node has a replica.
+func (r *Reading) guessLocal() replica.Head {
+	guess, _ := r.firstGuess()
+	if r.doc.Version < guess.Version {
+		r.takeLocal(guess.Version) // or else this starts the disk, so a batch's misses are read together, beside its round
+	}
+	return guess
+}
+
+// Prefetch begins to load what Release will need into the processor's cache.
+func (r *Reading) Prefetch() { r.doc.Prefetch() }
 
 // FinishRead takes whatever steps a read has left: mostly none. It returns the version recorded,
 // whose content is good until Release. The read's Receipt must then be announced and settled.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"time"
 
+	"readgate/internal/base/prefetch"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/content"
+	"readgate/internal/replica"
 )
 
 // A Round is reads and commits that go to the sequencer together, so that one goroutine can
@@ -17,6 +19,7 @@ type Round struct {
 	ops     submit.Ops
 	members []member
 	scratch readOp
+	local   []*Reading // have yet to be looked up, and to become members
 
 	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
 	fetched chan struct{}       // gets a token when a call for that ends
@@ -27,7 +30,29 @@ type member interface {
 	hear(answer submit.Answer, err error, submitted time.Time)
 }
 
+func (r *Round) addRead(reading *Reading, guess *replica.Head) {
+	r.g, r.members = reading.g, append(r.members, reading)
+	r.ops.Add(r.scratch.of(reading, guess))
+}
+
+// addLocal leaves the read of a local shard to lookUp.
+func (r *Round) addLocal(reading *Reading) { r.local = append(r.local, reading) }
+
+// lookUp gives those reads their guesses and operations. It takes them together, so that their misses in the cache overlap.
+func (r *Round) lookUp() {
+	for _, reading := range r.local {
+		reading.g.Partitions.Bodies.ExpectChunk(reading.shard)
+	}
+	for _, reading := range r.local {
+		r.addRead(reading, new(reading.guessLocal()))
+	}
+	clear(r.local)
+	r.local = r.local[:0]
+}
+
+// add puts an operation after all that have been begun.
 func (r *Round) add(g *Gateway, m member, op *sequencer.Op) {
+	r.lookUp()
 	r.g, r.members = g, append(r.members, m)
 	r.ops.Add(op)
 }
@@ -39,7 +64,7 @@ const buildTimeout = time.Millisecond
 // Submit has the sequencer order whatever has been added since the last call.
 // An urgent round has waited already, and does not wait for the node's next tick.
 func (r *Round) Submit(ctx context.Context, urgent bool) {
-	if len(r.members) == 0 {
+	if r.lookUp(); len(r.members) == 0 {
 		return
 	}
 	began, submitted := r.prefetch(), time.Now()
@@ -47,6 +72,11 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 	now := time.Now()
 	if !began.IsZero() {
 		r.g.cache.NoteRound(now.Sub(began))
+	}
+	for _, m := range r.members { // the goroutine has woken on any core
+		if reading, ok := m.(*Reading); ok {
+			prefetch.Object(reading)
+		}
 	}
 	for i, m := range r.members {
 		m.hear(r.ops.Answer(i), err, submitted)

@@ -6,18 +6,17 @@ import (
 	"readgate"
 )
 
-// PrefetchCommit starts to read from the disk what BeginCommit will need, and reports whether there is anything.
-// If so, the caller does well to begin its other requests first.
-func (g *Gateway) PrefetchCommit(session, key string) bool {
+// PrefetchCommit starts to read from the disk what BeginCommit will need.
+func (g *Gateway) PrefetchCommit(session, key string) {
 	if !g.Partitions.ReadsTombstones() || g.Directory.Map() == nil {
-		return false
+		return
 	}
 	var keyID readgate.ID
 	id := readgate.SessionID(session)
 	if key != "" {
 		keyID = readgate.KeyID(id, key).In(readgate.EpochOf(session))
 	}
-	return g.Partitions.Prefetch(id, keyID)
+	g.Partitions.Prefetch(id, keyID)
 }
 
 // DropEpoch drops the tombstones of an epoch whose tokens no node honours any more.

@@ -16,7 +16,9 @@ import (
 const maxContentsBytes = 1 << 20
 
 // Remote reports whether this node has no replica of a shard.
-func (s *Store) Remote(shard readgate.ID) bool { return s.local(shard, 0) == nil }
+func (s *Store) Remote(shard readgate.ID) bool {
+	return s.live.Load()[s.Directory.Map().PartitionOf(shard)] == nil
+}
 
 // Source returns the node to ask about a shard, unless this one has a replica or none is up.
 func (s *Store) Source(shard readgate.ID) (address string, ok bool) {

@@ -30,7 +30,7 @@ type Gateway interface {
 	Copy(context.Context, gateway.CopyRequest) (readgate.Outcome, error)
 	BeginRead(context.Context, *gateway.Round, *gateway.Reading, gateway.ReadRequest) error
 	FinishRead(context.Context, *gateway.Reading) (readgate.Document, error)
-	PrefetchCommit(session, key string) bool
+	PrefetchCommit(session, key string)
 	BeginCommit(context.Context, *gateway.Round, gateway.CommitRequest) gateway.Committing
 	FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error)
 	Offer(context.Context, gateway.Committing, *readgate.Outcome, gateway.OfferRequest) event.OfferID

@@ -49,7 +49,7 @@ func TestRequestInAStallIsDatedExactlyAfterAnUploadInSeveralPackets(t *testing.T
 	}
 	serve := func() (arrived time.Time) {
 		o, p := <-ready, NewParser()
-		for !o.Receive(p) {
+		for !o.Receive(new(Inbox)) {
 			o = <-ready
 		}
 		var r Request

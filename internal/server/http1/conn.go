@@ -1,6 +1,7 @@
 package http1
 
 import (
+	"bytes"
 	"container/list"
 	"crypto/tls"
 	"errors"
@@ -87,9 +88,9 @@ type Conn struct {
 	readDeadline, writeDeadline time.Time
 }
 
-// Receive takes the first bytes of a request into a parser: for most, that is all of them.
+// Receive takes the first bytes of a request into an inbox, which must have room: for most, that is all of them.
 // If there are none it parks or ends the connection, and reports false.
-func (c *Conn) Receive(p *Parser) bool {
+func (c *Conn) Receive(in *Inbox) bool {
 	assert.That(!c.serving, "a connection has one request at a time")
 	if c.ending {
 		c.awaitEnd()
@@ -98,8 +99,7 @@ func (c *Conn) Receive(p *Parser) bool {
 	if c.records != nil {
 		c.records.began = time.Time{}
 	}
-	p.in.Reset((*input)(c))
-	err := c.skipBlankLines(p)
+	err := c.skipBlankLines(in)
 	nothingYet := errors.Is(err, socket.ErrWouldWait)
 	switch {
 	case nothingYet && !c.records.midRecord():
@@ -118,16 +118,21 @@ func (c *Conn) Receive(p *Parser) bool {
 	return false
 }
 
-// skipBlankLines reads up to a request's first byte. Some clients send a blank line after a body.
-func (c *Conn) skipBlankLines(p *Parser) error {
-	for range MaxHeadBytes + 1 {
-		first, err := p.in.Peek(1)
-		if err != nil || first[0] != '\r' && first[0] != '\n' {
-			return err
+// skipBlankLines leaves a request's first bytes pending. Some clients send a blank line after a body.
+func (c *Conn) skipBlankLines(in *Inbox) error {
+	for skipped := 0; skipped <= MaxHeadBytes; {
+		if len(c.pending) == 0 {
+			if skipped > 0 && c.records == nil {
+				return socket.ErrWouldWait // a stream of them must not hold up other connections
+			}
+			var err error
+			if c.pending, err = in.take((*input)(c)); len(c.pending) == 0 {
+				return err
+			}
 		}
-		_, _ = p.in.Discard(1)
-		if p.in.Buffered() == 0 && len(c.pending) == 0 && c.records == nil {
-			return socket.ErrWouldWait // a stream of them must not hold up other connections
+		rest := bytes.TrimLeft(c.pending, "\r\n")
+		if skipped, c.pending = skipped+len(c.pending)-len(rest), rest; len(rest) > 0 && skipped <= MaxHeadBytes {
+			return nil
 		}
 	}
 	return io.ErrNoProgress // TLS may hold more of them, so the connection cannot be parked

@@ -19,7 +19,7 @@ import (
 // serve answers a request with 204, and watches that. It asks the client to close if the path is /ask.
 func (o *owner) serve(watched chan<- struct{}) {
 	p := NewParser()
-	if !o.Receive(p) {
+	if !o.Receive(new(Inbox)) {
 		return
 	}
 	var r Request

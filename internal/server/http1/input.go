@@ -108,7 +108,9 @@ func (in *input) Read(p []byte) (int, error) {
 	c := (*Conn)(in)
 	if len(c.pending) > 0 {
 		n := copy(p, c.pending)
-		c.pending = c.pending[n:]
+		if c.pending = c.pending[n:]; len(c.pending) == 0 {
+			c.pending = nil // or an idle connection would keep an Inbox's memory
+		}
 		return n, nil
 	}
 	c.searched = false

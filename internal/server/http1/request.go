@@ -52,6 +52,7 @@ type Request struct {
 func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	h := &p.header
 	*r = Request{Header: h, conn: c, parser: p}
+	p.in.Reset((*input)(c)) // whose first read takes all that is in the Inbox
 	err := h.Read(p.in)
 	r.IsHead, r.IsHTTP11 = h.IsHead(), h.IsHTTP11()
 	if err != nil {
@@ -71,6 +72,9 @@ func (r *Request) ReadHead(c *Conn, p *Parser) error {
 	r.awaitsContinue = r.unread && r.IsHTTP11 && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue"))
 	return nil
 }
+
+// Conn returns the request's connection.
+func (r *Request) Conn() *Conn { return r.conn }
 
 // Last reports whether the connection is to end with this request's answer.
 func (r *Request) Last() bool { return r.last }

@@ -42,7 +42,7 @@ func TestRequestIsDatedByTheFirstOfTheReadsThatItsRecordTakes(t *testing.T) {
 		t.Fatal("the handshake failed")
 	}
 	first := paced.arrived.Add(time.Second)
-	if !c.Receive(NewParser()) || !c.arrived.Equal(first) {
+	if !c.Receive(new(Inbox)) || !c.arrived.Equal(first) {
 		t.Errorf("it is dated %v after its first bytes", c.arrived.Sub(first))
 	}
 }

@@ -27,7 +27,7 @@ func (x *exchange) admit() *api.Problem {
 		return api.Problemf(api.Forbidden, "Your token is only for /metrics: use one that may read or write shards.")
 	}
 	entered := x.server.admission.Enter(&x.pass, x.caller.Grant.Holder, x.caller.Session)
-	if !entered || surplus {
+	if x.conn.account = x.pass.Account(); !entered || surplus {
 		return overloaded
 	}
 	return nil

@@ -2,12 +2,10 @@ package httpapi
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"time"
 
 	"readgate/internal/base/assert"
-	"readgate/internal/base/prefetch"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -37,8 +35,7 @@ const maxBatch = 64
 type batch struct {
 	server *Server
 	parser *http1.Parser
-	parts  [][]byte  // of one write
-	spare  *exchange // for the next request
+	parts  [][]byte // of one write
 
 	work
 	announcement gateway.Announcement
@@ -50,17 +47,10 @@ type work struct {
 	deadline context.Context // of the first request in the round
 	polled   bool            // the requests have waited for the tick
 
-	ready     queue[readyConn] // a request has begun to arrive
-	returning queue[*exchange] // it has waited in a lobby, or for the others to be parsed
-	begun     queue[*exchange] // it has an operation in the round
-	cleared   queue[*exchange] // it is a commit that needs another round
-	continued queue[*exchange] // the same, handed over by an earlier batch
-	fetching  queue[*exchange] // its content is on the way from another node
-	composed  queue[*exchange] // its answer is ready, and shows a read
-	overdue   queue[*exchange] // the same, but the read must first be recorded again
-	recorded  queue[*exchange] // that has been tried
-	written   queue[*exchange] // that has been written, and is to be announced
-	answered  queue[*exchange]
+	ready    queue[readyConn] // a request has begun to arrive
+	received queue[readyConn] // its first bytes are in the inbox
+	inbox    http1.Inbox
+	in       [batchStates]queue[*exchange]
 }
 
 // A readyConn has a request that the node has yet to read.
@@ -89,68 +79,67 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 
 // Serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) Serve() {
-	prefetchConns(b.ready.waiting(), func(c readyConn) *conn { return c.conn })
-	for c := range b.ready.drain() {
-		b.begin(c) // parse it, check its rights, and add its read or commit to the round
+	for !b.ready.empty() || !b.received.empty() {
+		b.receive()
+		for c := range b.received.drain() {
+			b.parse(c) // check its rights, and add its read to the round
+		}
+		b.inbox.Empty()
 	}
-	for x := range b.returning.drain() {
-		b.finish(x)
-	}
-	for x := range b.continued.drain() {
-		b.turnTo(x)
-		x.change.committing.Continue(&b.round)
-		b.advance(x, nil)
-	}
+	b.each(returning, (*batch).resume)
+	b.each(parsed, (*batch).resume) // judge the commit, and add it to the round
+	b.each(continued, (*batch).addAgain)
 	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
-	prefetchExchanges(b.begun.waiting()) // the goroutine has woken on any core
-	for {
-		for x := range b.begun.drain() {
-			b.finish(x) // build the answer
-		}
-		b.handOverCleared()
-		for x := range b.recorded.drain() {
-			b.deliver(x)
-		}
-		for x := range b.composed.drain() {
-			if x.caller.Delivery.Overdue() && !x.unsent.begun {
-				b.overdue.push(x)
-			} else {
-				b.deliver(x)
-			}
-		}
-		b.announce()
-		for x := range b.answered.drain() {
-			b.turnTo(x)
-			x.conclude()
-		}
-		if !b.overdue.empty() {
+	for b.answer(); !b.idle(); b.answer() {
+		if b.in[overdue].empty() {
+			b.round.AwaitFetch()
+			b.in[begun], b.in[fetching] = b.in[fetching], b.in[begun]
+		} else {
 			b.recordAgain()
-			continue
 		}
-		if b.fetching.empty() {
-			break
-		}
-		b.round.AwaitFetch()
-		b.begun, b.fetching = b.fetching, b.begun
 	}
-	assert.That(b.idle(), "a batch ends with no request left")
 	b.deadline = nil
 	b.server.batches.Put(b)
 }
 
-// begin takes the request that has come on a connection as far as it can go without the sequencer.
-func (b *batch) begin(c readyConn) {
-	if b.spare == nil {
-		b.spare = exchanges.Get().(*exchange)
-		prefetch.Object(b.spare) // which has come by the time that the system call returns
+// answer takes to their ends the requests that lack nothing.
+func (b *batch) answer() {
+	b.each(begun, (*batch).finish) // compose the answer
+	b.handOverCleared()
+	b.each(recorded, (*batch).deliver)
+	b.each(composed, (*batch).deliverIfPrompt)
+	b.announce()
+	b.each(answered, (*batch).conclude)
+	assert.That(b.idle() || !b.in[overdue].empty() || !b.in[fetching].empty(), "what is left of a batch waits for a record or for content")
+}
+
+// each takes a step for every request that is in a state. It keeps the next ones on their way into the processor's cache.
+func (b *batch) each(s state, step func(*batch, *exchange)) {
+	q := &b.in[s]
+	prefetchFirst(q.waiting())
+	for x := range q.drain() {
+		prefetchAhead(q.waiting())
+		b.turnTo(x)
+		step(b, x)
 	}
-	if !c.Receive(b.parser) {
-		c.unread.Read()
-		return
+}
+
+// receive takes the first bytes of as many requests as the inbox holds.
+func (b *batch) receive() {
+	prefetchConns(b.ready.waiting())
+	for b.inbox.HasRoom() && !b.ready.empty() {
+		if c := b.ready.pop(); c.Receive(&b.inbox) {
+			c.expect()
+			b.received.push(c)
+		} else {
+			c.unread.Read()
+		}
 	}
-	b.server.ticker.CountConn(&c.window)
-	x := b.spare
-	b.spare = nil
+}
+
+// parse takes a request as far as it can go by itself.
+func (b *batch) parse(c readyConn) {
+	x := c.exchange
 	x.init(c.conn)
 	b.turnTo(x)
 	x.filing.unread = c.unread
@@ -161,29 +150,41 @@ func (b *batch) begin(c readyConn) {
 	b.advance(x, p)
 }
 
-// finish takes a request on from the sequencer's answer, or from a lobby.
+// resume calls the rest of a request's handler.
+func (b *batch) resume(x *exchange) {
+	if x.next.state == queued {
+		b.advance(x, x.afterQueue(x.pass.Woken()))
+	} else {
+		b.advance(x, x.next.take()(x))
+	}
+}
+
+// finish takes a request on from the sequencer's answer.
 func (b *batch) finish(x *exchange) {
-	if x.fetch.reading.Fetching() {
-		b.fetching.push(x)
-		return
+	switch {
+	case x.fetch.reading.Fetching():
+		b.setAside(x, fetching)
+	case x.change.committing.NeedsRound():
+		b.setAside(x, cleared)
+	default:
+		b.resume(x)
 	}
-	if x.change.committing.NeedsRound() {
-		b.cleared.push(x)
-		return
-	}
-	b.turnTo(x)
-	b.advance(x, x.next.takeResume()(x))
 }
 
 // handOverCleared gives the commits that need another round a batch of their own.
 func (b *batch) handOverCleared() {
-	if b.cleared.empty() {
+	if b.in[cleared].empty() {
 		return
 	}
 	next := b.server.batches.Get().(*batch)
 	next.polled = false
-	next.continued, b.cleared = b.cleared, next.continued
+	next.in[continued], b.in[cleared] = b.in[cleared], next.in[continued]
 	b.server.workers.Run(next)
+}
+
+func (b *batch) addAgain(x *exchange) {
+	x.change.committing.Continue(&b.round)
+	b.advance(x, nil)
 }
 
 // advance puts a request in the queue for its next step, once a handler has returned.
@@ -191,8 +192,9 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.filing.noteRefusal(x, p)
 	}
-	x.filing.complete(x)
-	x.filing.release()
+	if x.filing.complete(x); x.next.state != parsed { // the gateway has yet to enter such a commit
+		x.filing.release()
+	}
 	if p == overloaded {
 		b.turnAway(x)
 		return
@@ -201,22 +203,20 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 		x.refuse(p)
 	}
 	x.req.ReleaseParser()
-	switch {
-	case x.next.admitted != nil:
+	switch next := x.next.state; {
+	case next == queued:
 		b.queueForWork(x)
-	case x.next.asleep != nil:
-		b.turnFrom(x).next.takeAsleep()()
-	case x.next.soon:
-		b.returning.push(b.turnFrom(x))
-	case x.next.resume != nil:
-		if b.deadline == nil {
+	case next == sleeping:
+		b.turnFrom(x).next.asleep()
+	case next != running:
+		if b.deadline == nil && next == begun {
 			b.deadline = x.budget.bare()
 		}
-		b.begun.push(b.turnFrom(x))
+		b.setAside(x, next)
 	case x.caller.Delivery.Pending():
-		b.composed.push(b.turnFrom(x))
+		b.setAside(x, composed)
 	default:
-		x.conclude()
+		b.conclude(x)
 	}
 }
 
@@ -224,32 +224,44 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 func (b *batch) recordAgain() {
 	var latecomers gateway.Latecomers
 	var first *exchange // to run out of time
-	for x := range b.overdue.drain() {
+	for x := range b.in[overdue].drain() {
 		if first == nil || x.budget.deadline().Before(first.budget.deadline()) {
 			first = x
 		}
 		latecomers.Add(&x.caller.Delivery)
-		b.recorded.push(x)
+		b.in[recorded].push(x)
 	}
 	latecomers.Record(first.budget.bare(), b.server.cfg.Gateway)
 }
 
+func (b *batch) deliverIfPrompt(x *exchange) {
+	if x.caller.Delivery.Overdue() && !x.unsent.begun {
+		b.setAside(x, overdue)
+	} else {
+		b.deliver(x)
+	}
+}
+
 // deliver writes an answer that shows reads.
 func (b *batch) deliver(x *exchange) {
-	b.turnTo(x)
 	x.deliver()
-	b.written.push(b.turnFrom(x))
+	b.setAside(x, written)
 }
+
+func (*batch) conclude(x *exchange) { x.conclude() }
 
 // announce tells the sequencer, in one message, of the reads whose answers have been written.
 // Only then do they let their sessions write.
 func (b *batch) announce() {
-	for x := range b.written.drain() {
+	for x := range b.in[written].drain() {
 		b.announcement.Add(&x.caller.Delivery)
-		b.answered.push(x)
+		b.in[answered].push(x)
 	}
 	b.announcement.Send(b.server.cfg.Gateway)
 }
+
+// setAside leaves the request that is being served in one of the batch's queues.
+func (b *batch) setAside(x *exchange, s state) { b.in[s].push(b.turnFrom(x)) }
 
 // turnTo makes x the request that is being served.
 func (b *batch) turnTo(x *exchange) {
@@ -281,30 +293,10 @@ func (x *exchange) GoAlone() {
 }
 
 func (w *work) idle() bool {
-	return w.ready.empty() && w.returning.empty() && w.begun.empty() && w.cleared.empty() && w.continued.empty() &&
-		w.fetching.empty() && w.composed.empty() && w.overdue.empty() && w.recorded.empty() && w.written.empty() && w.answered.empty()
-}
-
-// A queue is first in, first out. It keeps its memory.
-type queue[T any] struct {
-	items []T
-	taken int
-}
-
-func (q *queue[T]) push(item T)  { q.items = append(q.items, item) }
-func (q *queue[T]) empty() bool  { return q.taken == len(q.items) }
-func (q *queue[T]) waiting() []T { return q.items[q.taken:] }
-
-// drain takes items until there are none. The queue may be swapped for another meanwhile.
-func (q *queue[T]) drain() iter.Seq[T] {
-	return func(yield func(T) bool) {
-		for !q.empty() {
-			q.taken++
-			if !yield(q.items[q.taken-1]) {
-				return
-			}
+	for i := range w.in {
+		if !w.in[i].empty() {
+			return false
 		}
-		clear(q.items)
-		q.items, q.taken = q.items[:0], 0
 	}
+	return w.ready.empty() && w.received.empty()
 }

@@ -133,12 +133,8 @@ func (x *exchange) commit(writes []readgate.Write, receipt string) *api.Problem 
 
 // prefetchCommit lets the disk work for all of a batch's commits at once, and while its other requests are parsed.
 func (x *exchange) prefetchCommit() *api.Problem {
-	if !x.server.cfg.Gateway.PrefetchCommit(x.caller.Session, x.change.key) || x.batch.ready.empty() {
-		return x.beginCommit()
-	}
-	//sim:probe commit begun after its batch
-	x.filing.add(x, nil)
-	x.next.afterParsing((*exchange).beginCommit)
+	x.server.cfg.Gateway.PrefetchCommit(x.caller.Session, x.change.key)
+	x.next.await(parsed, (*exchange).beginCommit)
 	return nil
 }
 
@@ -148,7 +144,7 @@ func (x *exchange) beginCommit() (p *api.Problem) {
 	}
 	x.change.committing, p = x.caller.BeginCommit(x.ctx, &x.batch.round, x.change.key, x.change.writes)
 	if p == nil {
-		x.next.then((*exchange).answerCommit)
+		x.next.await(begun, (*exchange).answerCommit)
 	}
 	return p
 }

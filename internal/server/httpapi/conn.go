@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"readgate/internal/base/prefetch"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
@@ -18,6 +19,7 @@ type conn struct {
 	left     func() bool // HasLeft, bound once
 	window   schedule.Window
 	stall    admission.Stall
+	account  admission.Account // of its last request, and most likely of its next
 
 	watched gateway.Watch   // the lock of http1.Conn.Watch guards it
 	hidden  *arrival.Hidden // see filing.go
@@ -27,6 +29,14 @@ type conn struct {
 
 func (s *Server) own(accepted *http1.Conn) http1.Owner {
 	return &conn{Conn: accepted, server: s, left: accepted.HasLeft, peer: identity.Peer{Conn: accepted}}
+}
+
+// expect gives the connection an exchange for the request that has been received, and starts to load what that will need.
+func (c *conn) expect() {
+	c.server.ticker.CountConn(&c.window)
+	c.exchange = exchanges.Get().(*exchange)
+	prefetch.Object(c.exchange)
+	c.server.admission.Prefetch(c.account)
 }
 
 // GoAlone implements http1.Owner.

@@ -93,7 +93,7 @@ func unreadable(err error) *api.Problem {
 
 // conclude does all that follows an answer, and leaves the connection to its next request.
 func (x *exchange) conclude() {
-	assert.That(x.next.none(), "a request ends with no step left")
+	assert.That(x.next.state == running, "a request ends with no step left")
 	c := x.conn
 	if c.Followed() {
 		fileFollowers(x)

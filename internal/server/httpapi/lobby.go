@@ -40,7 +40,8 @@ func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
 	if x.event.Kind == KindCommit {
 		x.filing.add(x, nil)
 	}
-	x.next.whenAdmitted(cost, rest)
+	x.next.await(queued, rest)
+	x.next.cost = cost
 	return nil
 }
 
@@ -61,15 +62,10 @@ func (x *exchange) BeforeSleep() {
 }
 
 // Wake implements admission.Sleeper.
-func (x *exchange) Wake() {
-	x.next.then((*exchange).afterSleep)
-	x.server.woken.Enter(x)
-}
-
-func (x *exchange) afterSleep() *api.Problem { return x.afterQueue(x.pass.Woken()) }
+func (x *exchange) Wake() { x.server.woken.Enter(x) }
 
 func (x *exchange) afterQueue(err error) *api.Problem {
-	rest := x.next.takeAdmitted()
+	rest := x.next.take()
 	switch {
 	case err == nil:
 		return rest(x)
@@ -86,7 +82,7 @@ func (b *batch) turnAway(x *exchange) {
 	x.req.ReleaseParser()
 	x.body.release()
 	x.pass.Leave()
-	x.next.then((*exchange).sendOverloaded)
+	x.next.await(refused, (*exchange).sendOverloaded)
 	b.server.refused.Enter(b.turnFrom(x))
 }
 
@@ -108,7 +104,7 @@ func (s *Server) serveLobby(waiting []*exchange) {
 		b.polled = true
 		latest := waiting[0].budget.deadline().Add(maxDeadlineSpread)
 		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].budget.deadline().Before(latest); n++ {
-			b.returning.push(waiting[0])
+			b.in[returning].push(waiting[0])
 			waiting = waiting[1:]
 		}
 		s.workers.Run(b)

@@ -90,7 +90,7 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 		}
 	}
 	if x.post.answer = answer; answer.Pending() {
-		x.next.then((*exchange).finishPost)
+		x.next.await(begun, (*exchange).finishPost)
 	} else {
 		x.sendMCP(answer)
 	}

@@ -2,37 +2,45 @@ package httpapi
 
 import "readgate/internal/base/prefetch"
 
-// A batch's connections were last used by another core, or long ago. Each loop here follows one more
-// pointer than the last, so that the misses of all its requests overlap.
+// A request's memory was last used by another core, or before a megabyte of answers went through
+// this one's cache. So each step names the memory of the requests that follow, and their misses overlap.
+// A pointer can be followed only once the object that holds it has come, so that takes three turns.
 
-// minPrefetched is the fewest requests for which that is worth the loops.
-const minPrefetched = 4
-
-func prefetchExchanges(exchanges []*exchange) {
-	if len(exchanges) < minPrefetched {
-		return
-	}
-	for _, x := range exchanges {
+// prefetchFirst starts a step that is about to take some requests in turn.
+func prefetchFirst(next []*exchange) {
+	for _, x := range next[:min(len(next), 3)] {
 		prefetch.Object(x)
 	}
-	for _, x := range exchanges {
-		x.answer.Prefetch()
-		x.caller.Delivery.Prefetch()
-	}
-	prefetchConns(exchanges, func(x *exchange) *conn { return x.conn })
 }
 
-func prefetchConns[T any](requests []T, connOf func(T) *conn) {
-	if len(requests) < minPrefetched {
-		return
+// prefetchAhead is called before each request of that step, with those that follow it.
+func prefetchAhead(next []*exchange) {
+	if len(next) > 2 {
+		prefetch.Object(next[2])
 	}
-	for _, r := range requests {
-		prefetch.Object(connOf(r))
+	if len(next) > 1 {
+		x := next[1]
+		prefetch.Object(x.conn)
+		prefetch.Object(x.req.Conn())
+		x.answer.Prefetch()
+		x.caller.Delivery.Prefetch()
+		x.fetch.reading.Prefetch()
+		x.pass.Prefetch()
 	}
-	for _, r := range requests {
-		prefetch.Object(connOf(r).Conn)
+	if len(next) > 0 {
+		next[0].conn.Prefetch()
 	}
-	for _, r := range requests {
-		connOf(r).Prefetch()
+}
+
+// prefetchConns comes before a batch's connections are read.
+func prefetchConns(ready []readyConn) {
+	for _, c := range ready {
+		prefetch.Object(c.conn)
+	}
+	for _, c := range ready {
+		prefetch.Object(c.Conn)
+	}
+	for _, c := range ready {
+		c.Prefetch()
 	}
 }

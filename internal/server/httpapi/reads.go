@@ -64,7 +64,7 @@ func (x *exchange) read() *api.Problem {
 func (x *exchange) beginRead() *api.Problem {
 	p := x.caller.BeginRead(x.ctx, &x.batch.round, &x.fetch.reading, x.fetch.request(x.event.Shard))
 	if p == nil {
-		x.next.then((*exchange).answerRead)
+		x.next.await(begun, (*exchange).answerRead)
 	}
 	return p
 }

@@ -8,54 +8,51 @@ import (
 // A handler answers its request, or returns the problem that does, or sets the request's next step.
 type handler func(*exchange) *api.Problem
 
+// A state says what a request is waiting for. It has no goroutine meanwhile.
+type state uint8
+
+// In these a request is in a batch, which has a queue for each. They are in the order of a request's life.
+const (
+	running   state = iota // nothing: a batch is serving it
+	returning              // a batch, after a lobby
+	parsed                 // the rest of its batch to be parsed; it is a commit
+	continued              // its second round; it is a commit that an earlier batch has cleared
+	begun                  // the verdict on its operation, which is in the round
+	cleared                // a batch for its second round
+	fetching               // its content, from another node
+	composed               // its turn to be written; its answer shows a read
+	overdue                // the second record of that read
+	recorded               // its turn to be written, after that
+	written                // the announcement of that read
+	answered               // its turn to be settled
+	batchStates
+)
+
+// In these it is in none, and comes back through a lobby.
+const (
+	queued   = batchStates + iota // the admission of its work
+	sleeping                      // a change of its session; see waiting.go
+	refused                       // the end of admission.RefusalDelay
+)
+
 // A step is the rest of a handler that has stopped, so that its goroutine can serve other requests.
 type step struct {
-	resume   handler // follows the batch's round, or a lobby
-	admitted handler // follows the admission of work that has this cost
-	cost     int
-	soon     bool   // resume follows the parsing of the batch
-	asleep   func() // is called once the request has left its batch, if it is to wait outside any
+	state  state
+	resume handler
+	cost   int    // of the work for which it is queued
+	asleep func() // is called once a sleeping request has left its batch
 }
 
-func (s *step) none() bool { return s.resume == nil && s.admitted == nil }
-
-// then has a handler called when a batch next takes the request up.
-func (s *step) then(rest handler) {
-	assert.That(s.resume == nil, "a request has one next step")
-	s.resume = rest
+// await has the request wait in a state, and a handler called after that.
+func (s *step) await(in state, rest handler) {
+	assert.That(s.state == running, "a request has one next step")
+	s.state, s.resume = in, rest
 }
 
-// afterParsing is then for a request that has nothing in the round yet, and will add it in time.
-func (s *step) afterParsing(rest handler) {
-	s.then(rest)
-	s.soon = true
-}
-
-// sleep is then for a request that will enter a lobby by itself, but only after asleep has been called.
-func (s *step) sleep(asleep func(), rest handler) {
-	s.then(rest)
-	s.asleep = asleep
-}
-
-func (s *step) takeAsleep() (asleep func()) {
-	asleep, s.asleep = s.asleep, nil
-	return asleep
-}
-
-func (s *step) takeResume() (rest handler) {
+// take returns the rest of the handler, once the wait is over.
+func (s *step) take() handler {
 	assert.That(s.resume != nil, "a request that is taken up has a next step")
-	rest, s.resume, s.soon = s.resume, nil, false
-	return rest
-}
-
-// whenAdmitted has a handler called once the node has room for its work.
-func (s *step) whenAdmitted(cost int, rest handler) {
-	assert.That(s.none(), "a request queues for work before it joins a round")
-	s.admitted, s.cost = rest, cost
-}
-
-func (s *step) takeAdmitted() (rest handler) {
-	assert.That(s.admitted != nil, "a request leaves the queue for work once")
-	rest, s.admitted = s.admitted, nil
+	rest := s.resume
+	*s = step{}
 	return rest
 }

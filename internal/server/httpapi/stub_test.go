@@ -300,6 +300,6 @@ func (*stub) FetchTaken(context.Context, gateway.Committing, *readgate.Outcome) 
 	panic("takes are tested on a real node")
 }
 
-func (*stub) PrefetchCommit(_, _ string) bool { return false }
+func (*stub) PrefetchCommit(_, _ string) {}
 
 func (*stub) DropEpoch(context.Context, readgate.Epoch) error { return nil }

@@ -25,7 +25,7 @@ func (x *exchange) take() *api.Problem {
 func (x *exchange) beginTake() (p *api.Problem) {
 	x.change.committing, p = x.caller.BeginTake(x.ctx, &x.batch.round, x.change.key, x.change.take)
 	if p == nil {
-		x.next.then((*exchange).answerTake)
+		x.next.await(begun, (*exchange).answerTake)
 	}
 	return p
 }

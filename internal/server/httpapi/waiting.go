@@ -71,7 +71,8 @@ func (w *waiter) after(x *exchange, memory api.Memory) *api.Problem {
 	s.stopConn = x.conn.AfterHangUp(s.wake)
 	x.server.sleepers.add(s)
 	w.sleep = s
-	x.next.sleep(s.release, w.awake)
+	x.next.await(sleeping, w.awake)
+	x.next.asleep = s.release
 	return nil
 }
 

@@ -48,8 +48,7 @@ type Conn interface {
 // A Peer is a connection, with what its earlier requests have said.
 type Peer struct {
 	Conn
-	Tunnel      *Tunnel // nil unless the client has sent a CONNECT
-	checkedHost string  // the last to pass checkHost
+	Tunnel *Tunnel // nil unless the client has sent a CONNECT
 }
 
 // A Tunnel is what a connection's CONNECT said. Some clients open one even for plain

@@ -6,6 +6,7 @@ package identity
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -37,7 +38,8 @@ type Resolver struct {
 	// AnswersTo reports whether the operator has given the node a host's name.
 	AnswersTo func(host string) bool
 
-	settings singleflight.Group
+	settings    singleflight.Group
+	checkedHost atomic.Pointer[string] // the last to pass checkHost
 }
 
 // A Waiter is told when identifying its request takes time.

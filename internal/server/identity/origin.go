@@ -22,8 +22,7 @@ func IsLocalhost(host string) bool {
 // checkHost stops a web page that has pointed its own name at loopback, and so
 // passes for the same origin. Such a page has no token.
 func (r *Resolver) checkHost(h *Head) *api.Problem {
-	c := h.Peer
-	if !c.OnLoopback() || string(h.Header.Host()) == c.checkedHost {
+	if checked := r.checkedHost.Load(); !h.Peer.OnLoopback() || len(h.Header.Host()) == 0 || checked != nil && string(h.Header.Host()) == *checked {
 		return nil
 	}
 	host := HostOf(string(h.Header.Host()))
@@ -31,7 +30,7 @@ func (r *Resolver) checkHost(h *Head) *api.Problem {
 	if notIP != nil && !IsLocalhost(host) && !r.AnswersTo(host) {
 		return api.Problemf(api.Forbidden, "This cluster has no tokens and does not answer to the host %.80q: use 127.0.0.1 or localhost, or have the operator allow that name.", host)
 	}
-	c.checkedHost = string(h.Header.Host())
+	r.checkedHost.Store(new(string(h.Header.Host())))
 	return nil
 }
 

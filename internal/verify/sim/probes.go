@@ -53,7 +53,6 @@ var probes = []string{
 	"tombstones made old",
 	"second old run of tombstones",
 	"tombstones mended",
-	"commit begun after its batch",
 	"filter renewed",
 	"session outlived its page",
 	"revision outlived its page",
