@@ -41,7 +41,6 @@ const (
 	MayBeBase64 Doubts = 1 << iota // a model was shown the shard in base64, and writes it back so
 	MayBeDiff                      // the content is to be applied to the shard, and not to replace it
 	MayAddItem                     // the request adds an item to a collection, as a POST does in many services
-	MayBeSpent                     // the content is empty because a library has retried with a stream that was used up
 )
 
 // A Replacement swaps Old, which must occur exactly once, for New.

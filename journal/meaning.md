@@ -43,7 +43,7 @@ The rows for other stores' headers were written from knowledge of their APIs. On
 ## The cases that no header decides
 **A spent stream.** We expected every spent retry to be an empty chunked body, as urllib3's is. axios sends `Content-Length: 0`, because Node adds a length when a request ends
 before any data. That is exactly a request to empty the shard. So a node also remembers each streamed write that has had no final answer. Refusing every empty PUT
-would be complete, but breaks `curl -d ''`. So we refuse it over a shard that has content, and for a creation only from the one library that we saw do this, by its `User-Agent`: there a needless refusal is the lesser harm. See [spent-stream-empties-shard](bugs/spent-stream-empties-shard.md). An empty chunked body creates nothing either, since the client would believe its content stored.
+would be complete, but breaks `curl -d ''`. So we refuse it only where the head shows that Node added the length: there a needless refusal is the lesser harm. See [spent-stream-empties-shard](bugs/spent-stream-empties-shard.md). An empty chunked body creates nothing either, since the client would believe its content stored.
 
 **A form.** curl, urllib and axios give the form's type to any body. So a mount refuses only a body that has the type and a form's shape: `name=value` with no white space.
 

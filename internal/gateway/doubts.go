@@ -19,8 +19,6 @@ func (t *target) settleDoubts() *readgate.Refusal {
 		return ambiguous(`%q is not text and yours looks like base64: write its whole content with "encoding": "base64", or give "encoding": "literal" to store these very letters.`, t.Shard)
 	case t.Doubts&readgate.MayBeDiff != 0 && !strings.EqualFold(mediaType(t.ContentType), mediaType(t.base.ContentType)):
 		return ambiguous("the body is a diff by its Content-Type and %q is not: send the whole new content with its own type, or POST edits to /v1/commits.", t.Shard)
-	case t.Doubts&readgate.MayBeSpent != 0 && t.base.Size() > 0:
-		return ambiguous(`the body is empty, as when a retry sends a stream that is used up, and %q is not: send the content again from its start, or POST "content": "" to /v1/commits if you mean to empty it.`, t.Shard)
 	case t.Doubts&readgate.MayAddItem != 0 && t.followsOwnWrite():
 		return ambiguous("a second POST to %q would replace the first, and not add to it: give each item a path of its own, or GET the shard and then send its whole new content.", t.Shard)
 	}

@@ -8,13 +8,14 @@ Status: fixed.
 
 **Cause.** An empty body was content like any other.
 
-**Fix.** An empty body never replaces content, unless a digest shows that it is whole. The gateway decides that at the commit's place in the order, so it holds on every node and for every client, and answers 422.
-A client that means it sends `"content": ""` to `/v1/commits`. `If-Match` and a key prove nothing, since a retry has the first copy's headers.
+**Fix.** An empty body is refused unless a program declared it empty. urllib3's retry is an empty chunked body. Node's has `Content-Length: 0`, but Node writes that after `Host` and `Connection`, and a length that its caller gave before them.
+That order held on Node 20 for `node:http`, axios, got and node-fetch, and every node refuses it. The `User-Agent` of axios is refused too, since a proxy may change the order.
+And for two minutes a node refuses any empty body after a streamed write of the same session and shard that has had no final answer.
 
-The same retry may also *create* an empty shard, and its client then believes its content stored. An empty chunked body is therefore refused. axios sends `Content-Length: 0` instead, so a node also refuses that
-from a `User-Agent` of axios, and for two minutes after a streamed write of the same session and shard that has had no final answer. We had hoped to drop these two guesses, but they are all that guards a creation.
+**Tried, and taken out.** `83f9bc3` refused every empty body over a shard with content, unless it came with a digest. That needs no guess, but breaks the contract and programs that empty a shard with `curl -d ''`.
 
-**What is left** is [a limit of the idea](../../docs/guarantees.md#a-body-does-not-say-that-it-is-whole). The contract has a PUT store its body byte for byte, so `curl -d ''` must create an empty shard, and a short text must replace a long one.
-A retry whose first copy reached no node is byte for byte such a request, if its stream was wholly or partly spent. No rule can accept the one and refuse the other. A `Content-Digest` stops both.
+**What is left** is [a limit of the idea](../../docs/guarantees.md#a-body-does-not-say-that-it-is-whole). The contract has a PUT store its body byte for byte, so a declared empty body must empty a shard, and a short text must replace a long one.
+A retry whose first copy reached no node is byte for byte such a request, if its stream was partly spent, or if its head is one that other clients send on purpose.
+Node's is such a head if its caller sets `Connection`, or sets no header at all and keeps no connections. A `Content-Digest` stops all of these.
 
 **Tests.** `TestARetryWhoseStreamIsSpentEmptiesNothing`, `TestAnEmptyBodyFromAxiosEmptiesNothingOnAnyNode` and `TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode`, in `internal/server/httpapi`.

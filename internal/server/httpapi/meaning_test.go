@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	asForm     = "Content-Type: application/x-www-form-urlencoded"
-	asChunks   = "Transfer-Encoding: chunked"
-	meantEmpty = "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg=="
-	lastChunk  = "0\r\n\r\n"
+	asForm    = "Content-Type: application/x-www-form-urlencoded"
+	asChunks  = "Transfer-Encoding: chunked"
+	lastChunk = "0\r\n\r\n"
 )
 
 func TestAWriteThatAsksForSomethingElseIsRefusedWithTheCause(t *testing.T) {
@@ -145,7 +144,7 @@ func TestARetryWhoseStreamIsSpentEmptiesNothing(t *testing.T) {
 		s.dial(head(line, asChunks)+lastChunk).answer().want(400, api.BadRequest)
 	}
 	equal(t, "content", s.do("GET", annsShards+"plan", "").body, "plan")
-	s.dial(head("PUT /s/a/v1/shards/new", "Content-Length: 0")).answer().ok()
+	s.dial(head(put, "Content-Length: 0")).answer().ok()
 }
 
 func TestMCPHeadersMustAgreeWithTheBody(t *testing.T) {
@@ -193,16 +192,23 @@ func TestARetryWithALengthOfZeroEmptiesNothingOnAnotherNode(t *testing.T) {
 	cutOff.err = &readgate.Refusal{Code: readgate.Unavailable, Detail: "Try again."}
 	serve(t, httpapi.Config{Gateway: cutOff}).dial(head(put, asChunks)+"4\r\nplan\r\n"+lastChunk).answer().want(503, readgate.Unavailable)
 
-	s := serveUnchecked(t, httpapi.Config{})
-	for _, content := range []string{"x", strings.Repeat("long ", 100_000)} {
-		s.do("PUT", "/s/a/v1/shards/plan", content).ok()
-		s.dial(head(put, "Content-Length: 0")).answer().want(422, readgate.AmbiguousWrite)
-		s.dial(head(put, "Content-Length: 0", "If-Match: *")).answer().want(422, readgate.AmbiguousWrite)
-		equal(t, "content", s.do("GET", "/s/a/v1/shards/plan", "").body, content)
+	// These are the heads that the clients send, less some lines before Host.
+	const byNode, none = "Host: localhost|Connection: keep-alive", "Content-Length: 0"
+	s := serve(t, httpapi.Config{Gateway: newStub()})
+	for client, c := range map[string]struct {
+		headers string
+		want    int
+	}{
+		"node:http, with a used stream":  {byNode + "|" + none, 400},
+		"the same, with a password":      {"X-A: 1|Host: localhost|Authorization: Basic YTpi|Connection: keep-alive|" + none, 400},
+		"the same, with no agent":        {"X-A: 1|Host: localhost|Connection: close|" + none, 400},
+		"got, with a used stream":        {"user-agent: got|" + byNode + "|" + none, 400},
+		"node-fetch, with a used stream": {"user-agent: node-fetch|" + byNode + "|" + none, 400},
+		"got, with an empty string":      {"user-agent: got|content-length: 0|" + byNode, 200},
+		"curl":                           {"Host: localhost|User-Agent: curl/7.88.1|Accept: */*|" + none, 200},
+		"Python's requests":              {"Host: localhost|User-Agent: python-requests|Accept: */*|Connection: keep-alive|" + none, 200},
+		"a socket":                       {"Host: localhost|Connection: close|" + none, 200},
+	} {
+		equal(t, client, s.dial(put+" HTTP/1.1\r\n"+strings.ReplaceAll(c.headers, "|", "\r\n")+"\r\n\r\n").answer().status, c.want)
 	}
-	s.dial(head(put, "Content-Length: 0", meantEmpty)).answer().ok()
-	s.dial(head(put, "Content-Length: 0")).answer().ok() // it is empty already
-	s.do("PUT", "/s/a/v1/shards/plan", "x").ok()
-	s.do("POST", "/s/a/v1/commits", `{"writes": [{"shard": "plan", "content": ""}]}`).ok()
-	equal(t, "content", s.do("GET", annsShards+"plan", "").body, "")
 }

@@ -13,11 +13,11 @@ import (
 const wantDiffs = "Prefer: diffs"
 
 // outdate has Bob fetch the budget, and Ann then change it.
-func (s *site) outdate(from, to string, headers ...string) (version string) {
+func (s *site) outdate(from, to string) (version string) {
 	s.do("PUT", annsShards+"budget", from).ok()
 	s.do("DELETE", "/s/bob/v1/session", "").want(204, "")
 	s.do("GET", bobsBudget, "").ok()
-	return s.do("PUT", annsShards+"budget", to, headers...).ok().version()
+	return s.do("PUT", annsShards+"budget", to).ok().version()
 }
 
 func TestARejectionShowsChangesOnlyIfAsked(t *testing.T) {
@@ -64,7 +64,7 @@ func TestWhatCannotBeShownIsNotRecorded(t *testing.T) {
 		equal(t, "receipt", s.do("PUT", bobsBudget, "", wantDiffs).want(409, api.StaleRead).problem.Receipt, "")
 		equal(t, "reads", len(decode[api.Memory](s.do("GET", "/s/bob/v1/session", "").ok()).Reads), 1)
 	}
-	s.outdate(strings.Repeat("long\n", api.DefaultChangeBytes), "", meantEmpty)
+	s.outdate(strings.Repeat("long\n", api.DefaultChangeBytes), "")
 	equal(t, "an emptied shard", *s.do("PUT", bobsBudget, "", wantDiffs).want(409, api.StaleRead).problem.Changes[0].Content, "")
 }
 

@@ -166,12 +166,8 @@ func (r *Request) CheckDigests(body []byte) *api.Problem {
 // CheckContent refuses a body that is not meant as a shard's content. It returns
 // the doubts that are left, which only the shard's present state can settle.
 func (r *Request) CheckContent(body []byte) (doubts readgate.Doubts, _ *api.Problem) {
-	switch {
-	case len(body) > 0 || len(r.digests) > 0: // a digest shows that the body is whole
-	case r.Header.ContentLength() == http1.Chunked:
+	if len(body) == 0 && r.Header.ContentLength() == http1.Chunked {
 		return 0, SpentStream()
-	default:
-		doubts |= readgate.MayBeSpent
 	}
 	mediaType, _, _ := bytes.Cut(r.Header.ContentType(), []byte(";"))
 	mediaType = bytes.TrimSpace(mediaType)
@@ -204,10 +200,14 @@ func CheckDelete(body []byte) *api.Problem {
 	return nil
 }
 
-// HidesSpentStream reports whether the request's client is known to retry a used stream with Content-Length: 0.
-// Its empty body may not even create a shard, on whichever node it arrives.
+// lengthByNode matches the end of a head whose length no program declared. Node's HTTP stack writes its caller's headers, then
+// Host and Connection, and then a length of 0 if the body ended before any data. A head of only Host and "Connection: close" is more likely made by hand.
+var lengthByNode = regexp.MustCompile(`(\nHost: .*\n(Authorization: .*\n)?Connection: close|(\A|\n)Host: .*\n(Authorization: .*\n)?Connection: keep-alive)\r\nContent-Length: 0\s*\z`)
+
+// HidesSpentStream reports whether a length of 0 may stand for a used stream, on whichever node it arrives.
+// The name of axios also shows that through a proxy, which may put the headers in another order.
 func (r *Request) HidesSpentStream() bool {
-	return bytes.HasPrefix(r.Header.Peek("User-Agent"), []byte("axios/"))
+	return lengthByNode.Match(r.Header.RawHeaders()) || bytes.HasPrefix(r.Header.Peek("User-Agent"), []byte("axios/"))
 }
 
 // SpentStream refuses an empty body that may be a retry of a streamed one.
