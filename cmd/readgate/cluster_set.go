@@ -40,6 +40,8 @@ func newRuleFlags() ruleFlags {
 	f.String(cluster.SessionQuery, "", "`name` of a query parameter that also names the session, on every node")
 	f.String(cluster.SessionFrom, "request", "the `source` of the session's name where a request gives none, on every node: request (none), address or certificate")
 	f.String(cluster.SessionNetworks, "", "for --session-from address: the `networks`, between commas, in which each agent has exactly one address, of its own")
+	f.String(cluster.LeaderZone, "", "the `zone` in which the cluster keeps its leader while it can, or empty for any")
+	f.Duration(cluster.StopGrace, cluster.DefaultStopGrace, "how long the cluster waits for a node that has stopped cleanly, before it rebuilds its partitions elsewhere")
 	f.String(cluster.Groups, cluster.DefaultGroups, "the `number` of groups of nodes that store payloads in place of the leader, or auto for one to each 35 nodes from 40 on")
 	return ruleFlags{f}
 }
@@ -60,8 +62,8 @@ func (f ruleFlags) choices() (cluster.Choices, error) {
 func clusterSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set",
-		Short: "Change the settings that decide verdicts, on every node at once",
-		Long: `Change the settings that decide verdicts, on every node at once.
+		Short: "Change the cluster's settings, on every node at once",
+		Long: `Change the cluster's settings, on every node at once.
 
 Those that are not given stay as they are. Agents are served meanwhile, and every
 commit that is decided after the command returns is judged by the new settings.

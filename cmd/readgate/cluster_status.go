@@ -98,10 +98,16 @@ func printStatus(out io.Writer, s *node.Status, ofOthers node.Reasons) error {
 	fmt.Fprintln(table, "NODE\tSTATE\tSEQUENCER\tPARTITIONS\tZONE\tADDRESS\tURL")
 	for _, m := range s.Nodes {
 		state, role := "up", "-"
-		if s.Leader == cluster.NoNode {
+		switch {
+		case s.Leader == cluster.NoNode:
 			state = "unknown"
-		} else if !m.Up {
+		case !m.Up && m.Stopping:
+			state = "down, stopped cleanly"
+		case !m.Up:
 			state = "down"
+		}
+		if m.Drained {
+			state += ", drained"
 		}
 		if m.Leaving {
 			state += ", leaving"

@@ -178,7 +178,7 @@ func NewPeer(cfg Config) *Peer {
 	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
 	rpc.OnNotice(p.RPC, rpc.Parcel, p.intake.addParcel)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
-	onChange(p, rpc.Remove, (*leaderState).onRemoval)
+	onChange(p, rpc.Command, (*leaderState).onCommand)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
 	onChange(p, rpc.Rules, (*leaderState).onRuleChange)
 	rpc.OnCallAsync(p.RPC, rpc.Vouch, func(r *word, answer func(wire.Message, error)) {

@@ -33,6 +33,8 @@ type controller struct {
 	// outheard is how long another member has heard more nodes. It leaves out a pause of this process.
 	outheard time.Duration
 
+	wish wish
+
 	// lag is set while most replicas of some partition say that they lag.
 	lag bool
 
@@ -132,6 +134,7 @@ func (o *leaderState) tick() {
 		return
 	}
 	o.lag = o.majorityLags()
+	o.reviewWish()
 	if o.reviewReach(); o.next != nil || o.current.Epoch != o.applied.cluster.Epoch {
 		return // one change at a time, each on a committed map
 	}

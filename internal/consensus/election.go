@@ -24,7 +24,9 @@ func (m *member) tick() {
 		m.tickRaft()
 		m.lastLed = time.Now()
 		if m.leaderState != nil {
-			m.leaderState.reviewDisk()
+			if m.leaderState.reviewDisk(); m.leaderState.yielding {
+				m.gaveWay.at = time.Now() // see wouldLead
+			}
 			m.leaderState.tick()
 		}
 		return
@@ -111,6 +113,9 @@ func (m *member) onLost(peer string) {
 func (m *member) forget(lead cluster.MemberID) int {
 	_ = m.raft.ForgetLeader() // it cannot fail
 	others := slices.DeleteFunc(m.applied.voters(), func(s cluster.MemberID) bool { return s == lead })
+	if known := m.applied.cluster; known != nil {
+		slices.SortStableFunc(others, func(a, b cluster.MemberID) int { return known.LeadRank(a.Node()) - known.LeadRank(b.Node()) })
+	}
 	return timing.StaggerTicks * max(0, slices.Index(others, m.memberID))
 }
 

@@ -10,6 +10,6 @@ import (
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
 		new(envelope), new(heartbeat), new(heartbeatReply), new(protocol.Stream), new(protocol.Submission), new(protocol.Parcel), new(protocol.Returned), new(protocol.Verdicts),
-		new(nodeRequest), new(state), new(RestoreStep), new(refusal), new(changeRequest[ruleChange, *ruleChange]),
+		new(command), new(state), new(RestoreStep), new(refusal), new(changeRequest[ruleChange, *ruleChange]),
 	)
 }

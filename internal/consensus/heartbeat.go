@@ -16,10 +16,11 @@ func (p *Peer) sendHeartbeats() {
 	m := &heartbeat{
 		report:     cluster.Report{Node: p.Self, Offer: p.offer, Kept: p.rejoin.Kept(), Formed: p.roster.Load().Formed},
 		generation: p.Log.Standing().Generation, committed: p.landmark(), round: p.rejoin.Round(),
-		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(), stopping: !p.stops.began.IsZero(),
+		tenure: p.rejoin.Tenure(), wants: p.member != nil || p.rejoin.WantsTenure(),
 	}
+	m.report.Node.Stopping = !p.stops.began.IsZero()
 	if p.member != nil {
-		m.report.Node.MemberID, m.report.Hears = p.member.memberID, p.heardWithin(timing.SilentAfter)
+		m.report.Node.MemberID, m.report.Hears, m.report.WouldLead = p.member.memberID, p.heardWithin(timing.SilentAfter), p.member.wouldLead()
 	}
 	known := p.Directory.Map()
 	if known != nil {
@@ -101,7 +102,7 @@ func (p *Peer) onHeartbeat(m *heartbeat) {
 		return
 	}
 	p.extendRoster(cluster.Roster{Formed: m.report.Formed})
-	p.hearOfStop(from.ID, m.stopping)
+	p.hearOfStop(from.ID, from.Stopping)
 	if m.generation.Epoch != 0 {
 		p.Log.Remember(from.ID, m.generation)
 	}

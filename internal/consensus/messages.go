@@ -53,7 +53,6 @@ type heartbeat struct {
 	generation raftlog.Generation
 	committed  raftlog.Landmark
 	round      uint64 // for the reply to repeat
-	stopping   bool
 }
 
 func (p *heartbeat) Fields(c *wire.Codec) {
@@ -63,7 +62,6 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	p.generation.Fields(c)
 	p.committed.Fields(c)
 	wire.Int(c, &p.round)
-	c.Bool(&p.stopping)
 }
 
 // A heartbeatReply answers a heartbeat.

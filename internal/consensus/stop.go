@@ -128,8 +128,18 @@ func (p *Peer) HandOver(ctx context.Context) {
 		if p.awaitsThreeVoters() && time.Now().Before(deadline) {
 			return true
 		}
-		return p.member != nil && p.member.handOver() || p.leavesStopNote() && time.Since(p.stops.began) < timing.StopNotice
+		return p.member != nil && p.member.handOver() || (p.leavesStopNote() || p.stopUnknown()) && time.Since(p.stops.began) < timing.StopNotice
 	})
+}
+
+// stopUnknown reports whether a leader has yet to put the stop in the map. Without that, the node's partitions would soon go to other nodes.
+func (p *Peer) stopUnknown() bool {
+	known := p.Directory.Map()
+	if _, led := p.Directory.Leader(); !led || known == nil || len(known.Nodes) <= known.Settings.Replicas {
+		return false
+	}
+	own := known.Node(p.Self.ID)
+	return own != nil && !own.Stopping
 }
 
 // while runs a step on the peer's goroutine, each tick, until that reports false or ctx ends.

@@ -44,14 +44,17 @@ type Status struct {
 
 // A Member is one node of a Status.
 type Member struct {
-	ID         cluster.NodeID `json:"id"`
-	URL        string         `json:"url"`
-	Address    string         `json:"address"`
-	Zone       string         `json:"zone,omitempty"`
-	Up         bool           `json:"up"`
-	Sequencer  bool           `json:"sequencer"`
-	Leaving    bool           `json:"leaving,omitempty"`
-	Partitions int            `json:"partitions"`
+	ID        cluster.NodeID `json:"id"`
+	URL       string         `json:"url"`
+	Address   string         `json:"address"`
+	Zone      string         `json:"zone,omitempty"`
+	Up        bool           `json:"up"`
+	Sequencer bool           `json:"sequencer"`
+	Leaving   bool           `json:"leaving,omitempty"`
+	Drained   bool           `json:"drained,omitempty"`
+	// Stopping is set from the start of a clean stop until the node is back.
+	Stopping   bool `json:"stopping,omitempty"`
+	Partitions int  `json:"partitions"`
 }
 
 // A Group is one group of a Status: the nodes that store some of the log's payloads.
@@ -128,6 +131,7 @@ func (n *Node) Status() Status {
 		s.Nodes = append(s.Nodes, Member{
 			ID: peer.ID, URL: peer.URL, Address: peer.Address, Zone: peer.Zone,
 			Up: !slices.Contains(n.peer.Silent(), peer.ID), Sequencer: peer.MemberID != 0, Leaving: peer.Leaving, Partitions: held[peer.ID],
+			Drained: peer.Drained(), Stopping: peer.Stopping,
 		})
 	}
 	return s

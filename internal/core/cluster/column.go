@@ -14,7 +14,10 @@ import (
 // columns, even the fewest nodes that hold everything are about half of all.
 
 // SameColumn reports whether two nodes are in one column.
-func (m *Map) SameColumn(a, b NodeID) bool { return int(a-b)%m.columns() == 0 }
+func (m *Map) SameColumn(a, b NodeID) bool { return m.Column(a) == m.Column(b) }
+
+// Column returns a node's column.
+func (m *Map) Column(id NodeID) int { return int(id) % m.columns() }
 
 func (m *Map) columns() int { return max(1, m.Settings.Replicas) }
 

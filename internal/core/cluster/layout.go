@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"time"
 
+	"readgate/internal/base/timing"
 	"readgate/internal/net/wire"
 )
 
@@ -12,11 +14,17 @@ import (
 type Layout struct {
 	// Groups is the number of groups in digits, or AutoGroups, or empty for DefaultGroups.
 	Groups string
+	// LeaderZone, unless it is empty, is where the leader should be.
+	LeaderZone string
+	// StopGrace is how long a node that has stopped cleanly keeps its partitions, or 0 for DefaultStopGrace.
+	StopGrace time.Duration
 }
 
 // Fields implements wire.Message.
 func (l *Layout) Fields(c *wire.Codec) {
 	c.String(&l.Groups)
+	c.String(&l.LeaderZone)
+	wire.Int(c, &l.StopGrace)
 }
 
 const (
@@ -55,3 +63,52 @@ func (m *Map) WantedGroups() int {
 	}
 	return min(m.staying()/nodesPerGroup, maxGroups)
 }
+
+// LeaderZone is the name of the rule that says where the leader should be.
+const LeaderZone = "leader-zone"
+
+const maxZoneBytes = 253
+
+var leaderZoneRule = rule{LeaderZone, func(s *Settings) string { return s.Rules.Layout.LeaderZone }, func(s *Settings, text string) error {
+	if len(text) > maxZoneBytes {
+		return fmt.Errorf("a zone's name has at most %d bytes", maxZoneBytes)
+	}
+	s.Rules.Layout.LeaderZone = text
+	return nil
+}}
+
+// InLeaderZone reports whether a node is in a zone that the operator has chosen for the leader.
+func (m *Map) InLeaderZone(n *Node) bool {
+	return n.Zone != "" && n.Zone == m.Settings.Rules.Layout.LeaderZone
+}
+
+// LeadRank is the lower, the more the operator wants a node to lead.
+func (m *Map) LeadRank(id NodeID) int {
+	switch n := m.Node(id); {
+	case n == nil || n.Drained():
+		return 2
+	case m.InLeaderZone(n):
+		return 0
+	}
+	return 1
+}
+
+// StopGrace is the name of the rule that says how long a node that has stopped cleanly keeps its partitions.
+const StopGrace = "stop-grace"
+
+// DefaultStopGrace covers a reboot, or a pod whose image and volume come to another machine.
+const DefaultStopGrace = 5 * time.Minute
+
+const maxStopGraceHours = 24
+
+// Grace returns that time.
+func (l *Layout) Grace() time.Duration { return cmp.Or(l.StopGrace, DefaultStopGrace) }
+
+var stopGraceRule = rule{StopGrace, func(s *Settings) string { return s.Rules.Layout.Grace().String() }, func(s *Settings, text string) error {
+	grace, err := time.ParseDuration(text)
+	if err != nil || grace < timing.GoneAfter || grace > maxStopGraceHours*time.Hour {
+		return fmt.Errorf("give a time from %v, which any silent node gets, to %dh, such as 10m", timing.GoneAfter, maxStopGraceHours)
+	}
+	s.Rules.Layout.StopGrace = grace
+	return nil
+}}

@@ -51,7 +51,16 @@ type Node struct {
 	PreferMember bool
 	// Host is the one that has the node's number. It is coded like PreferMember.
 	Host HostID
+	// Stopping is set once this incarnation has begun a clean stop. It is coded like PreferMember.
+	Stopping bool
+	// Drains rises when an operator drains the node or takes that back, and is odd between. Only the map codes it, after its nodes.
+	Drains uint64
+	// LentVote is set if it is to be a member again when it returns from that stop. It is coded like Drains.
+	LentVote bool
 }
+
+// Drained reports whether an operator wants the node to have no work for now.
+func (n *Node) Drained() bool { return n.Drains%2 == 1 }
 
 // A Partition says where one share of the sessions and shards is kept.
 type Partition struct {
@@ -168,29 +177,6 @@ func (m *Map) staying() (nodes int) {
 	return nodes
 }
 
-// Spares reports whether agents should be kept off a node, given the leader and the nodes that are silent.
-// That holds for the members of a large cluster, and for the leader of a middling one, while most of the other nodes are up.
-// A leader whose machine is full slows every request, and from six nodes on the others can take its agents; see journal/scale.md.
-func (m *Map) Spares(id, leader NodeID, silent []NodeID) bool {
-	const middlingNodes = 6
-	large := m.Large()
-	spared := func(n *Node) bool { return n.MemberID != 0 && (large || n.ID == leader) }
-	if n := m.Node(id); n == nil || !spared(n) || m.staying() < middlingNodes {
-		return false
-	}
-	others, up := 0, 0
-	for _, n := range m.Nodes {
-		if spared(&n) {
-			continue
-		}
-		others++
-		if !slices.Contains(silent, n.ID) {
-			up++
-		}
-	}
-	return 2*up > others
-}
-
 // Clone returns a copy that shares nothing with m.
 func (m *Map) Clone() *Map {
 	c := *m
@@ -275,6 +261,13 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 	if c.Added(21, m.LastGroup != 0 || m.Settings.Rules.Layout != Layout{}) {
 		wire.Int(c, &m.LastGroup)
 		m.Settings.Rules.Layout.Fields(c)
+	}
+	if c.Added(22, slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Stopping || n.LentVote || n.Drains != 0 })) {
+		for i := range m.Nodes {
+			c.Bool(&m.Nodes[i].Stopping)
+			wire.Int(c, &m.Nodes[i].Drains)
+			c.Bool(&m.Nodes[i].LentVote)
+		}
 	}
 }
 

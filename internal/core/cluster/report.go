@@ -50,6 +50,8 @@ type Report struct {
 	Stalled time.Duration
 	// Hears is how many nodes it has just heard from, if it is a member.
 	Hears int
+	// WouldLead is set if it is a member that is ready to be given the lead.
+	WouldLead bool
 }
 
 // Fields implements wire.Message.
@@ -72,6 +74,8 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Hears)
 	wire.Ints(c, &r.WholeGroups)
 	wire.Int(c, &r.BundleBytes)
+	c.Bool(&r.WouldLead)
+	c.Bool(&r.Node.Stopping)
 }
 
 // Health is the leader's knowledge of one node.

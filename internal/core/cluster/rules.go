@@ -149,7 +149,7 @@ var choosable = []rule{
 	sessionNetworksRule,
 	partsRule,
 	patienceRule,
-	groupsRule,
+	groupsRule, leaderZoneRule, stopGraceRule,
 }
 
 func parseSwitch(text string) (bool, error) {

@@ -73,7 +73,7 @@ func (p *plan) endMove(part *cluster.Partition, whole func(*member) bool) {
 		return
 	}
 	switch to := p.member(part.Incoming); {
-	case !to.staying(), to.full:
+	case !to.staying(), to.away, to.full:
 		*part, p.changed = settled(part.Replicas), true
 	case to.reborn:
 		part.Since = p.Epoch // It must vouch for its copy in this incarnation.
@@ -89,27 +89,26 @@ func (p *plan) short(part *cluster.Partition) bool {
 
 // weigh fills in every node's tally.
 func (p *plan) weigh() {
-	staying, total := count(p.members, (*member).staying), 0.0
 	for _, m := range p.members {
-		m.weight, m.partners = 1, map[*member]int{}
-		switch {
-		case !m.staying(), m.chosen() && p.large:
-			m.weight = noWeight
-		case m.chosen() && staying >= lightenAtNodes:
+		m.weight, m.partners = noWeight, map[*member]int{}
+	}
+	p.holders = make([][]*member, len(p.Partitions))
+	for i := range p.Partitions {
+		p.holders[i] = p.membersOf(p.Partitions[i].Next())
+		p.tallyHolders(i, +1)
+		p.tallyMove(i)
+	}
+	staying, total := count(p.members, (*member).staying), 0.0
+	for _, m := range p.keepers() {
+		if m.weight = 1; m.chosen() && staying >= lightenAtNodes {
 			m.weight = lightWeight
 		}
+	}
+	for _, m := range p.members {
 		total += m.weight
 	}
 	for _, m := range p.members {
 		m.share = float64(len(p.Partitions)*p.Settings.Replicas) * m.weight / total
-	}
-	p.holders = make([][]*member, len(p.Partitions))
-	for i := range p.Partitions {
-		for _, id := range p.Partitions[i].Next() {
-			p.holders[i] = append(p.holders[i], p.member(id))
-		}
-		p.tallyHolders(i, +1)
-		p.tallyMove(i)
 	}
 }
 
@@ -198,8 +197,11 @@ func (p *plan) betterHolder(a, b *member, rest []*member) bool {
 
 // balance moves replicas to the nodes with the least, one by one. It stops at the
 // first move that must wait, as a second best now would mean another move later.
-// It does not wait for a node that is stuck.
+// It does not wait for a node that is stuck. It does for one that is away, whose return may change everyone's share.
 func (p *plan) balance() {
+	if slices.ContainsFunc(p.members, func(m *member) bool { return (m.away || m.LentVote) && m.staying() }) {
+		return
+	}
 	takers := filter(p.members, (*member).takes)
 	for len(takers) > 0 {
 		to := slices.MinFunc(takers, func(a, b *member) int { return cmp.Compare(a.costOfOneMore(), b.costOfOneMore()) })

@@ -81,6 +81,7 @@ func Next(m *cluster.Map, health map[cluster.NodeID]cluster.Health, voters []clu
 	p.renewMemberIDs()
 	p.moveMember()
 	p.arrangeGroups()
+	p.waitForStopped()
 	p.endMoves()
 	p.weigh()
 	for i := range p.Partitions {
@@ -146,6 +147,8 @@ type member struct {
 	*cluster.Node
 	// A node is live, or gone, or in doubt, and then is given no work and loses none.
 	live, gone bool
+	// expected is set for a while after its clean stop, and away if it would be gone otherwise; see waitForStopped.
+	expected, away bool
 	// reborn is set if this plan is the first to know the node's incarnation.
 	reborn bool
 	// These come from a live node's report.
@@ -161,10 +164,13 @@ type member struct {
 }
 
 // staying reports whether the node can be expected to keep what it holds.
-func (m *member) staying() bool { return !m.gone && !m.Leaving }
+func (m *member) staying() bool { return !m.gone && !m.emptying() }
+
+// emptying reports whether an operator wants all work off the node.
+func (m *member) emptying() bool { return m.Leaving || m.Drained() }
 
 // available reports whether the node may be given work.
-func (m *member) available() bool { return m.live && !m.Leaving }
+func (m *member) available() bool { return m.live && !m.emptying() && !m.Stopping }
 
 // takes reports whether the node may be given a partition, or the log.
 func (m *member) takes() bool { return m.available() && !m.full }
@@ -214,7 +220,7 @@ func (p *plan) join(health map[cluster.NodeID]cluster.Health) {
 func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.Duration) {
 	for i := range p.Nodes {
 		n, h := &p.Nodes[i], health[p.Nodes[i].ID]
-		m := &member{Node: n, gone: h.Silent >= goneAfter}
+		m := &member{Node: n, gone: h.Silent >= goneAfter, expected: n.Stopping && h.Silent < p.Settings.Rules.Layout.Grace()}
 		p.members = append(p.members, m)
 		if m.live = Live(h) && !m.gone && !slices.Contains(p.Replaced, h.Report.Node.Host); !m.live {
 			continue
@@ -227,7 +233,8 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 			m.whole = r.Whole
 		}
 		now := r.Node
-		now.ID, now.MemberID, now.Leaving, now.Host = n.ID, n.MemberID, n.Leaving, cmp.Or(now.Host, n.Host)
+		now.ID, now.MemberID, now.Host = n.ID, n.MemberID, cmp.Or(now.Host, n.Host)
+		now.Leaving, now.Drains, now.LentVote = n.Leaving, n.Drains, n.LentVote
 		if n.Host != 0 && n.Host != now.Host {
 			p.Replaced = append(p.Replaced, n.Host)
 		}

@@ -66,7 +66,7 @@ func (w *world) add(zone string) *host {
 
 func (w *world) restart(id cluster.NodeID) {
 	h := w.hosts[id]
-	h.down, h.silent = false, 0
+	h.down, h.silent, h.report.Node.Stopping = false, 0, false
 	h.report.Node.Incarnation++
 	h.report.Node.MemberID, h.report.Offer, h.report.Whole = 0, w.newMemberID(id), cluster.PartitionSet{}
 }

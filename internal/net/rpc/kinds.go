@@ -19,7 +19,7 @@ const (
 	Feed           // committed events, for a node that is no member
 	Subscribe      // the same, to be pushed as they commit
 	Push           // some of those
-	Remove         // an operator's request to take a node out
+	Command        // an operator's request to remove a node, drain it or give it the lead
 	Vouch          // an operator's word for a node's disk
 	Found          // an operator's command to found the cluster
 

@@ -28,7 +28,7 @@ var kindNames = map[Kind]string{
 	Feed:           "feed",
 	Subscribe:      "subscribe",
 	Push:           "push",
-	Remove:         "remove",
+	Command:        "command",
 	Vouch:          "vouch",
 	Found:          "found",
 	View:           "view",

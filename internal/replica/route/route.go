@@ -57,10 +57,10 @@ func (r *Router) HedgeAfter() time.Duration {
 }
 
 // Sources returns the addresses of a partition's other replicas that the leader is
-// hearing from. Last come the leader, which every request waits for, and a peer that
-// has just failed to answer.
+// hearing from. Those in this node's zone come first, since traffic between zones is slow and is paid for.
+// The leader, which every request waits for, is the last of those or of the others. Last of all is a peer that has just failed to answer.
 //
-// The rest are in random order, or, if steady, nearest first. Each node then asks few
+// Otherwise they are in random order, or, if steady, nearest first. Each node then asks few
 // others, and its calls share packets.
 func (r *Router) Sources(partition int, steady bool) []string {
 	m := r.Directory.Map()
@@ -69,9 +69,16 @@ func (r *Router) Sources(partition int, steady bool) []string {
 	if !steady {
 		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	}
-	if i := slices.Index(replicas, leader.Node); i >= 0 {
-		replicas = append(slices.Delete(replicas, i, i+1), leader.Node)
+	cost := func(id cluster.NodeID) (cost int) {
+		if m.Node(id).Zone != r.Self.Zone {
+			cost += 2
+		}
+		if id == leader.Node {
+			cost++
+		}
+		return cost
 	}
+	slices.SortStableFunc(replicas, func(a, b cluster.NodeID) int { return cost(a) - cost(b) })
 	addresses := make([]string, 0, len(replicas))
 	for _, id := range replicas {
 		if id != r.Self.ID && !slices.Contains(r.Silent(), id) {

@@ -46,7 +46,13 @@ func (r *Router) goodSources(partition int) []string {
 	if len(sources) == 0 {
 		return []string{r.Self.Address}
 	}
-	return sources[:max(1, len(sources)-1)] // the last choice may be the leader, or slow
+	m, near := r.Directory.Map(), 0
+	for _, id := range m.Partitions[partition].Replicas {
+		if m.Node(id).Zone == r.Self.Zone {
+			near++
+		}
+	}
+	return sources[:max(1, min(near, len(sources)-1))] // the last choice may be the leader, or slow
 }
 
 // Pick returns a share's items.

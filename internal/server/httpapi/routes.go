@@ -184,7 +184,7 @@ func (x *exchange) freeOf(effect node.Effect) *api.Problem {
 // routable answers a load balancer's health check.
 func (x *exchange) routable() *api.Problem {
 	if spared := x.server.cfg.Spared; spared != nil && spared() {
-		return api.Problemf(readgate.Unavailable, "This node keeps the cluster's log, and is best left to that: send agents to the other nodes.")
+		return api.Problemf(readgate.Unavailable, "This node is drained, or is best left to its work for the cluster: send agents to the other nodes.")
 	}
 	if x.conn.Surplus() || x.server.http1.Full() {
 		return api.Problemf(readgate.Unavailable, "This node has all the connections that it may have: send agents to the other nodes.")

@@ -66,6 +66,9 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"POST " + OpenPath:         o.open,
 		"DELETE " + QuarantinePath: o.liftQuarantine,
 		"PATCH " + SettingsPath:    o.changeSettings,
+		"PUT " + DrainPath:         o.drain,
+		"DELETE " + DrainPath:      o.drain,
+		"PUT " + LeadPath:          o.lead,
 		"GET " + ObservedPath:      o.observed,
 	} {
 		server.MountJSONWithin(pattern, timeout, serve)

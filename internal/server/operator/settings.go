@@ -3,6 +3,7 @@ package operator
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/observe"
@@ -29,6 +30,9 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	}
 	if _, err := before.With(choices); err != nil {
 		return nil, api.Problemf(api.BadRequest, "No setting was changed: %v.", err)
+	}
+	if zone := choices[cluster.LeaderZone]; zone != "" && !slices.ContainsFunc(o.node.Map().Nodes, func(n cluster.Node) bool { return n.Zone == zone }) {
+		return nil, api.Problemf(api.BadRequest, "No node is in zone %q, so no setting was changed: readgate cluster status shows the zones.", zone)
 	}
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()

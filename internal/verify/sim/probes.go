@@ -79,6 +79,8 @@ var probes = []string{
 	"log cut",
 	"snapshot sent",
 	"leader elected",
+	"lead moved as wished",
+	"stopped node waited for",
 	"new seat taken",
 	"joint swap proposed",
 	"former member's log dropped",

@@ -17,6 +17,11 @@ var thresholdEdits = []edit{
 		"leastNodes, nodesPerMember := 12, 4; if SimSoonLarge { leastNodes, nodesPerMember = 4, 2 }\n"},
 	{clusterPackage, "func (m *Map) staying()", "var SimSoonLarge bool; func (m *Map) staying()"},
 
+	// Only as many nodes keep partitions as each has replicas, and a group's holders are not among them if others can be.
+	{clusterPackage, "return sources * max(3,", "if SimFewKeepers { return m.Settings.Replicas }; return sources * max(3,"},
+	{clusterPackage, "const nodesPerHolder = 8\n", "nodesPerHolder := 8; if SimFewKeepers { nodesPerHolder = 1 }\n"},
+	{clusterPackage, "func (m *Map) keepersApart()", "var SimFewKeepers bool; func (m *Map) keepersApart()"},
+
 	// Sessions and keys have tags of three bits, so most share theirs. That a session has no read left is the
 	// one thing that the leader cannot tell of two at once, and so here it never says it.
 	{sequencerPackage, "{ return tag.Short() }", "{ if SimShortTags { tag.Head >>= 61 }; return tag.Short() }; var SimShortTags bool"},

@@ -50,6 +50,8 @@ var faults = []fault{
 	{"founder's first disk", (*world).rewindFounder},
 	{"join", (*world).join},
 	{"remove", (*world).remove},
+	{"drain", (*world).drain},
+	{"move of the lead", (*world).moveLead},
 }
 
 const maxFaultsAtOnce = 3

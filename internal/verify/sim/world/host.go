@@ -66,7 +66,7 @@ func (h *host) start() {
 	h.incarnation = l
 	h.logf("%v starts", h)
 	cfg := h.config
-	cfg.Host = h.key
+	cfg.Host, cfg.Zone = h.key, h.zones[int(h.id)%len(h.zones)]
 	h.noteKey()
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }

@@ -22,7 +22,7 @@ var (
 	// It returns once that process may run.
 	enter func(*process) (old *process)
 	// These point to the switches of thresholds.go in command sim.
-	soonLarge, alwaysTicks, shortTags *bool
+	soonLarge, alwaysTicks, shortTags, fewKeepers *bool
 	// seedRuntime restarts all randomness, that of math/rand/v2 included.
 	seedRuntime func(uint64)
 	// beforeLock points to a function that runs before any mutex is taken.

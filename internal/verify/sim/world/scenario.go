@@ -20,10 +20,12 @@ type scenario struct {
 	settings                          cluster.Settings
 	config                            node.Config
 	network                           memnet.Conditions
-	hasKeys                           bool // as in a cluster that spans hosts
-	grown                             bool // node 0 begins alone, as it does there
-	soonLarge, alwaysTicks, shortTags bool // see thresholds.go in command sim
-	groups                            int  // at first
+	hasKeys                           bool     // as in a cluster that spans hosts
+	grown                             bool     // node 0 begins alone, as it does there
+	soonLarge, alwaysTicks, shortTags bool     // see thresholds.go in command sim
+	fewKeepers                        bool     // likewise
+	zones                             []string // of the nodes, in turn
+	groups                            int      // at first
 	regroups                          bool
 
 	scope          readgate.Scope
@@ -72,6 +74,7 @@ func newScenario() scenario {
 		faultEvery: spread(300*time.Millisecond, 3*time.Second), stallChance: pick(0, 0.001, 0.01),
 		pounceChance: pick(0, 0.5, 1), duration: 25 * time.Second,
 	}
+	s.drawLayout()
 	if s.scope == readgate.ScopeCommit {
 		s.config.Rules[cluster.ReadScope] = "commit"
 	}
@@ -95,8 +98,8 @@ func newScenario() scenario {
 func (s *scenario) String() string {
 	c := &s.config
 	return fmt.Sprintf("%d nodes, %d groups (changing %t, keys %t, grown %t, soon large %t, ticks %t, short tags %t), %d partitions, %+v, scope %d, %d agents at %v on %d shards, for %v\n"+
-		"memory %d, bodies %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v",
+		"memory %d, bodies %d, sessions %d, history %d, log %d, keys %v, window %d, checked reads %d, checkpoints %v, %+v\nnetwork %+v, stalls %v, faults every %v: %v\nzones %q, led from %q, few keepers %t",
 		s.nodes, s.groups, s.regroups, s.hasKeys, s.grown, s.soonLarge, s.alwaysTicks, s.shortTags, s.partitions, s.settings, s.scope, s.agents, s.pace, s.shards, s.duration,
 		c.MemoryBytes, c.BodyBytes, c.SessionBytes, c.HistoryBytes, c.LogBytes, c.Rules[cluster.KeyRetention], c.WindowSize, c.MaxCheckedReads, c.CheckpointEvery, c.Placement,
-		s.network, s.stallChance, s.faultEvery, s.faults)
+		s.network, s.stallChance, s.faultEvery, s.faults, s.zones, c.Rules[cluster.LeaderZone], s.fewKeepers)
 }

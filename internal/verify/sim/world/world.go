@@ -44,6 +44,7 @@ type world struct {
 	// firstDisk is node 0's from before it first ran, if the cluster began with it alone.
 	firstDisk *vfs.MemFS
 	vouched   bool // so every session may have been quarantined
+	draining  bool // a drain has yet to be undone
 	corrupted bool // some file has been
 	tormented bool // no more faults will begin
 
@@ -77,6 +78,7 @@ func run(seed uint64, trace bool) {
 	w.logf("seed %d: %v", seed, &w.scenario)
 	go collectGarbage()
 	*soonLarge, *alwaysTicks, *shortTags = w.soonLarge, w.alwaysTicks, w.shortTags
+	*fewKeepers = w.fewKeepers
 	kernel.Start()
 	w.sharedPool = w.newPool()
 	w.found()

@@ -1,0 +1,138 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+	"readgate/internal/net/wire"
+)
+
+// Errors of an operator's commands about one node.
+const (
+	errNotLeader rpc.Error = "this node does not lead"
+	// ErrNoSuchNode means that the map has no node with that ID.
+	ErrNoSuchNode rpc.Error = "the cluster has no such node"
+	// ErrTooFew means that the nodes left would be fewer than the replicas.
+	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
+	// ErrNoMember means that the node is no member of the sequencer.
+	ErrNoMember rpc.Error = "only a member of the sequencer can lead"
+	// ErrNotPreferred means that the lead would leave the node again by itself.
+	ErrNotPreferred rpc.Error = "it is drained or outside --leader-zone, and another member is not"
+)
+
+// A verb is what an operator wants done with a node.
+type verb uint8
+
+const (
+	remove verb = iota
+	drain
+	lead
+)
+
+// A command names the state that it is for, so that one which is delayed or repeated cannot undo a later one.
+type command struct {
+	nodeRequest
+	verb   verb
+	drains uint64 // what the node's Drains is to become
+	term   uint64 // whose leader is to hand over
+}
+
+func (r *command) Fields(c *wire.Codec) {
+	r.nodeRequest.Fields(c)
+	wire.Int(c, &r.verb)
+	wire.Int(c, &r.drains)
+	wire.Int(c, &r.term)
+}
+
+func (o *leaderState) onCommand(r *command) error {
+	m := cmp.Or(o.next, o.current)
+	n := m.Node(r.node)
+	switch {
+	case n == nil:
+		return ErrNoSuchNode
+	case r.verb == remove:
+		if staying := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Leaving || n.ID == r.node }); len(staying) < m.Settings.Replicas {
+			return ErrTooFew
+		}
+		o.amend().Node(r.node).Leaving = true
+	case r.verb == drain && r.drains > n.Drains:
+		o.amend().Node(r.node).Drains = r.drains
+	case r.verb == lead && r.term == o.term && n.MemberID != 0 && n.MemberID != o.memberID && o.well(n.MemberID):
+		o.passLead(n.MemberID, "an operator has asked")
+	}
+	return nil
+}
+
+// command sends the leader what next makes of each map, until that is nil.
+func (p *Peer) command(ctx context.Context, next func(*cluster.Map) (*command, error)) error {
+	for {
+		m, err := p.Directory.Serving(ctx)
+		if err != nil {
+			return err
+		}
+		c, err := next(m)
+		if c == nil {
+			return err
+		}
+		if err := cmp.Or(askForChange(ctx, p, rpc.Command, c), ctx.Err()); err != nil {
+			return err
+		}
+		time.Sleep(timing.ReportTicks * timing.RaftTick)
+	}
+}
+
+// Remove marks a node as leaving. The cluster then moves what it holds, and forgets it.
+func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
+	return p.command(ctx, func(m *cluster.Map) (*command, error) {
+		if n := m.Node(id); n != nil && n.Leaving || slices.Contains(m.Removed, id) {
+			return nil, nil
+		}
+		return &command{nodeRequest: nodeRequest{id}, verb: remove}, nil
+	})
+}
+
+// SetDrained marks a node as drained, or takes that back. It asks the leader even if its own map, which may be old, says so already.
+func (p *Peer) SetDrained(ctx context.Context, id cluster.NodeID, drained bool) error {
+	c := &command{nodeRequest: nodeRequest{id}, verb: drain}
+	return p.command(ctx, func(m *cluster.Map) (*command, error) {
+		n := m.Node(id)
+		if n == nil {
+			return nil, ErrNoSuchNode
+		}
+		switch {
+		case n.Drains < c.drains: // it is on its way
+		case n.Drained() != drained:
+			c.drains = n.Drains + 1
+		case c.drains == 0:
+			c.drains = n.Drains + 2
+		default:
+			return nil, nil
+		}
+		return c, nil
+	})
+}
+
+// MoveLead returns once a member leads. The leader waits until that one can take over at once.
+func (p *Peer) MoveLead(ctx context.Context, id cluster.NodeID) error {
+	return p.command(ctx, func(m *cluster.Map) (*command, error) {
+		leader, _ := p.Directory.Leader()
+		switch n := m.Node(id); {
+		case n == nil:
+			return nil, ErrNoSuchNode
+		case leader.Node == id:
+			return nil, nil
+		case n.MemberID == 0:
+			return nil, ErrNoMember
+		case slices.ContainsFunc(m.Nodes, func(other cluster.Node) bool {
+			return other.MemberID != 0 && m.LeadRank(other.ID) < m.LeadRank(id) && !slices.Contains(p.Silent(), other.ID)
+		}):
+			return nil, ErrNotPreferred
+		}
+		return &command{nodeRequest: nodeRequest{id}, verb: lead, term: leader.Term}, nil
+	})
+}
