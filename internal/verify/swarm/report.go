@@ -215,7 +215,9 @@ func (r *Report) summarize() {
 // Between summarizes the group's seconds from one up to another, counted from the start of the warm-up.
 func (g *GroupReport) Between(from, to int) Summary {
 	part := GroupReport{Agents: g.Agents, OfferedPerSecond: g.OfferedPerSecond, Tallies: g.Tallies[:to]}
-	return part.summary(from)
+	s := part.summary(from)
+	s.LongestGapMillis = longestGap(g.Tallies[from:to]).Milliseconds()
+	return s
 }
 
 func (g *GroupReport) summary(warmupSeconds int) Summary {

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"readgate/bench/internal/rig"
+	"readgate/internal/base/wait"
+	"readgate/internal/node"
+)
+
+const (
+	// restFor is longer than the lead takes to go to its zone.
+	restFor     = 6 * time.Second
+	restTimeout = 5 * time.Minute
+)
+
+func (b *benchmark) zoneOf(node int) *zone { return b.zones[node%len(b.zones)] }
+
+// nodesOf returns the numbers of a zone's nodes.
+func (b *benchmark) nodesOf(z *zone) (nodes []int) {
+	for i := z.number; i < b.Nodes; i += len(b.zones) {
+		nodes = append(nodes, i)
+	}
+	return nodes
+}
+
+// listen returns where the agents of a node's own zone reach it.
+func (b *benchmark) listen(node int) string { return fmt.Sprint("127.0.0.1:", b.Port+node) }
+
+func (b *benchmark) urls(z *zone) string {
+	var urls []string
+	for _, i := range b.nodesOf(z) {
+		urls = append(urls, "http://"+b.listen(i))
+	}
+	return strings.Join(urls, ",")
+}
+
+func (b *benchmark) home(node int) string { return filepath.Join(b.dir, fmt.Sprint("node", node)) }
+
+// readgate runs a command in a zone, on the agents' CPUs.
+func (b *benchmark) readgate(ctx context.Context, z *zone, args ...string) ([]byte, error) {
+	output, err := rig.Pinned(ctx, b.AgentCPUs, z.inside(append([]string{b.Program}, args...)...)...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("readgate %s: %w\n%s", strings.Join(args, " "), err, output)
+	}
+	return output, err
+}
+
+// found starts a cluster as an operator would, with TLS between its nodes, and returns its status once nothing moves.
+func (b *benchmark) found(ctx context.Context) (status node.Status, err error) {
+	for i := range b.Nodes {
+		args := []string{"cluster", "join", "--secret", filepath.Join(b.home(0), "cluster.secret"), "--id", fmt.Sprint(i)}
+		if i == 0 {
+			args = append([]string{"cluster", "init", "--read-scope", "commit"}, b.settings...)
+		}
+		z := b.zoneOf(i)
+		if _, err := b.readgate(ctx, z, append(args, "--home", b.home(i), "--zone", z.name(), "--address", fmt.Sprint(z.host(), ":", b.Port+1000+i),
+			"--listen", b.listen(i), "--tokens", "auto", "--note-dir", b.dir, "--memory", b.memory)...); err != nil {
+			return status, err
+		}
+		if err := b.start(ctx, i); err != nil {
+			return status, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, restTimeout)
+	defer cancel()
+	for since := time.Now(); time.Since(since) < restFor; {
+		before := status.Epoch
+		if status, err = b.status(ctx, b.zones[0]); err != nil || status.Epoch != before || len(status.Nodes) < b.Nodes || status.Moving > 0 {
+			since = time.Now()
+		}
+		if !wait.For(ctx, 500*time.Millisecond) {
+			return status, fmt.Errorf("the cluster did not come to rest (%w); see %s", ctx.Err(), b.logFile.Name())
+		}
+	}
+	return status, nil
+}
+
+func (b *benchmark) status(ctx context.Context, z *zone) (status node.Status, err error) {
+	output, err := b.readgate(ctx, z, "cluster", "status", "--json", "--url", "http://"+b.listen(z.number))
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(output, &status)
+}
+
+func (b *benchmark) start(ctx context.Context, nodes ...int) error {
+	for _, i := range nodes {
+		cpus := strings.Split(b.ServerCPUs, ",")
+		if len(cpus)%len(b.zones) == 0 { // then a zone is lost with its CPUs
+			cpus = slices.Collect(slices.Chunk(cpus, len(cpus)/len(b.zones)))[b.zoneOf(i).number]
+		}
+		cmd := rig.Pinned(ctx, strings.Join(cpus, ","), b.zoneOf(i).inside(b.Program, "node", "--config", filepath.Join(b.home(i), "node.toml"))...)
+		cmd.Stdout, cmd.Stderr = b.logFile, b.logFile
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		b.running[i] = cmd
+	}
+	return nil
+}
+
+func (b *benchmark) kill(nodes ...int) {
+	var killed []*exec.Cmd
+	for _, i := range nodes {
+		_ = b.running[i].Process.Kill() // it may have ended
+		killed = append(killed, b.running[i])
+		delete(b.running, i)
+	}
+	for _, cmd := range killed {
+		_ = cmd.Wait() // it reports the signal
+	}
+}
