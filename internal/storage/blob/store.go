@@ -73,6 +73,7 @@ type Store struct {
 	dir  directory
 	// running counts the writer, the compactor and the readers.
 	running sync.WaitGroup
+	writer  *writer
 
 	blobs table // only what is synced
 
@@ -118,8 +119,8 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("blob: open %s: %w", opts.Dir, err)
 	}
-	w := &writer{Store: s, lastNumber: last}
-	s.running.Go(func() { s.fail(w.run()) })
+	s.writer = &writer{Store: s, turn: make(chan struct{}, 1), lastNumber: last}
+	s.running.Go(func() { s.fail(s.writer.run()) })
 	s.running.Go(func() { s.fail(s.compact()) })
 	return s, nil
 }
@@ -157,6 +158,19 @@ func (s *Store) Put(id ID, data []byte, done func(error)) {
 	if queued, err := s.enqueue(id, data, done); !queued {
 		done(err)
 	}
+	s.writable.Signal()
+}
+
+// Write is Put for a caller that would only wait. It writes and syncs on the caller's goroutine, which saves two wake-ups.
+func (s *Store) Write(id ID, data []byte) error {
+	answer := make(chan error, 1)
+	if queued, err := s.enqueue(id, data, func(err error) { answer <- err }); !queued {
+		return err
+	}
+	for len(answer) == 0 {
+		s.writer.writeGroup()
+	}
+	return <-answer
 }
 
 func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err error) {
@@ -181,7 +195,6 @@ func (s *Store) enqueue(id ID, data []byte, done func(error)) (queued bool, err 
 		s.queue = append(s.queue, w)
 		s.waitingBytes += int64(len(data))
 		s.putBytes += int64(len(data))
-		s.writable.Signal()
 	}
 	w.deleted = false
 	w.done = append(w.done, done)

@@ -35,40 +35,55 @@ type write struct {
 	deleted bool // a Delete came after the last Put
 }
 
-// A writer appends the queue to the active segment. Its own fields need no lock.
+// A writer appends the queue to the active segment.
 type writer struct {
 	*Store
+	// turn holds a token while a goroutine uses the fields below.
+	turn       chan struct{}
+	group      []*write
+	failure    error
 	lastNumber uint32
 	active     *segment    // nil until there is something to write
 	file       *sharedFile // the active segment's
 	usedBytes  int64       // of the active segment
 	entries    []entry     // of the active segment
 	buf        []byte
-	nextSync   time.Time
-	leftOver   bool // the last group could not hold the whole queue
+
+	nextSync time.Time // only run uses it
+	leftOver bool      // the last group could not hold the whole queue; mu guards it
 }
 
 // run writes until the store stops, and leaves no write unanswered.
-func (w *writer) run() (err error) {
-	defer func() { w.file.release() }()
-	var group []*write
+func (w *writer) run() error {
 	for w.await() {
-		group = w.take(group[:0])
-		if err == nil {
-			err = w.append(group)
-			w.fail(err)
-		}
-		w.answer(group, err)
-		clear(group)
-		if err == nil && w.usedBytes >= w.opts.SegmentBytes {
-			err = w.seal()
-			w.fail(err)
-		}
+		w.writeGroup()
 	}
-	if err == nil && w.active != nil {
+	w.turn <- struct{}{}
+	defer func() { <-w.turn }()
+	defer func() { w.file.release() }()
+	if w.failure == nil && w.active != nil {
 		return w.seal()
 	}
-	return err
+	return w.failure
+}
+
+// writeGroup writes and answers the start of the queue, unless another goroutine has done so.
+func (w *writer) writeGroup() {
+	w.turn <- struct{}{}
+	defer func() { <-w.turn }()
+	if w.group = w.take(w.group[:0]); len(w.group) == 0 {
+		return
+	}
+	if w.failure == nil {
+		w.failure = w.append(w.group)
+		w.fail(w.failure)
+	}
+	w.answer(w.group, w.failure)
+	clear(w.group)
+	if w.failure == nil && w.usedBytes >= w.opts.SegmentBytes {
+		w.failure = w.seal()
+		w.fail(w.failure)
+	}
 }
 
 // await waits until a group is due. It returns false once the store has

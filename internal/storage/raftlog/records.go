@@ -161,9 +161,7 @@ func (r *records) append(record *pb.Message, lastIndex uint64) (number uint64, e
 	if r.buf, err = (proto.MarshalOptions{}).MarshalAppend(r.buf[:0], record); err != nil {
 		return 0, err
 	}
-	durable := make(chan error, 1)
-	r.blobs.Put(recordID(r.last+1), r.buf, func(err error) { durable <- err })
-	if err := <-durable; err != nil {
+	if err := r.blobs.Write(recordID(r.last+1), r.buf); err != nil {
 		return 0, err
 	}
 	r.last++
