@@ -40,7 +40,7 @@ type answerer struct {
 	stopped <-chan struct{}
 }
 
-// answer is for the peer's goroutine.
+// answer requires the baton.
 func (a *answerer) answer(answers []answer) {
 	if len(answers) <= maxDirectAnswers && a.pending.Load() == 0 {
 		a.send(answers)

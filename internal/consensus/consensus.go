@@ -3,7 +3,7 @@
 // Every node has a Peer, which reports to the members and learns from them who
 // leads and who holds what. A node that the map gives a member ID is also a member:
 // it replicates the log, and while it leads it orders operations and maintains
-// the map. One goroutine runs all of that, in three layers:
+// the map. One goroutine at a time runs all of that (baton.go), in three layers:
 //
 //	the peer    consensus.go, heartbeat.go, hosts.go, barred.go, rejoin.go, stop.go, founder.go, waiting.go, vouch.go, loss.go, diverge.go
 //	the member  member.go, election.go, applied.go, overheard.go, voters.go, catchup.go
@@ -85,7 +85,8 @@ type Config struct {
 // A Peer is one node's part in the cluster's consensus.
 type Peer struct {
 	Config
-	// inbox is how other goroutines reach the one that owns the fields below.
+	// Any goroutine may use these. The fields further down belong to the one that has the baton.
+	baton      baton
 	inbox      chan func()
 	durable    durableQueue
 	intake     intake
@@ -162,21 +163,19 @@ func NewPeer(cfg Config) *Peer {
 		strays: rate.Sometimes{Interval: time.Minute}, divergences: rate.Sometimes{Interval: time.Minute},
 		shunned: rate.Sometimes{Interval: time.Minute},
 	}
-	p.durable.ready, p.intake.ready = make(chan struct{}, 1), make(chan struct{}, 1)
+	p.baton.free, p.baton.wake = make(chan struct{}, 1), make(chan struct{}, 1)
 	p.stops = stops{heard: map[cluster.NodeID]time.Time{}, answers: map[cluster.NodeID]heard{}}
 	p.silent.Store(new([]cluster.NodeID))
 	p.roster.Store(new(p.Log.Roster()))
 	if _, news := p.Log.Roster().Merged(p.KeptBars); news {
 		p.kept.Store(&p.KeptBars)
 	}
-	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) {
-		p.post(func() { p.onRaft(from, e) })
-	})
-	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.post(func() { p.onHeartbeat(m) }) })
-	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.post(func() { p.onHeartbeatReply(from, m) }) })
+	rpc.OnNotice(p.RPC, rpc.Raft, func(from string, e *envelope) { p.bring(func() { p.onRaft(from, e) }) })
+	rpc.OnNotice(p.RPC, rpc.Heartbeat, func(_ string, m *heartbeat) { p.bring(func() { p.onHeartbeat(m) }) })
+	rpc.OnNotice(p.RPC, rpc.HeartbeatReply, func(from string, m *heartbeatReply) { p.bring(func() { p.onHeartbeatReply(from, m) }) })
 	rpc.OnNotice(p.RPC, rpc.Refusal, func(_ string, r *refusal) { p.post(func() { p.onRefusal(r) }) })
-	rpc.OnNotice(p.RPC, rpc.Submission, p.intake.addSubmission)
-	rpc.OnNotice(p.RPC, rpc.Parcel, p.intake.addParcel)
+	rpc.OnNotice(p.RPC, rpc.Submission, p.onSubmission)
+	rpc.OnNotice(p.RPC, rpc.Parcel, p.onParcel)
 	rpc.OnNotice(p.RPC, rpc.SentSet, p.onSentSets)
 	onChange(p, rpc.Command, (*leaderState).onCommand)
 	onChange(p, rpc.Advance, (*leaderState).onRestoreStep)
@@ -216,51 +215,6 @@ func (p *Peer) Stop() {
 	p.goroutines.Wait()
 }
 
-// post queues work for the peer's goroutine. When that is too far behind the
-// work is dropped, like any message.
-func (p *Peer) post(f func()) {
-	select {
-	case p.inbox <- f:
-	default:
-	}
-}
-
-func (p *Peer) run(ctx context.Context) {
-	defer func() {
-		if p.Log.Unreadable() { // Raft then panics, and would hide why the node is stopping
-			_ = recover()
-		}
-	}()
-	ticker := time.NewTicker(timing.RaftTick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case f := <-p.inbox:
-			f()
-		case <-p.durable.ready:
-		case <-p.intake.ready:
-		case <-ticker.C:
-			p.takeInbox() // after a stall, the leader's word may be waiting there
-			p.tick()
-		}
-		// Take all that has arrived, so that one batch and one sync serve it.
-		p.takeInbox()
-		p.takeIn()
-		if p.member != nil {
-			p.member.advance()
-		}
-		p.intake.setFull(p.leaderState() != nil && p.leaderState().full())
-	}
-}
-
-func (p *Peer) takeInbox() {
-	for n := len(p.inbox); n > 0; n-- {
-		(<-p.inbox)()
-	}
-}
-
 func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 {
 		p.sendHeartbeats()
@@ -296,29 +250,3 @@ func (p *Peer) Counted() bool { return p.counted.Load() }
 
 // Silent returns the nodes from which the leader has not heard lately.
 func (p *Peer) Silent() []cluster.NodeID { return *p.silent.Load() }
-
-// A durableQueue holds Raft's messages to itself that have waited for the disk.
-// Unlike the inbox it never drops one.
-type durableQueue struct {
-	mu       sync.Mutex
-	messages []*pb.Message
-	ready    chan struct{}
-}
-
-func (q *durableQueue) push(m *pb.Message) {
-	q.mu.Lock()
-	q.messages = append(q.messages, m)
-	q.mu.Unlock()
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
-}
-
-func (q *durableQueue) drain() []*pb.Message {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	messages := q.messages
-	q.messages = nil
-	return messages
-}

@@ -10,19 +10,17 @@ import (
 	"readgate/internal/core/sequencer"
 )
 
-// An intake holds what gateways have sent until the peer's goroutine takes it. It is apart
+// An intake holds what gateways have sent until the peer's next step takes it. It is apart
 // from the inbox so that heartbeats and votes never wait behind operations, or are dropped for them.
 type intake struct {
-	ready chan struct{}
-
 	mu       sync.Mutex
 	parcels  []*parcel
 	bytes    int
 	sentSets event.SentSets
-	// full is set while the leader could not order more, and so need not be woken.
+	// full is set while the leader could not order more, and so needs no step.
 	full bool
 
-	taken []*parcel // the peer's goroutine owns it
+	taken []*parcel // the baton guards it
 }
 
 // A parcel is what has reached this node in one message: a gateway's submission with its payload, or a relay's several without.
@@ -47,17 +45,24 @@ func (p *parcel) release() {
 	p.decoded = nil
 }
 
-func (in *intake) addSubmission(from string, s *protocol.Submission) {
-	in.add(&parcel{Parcel: protocol.Parcel{Submissions: []protocol.Submission{*s}}, from: from})
+func (p *Peer) onSubmission(from string, s *protocol.Submission) {
+	p.submit(&parcel{Parcel: protocol.Parcel{Submissions: []protocol.Submission{*s}}, from: from})
 }
 
-func (in *intake) addParcel(from string, p *protocol.Parcel) {
-	in.addSentSets(p.SentSets)
-	in.add(&parcel{Parcel: *p, stored: true, from: from})
+func (p *Peer) onParcel(from string, m *protocol.Parcel) {
+	p.intake.addSentSets(m.SentSets)
+	p.submit(&parcel{Parcel: *m, stored: true, from: from})
 }
 
-// add runs on the goroutine of the sender's connection, so decoding uses every core.
-func (in *intake) add(p *parcel) {
+func (p *Peer) submit(next *parcel) {
+	if p.intake.add(next) {
+		p.drive()
+	}
+}
+
+// add reports whether the parcel could be ordered now. It runs on the goroutine
+// of the sender's connection, so decoding uses every core.
+func (in *intake) add(p *parcel) bool {
 	p.received, p.admitted, p.decoded = time.Now(), make([]bool, len(p.Submissions)), make([]*sequencer.Decoded, len(p.Submissions))
 	for i := range p.Submissions {
 		ops := &p.Submissions[i].Ops
@@ -66,12 +71,10 @@ func (in *intake) add(p *parcel) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.bytes > maxWaitingBytes {
-		return
+		return false
 	}
 	in.parcels, in.bytes = append(in.parcels, p), in.bytes+p.bytes
-	if !in.full {
-		signal(in.ready)
-	}
+	return !in.full
 }
 
 // addSentSets wakes nobody. A sent set matters only to a commit, which is ordered after the intake
@@ -84,12 +87,12 @@ func (in *intake) addSentSets(sentSets []event.SentSet) {
 	}
 }
 
-func (in *intake) setFull(full bool) {
+// setFull reports whether parcels wait that could be ordered now.
+func (in *intake) setFull(full bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.full = full; !full && len(in.parcels) > 0 {
-		signal(in.ready)
-	}
+	in.full = full
+	return !full && len(in.parcels) > 0
 }
 
 // takeIn gives the intake to the sequencer. A node that does not lead keeps the sent sets, and relays' claims, for when it does.

@@ -80,7 +80,7 @@ func openLeaderState(m *member) *leaderState {
 	return &leaderState{
 		member: m, controller: newController(a.cluster), term: a.term, sequencer: s,
 		opened: time.Now(), openedAt: a.stamp.Time, inherited: a.stamp.Position, latest: map[uint64]admitted{},
-		gathered: time.AfterFunc(0, func() { signal(m.intake.ready) }),
+		gathered: time.AfterFunc(0, m.baton.pass),
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"readgate/internal/net/transport"
 )
 
-// A member runs Raft under one member ID. The peer's goroutine owns it.
+// A member runs Raft under one member ID. The peer's baton guards it.
 type member struct {
 	*Peer
 	memberID    cluster.MemberID
@@ -214,7 +214,7 @@ func (m *member) store(msg *pb.Message) error {
 		case r.GetType() == pb.MsgStorageAppendResp:
 			visible = append(visible, r)
 		case cluster.MemberID(r.GetTo()) == m.memberID:
-			promises = append(promises, func() { m.durable.push(r) })
+			promises = append(promises, func() { m.onDurable(r) })
 		default:
 			address := m.address(cluster.MemberID(r.GetTo()).Node())
 			haste := transport.Now
