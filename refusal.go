@@ -17,6 +17,7 @@ const (
 	NotRead            Code = "not_read"
 	BadRequest         Code = "bad_request"
 	TooLarge           Code = "too_large"
+	OverQuota          Code = "over_quota"
 	VersionGone        Code = "version_gone" // no longer in the shard's history
 	Cancelled          Code = "cancelled"    // by its client, with a notice
 	Overloaded         Code = "overloaded"

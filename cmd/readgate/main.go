@@ -36,7 +36,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), epochCommand())
+	root.AddCommand(drains(upCommand()), drains(nodeCommand()), clusterCommand(), checkCommand(), tidiesUp(swarmCommand()), tokenCommand(), epochCommand(), quotasCommand())
 	root.AddCommand(getCommand(), putCommand(), editCommand(), rmCommand(), revertCommand(), lsCommand(), historyCommand(), diffCommand(), whyCommand(), observedCommand(), demoCommand())
 	root.AddCommand(tidiesUp(importCommand()), tidiesUp(exportCommand()), tidiesUp(backupCommand()), restoreCommand(), liftQuarantineCommand())
 	root.InitDefaultCompletionCmd()

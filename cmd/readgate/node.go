@@ -185,7 +185,8 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	go o.obeyInit(ctx, n, logger)
 	go o.noteJoining(ctx, n, logger)
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), n.Check, n.Spared, logger
-	config.Naming = n.Naming
+	config.Naming, config.WithinRate = n.Naming, n.Gateway().WithinRate
+	go n.ShareRates(ctx)
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving}
 	go memory.Yield(ctx, n.Bodies())
 	config.Remove = func(ctx context.Context, id cluster.NodeID) error { return removalProblem(id, n.Remove(ctx, id)) }

@@ -37,6 +37,9 @@ const (
 
 // accept stages what has to be, and returns the events that apply the writes.
 func (c *commit) accept(ctx context.Context) (*judgement, error) {
+	if refusal, err := c.overQuota(ctx); refusal != nil || err != nil {
+		return &judgement{refusal: refusal}, err
+	}
 	folders, touch := c.touched(), event.Event{}
 	if folders != nil {
 		touch = event.New(event.KindTouch, readgate.ID{}, &event.Touch{Session: c.CommitRequest.Session})

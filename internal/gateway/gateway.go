@@ -23,6 +23,7 @@ import (
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/queues"
+	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/turns"
 	"readgate/internal/gateway/views"
 	"readgate/internal/gateway/watchers"
@@ -47,6 +48,9 @@ type Config struct {
 // *readgate.Refusal, and go on trying until their context ends.
 type Gateway struct {
 	Config
+	Space quota.Space
+	Rates quota.Rates
+
 	arrivals       *arrival.Table
 	cache          *content.Cache
 	forecast       content.Forecast
@@ -63,6 +67,7 @@ type Gateway struct {
 // New returns a gateway. Call it before the node's endpoint starts.
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
+	g.Space.Count = g.FolderSize
 	g.holding = newHolding(cfg.ViewBytes)
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)

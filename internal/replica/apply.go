@@ -197,6 +197,7 @@ func (r *replica) revise(h *event.Header, e *event.Event, served bool) {
 	if e.Position > now.version {
 		r.lineage.add(descent{e.Owner, e.Position, now.version, maphash.Bytes(authorSeed, rev.session), existed})
 	}
+	r.resize(e.Owner, now, rev.shard, rev.form != event.Deleted, rev.bytes)
 	r.linkBytes -= now.linkBytes()
 	if rev.form != event.Delta {
 		if b, missing := r.missing[now.blob]; missing && now.staged {

@@ -125,6 +125,8 @@ func (s *Store) serveQueries() {
 	serve[spentQuery, SpentPage](s, rpc.Spent)
 	serve[marksQuery, marksPage](s, rpc.Marks)
 	rpc.OnNotice(s.RPC, rpc.Hold, func(_ string, h *hold) { s.holds.renew(*h) })
+	serve[usageQuery, FolderSize](s, rpc.Usage)
+	rpc.OnCall(s.RPC, rpc.NodeUsage, s.serveNodeUsage)
 	serve[namesQuery, namesPage](s, rpc.Names)
 	rpc.OnCall(s.RPC, rpc.NodeNames, s.serveNodeNames)
 }

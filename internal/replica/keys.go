@@ -121,6 +121,8 @@ type head struct {
 	dirty, evicted bool
 	// sought is set once someone has needed a revision. Later ones are then cached even if the arena has their content.
 	sought bool
+	// sizePlusOne is of the current content, or 0 if that was written before format 7.
+	sizePlusOne int32
 	chain
 }
 
@@ -136,6 +138,11 @@ func (h *head) Fields(c *wire.Codec) {
 		wire.Int(c, &h.recordBytes)
 	} else {
 		h.keptFrom, h.recordBytes = 0, 0
+	}
+	if c.Added(3, h.sizePlusOne != 0) {
+		wire.Int(c, &h.sizePlusOne)
+	} else {
+		h.sizePlusOne = 0
 	}
 }
 

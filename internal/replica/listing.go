@@ -4,13 +4,8 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"readgate"
-	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -18,8 +13,6 @@ import (
 
 // Names are spread over all partitions, so a listing has to ask each of them. It asks as
 // few nodes as hold them all, with one call to each, and remembers the page while nothing changes.
-
-const listWorkers = 64
 
 // Names returns, in byte order, up to limit shards under a prefix that come
 // after a name, and whether there are more. All partitions answer as of one
@@ -49,57 +42,16 @@ func (s *Store) list(ctx context.Context, request listing, at readgate.Position)
 	query := namesQuery{target{atLeast: at}, request}
 	query.limit = min(request.limit, int(mean+4*math.Sqrt(mean))+4)
 
-	var mu sync.Mutex
-	var pages []*namesPage
-	var answered cluster.PartitionSet
-	var calls sync.WaitGroup
-	for source, wanted := range s.router.Cover(partitions) {
-		calls.Go(func() {
-			answer := s.namesFrom(ctx, source, &nodeNamesQuery{query, *wanted, request.limit})
-			mu.Lock()
-			defer mu.Unlock()
-			pages = append(pages, &answer.namesPage)
-			for partition := range partitions {
-				if answer.partitions.Has(partition) {
-					answered.Add(partition)
-				}
-			}
-		})
-	}
-	wait.Before(ctx)
-	calls.Wait()
-
-	// Whatever a node could not answer at once is asked of all the partition's replicas.
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listWorkers)
-	for partition := range partitions {
-		if answered.Has(partition) {
-			continue
-		}
-		group.Go(func() error {
-			page, err := ask[namesPage](ctx, s, rpc.Names, &namesQuery{target{partition, at}, query.listing})
-			mu.Lock()
-			defer mu.Unlock()
-			pages = append(pages, page)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	pages, err := askAll(ctx, s, func(source string, wanted *cluster.PartitionSet) (*namesPage, *cluster.PartitionSet) {
+		answer := askNode(ctx, s, source, rpc.NodeNames, &nodeNamesQuery{query, *wanted, request.limit}, s.serveNodeNames)
+		return &answer.namesPage, &answer.partitions
+	}, func(ctx context.Context, partition int) (*namesPage, error) {
+		return ask[namesPage](ctx, s, rpc.Names, &namesQuery{target{partition, at}, query.listing})
+	})
+	if err != nil {
 		return nil, err
 	}
 	return mergePages(pages, request.limit), nil
-}
-
-// namesFrom tries once. If it fails, its answer is for no partition.
-func (s *Store) namesFrom(ctx context.Context, source string, q *nodeNamesQuery) *nodeNames {
-	answer := new(nodeNames)
-	if source == s.Self.Address {
-		answer, _ = s.serveNodeNames(ctx, q) // it does not fail
-	} else if s.RPC.Call(ctx, 2*s.router.HedgeAfter(), source, rpc.NodeNames, q, answer) != nil {
-		s.router.Failed(source)
-		return new(nodeNames)
-	}
-	return answer
 }
 
 // A nodeNamesQuery puts a namesQuery to several of a node's partitions, and asks for up to total names of them all.
@@ -128,20 +80,14 @@ func (n *nodeNames) Fields(c *wire.Codec) {
 
 func (s *Store) serveNodeNames(ctx context.Context, q *nodeNamesQuery) (*nodeNames, error) {
 	answer := new(nodeNames)
-	if s.lagging() {
-		return answer, nil
-	}
-	s.applied.Await(ctx, uint64(q.atLeast), timing.MinHedge)
 	var pages []*namesPage
-	for partition, r := range s.live.Load() {
-		if r == nil || !q.partitions.Has(partition) || r.position() < q.atLeast {
-			continue
-		}
-		if page, err := q.answer(r); err == nil {
+	answer.partitions = s.askLocally(ctx, &q.partitions, q.atLeast, func(r *replica) error {
+		page, err := q.answer(r)
+		if err == nil {
 			pages = append(pages, page)
-			answer.partitions.Add(partition)
 		}
-	}
+		return err
+	})
 	answer.namesPage = *mergePages(pages, max(1, q.total))
 	return answer, nil
 }

@@ -50,6 +50,7 @@ type replica struct {
 	checkpointed int        // times, in this incarnation
 	scratch      scratch
 	nameLog      nameLog
+	tallies      []*folderTally
 	lineage      lineage
 	folders      [16]*recentFolder // by their IDs
 	missing      map[blob.ID]missingBlob

@@ -269,6 +269,9 @@ func (m *mapAdditions) Fields(c *wire.Codec) {
 			c.Bool(&m.Nodes[i].LentVote)
 		}
 	}
+	if c.Added(30, m.Settings.Rules.Quotas != "") {
+		c.String((*string)(&m.Settings.Rules.Quotas))
+	}
 }
 
 // Fields implements wire.Message.

@@ -40,6 +40,8 @@ type Rules struct {
 	Patience time.Duration
 	// Layout is chosen and stored like the rest. The map codes it apart too.
 	Layout Layout
+	// Quotas limit folders and holders. The map codes them apart too.
+	Quotas Quotas
 
 	stored uint64 // has a bit for each index into choosable
 }
@@ -150,6 +152,7 @@ var choosable = []rule{
 	partsRule,
 	patienceRule,
 	groupsRule, leaderZoneRule, stopGraceRule,
+	quotaRule,
 }
 
 func parseSwitch(text string) (bool, error) {

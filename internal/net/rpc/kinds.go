@@ -80,6 +80,10 @@ const (
 
 	Rotation // a step in replacing the cluster's secret
 
+	Usage     // what a folder holds in a partition
+	NodeUsage // the same, in several of a node's partitions
+	Demand    // a node's requests from holders that have a rate, to the leader
+
 	kinds
 )
 

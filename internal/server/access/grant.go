@@ -41,7 +41,7 @@ type Grant struct {
 	// Observe has its commits applied though they would be rejected for their reads.
 	Observe bool `json:"observe,omitempty"`
 	Reset   bool `json:"reset,omitempty"`
-	// Metrics allows /metrics, which holds no name and no content.
+	// Metrics allows /metrics, which names no session and holds no content.
 	Metrics bool `json:"metrics,omitempty"`
 	// Admin includes every other right.
 	Admin bool `json:"admin,omitempty"`

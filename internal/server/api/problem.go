@@ -42,7 +42,7 @@ func statusOf(code readgate.Code) int {
 		return http.StatusBadRequest
 	case Unauthorized:
 		return http.StatusUnauthorized
-	case Forbidden:
+	case Forbidden, readgate.OverQuota:
 		return http.StatusForbidden
 	case NotFound, NoRoute, readgate.VersionGone:
 		return http.StatusNotFound

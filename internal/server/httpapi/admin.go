@@ -132,6 +132,7 @@ func (s *Server) issueToken(r *http.Request) (any, error) {
 		return nil, api.Problemf(api.BadRequest, "No token was issued: %v.", err)
 	}
 	token, secret, err := s.tokens.Issue(r.Context(), grant)
+	Note(r, "token", token.ID, "for", grant.Holder, "admin", grant.Admin)
 	if err != nil {
 		return nil, err
 	}

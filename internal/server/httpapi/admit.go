@@ -30,6 +30,10 @@ func (x *exchange) admit() *api.Problem {
 	if x.conn.account = x.pass.Account(); !entered || surplus {
 		return overloaded
 	}
+	if within, holder := x.server.cfg.WithinRate, x.caller.Grant.Holder; within != nil && holder != "" && x.needsSession() && !within(holder) {
+		x.overRate = true
+		return overloaded
+	}
 	return nil
 }
 

@@ -47,7 +47,7 @@ type Event struct {
 func (s *Server) Observe(f func(*Event)) { s.observers = append(s.observers, f) }
 
 func (x *exchange) observe() {
-	if len(x.server.observers) == 0 {
+	if x.logDenial(); len(x.server.observers) == 0 {
 		return
 	}
 	e := &x.event

@@ -34,9 +34,10 @@ type exchange struct {
 	filing filing
 
 	// What it may use.
-	pass   admission.Pass
-	budget budget
-	ctx    context.Context // has both of those
+	pass     admission.Pass
+	overRate bool // of its holder
+	budget   budget
+	ctx      context.Context // has both of those
 
 	// What the gateway is doing for it.
 	fetch  fetch

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"readgate"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
 )
@@ -26,11 +27,19 @@ const (
 // this very value to have it held back without a goroutine.
 var (
 	overloaded     = api.ProblemOf(admission.ErrOverloaded)
-	overloadedJSON = func() []byte {
-		text, _ := json.Marshal(overloaded) // our own types always encode
-		return append(text, '\n')
-	}()
+	overloadedJSON = lineOf(overloaded)
 )
+
+// overRate is sent in its place if the cause is a holder's quota.
+var (
+	overRate     = api.Problemf(readgate.Overloaded, "Your token's holder is over its quota of requests a second: wait, and send the same request again, with the same Idempotency-Key if it had one.")
+	overRateJSON = lineOf(overRate)
+)
+
+func lineOf(p *api.Problem) []byte {
+	text, _ := json.Marshal(p) // our own types always encode
+	return append(text, '\n')
+}
 
 // inTurn goes on to the rest of a handler, which may not use the parser, once the node has room for its work.
 func (x *exchange) inTurn(cost int, rest handler) *api.Problem {
@@ -87,12 +96,16 @@ func (b *batch) turnAway(x *exchange) {
 }
 
 func (x *exchange) sendOverloaded() *api.Problem {
+	p, text := overloaded, overloadedJSON
+	if x.overRate {
+		p, text = overRate, overRateJSON
+	}
 	if x.post.toolErrors != nil {
-		x.sendToolErrors(overloaded)
+		x.sendToolErrors(p)
 		return nil
 	}
-	x.beginProblem(overloaded)
-	x.send(problemType, overloadedJSON)
+	x.beginProblem(p)
+	x.send(problemType, text)
 	return nil
 }
 

@@ -49,7 +49,7 @@ func (x *exchange) serveAdmin() *api.Problem {
 	if p := x.attachBody(r); p != nil {
 		return p
 	}
-	x.serveStandard(x.server.admin, r, cancel)
+	x.serveAudited(r, cancel)
 	return nil
 }
 

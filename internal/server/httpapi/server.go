@@ -83,6 +83,9 @@ type Config struct {
 	TLS          *tls.Config   // nil for plain HTTP
 	Balancers    networks.List // see http1.Config
 
+	// WithinRate, if set, counts a request of a token's holder, and says whether its quota allows it.
+	WithinRate func(holder string) bool
+
 	MaxConnections int
 	Admission      admission.Config
 
@@ -100,6 +103,7 @@ type Server struct {
 	openAPI   func() []byte
 	observers []func(*Event)
 
+	denials      denials
 	forLaunchers []string    // patterns of admin
 	caughtUp     atomic.Bool // since the node started
 
@@ -150,6 +154,7 @@ func New(cfg Config) *Server {
 	})
 	s.streams = s.http1.Running()
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
+	s.denials.lines.Interval = denialGap
 	s.mountAdmin()
 	return s
 }

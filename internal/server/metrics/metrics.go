@@ -52,6 +52,7 @@ func Handler(cfg Config) http.Handler {
 			if status.Leader == status.Node {
 				s.hotShards(cfg.Node.Gateway())
 			}
+			s.quotas(cfg.Node.Gateway())
 			s.holdings(&status)
 			s.peers(cfg.Traffic)
 			s.disk(cfg.FS, cfg.Dir)

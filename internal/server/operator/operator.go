@@ -69,6 +69,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"PUT " + DrainPath:         o.drain,
 		"DELETE " + DrainPath:      o.drain,
 		"PUT " + LeadPath:          o.lead,
+		"GET " + QuotasPath:        o.quotas,
 		"GET " + ObservedPath:      o.observed,
 	} {
 		server.MountJSONWithin(pattern, timeout, serve)
@@ -79,6 +80,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 		"GET " + BackupPath: o.backup,
 	} {
 		server.Mount(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			httpapi.Note(r, "shows", "content")
 			if err := serve(w, r); err != nil {
 				httpapi.WriteProblem(w, err)
 			}

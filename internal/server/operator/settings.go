@@ -34,6 +34,7 @@ func (o *routes) changeSettings(r *http.Request) (any, error) {
 	if zone := choices[cluster.LeaderZone]; zone != "" && !slices.ContainsFunc(o.node.Map().Nodes, func(n cluster.Node) bool { return n.Zone == zone }) {
 		return nil, api.Problemf(api.BadRequest, "No node is in zone %q, so no setting was changed: readgate cluster status shows the zones.", zone)
 	}
+	httpapi.Note(r, "settings", choices.Flags())
 	ctx, cancel := httpapi.WhileWanted(r)
 	defer cancel()
 	after, err := o.node.Choose(ctx, choices)
