@@ -30,6 +30,7 @@ linters:
             - readgate/internal/core/
             - readgate/internal/net/wire$
             - readgate/internal/base/assert$
+            - readgate/internal/base/prefetch$
             - readgate/internal/base/recent$
             - readgate/internal/base/networks$
             - readgate/internal/base/timing$

@@ -65,6 +65,11 @@ type Subject struct {
 // Whole reports whether the subject is all of a shard.
 func (s Subject) Whole() bool { return !s.Listing && s.Question == "" }
 
+// Clone returns a subject that shares no memory with s.
+func (s Subject) Clone() Subject {
+	return Subject{strings.Clone(s.Name), s.Listing, Question(strings.Clone(string(s.Question)))}
+}
+
 // Covers reports whether other is the same subject, or a part of it.
 func (s Subject) Covers(other Subject) bool {
 	return s.Name == other.Name && s.Listing == other.Listing && (s.Question == "" || s.Question == other.Question)

@@ -230,5 +230,8 @@ func (c *commit) stale(ctx context.Context) (stale []readgate.Stale, err error) 
 	for i := range c.subjects {
 		stale = c.subjects[i].appendStale(stale)
 	}
+	for i := range stale { // whoever keeps one would otherwise keep all the names of its session
+		stale[i].Subject = stale[i].Clone()
+	}
 	return stale, err
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -30,6 +31,7 @@ const bucketsPerLock = 64
 // catchUp applies the events of a session, and of any others in its bucket.
 func (r *replica) catchUp(id readgate.ID) {
 	var taken [1]bucket
+	prefetch.Object(r.cachedSession(id)) // which comes while the chain is followed
 	entries := r.takeBuckets(bucketOf(id), taken[:])
 	r.applyBuckets(entries, taken[:], &id)
 }
@@ -105,6 +107,7 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 		w.spare = new(cachedSession)
 	}
 	s := r.findSession(id, events[0].restored, w.spare)
+	s.Expect()
 	for i := range events {
 		if d := &events[i]; d.Kind == event.KindDecision && r.decodeEvent(&w.decoded, &d.Event) {
 			d.effect, d.view, d.refetched = w.decoded.Decision.Effect, w.decoded.Decision.View, w.decoded.Decision.Refetched
@@ -117,7 +120,6 @@ func (r *replica) applyToSession(w *workspace, events []deferred, asked bool) {
 		r.loadParts(id, s)
 	}
 	if s.loaded() {
-		r.loaded = s.Expect()
 		r.applyEvents(s, skipRetired(&s.State, events), &w.decoded)
 	}
 

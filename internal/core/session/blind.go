@@ -19,29 +19,30 @@ import (
 func noNames(prefix string) event.Reach { return event.Reach{Through: prefix, Shallow: true} }
 
 // isFact reports whether the record stands for nothing but answers to an operation, so that repeating that replaces it.
-func (r *record) isFact() bool {
-	if r.Question == "" {
-		return r.reach != nil && r.Name != "" && *r.reach == noNames(r.Name)
+func (a *annex) isFact(r *record) bool {
+	if !r.part {
+		return r.extra != 0 && a.subject(r).Name != "" && a.names(r) == noNames(a.subject(r).Name)
 	}
-	kind, _ := r.Question.Split()
-	return kind == readgate.Bounds || r.answer == readgate.NoLineToTake
+	kind, _ := a.subject(r).Question.Split()
+	return kind == readgate.Bounds || a.answer(r) == readgate.NoLineToTake
 }
 
 // learn records the fact of the outcome at a position. It replaces the same fact, if that was told no later.
 func (s *State) learn(at readgate.Position, read *event.Read) {
 	fact, outcome := read.Fact, read.Outcome
-	r := record{Subject: fact.Subject, version: cmp.Or(fact.Version, outcome), first: outcome, last: at, answer: fact.Answer}
-	if r.Listing {
-		r.setNames(noNames(r.Name))
+	r := s.about(fact.Subject, record{version: cmp.Or(fact.Version, outcome), first: outcome, last: at})
+	s.setAnswer(&r, fact.Answer)
+	if r.listing {
+		s.setNames(&r, noNames(fact.Subject.Name))
 		s.inherit(&r, max(s.reset, read.Inherited))
 	}
-	s.endFacts(r.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })
+	s.endFacts(fact.Subject, at, func(old *record) bool { return old.last <= outcome || old.first == outcome })
 	s.insert(r)
 }
 
 func (s *State) endFacts(subject readgate.Subject, at readgate.Position, match func(*record) bool) {
 	s.edit(subject, func(records []record) []record {
-		return s.end(records, at, func(r *record) bool { return r.isFact() && match(r) })
+		return s.end(records, at, func(r *record) bool { return s.isFact(r) && match(r) })
 	})
 }
 
@@ -54,7 +55,7 @@ func (s *State) wroteBlind(at readgate.Position, b *event.Blind, validated func(
 	for _, sequel := range b.Sequels {
 		subject := readgate.Subject{Name: sequel.Shard}
 		isBase := func(r *record) bool { return r.written() && r.version == sequel.Base }
-		records := s.pages.of(subject)
+		records := s.recordsOf(subject)
 		if i := slices.IndexFunc(records, func(r record) bool { return isBase(&r) }); i >= 0 {
 			next := records[i]
 			next.version, next.first, next.last = at, at, at
@@ -74,7 +75,7 @@ func (s *State) decisionOfWrite(at readgate.Position, d *event.Decision, shard r
 		return at
 	}
 	undecided := func(r *record) bool { return r.decided == 0 && superseded(r) }
-	if s.hasPart(shard, undecided) || slices.ContainsFunc(s.pages.of(shard), func(r record) bool { return undecided(&r) }) {
+	if s.hasPart(shard, undecided) || slices.ContainsFunc(s.recordsOf(shard), func(r record) bool { return undecided(&r) }) {
 		return 0
 	}
 	return at

@@ -36,15 +36,9 @@ const (
 	maxNotices = 1024
 	// unmet is the end of a notice that has not yet stopped a call.
 	unmet readgate.Position = math.MaxUint64
-	// anyCall is in the undo of a record that stands for several calls, so that any notice undoes it.
+	// anyCall is the call of a record that stands for several calls, so that any notice undoes it.
 	anyCall event.CallID = 0
 )
-
-// An undo is what it takes to cancel a fetch. Copies of a record share it, so it is never changed.
-type undo struct {
-	call     event.CallID
-	replaced []record
-}
 
 // A Notice says that a client has cancelled a call.
 type Notice struct {
@@ -81,13 +75,13 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 	s.advance(h, at)
 	notice := Notice{call: call, until: unmet, time: h.Time}
 	for p := range s.pages.all() {
-		if records, found := cancelAmong(p.records, call); found {
+		if records, found := s.cancelAmong(p.records, call); found {
 			p.records, p.decided, s.offer = records, false, nil
 		}
 	}
 	for i := range len(s.ended) { // a commit in flight may still be judged by these
 		e := s.ended[i]
-		records, _ := cancelAmong([]record{e.record}, call)
+		records, _ := s.cancelAmong([]record{e.record}, call)
 		for _, r := range records {
 			if r.first == e.first {
 				s.ended[i].record = r
@@ -102,25 +96,27 @@ func (s *State) Cancel(h *event.Header, at readgate.Position, call event.CallID)
 
 // cancelAmong returns sorted records as they would be had a call never been
 // delivered, and whether it was among them. It leaves its argument as it is.
-func cancelAmong(records []record, call event.CallID) (result []record, found bool) {
+func (s *State) cancelAmong(records []record, call event.CallID) (result []record, found bool) {
 	result = make([]record, 0, len(records))
 	for _, r := range records {
-		if r.undo != nil {
-			replaced, within := cancelAmong(r.undo.replaced, call)
+		if r.undoable {
+			replaced, within := s.cancelAmong(s.replaced(&r), call)
 			switch {
-			case r.undo.call == call, r.undo.call == anyCall:
+			case r.call == call, r.call == anyCall:
 				//sim:plant cancelled-fetch-replaces skip
 				result = append(result, replaced...)
-				r.fetched, r.undo, found = false, nil, true
+				r.fetched, r.undoable, found = false, false, true
+				s.setReplaced(&r, nil)
 			case within:
-				r.undo, found = &undo{r.undo.call, replaced}, true
+				found = true
+				s.setReplaced(&r, replaced)
 			}
 		}
 		result = append(result, r)
 	}
 	if found {
 		slices.SortStableFunc(result, func(a, b record) int {
-			return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.first, b.first))
+			return cmp.Or(s.subject(&a).Compare(s.subject(&b)), cmp.Compare(a.first, b.first))
 		})
 	}
 	return result, found
@@ -146,93 +142,92 @@ func (s *State) cancellable(r record, call event.Call) record {
 		}
 	}
 	if r.fetched {
-		r.undo, s.calls = &undo{call: call.ID}, true
+		r.undoable, r.call, s.calls = true, call.ID, true
 	}
 	return r
 }
 
 // keepReplaced has a fetch that can be cancelled keep the records that it is about to replace.
-func (r *record) keepReplaced(records []record) {
-	if r.undo == nil {
+func (s *State) keepReplaced(r *record, records []record) {
+	if !r.undoable {
 		return
 	}
-	replaced := slices.Clip(r.undo.replaced) // a page may replace more than once
+	replaced := slices.Clip(s.replaced(r)) // a page may replace more than once
 	for _, old := range records {
-		if replaced, _ := r.against(&old); !replaced {
+		if replaced, _ := s.against(r, &old); !replaced {
 			continue
 		}
-		if old.undo != nil {
-			old.undo = &undo{old.undo.call, summary(old.undo.replaced)}
-		}
+		s.setReplaced(&old, s.summary(s.replaced(&old)))
 		replaced = append(replaced, old)
 	}
-	r.undo = &undo{r.undo.call, replaced}
+	s.setReplaced(r, replaced)
 }
 
-// disowned returns an undo that gives back no right to write from up to a position.
-func (u *undo) disowned(upTo readgate.Position) *undo {
-	if u == nil || len(u.replaced) == 0 {
-		return u
+// disownReplaced keeps a record's cancellation from giving back any right to write from up to a position.
+func (a *annex) disownReplaced(r *record, upTo readgate.Position) {
+	if len(a.replaced(r)) == 0 {
+		return
 	}
-	replaced := slices.Clone(u.replaced)
+	replaced := slices.Clone(a.replaced(r))
 	for i := range replaced { // what these replaced is a summary, which has no such right
 		replaced[i].disown(upTo)
 	}
-	return &undo{u.call, replaced}
+	a.setReplaced(r, replaced)
 }
 
 // summary returns at most one record, which is stale whenever any of some
 // replaced records is, or any that they replaced. It permits no write.
-func summary(replaced []record) []record {
+func (s *State) summary(replaced []record) []record {
 	if len(replaced) == 0 {
 		return nil
 	}
-	sum := record{Subject: replaced[0].Subject, version: replaced[0].version, first: replaced[0].first, reach: replaced[0].reach, answer: replaced[0].answer}
-	var add func([]record)
-	add = func(records []record) {
-		for _, r := range records {
-			if sum.mergeAnswer(&r); r.first < sum.first {
-				sum.version, sum.first = r.version, r.first
-			}
-			sum.widen(&r)
-			sum.last, sum.decided = max(sum.last, r.last), max(sum.decided, r.decided)
-			if r.undo != nil {
-				add(r.undo.replaced)
-			}
-		}
-	}
-	add(replaced)
-	return []record{sum}
+	oldest := &replaced[0]
+	sum := []record{s.about(s.subject(oldest), record{version: oldest.version, first: oldest.first})}
+	s.setExtra(&sum[0], extra{reach: s.extra(oldest).reach, answer: s.answer(oldest)})
+	s.summarize(&sum[0], replaced)
+	return sum
 }
 
-// mergeUndos returns the undo of two records that are about to be merged. The result
+func (s *State) summarize(sum *record, records []record) {
+	for i := range records {
+		r := &records[i]
+		if s.mergeAnswer(sum, r); r.first < sum.first {
+			sum.version, sum.first = r.version, r.first
+		}
+		s.widen(sum, r)
+		sum.last, sum.decided = max(sum.last, r.last), max(sum.decided, r.decided)
+		s.summarize(sum, s.replaced(r))
+	}
+}
+
+// mergeUndos gives a record the undo of itself and a later one, with which it is about to be merged. That
 // rests on the later delivered fetch alone, as if the earlier had been cancelled. That would
 // not do for a listing, whose later page need not show what the earlier did.
-func mergeUndos(a, b *record) *undo {
-	switch {
-	case b.undo == nil || b.requestID != 0:
-		return a.undo
-	case a.undo == nil:
-		return b.undo
+func (s *State) mergeUndos(a, b *record) {
+	if !b.undoable || b.requestID != 0 {
+		return
 	}
-	both := &undo{b.undo.call, summary(slices.Concat(a.undo.replaced, b.undo.replaced))}
-	if a.Listing {
-		both.call = anyCall
+	replaced := s.replaced(b)
+	if a.call = b.call; a.undoable {
+		if replaced = s.summary(slices.Concat(s.replaced(a), replaced)); a.listing {
+			a.call = anyCall
+		}
 	}
-	return both
+	a.undoable = true
+	s.setReplaced(a, replaced)
 }
 
 // cancelFields codes the notices and the records' undos. They come last in a
 // session's disk format, and are left out if there are none.
 func (s *State) cancelFields(c *wire.Codec) {
-	present := len(s.notices) > 0 || s.countReplaced() > 0
+	present := len(s.notices) > 0 || s.anyUndoable()
 	if c.Reading() {
 		s.notices = nil
 	}
 	if c.Added(1, present) {
 		wire.Slice(c, &s.notices)
 		for p := range s.pages.all() {
-			undoFields(c, p.records)
+			s.undoFields(c, p.records)
 		}
 		if c.Reading() {
 			s.calls = true
@@ -240,16 +235,19 @@ func (s *State) cancelFields(c *wire.Codec) {
 	}
 }
 
-func undoFields(c *wire.Codec, records []record) {
+func (a *annex) undoFields(c *wire.Codec, records []record) {
 	for i := range records {
-		wire.Optional(c, &records[i].undo)
+		r := &records[i]
+		if c.Bool(&r.undoable); !r.undoable {
+			continue
+		}
+		r.call.Fields(c)
+		replaced := a.replaced(r)
+		a.recordsFields(c, wire.Len(c, &replaced))
+		if a.undoFields(c, replaced); c.Reading() {
+			a.setReplaced(r, replaced)
+		}
 	}
-}
-
-func (u *undo) Fields(c *wire.Codec) {
-	u.call.Fields(c)
-	wire.Slice(c, &u.replaced)
-	undoFields(c, u.replaced)
 }
 
 // Fields implements wire.Message.
@@ -259,21 +257,13 @@ func (n *Notice) Fields(c *wire.Codec) {
 	wire.Int(c, &n.time)
 }
 
-func (s *State) countReplaced() (n int) {
+func (s *State) anyUndoable() bool {
 	if s.calls {
 		for p := range s.pages.all() {
-			n += countReplaced(p.records)
+			if slices.ContainsFunc(p.records, func(r record) bool { return r.undoable }) {
+				return true
+			}
 		}
 	}
-	return n
-}
-
-// countReplaced returns the number of undos among some records, and of the records that those keep.
-func countReplaced(records []record) (n int) {
-	for i := range records {
-		if u := records[i].undo; u != nil {
-			n += 1 + len(u.replaced) + countReplaced(u.replaced)
-		}
-	}
-	return n
+	return false
 }

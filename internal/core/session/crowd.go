@@ -20,8 +20,8 @@ type crowd struct {
 }
 
 // merge is for a record that comes to stand for another as well.
-func (r *record) merge(other *record) {
-	r.mergeAnswer(other)
+func (a *annex) merge(r, other *record) {
+	a.mergeAnswer(r, other)
 	r.refetched, r.doubted = r.refetched || other.refetched, r.doubted || other.doubted
 	if other.fetched {
 		r.crowd.spare = uint8(min(int(r.crowd.spare)+int(other.crowd.spare)+1, math.MaxUint8))
@@ -30,7 +30,7 @@ func (r *record) merge(other *record) {
 
 // crowdAfterWrite returns the crowd of the record that a write of a subject will leave.
 func (s *State) crowdAfterWrite(subject readgate.Subject) crowd {
-	records := s.pages.of(subject)
+	records := s.recordsOf(subject)
 	if len(records) == 1 && records[0].written() {
 		c := records[0].crowd
 		if c.spare == 0 {

@@ -15,7 +15,7 @@ func (s *State) Fields(c *wire.Codec) {
 	c.Bool(&s.pruned)
 	wire.Int(c, &s.reset)
 	wire.Int(c, &s.accepted)
-	s.pages.Fields(c)
+	s.pagesFields(c)
 	s.cancelFields(c)
 	s.reachFields(c)
 	s.resetFields(c)
@@ -28,7 +28,7 @@ func (s *State) Fields(c *wire.Codec) {
 	s.offerFields(c)
 	if c.Reading() {
 		s.takenBack = takenBack || suspected
-		s.subjects, s.floor = s.pages.countSubjects(), s.changed
+		s.subjects, s.floor = s.countSubjects(), s.changed
 		s.noteParts()
 	}
 }
@@ -56,19 +56,18 @@ func (s *State) StoredFloor() readgate.Position {
 // SetFloor tells a state that has just been read back what StoredFloor was when it was written.
 func (s *State) SetFloor(floor readgate.Position) { s.floor = floor }
 
-// Fields codes the records as one list.
-func (ps *pages) Fields(c *wire.Codec) {
+// pagesFields codes the records as one list.
+func (s *State) pagesFields(c *wire.Codec) {
 	if c.Reading() {
-		*ps = pages{}
-		wire.Slice(c, &ps.first.records)
-		ps.split(0)
+		s.pages = pages{}
+		s.recordsFields(c, wire.Len(c, &s.pages.first.records))
+		s.split(0)
+		s.limitBytes = 2*s.annexBytes() + slackBytes
 		return
 	}
-	wire.Int(c, new(ps.count()))
-	for p := range ps.all() {
-		for i := range p.records {
-			p.records[i].Fields(c)
-		}
+	wire.Int(c, new(s.pages.count()))
+	for p := range s.pages.all() {
+		s.recordsFields(c, p.records)
 	}
 }
 
@@ -79,9 +78,25 @@ func ActiveOf(encoded []byte) (active cluster.Stamp) {
 	return active
 }
 
-func (r *record) Fields(c *wire.Codec) {
-	event.Subject(c, &r.Subject)
-	event.Answer(c, r.Subject, &r.answer)
+func (a *annex) recordsFields(c *wire.Codec, records []record) {
+	for i := range records {
+		a.recordFields(c, &records[i])
+	}
+}
+
+func (a *annex) recordFields(c *wire.Codec, r *record) {
+	var subject readgate.Subject
+	if c.Reading() {
+		subject.Name = leadingName(c.Buffer())
+	} else {
+		subject = a.subject(r)
+	}
+	answer := a.answer(r)
+	event.Subject(c, &subject)
+	if event.Answer(c, subject, &answer); c.Reading() {
+		*r = a.about(subject, record{})
+		a.setAnswer(r, answer)
+	}
 	wire.Int(c, &r.version)
 	wire.Int(c, &r.first)
 	wire.Int(c, &r.last)
@@ -93,12 +108,20 @@ func (r *record) Fields(c *wire.Codec) {
 
 // MemoryBytes estimates the memory that the state takes.
 func (s *State) MemoryBytes() int {
-	const typicalNameBytes = 48
-	nameBytes, room := len(s.ended)*typicalNameBytes, s.countReplaced()
-	for p := range s.pages.all() { // one name stands for those of its page
-		nameBytes, room = nameBytes+len(p.records)*max(typicalNameBytes, len(p.from.Name)), room+cap(p.records)
+	room := 0
+	for p := range s.pages.all() {
+		room += cap(p.records)
 	}
 	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
 		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
-		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + nameBytes
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + cap(s.labels) + cap(s.extras)*extraBytes
+}
+
+// leadingName returns the name with which an encoded subject begins, and shares its memory.
+// A codec that finds that string in place allocates none.
+func leadingName(encoded []byte) string {
+	var name []byte
+	c := wire.Reader(encoded)
+	c.Bytes(&name)
+	return borrow(name)
 }

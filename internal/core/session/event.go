@@ -23,6 +23,7 @@ func (v *Event) Decode(e *event.Event) error {
 	v.kind, v.at, v.version = e.Kind, e.Position, e.Version
 	switch e.Kind {
 	case event.KindRead:
+		v.read.Subject.Name = leadingName(e.Body)
 		return wire.Unmarshal(e.Body, &v.read)
 	case event.KindCancel:
 		return wire.Unmarshal(e.Body, &v.notice)
@@ -31,6 +32,7 @@ func (v *Event) Decode(e *event.Event) error {
 	case event.KindDecision:
 		return wire.Unmarshal(e.Body, &v.Decision)
 	default:
+		v.read.Subject.Name = leadingName(e.Body)
 		return wire.Unmarshal(e.Body, &v.read.Receipt)
 	}
 }

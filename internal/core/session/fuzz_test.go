@@ -8,6 +8,6 @@ import (
 
 func FuzzMessages(f *testing.F) {
 	wiretest.Fuzz(f,
-		new(State), new(record), new(View),
+		new(State), new(View),
 	)
 }

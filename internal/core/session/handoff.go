@@ -47,17 +47,18 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 		s.Lose()
 	}
 	for _, c := range h.Copies {
-		r := record{Subject: c.Subject, version: c.Version, first: c.AsOf, last: at, answer: c.Answer}
+		r := s.about(c.Subject, record{version: c.Version, first: c.AsOf, last: at})
+		s.setAnswer(&r, c.Answer)
 		//sim:plant copy-permits insert r.fetched = true
 		if c.Empty {
-			r.setNames(noNames(r.Name))
+			s.setNames(&r, noNames(c.Subject.Name))
 		}
 		if d.View < s.reset { // its gateway did not know of that reset
 			s.inherit(&r, s.reset)
 		}
 		// Every child of a session brings the same reads back. Were each a record, they would be merged with the session's fetches.
-		records := s.pages.of(r.Subject)
-		if i := slices.IndexFunc(records, func(old record) bool { return old.sameCopy(&r) }); i >= 0 {
+		records := s.recordsOf(c.Subject)
+		if i := slices.IndexFunc(records, func(old record) bool { return s.sameCopy(&old, &r) }); i >= 0 {
 			records[i].last = at
 		} else {
 			s.insert(r)
@@ -66,7 +67,7 @@ func (s *State) adopt(at readgate.Position, d *event.Decision) {
 }
 
 // sameCopy reports whether the record differs from a new copy in nothing but the position at which it came.
-func (r *record) sameCopy(other *record) bool {
-	return r.first == other.first && r.version == other.version && r.answer == other.answer && r.names() == other.names() &&
-		r.decided == 0 && r.requestID == 0 && !r.fetched && r.undo == nil
+func (a *annex) sameCopy(r, other *record) bool {
+	return r.first == other.first && r.version == other.version && a.answer(r) == a.answer(other) && a.names(r) == a.names(other) &&
+		r.decided == 0 && r.requestID == 0 && !r.fetched && !r.undoable
 }

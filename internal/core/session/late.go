@@ -22,11 +22,13 @@ func (s *State) Late(h *event.Header, at readgate.Position, receipt *event.Recei
 	isIt := func(r record) bool { return r.requestID == receipt.RequestID }
 	again := receipt.Again
 	//sim:plant late-answer-stays-ended false 1
-	if again != nil && again.First > s.resetFrom && !slices.ContainsFunc(s.pages.of(receipt.Subject), isIt) {
-		s.insert(s.cancellable(record{
-			Subject: receipt.Subject, version: again.Version, first: again.First, last: at, late: at, answer: receipt.Answer,
-			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID, reach: shallowOnly(receipt.Reach),
-		}, again.Call))
+	if again != nil && again.First > s.resetFrom && !slices.ContainsFunc(s.recordsOf(receipt.Subject), isIt) {
+		r := s.about(receipt.Subject, record{
+			version: again.Version, first: again.First, last: at, late: at,
+			fetched: again.Fetch && again.First > s.reset, requestID: receipt.RequestID,
+		})
+		s.setExtra(&r, extra{reach: shallowOnly(receipt.Reach), answer: receipt.Answer})
+		s.insert(s.cancellable(r, again.Call))
 		s.enforceLimit(h.MaxReads)
 	}
 	p := s.pages.at(s.pages.find(receipt.Subject))

@@ -22,22 +22,26 @@ import (
 )
 
 // names returns the record's reach. That of a shard's record is everything.
-func (r *record) names() event.Reach {
-	if r.reach == nil {
-		return event.Reach{}
+func (a *annex) names(r *record) event.Reach {
+	if reach := a.extra(r).reach; reach != nil {
+		return *reach
 	}
-	return *r.reach
+	return event.Reach{}
 }
 
-func (r *record) setNames(reach event.Reach) {
-	if r.reach = nil; reach != (event.Reach{}) {
-		r.reach = new(reach)
+func (a *annex) setNames(r *record, names event.Reach) {
+	var reach *event.Reach
+	if names != (event.Reach{}) {
+		reach = new(names)
 	}
+	a.setReach(r, reach, a.extra(r).page)
 }
+
+func (a *annex) forgetPage(r *record) { a.setReach(r, a.extra(r).reach, nil) }
 
 // against says what r, with the reach of its page, makes of an old record once it is delivered.
-func (r *record) against(old *record) (replaced, whole bool) {
-	page, rest := r.names(), old.names()
+func (a *annex) against(r, old *record) (replaced, whole bool) {
+	page, rest := a.names(r), a.names(old)
 	if !r.replaces(old) || page.Shallow && !rest.Shallow || page.After > rest.After {
 		return false, false
 	}
@@ -45,8 +49,8 @@ func (r *record) against(old *record) (replaced, whole bool) {
 	return whole || page.Through > rest.After, whole
 }
 
-func (r *record) replacesWhole(old *record) bool {
-	_, whole := r.against(old)
+func (a *annex) replacesWhole(r, old *record) bool {
+	_, whole := a.against(r, old)
 	return whole
 }
 
@@ -54,36 +58,39 @@ func (r *record) replacesWhole(old *record) bool {
 func (s *State) cutReaches(records []record, page *record) {
 	for i := range records {
 		old := &records[i]
-		if replaced, whole := page.against(old); replaced && !whole {
-			s.ended = append(s.ended, ended{record: *old, until: page.answered(), time: s.active.Time})
-			rest := old.names()
-			rest.After = page.names().Through
-			old.setNames(rest)
-			old.page = nil
+		if replaced, whole := s.against(page, old); replaced && !whole {
+			s.addEnded(old, page.answered())
+			rest := s.names(old)
+			rest.After = s.names(page).Through
+			s.setNames(old, rest)
+			s.forgetPage(old)
 		}
 	}
 }
 
 // settled is for a read that has replaced what it can. It turns the reach of a page into that of its record.
-func (r *record) settled() {
-	reach := r.names()
-	if r.requestID, r.page = 0, nil; reach.After == "" {
+func (a *annex) settled(r *record) {
+	reach := a.names(r)
+	if r.requestID = 0; reach.After == "" {
+		a.forgetPage(r)
 		r.began = 0
 		return
 	}
-	r.page, reach.After = r.reach, ""
-	r.setNames(reach)
+	a.setReach(r, nil, a.extra(r).reach)
+	reach.After = ""
+	a.setNames(r, reach)
 }
 
 // resumePages has each page that was recorded after a position, and is settled, replace what it now can.
 func (s *State) resumePages(records []record, after readgate.Position) []record {
 	for {
-		i := slices.IndexFunc(records, func(r record) bool { return r.page != nil && r.first > after })
+		i := slices.IndexFunc(records, func(r record) bool { return s.extra(&r).page != nil && r.first > after })
 		if i < 0 {
 			return records
 		}
 		page := records[i]
-		page.reach, after = page.page, page.first
+		s.setReach(&page, s.extra(&page).page, nil)
+		after = page.first
 		records = s.replace(slices.Delete(records, i, i+1), page)
 	}
 }
@@ -94,7 +101,7 @@ const maxAwaitingProof = 256
 // roomFor returns how many of a subject's records stay apart. A page that has been merged replaces nothing,
 // so a listing has more room while an earlier page, which would replace something, has yet to be settled.
 func roomFor(records []record) int {
-	if !records[0].Listing {
+	if !records[0].listing {
 		return maxPerSubject
 	}
 	if old := slices.IndexFunc(records, func(r record) bool { return r.decided != 0 }); old >= 0 {
@@ -108,42 +115,45 @@ func roomFor(records []record) int {
 }
 
 // widen has a record reach all that another does too.
-func (r *record) widen(other *record) {
-	a, b := r.names(), other.names()
+func (s *State) widen(r, other *record) {
+	a, b := s.names(r), s.names(other)
 	both := event.Reach{After: min(a.After, b.After), Shallow: a.Shallow && b.Shallow}
 	if a.Through != "" && b.Through != "" {
 		both.Through = max(a.Through, b.Through)
 	}
-	r.setNames(both)
+	s.setNames(r, both)
 }
 
 // reachFields codes the records' reaches. They are left out if there are none.
 func (s *State) reachFields(c *wire.Codec) {
 	present := false
 	for p := range s.pages.all() {
-		present = present || hasReach(p.records)
+		present = present || s.hasReach(p.records)
 	}
 	if c.Added(2, present) {
 		for p := range s.pages.all() {
-			codeReaches(c, p.records)
+			s.codeReaches(c, p.records)
 		}
 	}
 }
 
-func hasReach(records []record) bool {
-	return slices.ContainsFunc(records, func(r record) bool {
-		return r.reach != nil || r.page != nil || r.undo != nil && hasReach(r.undo.replaced)
-	})
+func (a *annex) hasReach(records []record) bool {
+	for i := range records {
+		if x := a.extra(&records[i]); x.reach != nil || x.page != nil || a.hasReach(x.replaced) {
+			return true
+		}
+	}
+	return false
 }
 
-func codeReaches(c *wire.Codec, records []record) {
+func (a *annex) codeReaches(c *wire.Codec, records []record) {
 	for i := range records {
-		if r := &records[i]; r.Listing {
-			wire.Optional(c, &r.reach)
-			wire.Optional(c, &r.page)
-			if r.undo != nil {
-				codeReaches(c, r.undo.replaced)
-			}
+		if r := &records[i]; r.listing {
+			x := a.extra(r)
+			wire.Optional(c, &x.reach)
+			wire.Optional(c, &x.page)
+			a.setReach(r, x.reach, x.page)
+			a.codeReaches(c, x.replaced) // which nothing shares while they are read
 		}
 	}
 }

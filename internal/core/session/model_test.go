@@ -189,11 +189,11 @@ func (m *machine) check(t *rapid.T) {
 	records, crowded := map[readgate.Subject]int{}, false
 	for p := range m.state.pages.all() {
 		for _, r := range p.records {
-			records[r.Subject]++
-			crowded = crowded || records[r.Subject] > maxAwaitingProof || !r.Listing && records[r.Subject] > maxPerSubject
+			records[m.state.subject(&r)]++
+			crowded = crowded || records[m.state.subject(&r)] > maxAwaitingProof || !r.listing && records[m.state.subject(&r)] > maxPerSubject
 		}
 	}
-	if m.state.subjects != m.state.pages.countSubjects() || crowded {
+	if m.state.subjects != m.state.countSubjects() || crowded {
 		t.Fatalf("%d subjects in %+v", m.state.subjects, m.state.pages)
 	}
 	if m.state.Pruned() != m.model.pruned && (!m.crowded || m.model.pruned) {

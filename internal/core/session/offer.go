@@ -40,9 +40,11 @@ func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
 	s.advance(h, at)
 	s.changed = at
 	for _, shown := range o.Shown {
-		r := record{Subject: shown.Subject, version: shown.Version, first: at, last: at, answer: shown.Answer, refetched: s.isRefetched(shown.Subject)}
+		r := s.about(shown.Subject, record{version: shown.Version, first: at, last: at, refetched: s.isRefetched(shown.Subject)})
+		s.setAnswer(&r, shown.Answer)
+		outlasted := func(old *record) bool { return s.outlasts(&r, old) }
 		// Parallel rejections all show one version. Were each a record, a fetch would be merged with them and replace nothing.
-		s.edit(r.Subject, func(records []record) []record { return s.end(records, at, r.outlasts) })
+		s.edit(shown.Subject, func(records []record) []record { return s.end(records, at, outlasted) })
 		//sim:plant unrecorded-diff skip
 		s.insert(r)
 	}
@@ -51,19 +53,19 @@ func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
 }
 
 // outlasts reports whether a new change says all that an older record does, and will count for at least as long.
-func (r *record) outlasts(old *record) bool {
-	return old.version == r.version && old.answer == r.answer && !old.fetched && !old.doubted && !old.written() && old.requestID == 0 && old.undo == nil
+func (a *annex) outlasts(r, old *record) bool {
+	return old.version == r.version && a.answer(old) == a.answer(r) && !old.fetched && !old.doubted && !old.written() && old.requestID == 0 && !old.undoable
 }
 
-// echoOf returns what echoing the offer does to a record. It may be called on nil.
-func (o *offer) echoOf(r *record) Echo {
+// echoOf returns what echoing an offer, which may be nil, does to a record.
+func (a *annex) echoOf(o *offer, r *record) Echo {
 	if o == nil {
 		return unaffected
 	}
 	if r.first == o.at {
 		return confirmed
 	}
-	covers := func(shown event.Fact) bool { return shown.Subject.Covers(r.Subject) }
+	covers := func(shown event.Fact) bool { return shown.Subject.Covers(a.subject(r)) }
 	//sim:plant echo-replaces-unshown insert covers = func(event.Fact) bool { return true }
 	if r.decided != 0 && r.decided <= o.Rejection && slices.ContainsFunc(o.Shown, covers) {
 		return replaced
@@ -99,11 +101,11 @@ func (s *State) redeem(at readgate.Position, id event.OfferID) {
 		return
 	}
 	//sim:probe receipt echoed
-	isReplaced := func(r *record) bool { return o.echoOf(r) == replaced }
+	isReplaced := func(r *record) bool { return s.echoOf(o, r) == replaced }
 	for _, shown := range o.Shown {
 		s.edit(shown.Subject, func(records []record) []record {
 			for i := range records {
-				if r := &records[i]; o.echoOf(r) == confirmed {
+				if r := &records[i]; s.echoOf(o, r) == confirmed {
 					r.fetched, r.late = true, at
 				}
 			}

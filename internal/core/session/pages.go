@@ -50,23 +50,23 @@ func (ps *pages) find(subject readgate.Subject) int {
 	return sort.Search(len(ps.rest), func(i int) bool { return ps.rest[i].from.Compare(subject) > 0 })
 }
 
-// of returns the records of a subject.
-func (ps *pages) of(subject readgate.Subject) []record {
-	p := ps.at(ps.find(subject))
-	from, to := p.span(subject)
+// recordsOf returns the records of a subject.
+func (s *State) recordsOf(subject readgate.Subject) []record {
+	p := s.pages.at(s.pages.find(subject))
+	from, to := s.span(p, subject)
 	return p.records[from:to]
 }
 
 // span returns where a subject's records are, or would go.
-func (p *page) span(subject readgate.Subject) (from, to int) {
+func (a *annex) span(p *page, subject readgate.Subject) (from, to int) {
 	for hi := len(p.records); from < hi; {
-		if mid := (from + hi) / 2; p.records[mid].Compare(subject) < 0 {
+		if mid := (from + hi) / 2; a.subject(&p.records[mid]).Compare(subject) < 0 {
 			from = mid + 1
 		} else {
 			hi = mid
 		}
 	}
-	for to = from; to < len(p.records) && p.records[to].Subject == subject; {
+	for to = from; to < len(p.records) && a.subject(&p.records[to]) == subject; {
 		to++
 	}
 	return from, to
@@ -79,10 +79,10 @@ func (ps *pages) count() (records int) {
 	return records
 }
 
-func (ps *pages) countSubjects() (n int) {
-	for p := range ps.all() {
+func (s *State) countSubjects() (n int) {
+	for p := range s.pages.all() {
 		for i := range p.records {
-			if i == 0 || p.records[i].Subject != p.records[i-1].Subject {
+			if i == 0 || !s.sameSubject(&p.records[i], &p.records[i-1]) {
 				n++
 			}
 		}
@@ -91,7 +91,8 @@ func (ps *pages) countSubjects() (n int) {
 }
 
 // split cuts a page into pages that are about half full, if it is too long.
-func (ps *pages) split(number int) {
+func (s *State) split(number int) {
+	ps := &s.pages
 	p := ps.at(number)
 	if len(p.records) <= pageRecords {
 		return
@@ -102,10 +103,10 @@ func (ps *pages) split(number int) {
 		if len(left) < pageRecords {
 			n = len(left)
 		}
-		for n < len(left) && left[n].Subject == left[n-1].Subject {
+		for n < len(left) && s.sameSubject(&left[n], &left[n-1]) {
 			n++
 		}
-		parts, left = append(parts, page{from: left[0].Subject, records: left[:n:n]}), left[n:]
+		parts, left = append(parts, page{from: s.subject(&left[0]).Clone(), records: left[:n:n]}), left[n:]
 	}
 	p.records = parts[0].records
 	ps.rest = slices.Insert(ps.rest, number, parts[1:]...)

@@ -19,19 +19,19 @@ import (
 // Mixed is the answer of a record that stands for reads with different answers. No question has it.
 const Mixed readgate.Digest = "mixed"
 
-// agrees reports whether two records of one subject are known to have shown the same.
-func (r *record) agrees(other *record) bool {
-	return r.version == other.version || r.answer != "" && r.answer == other.answer
+// agree reports whether two records of one subject are known to have shown the same.
+func (a *annex) agree(r, other *record) bool {
+	return r.version == other.version || a.answer(r) != "" && a.answer(r) == a.answer(other)
 }
 
 // mergeAnswer is for a record that comes to stand for another as well.
-func (r *record) mergeAnswer(other *record) {
-	switch {
-	case r.Question == "":
-	case !r.agrees(other) || other.answer == Mixed:
-		r.answer = Mixed
-	case r.answer == readgate.NoLineToTake, r.answer == "" && other.answer != readgate.NoLineToTake: // a take replaces only its own answer
-		r.answer = other.answer
+func (a *annex) mergeAnswer(r, other *record) {
+	switch own, others := a.answer(r), a.answer(other); {
+	case !r.part:
+	case !a.agree(r, other) || others == Mixed:
+		a.setAnswer(r, Mixed)
+	case own == readgate.NoLineToTake, own == "" && others != readgate.NoLineToTake: // a take replaces only its own answer
+		a.setAnswer(r, others)
 	}
 }
 
@@ -43,8 +43,8 @@ func (s *State) partsOf(shard readgate.Subject) iter.Seq[*record] {
 		}
 		for number := s.pages.find(shard); number <= len(s.pages.rest); number++ {
 			p := s.pages.at(number)
-			for _, i := p.span(shard); i < len(p.records); i++ {
-				if r := &p.records[i]; !shard.Covers(r.Subject) || !yield(r) {
+			for _, i := s.span(p, shard); i < len(p.records); i++ {
+				if r := &p.records[i]; !shard.Covers(s.subject(r)) || !yield(r) {
 					return
 				}
 			}
@@ -67,7 +67,7 @@ func (s *State) endParts(shard readgate.Subject, until readgate.Position, match 
 	var parts []readgate.Subject
 	for r := range s.partsOf(shard) {
 		if match(r) {
-			parts = append(parts, r.Subject)
+			parts = append(parts, s.subject(r))
 		}
 	}
 	for _, part := range slices.Compact(parts) {
@@ -78,18 +78,19 @@ func (s *State) endParts(shard readgate.Subject, until readgate.Position, match 
 // keepReplacedParts has a whole fetch that can be cancelled keep one record for the parts that it is about to replace.
 // That is a read of the whole at their oldest version, which is stale whenever any of them is.
 func (s *State) keepReplacedParts(fetch *record) {
-	if fetch.undo == nil {
+	if !fetch.undoable {
 		return
 	}
 	var parts []record
-	for r := range s.partsOf(fetch.Subject) {
+	for r := range s.partsOf(s.subject(fetch)) {
 		if fetch.replaces(r) {
 			parts = append(parts, *r)
 		}
 	}
-	if whole := summary(parts); whole != nil {
-		whole[0].Subject, whole[0].answer = fetch.Subject, ""
-		fetch.undo = &undo{fetch.undo.call, append(whole, fetch.undo.replaced...)}
+	if whole := s.summary(parts); whole != nil {
+		whole[0] = s.about(s.subject(fetch), whole[0])
+		s.setAnswer(&whole[0], "")
+		s.setReplaced(fetch, append(whole, s.replaced(fetch)...))
 	}
 }
 
@@ -97,8 +98,9 @@ func (s *State) keepReplacedParts(fetch *record) {
 // The new read has had a decision only if those that it replaces have.
 func (s *State) advanceParts(at readgate.Position, parts []event.Advance, validated func(*record) bool) {
 	for _, part := range parts {
-		next := record{Subject: part.Subject, version: at, first: at, last: at, decided: at, fetched: part.Permits, answer: part.Answer}
-		superseded := func(r *record) bool { return validated(r) || r.written() && r.answer == part.Before }
+		next := s.about(part.Subject, record{version: at, first: at, last: at, decided: at, fetched: part.Permits})
+		s.setAnswer(&next, part.Answer)
+		superseded := func(r *record) bool { return validated(r) || r.written() && s.answer(r) == part.Before }
 		s.edit(part.Subject, func(records []record) []record {
 			if slices.ContainsFunc(records, func(r record) bool { return superseded(&r) && r.decided == 0 }) {
 				next.decided = 0
@@ -114,7 +116,7 @@ func (s *State) noteParts() {
 	s.parts = false
 	for p := range s.pages.all() {
 		for i := range p.records {
-			s.parts = s.parts || p.records[i].Question != ""
+			s.parts = s.parts || p.records[i].part
 		}
 	}
 }

@@ -50,3 +50,26 @@ func TestMergingKeepsNoSingleAnswerForSeveral(t *testing.T) {
 		t.Errorf("%+v", reads)
 	}
 }
+
+func TestACancelledFetchGivesBackThePartsThatItReplaced(t *testing.T) {
+	for heads := range 5 {
+		for others := range 8 { // which moves the shard within its page
+			a := newAgent()
+			for i := range others {
+				a.read(fmt.Sprint("other", i), 0)
+			}
+			a.now += 10
+			part := event.Receipt{Subject: readgate.Subject{Name: "plan", Question: "outline"}, RequestID: 1 << 40}
+			a.Read(&a.header, a.now, 1, &event.Read{Receipt: part, Fetch: true})
+			a.decide(event.Rejected, a.now)
+			for range heads {
+				a.head("plan", 2)
+			}
+			a.deliver(a.call(1, 2))
+			a.cancel(1)
+			if !slices.ContainsFunc(a.view().Reads, func(r Counted) bool { return r.Name == "plan" && r.Version == 1 }) {
+				t.Errorf("after %d HEADs, among %d other reads, the part's version no longer counts", heads, others)
+			}
+		}
+	}
+}

@@ -90,8 +90,10 @@ func (s *State) dropThrough(position readgate.Position) {
 			}
 		}
 	}
-	kept.split(0)
-	s.pages, s.subjects, s.ended, s.lost = kept, kept.countSubjects(), nil, max(s.lost, position)
+	s.pages = kept
+	s.split(0)
+	s.subjects, s.ended, s.lost, s.limitBytes = s.countSubjects(), nil, max(s.lost, position), 0
+	s.compactIfDue()
 	//sim:plant silent-prune false
 	s.pruned = true
 }

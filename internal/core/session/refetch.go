@@ -27,7 +27,9 @@ func (r *record) refetches(others []record) bool {
 }
 
 // isFetch reports whether the record is that of an answer with a shard's content, or its absence.
-func (r *record) isFetch() bool { return (r.fetched || r.doubted) && r.Whole() && !r.written() }
+func (r *record) isFetch() bool {
+	return (r.fetched || r.doubted) && !r.listing && !r.part && !r.written()
+}
 
 // doubt ends a fetch's help, if its agent may not have the answer. The agent may have it all
 // the same, since a lost answer can come late. So it goes on counting as one of two fetches.
@@ -39,7 +41,7 @@ func (r *record) doubt(mayLack bool) {
 
 // isRefetched reports whether any record of a subject has the mark.
 func (s *State) isRefetched(subject readgate.Subject) bool {
-	return slices.ContainsFunc(s.pages.of(subject), func(r record) bool { return r.refetched })
+	return slices.ContainsFunc(s.recordsOf(subject), func(r record) bool { return r.refetched })
 }
 
 // KeepRefetched adds the marks that a decision names. Whoever skips the decision must still call it.

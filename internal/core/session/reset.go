@@ -29,7 +29,7 @@ func (s *State) divide(at readgate.Position, d *event.Decision) {
 	s.reset, s.resetFrom, s.changed = at, max(s.resetFrom, arrived), at
 	s.takenBack, s.offer = false, nil
 	//sim:plant reset-ends-later-reads insert arrived = at
-	s.retire(at, func(r *record) bool { return r.last <= arrived && !Names(kept, r.Subject) })
+	s.retire(at, func(r *record) bool { return r.last <= arrived && !Names(kept, s.subject(r)) })
 	for p := range s.pages.all() {
 		for i := range p.records {
 			if r := &p.records[i]; r.last > arrived {
@@ -47,7 +47,7 @@ func (s *State) disown(upTo readgate.Position) {
 		for i := range p.records {
 			r := &p.records[i]
 			r.disown(upTo)
-			r.undo = r.undo.disowned(upTo)
+			s.disownReplaced(r, upTo)
 		}
 	}
 }
@@ -66,7 +66,7 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 	}
 	if d.Straddles { // its writes may be the next agent's, who would then rely on them
 		for _, shard := range d.Written {
-			s.insert(record{Subject: readgate.Subject{Name: shard}, version: at, first: at, last: at, decided: at})
+			s.insert(s.about(readgate.Subject{Name: shard}, record{version: at, first: at, last: at, decided: at}))
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (s *State) decideLate(at readgate.Position, d *event.Decision) {
 // inherit notes that the session has a listing which it may have been given after an earlier memory of its name
 // changed the folder: a copy, a replay, or a read within a reset's doubt. Rule 10 must not excuse that change.
 func (s *State) inherit(r *record, earlierMemory readgate.Position) {
-	if r.Listing && r.version < earlierMemory {
+	if r.listing && r.version < earlierMemory {
 		s.inherited = max(s.inherited, earlierMemory)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -23,35 +24,32 @@ const (
 	usualRecords = 8
 )
 
-// A record is one read, or several that were merged.
+// A record is one read, or several that were merged. The rest of it is in the annex.
 type record struct {
-	readgate.Subject
 	version     readgate.Position // the oldest that the reads saw
 	first, last readgate.Position // where the reads stand in the log
 	// decided is the position of the first decision that was validated against
 	// this record. A fetch that begins after it replaces the record.
 	decided readgate.Position
-	// fetched is set if the session was sent the content, which lets it write.
-	fetched   bool
-	refetched bool // see refetch.go
-	doubted   bool // see doubt
-	crowd     crowd
 	// late is set if the answer was completed only after that position. It is not
 	// stored: a state that has been read back gives no view from before it.
 	late readgate.Position
 	// requestID is set until the read is settled, and began is then its barrier.
 	requestID event.RequestID
 	began     readgate.Position
-	// undo is set for a fetch that its client can cancel.
-	undo *undo
-	// reach is set for a listing of less than all its names. Copies of a record share it, so it is never changed.
-	reach *event.Reach
-	// page is what a listing's later page covered, once it is settled. Such a record keeps began too.
-	page *event.Reach
-	// answer is what a part's read showed, once it is settled.
-	answer readgate.Digest
-	// id is the subject's, once a view of a large session has needed it. It is not stored.
-	id readgate.ID
+	call      event.CallID // if it is undoable
+
+	label uint32 // the offset of its subject
+	extra uint32 // one past the number of its extra, or 0
+
+	listing, part bool
+	hasID         bool // in its label
+	// fetched is set if the session was sent the content, which lets it write.
+	fetched   bool
+	refetched bool // see refetch.go
+	doubted   bool // see doubt
+	undoable  bool // it is a fetch that its client can cancel
+	crowd     crowd
 }
 
 // answered returns the position from which the read may replace others and let its session write.
@@ -77,13 +75,14 @@ type ended struct {
 
 // shortens reports whether r, once delivered, replaces a record that something else has ended
 // since r was answered. That matters to a commit which arrived in between.
-func (r *record) shortens(old *ended) bool {
-	return r.answered() < old.until && r.Covers(old.Subject) && r.replacesWhole(&old.record)
+func (a *annex) shortens(r *record, old *ended) bool {
+	return r.answered() < old.until && a.subject(r).Covers(a.subject(&old.record)) && a.replacesWhole(r, &old.record)
 }
 
 // A State is one session's read log. The zero value is a new session.
 type State struct {
-	pages    pages
+	pages pages
+	annex
 	subjects int // distinct among the records
 	pruning
 	active   cluster.Stamp     // of the last event
@@ -106,7 +105,9 @@ type State struct {
 
 	// These are not stored: they serve only commits in flight.
 	ended []ended
-	floor readgate.Position // views from before it cannot be rebuilt
+	// lastEnd is no earlier than the end of any of those.
+	lastEnd readgate.Position
+	floor   readgate.Position // views from before it cannot be rebuilt
 	// calls, if not set, says that no record has an undo.
 	calls bool
 	// parts, if not set, says that no record is of a part.
@@ -147,10 +148,8 @@ func (s *State) Read(h *event.Header, at, version readgate.Position, read *event
 		s.enforceLimit(h.MaxReads)
 		return
 	}
-	r := record{
-		Subject: read.Subject, version: version, first: at, last: at,
-		fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier, reach: read.Reach,
-	}
+	r := s.about(read.Subject, record{version: version, first: at, last: at, fetched: read.Fetch, requestID: read.RequestID, began: h.Barrier})
+	s.setReach(&r, read.Reach, nil)
 	s.insert(s.cancellable(r, read.Call))
 	s.enforceLimit(h.MaxReads)
 }
@@ -171,24 +170,26 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 		}
 	}
 	var read record
+	isIt := func(r record) bool { return r.requestID == receipt.RequestID }
 	s.edit(receipt.Subject, func(records []record) []record {
-		records = slices.DeleteFunc(records, func(r record) bool {
-			if r.requestID == receipt.RequestID {
-				read = r
+		for i := range records {
+			if isIt(records[i]) {
+				read = records[i]
 			}
-			return r.requestID == receipt.RequestID
-		})
+		}
 		if read.requestID == 0 || kind == event.KindWithdrawn {
-			return records
+			return slices.DeleteFunc(records, isIt)
 		}
 		//sim:plant broken-fetch-replaces skip
 		read.doubt(kind != event.KindDelivered)
 		if receipt.Overtaken {
 			read.began = min(read.began, receipt.Began)
 		}
-		read.reach, read.answer = cmp.Or(receipt.Reach, read.reach), receipt.Answer
-		s.keepReplacedParts(&read)
-		return s.resumePages(s.replace(records, read), read.first)
+		x := s.extra(&read)
+		x.reach, x.answer = cmp.Or(receipt.Reach, x.reach), receipt.Answer
+		s.setExtra(&read, x)
+		s.keepReplacedParts(&read) // which searches the page, so that must have no gap yet
+		return s.resumePages(s.replace(slices.DeleteFunc(records, isIt), read), read.first)
 	})
 	if s.parts && kind == event.KindDelivered {
 		s.endParts(receipt.Subject, read.answered(), read.replaces)
@@ -197,16 +198,16 @@ func (s *State) Settle(h *event.Header, at readgate.Position, kind event.Kind, r
 
 // replace ends those of a subject's records that a settled read replaces, and puts the read among the rest.
 func (s *State) replace(records []record, read record) []record {
-	read.keepReplaced(records)
-	records = s.end(records, read.answered(), read.replacesWhole)
+	s.keepReplaced(&read, records)
+	records = s.end(records, read.answered(), func(old *record) bool { return s.replacesWhole(&read, old) })
 	s.cutReaches(records, &read)
-	for i := range s.ended {
-		if old := &s.ended[i]; read.shortens(old) {
+	for i := range s.endedAfter(read.answered()) {
+		if old := &s.ended[i]; s.shortens(&read, old) {
 			old.until = read.answered()
 		}
 	}
-	read.settled()
-	return absorb(records, read)
+	s.settled(&read)
+	return s.absorb(records, read)
 }
 
 // Alone reports whether the session has no record of a read's subject, unless it
@@ -216,12 +217,12 @@ func (s *State) Alone(receipt *event.Receipt) bool {
 	if s.parts { // it may replace some
 		return false
 	}
-	records := s.pages.of(receipt.Subject)
+	records := s.recordsOf(receipt.Subject)
 	if len(records) != 1 || records[0].requestID != receipt.RequestID {
 		return len(records) == 0
 	}
 	read := &records[0]
-	return s.accepted < read.first || !slices.ContainsFunc(s.ended, func(old ended) bool { return read.shortens(&old) })
+	return s.accepted < read.first || !slices.ContainsFunc(s.endedAfter(read.answered()), func(old ended) bool { return s.shortens(read, &old) })
 }
 
 // Decide applies a decision.
@@ -280,22 +281,12 @@ func (p *page) decide(at readgate.Position, validated func(*record) bool) {
 	}
 }
 
-// Expect brings a small session's records into the processor's cache, and changes nothing.
-// Nothing depends on these loads, so they wait for memory together. Keep the result, or the compiler may drop them.
-func (s *State) Expect() (loaded byte) {
-	if len(s.pages.rest) > 0 {
-		return 0
+// Expect prefetches a small session's records.
+func (s *State) Expect() {
+	if len(s.pages.rest) == 0 {
+		prefetch.Room(s.pages.first.records)
+		prefetch.Room(s.labels[max(0, len(s.labels)-usualLabelBytes):])
 	}
-	records := s.pages.first.records
-	for i := range records {
-		if r := &records[i]; r.Name != "" {
-			loaded += r.Name[0] + byte(r.requestID)
-		}
-	}
-	for i := range s.ended {
-		loaded += byte(s.ended[i].version + s.ended[i].until)
-	}
-	return loaded
 }
 
 // Room returns how many more reads are sure to do nothing but add a record each, under a limit on
@@ -310,8 +301,7 @@ func (s *State) Room(maxReads int) int {
 // Skip stands in for all the events before a decision that retires every read. The state is
 // then as it would be with those events, but gives no view from before the decision.
 func (s *State) Skip(decision readgate.Position) {
-	clear(s.pages.first.records)
-	clear(s.ended)
+	s.emptyAnnex()
 	s.pages = pages{first: page{records: s.pages.first.records[:0]}}
 	s.subjects, s.ended, s.floor, s.offer = 0, s.ended[:0], decision, nil
 }
@@ -326,7 +316,7 @@ func (s *State) wrote(at readgate.Position, d *event.Decision, validated func(*r
 		crowd, refetched, decided := s.crowdAfterWrite(subject), s.isRefetched(subject), s.decisionOfWrite(at, d, subject, superseded)
 		s.edit(subject, func(records []record) []record { return s.end(records, at, superseded) })
 		s.endParts(subject, at, superseded)
-		s.insert(record{Subject: subject, version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd})
+		s.insert(s.about(subject, record{version: at, first: at, last: at, decided: decided, fetched: true, refetched: refetched, crowd: crowd}))
 	}
 }
 
@@ -336,7 +326,9 @@ func (s *State) Forgettable(cutoff cluster.Stamp) bool {
 	return s.active.Position == 0 || s.active.Position <= cutoff.Position && cutoff.Time-s.active.Time > timing.CommitLifetime
 }
 
+// advance begins an event.
 func (s *State) advance(h *event.Header, at readgate.Position) {
+	s.compactIfDue()
 	s.active = cluster.Stamp{Position: at, Time: h.Time}
 }
 
@@ -349,18 +341,31 @@ func (s *State) forgetEnded() {
 	s.ended = slices.Delete(s.ended, 0, n)
 }
 
+// endedAfter returns the ended records, unless none of them can have counted past a position.
+func (s *State) endedAfter(at readgate.Position) []ended {
+	if s.lastEnd <= at {
+		return nil
+	}
+	return s.ended
+}
+
+func (s *State) addEnded(r *record, until readgate.Position) {
+	//sim:plant ended-reads-overlooked skip
+	s.lastEnd = max(s.lastEnd, until)
+	s.ended = append(s.ended, ended{record: *r, until: until, time: s.active.Time})
+}
+
 // end takes the records that match out of a slice, as of a position.
 func (s *State) end(records []record, until readgate.Position, match func(*record) bool) []record {
 	s.forgetEnded()
 	kept := records[:0]
 	for i := range records {
 		if r := &records[i]; match(r) {
-			s.ended = append(s.ended, ended{record: *r, until: until, time: s.active.Time})
+			s.addEnded(r, until)
 		} else {
 			kept = append(kept, *r)
 		}
 	}
-	clear(records[len(kept):])
 	return kept
 }
 
@@ -372,7 +377,7 @@ func (s *State) retire(until readgate.Position, match func(*record) bool) {
 	}
 	s.retireEnded(until)
 	s.pages.dropEmpty()
-	s.subjects = s.pages.countSubjects()
+	s.subjects = s.countSubjects()
 }
 
 // retireEnded says of the records that have ended that their memory has too.
@@ -384,12 +389,13 @@ func (s *State) retireEnded(at readgate.Position) {
 
 // insert puts a record in its place among those of its subject, which is mostly the last.
 func (s *State) insert(r record) {
-	number := s.pages.find(r.Subject)
+	subject := s.subject(&r)
+	number := s.pages.find(subject)
 	p := s.pages.at(number)
-	from, to := p.span(r.Subject)
+	from, to := s.span(p, subject)
 	if from == to {
 		s.subjects++
-		s.parts = s.parts || r.Question != ""
+		s.parts = s.parts || r.part
 	}
 	// A read is submitted again if its result is lost, and then answered from its first record.
 	if r.requestID != 0 && slices.ContainsFunc(p.records[from:to], func(old record) bool { return old.requestID == r.requestID }) {
@@ -405,15 +411,15 @@ func (s *State) insert(r record) {
 	}
 	p.records, p.decided = slices.Insert(p.records, place, r), false
 	if to-from >= maxPerSubject {
-		s.edit(r.Subject, mergeToFit)
+		s.edit(subject, s.mergeToFit)
 	}
-	s.pages.split(number)
+	s.split(number)
 }
 
 // edit lets change shorten, in place, the records of one subject.
 func (s *State) edit(subject readgate.Subject, change func([]record) []record) {
 	p := s.pages.at(s.pages.find(subject))
-	from, to := p.span(subject)
+	from, to := s.span(p, subject)
 	left := len(change(p.records[from:to:to]))
 	if left == 0 && from < to {
 		s.subjects--
@@ -423,16 +429,16 @@ func (s *State) edit(subject readgate.Subject, change func([]record) []record) {
 
 // absorb puts a settled read back among its subject's records. It folds it into
 // the one before if nothing could ever tell them apart.
-func absorb(records []record, read record) []record {
+func (s *State) absorb(records []record, read record) []record {
 	i, _ := slices.BinarySearchFunc(records, read.first, func(r record, at readgate.Position) int {
 		return cmp.Compare(r.first, at)
 	})
-	if i > 0 && read.undo == nil && records[i-1].undo == nil {
+	if i > 0 && !read.undoable && !records[i-1].undoable {
 		before := &records[i-1]
-		alike := before.agrees(&read) && before.decided == read.decided && before.fetched == read.fetched
+		alike := s.agree(before, &read) && before.decided == read.decided && before.fetched == read.fetched
 		if alike && before.requestID == 0 {
 			before.late = min(before.late, read.answered())
-			before.merge(&read)
+			s.merge(before, &read)
 			before.last = max(before.last, read.last)
 			return records
 		}
@@ -441,46 +447,47 @@ func absorb(records []record, read record) []record {
 }
 
 // mergeToFit merges a subject's records until there is room for them.
-func mergeToFit(records []record) []record {
+func (s *State) mergeToFit(records []record) []record {
 	for room := roomFor(records); len(records) > room; {
-		records = mergeOldest(records)
+		records = s.mergeOldest(records)
 	}
 	return records
 }
 
 // mergeOldest makes one record of the oldest two that lose least by it. It has
 // the older version and lasts as long as either would have.
-func mergeOldest(records []record) []record {
+func (s *State) mergeOldest(records []record) []record {
 	//sim:probe records merged
 	i := 0
 	for j := range len(records) / 2 { // a commit in flight may have seen only some of the newer half
-		if mergeLoss(&records[j], &records[j+1]) < mergeLoss(&records[i], &records[i+1]) {
+		if s.mergeLoss(&records[j], &records[j+1]) < s.mergeLoss(&records[i], &records[i+1]) {
 			i = j
 		}
 	}
 	a, b := &records[i], &records[i+1]
-	a.merge(b)
-	a.widen(b)
+	s.merge(a, b)
+	s.widen(a, b)
 	if a.decided == 0 || b.decided == 0 {
 		a.decided = 0
 	} else {
 		a.decided = max(a.decided, b.decided)
 	}
-	a.undo = mergeUndos(a, b)
+	s.mergeUndos(a, b)
 	if !a.fetched || a.requestID != 0 {
-		a.fetched, a.late = b.fetched && b.requestID == 0 && b.agrees(a), b.answered()
+		a.fetched, a.late = b.fetched && b.requestID == 0 && s.agree(b, a), b.answered()
 	}
-	a.last, a.requestID, a.began, a.page = max(a.last, b.last), 0, 0, nil
+	a.last, a.requestID, a.began = max(a.last, b.last), 0, 0
+	s.forgetPage(a)
 	return slices.Delete(records, i+1, i+2)
 }
 
 // mergeLoss ranks what merging two records could cost the session. An unsettled
 // fetch may yet turn out to have failed, so merged it no longer lets it write.
-func mergeLoss(a, b *record) (loss int) {
+func (s *State) mergeLoss(a, b *record) (loss int) {
 	if (a.decided == 0) != (b.decided == 0) {
 		loss += 4
 	}
-	if !a.agrees(b) { // the older would outlive a commit that came between them
+	if !s.agree(a, b) { // the older would outlive a commit that came between them
 		loss += 2
 	}
 	if a.fetched && a.requestID != 0 || b.fetched && b.requestID != 0 {

@@ -28,17 +28,17 @@ type Stake struct {
 // have every earlier decision, take-back and cancellation. It need not have the fetch.
 func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 	stake := Stake{Untried: s.untried(), Alone: s.Alone(receipt), TakenBack: s.takenBack, Inherited: s.inherited}
-	records := s.pages.of(receipt.Subject)
+	records := s.recordsOf(receipt.Subject)
 	for i := range records {
-		stake.consider(&records[i], at)
+		s.consider(&stake, &records[i], at)
 	}
 	for part := range s.partsOf(receipt.Subject) {
-		stake.consider(part, at)
+		s.consider(&stake, part, at)
 	}
 	if s.active.Position > at { // what has ended since the fetch still counts for a commit in flight
-		for i := range s.ended {
-			if old := &s.ended[i]; old.until > at && receipt.Subject.Covers(old.Subject) {
-				stake.consider(&old.record, at)
+		for i := range s.endedAfter(at) {
+			if old := &s.ended[i]; old.until > at && receipt.Subject.Covers(s.subject(&old.record)) {
+				s.consider(&stake, &old.record, at)
 			}
 		}
 	}
@@ -47,21 +47,20 @@ func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
 
 // consider adds a record, if a fetch at a position may replace it. It also adds those that a
 // cancellation would bring back, since the fetch then ends them too.
-func (k *Stake) consider(old *record, at readgate.Position) {
+func (a *annex) consider(k *Stake, old *record, at readgate.Position) {
 	if old.decided != 0 && old.decided < at && (!k.Replaces || old.version < k.Oldest) {
 		k.Replaces, k.Oldest = true, old.version
 	}
-	if old.undo != nil {
-		for i := range old.undo.replaced {
-			k.consider(&old.undo.replaced[i], at)
-		}
+	replaced := a.replaced(old)
+	for i := range replaced {
+		a.consider(k, &replaced[i], at)
 	}
 }
 
 // untried looks only at small sessions, since a large one has mostly had a decision.
 func (s *State) untried() bool {
 	return !s.takenBack && !s.pruned && len(s.ended) == 0 && len(s.pages.rest) == 0 &&
-		!slices.ContainsFunc(s.pages.first.records, func(r record) bool { return r.decided != 0 || r.undo != nil && len(r.undo.replaced) > 0 })
+		!slices.ContainsFunc(s.pages.first.records, func(r record) bool { return r.decided != 0 || len(s.replaced(&r)) > 0 })
 }
 
 // Fields implements wire.Message.

@@ -16,7 +16,7 @@ import (
 // If it has been settled, what it replaced is gone, so a read of version 0 stands in
 // for that. It is stale if anything could be, and the next fetch replaces it.
 func (s *State) takeBack(receipt *event.Receipt) {
-	records := s.pages.of(receipt.Subject)
+	records := s.recordsOf(receipt.Subject)
 	i := slices.IndexFunc(records, func(r record) bool { return r.first == receipt.Again.First && r.fetched })
 	if i < 0 {
 		return
@@ -24,8 +24,9 @@ func (s *State) takeBack(receipt *event.Receipt) {
 	s.takenBack = true
 	if fetch := &records[i]; fetch.requestID == 0 {
 		fetch.doubt(true)
-		standIn := record{Subject: fetch.Subject, last: fetch.first, decided: fetch.first, reach: fetch.reach}
-		standIn.mergeAnswer(fetch)
+		standIn := s.about(receipt.Subject, record{last: fetch.first, decided: fetch.first})
+		s.setReach(&standIn, s.extra(fetch).reach, nil)
+		s.mergeAnswer(&standIn, fetch)
 		s.insert(standIn)
 	}
 }

@@ -102,12 +102,13 @@ func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Count
 		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
 		return true
 	}
+	s.lent = true
 	offer := s.offerFor(from, to)
 	if offer != nil {
 		v.Offer = offer.ID
 	}
 	var since []Counted // those that have ended since
-	for i := range s.ended {
+	for i := range s.endedAfter(from) {
 		if r := &s.ended[i]; from < r.until && r.first <= to {
 			read := s.counted(&r.record, from, offer)
 			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
@@ -142,13 +143,10 @@ func merge(many, few []Counted) []Counted {
 }
 
 func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
-	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
-	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: r.isFact(), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: o.echoOf(r)}
+	read := readgate.Read{Subject: s.subject(r), Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
+	c := Counted{Read: read, AsOf: r.first, Answer: s.answer(r), Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: s.isFact(r), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: s.echoOf(o, r)}
 	if s.subjects > pageRecords {
-		if r.id == (readgate.ID{}) {
-			r.id = r.ID()
-		}
-		c.id = r.id
+		c.id = s.id(r)
 	}
 	return c
 }
@@ -157,22 +155,23 @@ func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted 
 func (s *State) wouldReplace(p *page, i int) bool {
 	r := &p.records[i]
 	retired := func(old *record) bool { return r.replaces(old) && old.version != r.version }
-	for i--; i >= 0 && p.records[i].Subject == r.Subject; i-- {
+	for i--; i >= 0 && s.sameSubject(&p.records[i], r); i-- {
 		if retired(&p.records[i]) {
 			return true
 		}
 	}
-	return s.parts && s.hasPart(r.Subject, retired)
+	return s.parts && s.hasPart(s.subject(r), retired)
 }
 
 // wouldBeShortened reports whether a fetch of another version, if it turns out to have
 // been delivered, had replaced an ended record by a position.
 func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
 	shortens := func(r record) bool {
-		return r.requestID != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
+		return r.requestID != 0 && r.answered() <= at && r.version != old.version && s.shortens(&r, old)
 	}
-	return slices.ContainsFunc(s.pages.of(old.Subject), shortens) ||
-		old.Question != "" && slices.ContainsFunc(s.pages.of(readgate.Subject{Name: old.Name}), shortens)
+	subject := s.subject(&old.record)
+	return slices.ContainsFunc(s.recordsOf(subject), shortens) ||
+		old.part && slices.ContainsFunc(s.recordsOf(readgate.Subject{Name: subject.Name}), shortens)
 }
 
 // Fields implements wire.Message.

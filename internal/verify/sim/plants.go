@@ -13,6 +13,7 @@ var plants = map[string]int{
 	"silent-prune":           1, // a session loses its reads and may still commit
 	"ignored-fingerprint":    1, // a pruned session passes for new
 	"stale-listing":          1, // a page of names is served again after its folder has changed
+	"ended-reads-overlooked": 1, // a view leaves out the reads that have ended since its position
 	"lost-part":              1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.

@@ -60,6 +60,7 @@ var probes = []string{
 	"retired reads skipped",
 	"session loaded from parts",
 	"session pruned",
+	"annex compacted",
 	"records merged",
 	"take chose again",
 	"commit placed behind another of its convoy",

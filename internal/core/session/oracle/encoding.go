@@ -1,0 +1,104 @@
+package oracle
+
+import (
+	"unsafe"
+
+	"readgate"
+	"readgate/internal/core/cluster"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// Fields implements wire.Message. It is the session's disk format.
+func (s *State) Fields(c *wire.Codec) {
+	s.active.Fields(c)
+	c.Bool(&s.pruned)
+	wire.Int(c, &s.reset)
+	wire.Int(c, &s.accepted)
+	s.pages.Fields(c)
+	s.cancelFields(c)
+	s.reachFields(c)
+	s.resetFields(c)
+	suspected := s.skipSuspicions(c)
+	s.resetFromField(c)
+	s.refetchedFields(c)
+	takenBack := c.Added(7, s.takenBack)
+	s.pruningFields(c)
+	s.doubtedFields(c)
+	s.offerFields(c)
+	if c.Reading() {
+		s.takenBack = takenBack || suspected
+		s.subjects, s.floor = s.pages.countSubjects(), s.changed
+		s.noteParts()
+	}
+}
+
+// StoredFloor returns the earliest position for which all that a view needs is stored.
+//
+// A state that has been read back assumes that this is its last change. Most events end no
+// read, so it is often much earlier. Whoever stores it too can pass it to SetFloor.
+func (s *State) StoredFloor() readgate.Position {
+	if s.calls { // a cancellation can bring back a record that was answered late
+		return s.active.Position
+	}
+	floor := s.floor
+	for i := range s.ended {
+		floor = max(floor, s.ended[i].until)
+	}
+	for p := range s.pages.all() {
+		for i := range p.records {
+			floor = max(floor, p.records[i].late)
+		}
+	}
+	return floor
+}
+
+// SetFloor tells a state that has just been read back what StoredFloor was when it was written.
+func (s *State) SetFloor(floor readgate.Position) { s.floor = floor }
+
+// Fields codes the records as one list.
+func (ps *pages) Fields(c *wire.Codec) {
+	if c.Reading() {
+		*ps = pages{}
+		wire.Slice(c, &ps.first.records)
+		ps.split(0)
+		return
+	}
+	wire.Int(c, new(ps.count()))
+	for p := range ps.all() {
+		for i := range p.records {
+			p.records[i].Fields(c)
+		}
+	}
+}
+
+// ActiveOf returns what Active would of an encoded state, without decoding the rest.
+func ActiveOf(encoded []byte) (active cluster.Stamp) {
+	c := wire.Reader(encoded)
+	active.Fields(&c)
+	return active
+}
+
+func (r *record) Fields(c *wire.Codec) {
+	event.Subject(c, &r.Subject)
+	event.Answer(c, r.Subject, &r.answer)
+	wire.Int(c, &r.version)
+	wire.Int(c, &r.first)
+	wire.Int(c, &r.last)
+	wire.Int(c, &r.decided)
+	c.Bool(&r.fetched)
+	r.requestID.Fields(c)
+	wire.Int(c, &r.began)
+}
+
+// MemoryBytes estimates the memory that the state takes.
+func (s *State) MemoryBytes() int {
+	const typicalNameBytes = 48
+	nameBytes, room := len(s.ended)*typicalNameBytes, s.countReplaced()
+	for p := range s.pages.all() { // one name stands for those of its page
+		nameBytes, room = nameBytes+len(p.records)*max(typicalNameBytes, len(p.from.Name)), room+cap(p.records)
+	}
+	return int(unsafe.Sizeof(*s)) + cap(s.pages.rest)*int(unsafe.Sizeof(page{})) +
+		room*int(unsafe.Sizeof(record{})) + cap(s.ended)*int(unsafe.Sizeof(ended{})) +
+		cap(s.notices)*int(unsafe.Sizeof(Notice{})) + nameBytes
+}

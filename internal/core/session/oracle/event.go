@@ -1,0 +1,64 @@
+package oracle
+
+import (
+	"readgate"
+	"readgate/internal/base/assert"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// An Event is one of a session's events with its body decoded. It can be used again and again.
+type Event struct {
+	kind        event.Kind
+	at, version readgate.Position
+	read        event.Read
+	notice      event.Notice
+	offer       event.Offer
+	// Decision is set if the event is one.
+	Decision event.Decision
+}
+
+// Decode takes over an event whose kind is OfSession. The result points into its body.
+func (v *Event) Decode(e *event.Event) error {
+	v.kind, v.at, v.version = e.Kind, e.Position, e.Version
+	switch e.Kind {
+	case event.KindRead:
+		return wire.Unmarshal(e.Body, &v.read)
+	case event.KindCancel:
+		return wire.Unmarshal(e.Body, &v.notice)
+	case event.KindOffer:
+		return wire.Unmarshal(e.Body, &v.offer)
+	case event.KindDecision:
+		return wire.Unmarshal(e.Body, &v.Decision)
+	default:
+		return wire.Unmarshal(e.Body, &v.read.Receipt)
+	}
+}
+
+// Apply changes the state by an event of the batch that has a header.
+func (s *State) Apply(h *event.Header, e *Event) {
+	assert.That(e.at >= s.active.Position, "a session is given its events in the order of the log")
+	switch e.kind {
+	case event.KindRead:
+		version := e.version
+		if e.read.Subject.Listing {
+			version = e.at // a listing's version is when it was read
+		}
+		s.Read(h, e.at, version, &e.read)
+	case event.KindLate:
+		s.Late(h, e.at, &e.read.Receipt)
+	case event.KindCancel:
+		if e.notice.Spent != 0 {
+			s.spendNotices(h, e.at, &e.notice)
+		} else {
+			s.Cancel(h, e.at, e.notice.Call)
+		}
+	case event.KindOffer:
+		s.Show(h, e.at, &e.offer)
+	case event.KindDecision:
+		s.Decide(h, e.at, &e.Decision)
+	default:
+		s.Settle(h, e.at, e.kind, &e.read.Receipt)
+	}
+	assert.That(s.subjects >= 0, "a session counts each subject once")
+}

@@ -1,0 +1,69 @@
+package oracle
+
+// An agent's plan may rest on what another agent read and told it, or on its own summary of what it once read.
+// Its launcher then has those reads copied, or kept through a reset. Either way the agent has no more than
+// hearsay of the content, so such a read counts at its original version, replaces nothing, and permits no write.
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// Names reports whether a sorted list of shards and listings has a subject, or the shard that it is a part of.
+func Names(list []readgate.Subject, subject readgate.Subject) bool {
+	subject.Question = ""
+	_, found := slices.BinarySearchFunc(list, subject, readgate.Subject.Compare)
+	return found
+}
+
+// Copies returns what another session needs, so that it is stale whenever this one is by the reads that pass a test.
+// That is the oldest read of each subject, and each different answer of a part.
+func (v *View) Copies(wanted func(readgate.Subject) bool) (copies []event.Copy) {
+	for i := range v.Reads {
+		r := &v.Reads[i]
+		next := event.Copy{Subject: r.Subject, Version: r.Version, AsOf: r.AsOf, Answer: r.Answer, Empty: r.Fact && r.Listing}
+		if wanted(r.Subject) && (len(copies) == 0 || !standsFor(&copies[len(copies)-1], &next)) {
+			copies = append(copies, next)
+		}
+	}
+	return copies
+}
+
+// standsFor reports whether a copy is stale whenever a later one is, and takes as much to replace.
+func standsFor(old, next *event.Copy) bool {
+	return old.Subject == next.Subject && old.Answer == next.Answer && old.Empty == next.Empty &&
+		(old.Subject.Question == "" || old.Answer != "" || old.Version == next.Version)
+}
+
+// adopt adds the copies of a decision at a position. No commit of this session has been checked against them.
+func (s *State) adopt(at readgate.Position, d *event.Decision) {
+	h := d.Handoff
+	s.changed, s.inherited = at, max(s.inherited, h.Inherited)
+	if h.Pruned {
+		s.Lose()
+	}
+	for _, c := range h.Copies {
+		r := record{Subject: c.Subject, version: c.Version, first: c.AsOf, last: at, answer: c.Answer}
+		if c.Empty {
+			r.setNames(noNames(r.Name))
+		}
+		if d.View < s.reset { // its gateway did not know of that reset
+			s.inherit(&r, s.reset)
+		}
+		// Every child of a session brings the same reads back. Were each a record, they would be merged with the session's fetches.
+		records := s.pages.of(r.Subject)
+		if i := slices.IndexFunc(records, func(old record) bool { return old.sameCopy(&r) }); i >= 0 {
+			records[i].last = at
+		} else {
+			s.insert(r)
+		}
+	}
+}
+
+// sameCopy reports whether the record differs from a new copy in nothing but the position at which it came.
+func (r *record) sameCopy(other *record) bool {
+	return r.first == other.first && r.version == other.version && r.answer == other.answer && r.names() == other.names() &&
+		r.decided == 0 && r.requestID == 0 && !r.fetched && r.undo == nil
+}

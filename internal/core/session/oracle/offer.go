@@ -1,0 +1,141 @@
+package oracle
+
+// A rejection can show what has changed, which spares the agent a fetch. But an agent that sends its old
+// plan again gets that same answer, so the answer's delivery proves nothing of the plan. It is only an offer:
+//
+//   - Each subject that it shows is a read like a HEAD, made after the rejection. It replaces and permits nothing.
+//   - A commit that echoes the offer's ID is judged as if those reads were fetches. Its decision makes them so.
+//
+// A diff shows only part of a shard, and rests on the earlier fetch. So whatever casts doubt on a fetch
+// withdraws the offer, and so does the end of the memory that had it. A session has one offer at most.
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// An offer is never changed, since copies of a state share it.
+type offer struct {
+	event.Offer
+	at readgate.Position
+	// until is the decision that closed it, or 0. A closed offer serves only commits in flight, and is not stored.
+	until readgate.Position
+}
+
+// An Echo is what becomes of a read if the session's offer is echoed.
+type Echo uint8
+
+// The effects of an echo.
+const (
+	unaffected Echo = iota
+	confirmed       // it is a fetch
+	replaced        // it stops counting
+)
+
+// Show records an offer.
+func (s *State) Show(h *event.Header, at readgate.Position, o *event.Offer) {
+	s.advance(h, at)
+	s.changed = at
+	for _, shown := range o.Shown {
+		r := record{Subject: shown.Subject, version: shown.Version, first: at, last: at, answer: shown.Answer, refetched: s.isRefetched(shown.Subject)}
+		// Parallel rejections all show one version. Were each a record, a fetch would be merged with them and replace nothing.
+		s.edit(r.Subject, func(records []record) []record { return s.end(records, at, r.outlasts) })
+		s.insert(r)
+	}
+	s.offer = &offer{Offer: event.Offer{ID: o.ID, Rejection: o.Rejection, Shown: slices.Clone(o.Shown)}, at: at}
+	s.enforceLimit(h.MaxReads)
+}
+
+// outlasts reports whether a new change says all that an older record does, and will count for at least as long.
+func (r *record) outlasts(old *record) bool {
+	return old.version == r.version && old.answer == r.answer && !old.fetched && !old.doubted && !old.written() && old.requestID == 0 && old.undo == nil
+}
+
+// echoOf returns what echoing the offer does to a record. It may be called on nil.
+func (o *offer) echoOf(r *record) Echo {
+	if o == nil {
+		return unaffected
+	}
+	if r.first == o.at {
+		return confirmed
+	}
+	covers := func(shown event.Fact) bool { return shown.Subject.Covers(r.Subject) }
+	if r.decided != 0 && r.decided <= o.Rejection && slices.ContainsFunc(o.Shown, covers) {
+		return replaced
+	}
+	return unaffected
+}
+
+// offerFor returns the offer that a commit may echo if it arrived between two positions, or nil.
+func (s *State) offerFor(from, to readgate.Position) *offer {
+	if o := s.offer; o != nil && o.at <= to && (o.until == 0 || from < o.until) {
+		return o
+	}
+	return nil
+}
+
+// Echo makes the view that of a commit which echoes an ID. Any but the view's Offer changes nothing.
+func (v *View) Echo(id event.OfferID) {
+	if id == 0 || id != v.Offer {
+		return
+	}
+	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(r Counted) bool { return r.Echo == replaced })
+	for i := range v.Reads {
+		r := &v.Reads[i]
+		r.Fetched = r.Fetched || r.Echo == confirmed
+	}
+}
+
+// redeem applies the echo of a commit that is decided at a position.
+func (s *State) redeem(at readgate.Position, id event.OfferID) {
+	o := s.offerFor(at, at)
+	if o == nil || o.ID != id {
+		return
+	}
+	isReplaced := func(r *record) bool { return o.echoOf(r) == replaced }
+	for _, shown := range o.Shown {
+		s.edit(shown.Subject, func(records []record) []record {
+			for i := range records {
+				if r := &records[i]; o.echoOf(r) == confirmed {
+					r.fetched, r.late = true, at
+				}
+			}
+			return s.end(records, at, isReplaced)
+		})
+		s.endParts(shown.Subject, at, isReplaced)
+	}
+	s.changed = at
+	s.closeOffer(at)
+}
+
+// closeOffer keeps the offer from commits that arrive after a position.
+func (s *State) closeOffer(at readgate.Position) {
+	if o := s.offer; o != nil && o.until == 0 {
+		s.offer = &offer{o.Offer, o.at, at}
+	}
+}
+
+// withdrawOfferOf withdraws the offer if it shows a subject.
+func (s *State) withdrawOfferOf(subject readgate.Subject) {
+	if s.offer != nil && slices.ContainsFunc(s.offer.Shown, func(shown event.Fact) bool { return shown.Subject == subject }) {
+		s.offer = nil
+	}
+}
+
+// offerFields codes an open offer.
+func (s *State) offerFields(c *wire.Codec) {
+	if c.Reading() {
+		s.offer = nil
+	}
+	if c.Added(14, s.offer != nil && s.offer.until == 0) {
+		wire.Optional(c, &s.offer)
+	}
+}
+
+func (o *offer) Fields(c *wire.Codec) {
+	o.Offer.Fields(c)
+	wire.Int(c, &o.at)
+}

@@ -1,0 +1,120 @@
+package oracle
+
+// A part is a subject of its own, so every rule for a shard's records holds for those of one question.
+// This file has what differs:
+//
+//   - A part's record has the digest of its answer, once the read is settled. An answer can change back, so
+//     the oldest read does not stand for the later ones. A record that stands for several answers is Mixed.
+//   - A fetch or a write of the whole shard replaces the reads of its parts too. A part replaces only itself.
+//   - An accepted write of a shard that the session has not seen whole advances the parts that it changes.
+
+import (
+	"iter"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+)
+
+// Mixed is the answer of a record that stands for reads with different answers. No question has it.
+const Mixed readgate.Digest = "mixed"
+
+// agrees reports whether two records of one subject are known to have shown the same.
+func (r *record) agrees(other *record) bool {
+	return r.version == other.version || r.answer != "" && r.answer == other.answer
+}
+
+// mergeAnswer is for a record that comes to stand for another as well.
+func (r *record) mergeAnswer(other *record) {
+	switch {
+	case r.Question == "":
+	case !r.agrees(other) || other.answer == Mixed:
+		r.answer = Mixed
+	case r.answer == readgate.NoLineToTake, r.answer == "" && other.answer != readgate.NoLineToTake: // a take replaces only its own answer
+		r.answer = other.answer
+	}
+}
+
+// partsOf yields the records of a shard's parts, in order. Any other subject has none.
+func (s *State) partsOf(shard readgate.Subject) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		if !s.parts || !shard.Whole() {
+			return
+		}
+		for number := s.pages.find(shard); number <= len(s.pages.rest); number++ {
+			p := s.pages.at(number)
+			for _, i := p.span(shard); i < len(p.records); i++ {
+				if r := &p.records[i]; !shard.Covers(r.Subject) || !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// hasPart reports whether any record of a shard's parts matches.
+func (s *State) hasPart(shard readgate.Subject, match func(*record) bool) bool {
+	for r := range s.partsOf(shard) {
+		if match(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// endParts ends the records of a shard's parts that match.
+func (s *State) endParts(shard readgate.Subject, until readgate.Position, match func(*record) bool) {
+	var parts []readgate.Subject
+	for r := range s.partsOf(shard) {
+		if match(r) {
+			parts = append(parts, r.Subject)
+		}
+	}
+	for _, part := range slices.Compact(parts) {
+		s.edit(part, func(records []record) []record { return s.end(records, until, match) })
+	}
+}
+
+// keepReplacedParts has a whole fetch that can be cancelled keep one record for the parts that it is about to replace.
+// That is a read of the whole at their oldest version, which is stale whenever any of them is.
+func (s *State) keepReplacedParts(fetch *record) {
+	if fetch.undo == nil {
+		return
+	}
+	var parts []record
+	for r := range s.partsOf(fetch.Subject) {
+		if fetch.replaces(r) {
+			parts = append(parts, *r)
+		}
+	}
+	if whole := summary(parts); whole != nil {
+		whole[0].Subject, whole[0].answer = fetch.Subject, ""
+		fetch.undo = &undo{fetch.undo.call, append(whole, fetch.undo.replaced...)}
+	}
+}
+
+// advanceParts replaces the validated reads of each part that a commit has changed with a read of its new answer (rule 5).
+// The new read has had a decision only if those that it replaces have.
+func (s *State) advanceParts(at readgate.Position, parts []event.Advance, validated func(*record) bool) {
+	for _, part := range parts {
+		next := record{Subject: part.Subject, version: at, first: at, last: at, decided: at, fetched: part.Permits, answer: part.Answer}
+		superseded := func(r *record) bool { return validated(r) || r.written() && r.answer == part.Before }
+		s.edit(part.Subject, func(records []record) []record {
+			if slices.ContainsFunc(records, func(r record) bool { return superseded(&r) && r.decided == 0 }) {
+				next.decided = 0
+			}
+			return s.end(records, at, superseded)
+		})
+		s.insert(next)
+	}
+}
+
+// noteParts sets s.parts for a state that has been read back.
+func (s *State) noteParts() {
+	s.parts = false
+	for p := range s.pages.all() {
+		for i := range p.records {
+			s.parts = s.parts || p.records[i].Question != ""
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package oracle
+
+// A shard is refetched once its session has fetched one version of it twice. Sub-agents that share
+// a session leave that trace, and rule 5 would then let each overwrite the others' work. So the
+// gateway has a model say which version its whole write of such a shard rests on.
+//
+// The mark lasts until a reset. It needs no list of its own: the second fetch's record has it, and
+// each later record of the shard inherits it. Only an accepted commit in scope commit leaves a shard
+// with no record. That commit's decision then names the marked shards, and the state keeps them in a filter.
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// refetches reports whether a new record gets the mark, given the other records of its subject.
+func (r *record) refetches(others []record) bool {
+	for i := range others {
+		if old := &others[i]; old.refetched || r.isFetch() && old.isFetch() && old.version == r.version {
+			return true
+		}
+	}
+	return false
+}
+
+// isFetch reports whether the record is that of an answer with a shard's content, or its absence.
+func (r *record) isFetch() bool { return (r.fetched || r.doubted) && r.Whole() && !r.written() }
+
+// doubt ends a fetch's help, if its agent may not have the answer. The agent may have it all
+// the same, since a lost answer can come late. So it goes on counting as one of two fetches.
+func (r *record) doubt(mayLack bool) {
+	if mayLack && r.fetched {
+		r.fetched, r.doubted = false, true
+	}
+}
+
+// isRefetched reports whether any record of a subject has the mark.
+func (s *State) isRefetched(subject readgate.Subject) bool {
+	return slices.ContainsFunc(s.pages.of(subject), func(r record) bool { return r.refetched })
+}
+
+// KeepRefetched adds the marks that a decision names. Whoever skips the decision must still call it.
+func (s *State) KeepRefetched(shards event.ShardFilter) { s.refetched |= shards }
+
+// forgetRefetched removes every mark.
+func (s *State) forgetRefetched() {
+	s.refetched = 0
+	for p := range s.pages.all() {
+		for i := range p.records {
+			p.records[i].refetched = false
+		}
+	}
+}
+
+// refetchedFields codes the marks. They are left out if there are none.
+func (s *State) refetchedFields(c *wire.Codec) {
+	if c.Reading() {
+		s.forgetRefetched()
+	}
+	present := s.refetched != 0
+	for p := range s.pages.all() {
+		for i := range p.records {
+			present = present || p.records[i].refetched
+		}
+	}
+	if c.Added(6, present) {
+		wire.Int(c, &s.refetched)
+		for p := range s.pages.all() {
+			for i := range p.records {
+				c.Bool(&p.records[i].refetched)
+			}
+		}
+	}
+}
+
+// doubtedFields codes which fetches are in doubt. They are left out if there are none.
+func (s *State) doubtedFields(c *wire.Codec) {
+	present := false
+	for p := range s.pages.all() {
+		for i := range p.records {
+			present = present || p.records[i].doubted
+		}
+	}
+	if c.Added(13, present) {
+		for p := range s.pages.all() {
+			for i := range p.records {
+				c.Bool(&p.records[i].doubted)
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package oracle
+
+import (
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A Stake is what hangs on the delivery of a fetch. Its gateway needs that before it answers.
+type Stake struct {
+	// Untried is set if the session has no read that any fetch could replace, and has had no take-back.
+	// That stays so until its next decision, take-back or cancellation.
+	Untried bool
+	// Alone is set if the fetch replaces nothing, and need not be settled; see State.Alone.
+	Alone bool
+	// Replaces is set if it may replace some reads, and Oldest is then the least of their versions.
+	Replaces bool
+	Oldest   readgate.Position
+	// TakenBack is set if the session has had a take-back since its last reset.
+	TakenBack bool
+	// Inherited is as in a View.
+	Inherited readgate.Position
+}
+
+// StakeOf returns the stake of a fetch that was recorded at a position. The state must
+// have every earlier decision, take-back and cancellation. It need not have the fetch.
+func (s *State) StakeOf(receipt *event.Receipt, at readgate.Position) Stake {
+	stake := Stake{Untried: s.untried(), Alone: s.Alone(receipt), TakenBack: s.takenBack, Inherited: s.inherited}
+	records := s.pages.of(receipt.Subject)
+	for i := range records {
+		stake.consider(&records[i], at)
+	}
+	for part := range s.partsOf(receipt.Subject) {
+		stake.consider(part, at)
+	}
+	if s.active.Position > at { // what has ended since the fetch still counts for a commit in flight
+		for i := range s.ended {
+			if old := &s.ended[i]; old.until > at && receipt.Subject.Covers(old.Subject) {
+				stake.consider(&old.record, at)
+			}
+		}
+	}
+	return stake
+}
+
+// consider adds a record, if a fetch at a position may replace it. It also adds those that a
+// cancellation would bring back, since the fetch then ends them too.
+func (k *Stake) consider(old *record, at readgate.Position) {
+	if old.decided != 0 && old.decided < at && (!k.Replaces || old.version < k.Oldest) {
+		k.Replaces, k.Oldest = true, old.version
+	}
+	if old.undo != nil {
+		for i := range old.undo.replaced {
+			k.consider(&old.undo.replaced[i], at)
+		}
+	}
+}
+
+// untried looks only at small sessions, since a large one has mostly had a decision.
+func (s *State) untried() bool {
+	return !s.takenBack && !s.pruned && len(s.ended) == 0 && len(s.pages.rest) == 0 &&
+		!slices.ContainsFunc(s.pages.first.records, func(r record) bool { return r.decided != 0 || r.undo != nil && len(r.undo.replaced) > 0 })
+}
+
+// Fields implements wire.Message.
+func (k *Stake) Fields(c *wire.Codec) {
+	c.Bool(&k.Untried)
+	c.Bool(&k.Alone)
+	c.Bool(&k.Replaces)
+	wire.Int(c, &k.Oldest)
+	c.Bool(&k.TakenBack)
+	wire.Int(c, &k.Inherited)
+}

@@ -1,0 +1,209 @@
+package oracle
+
+import (
+	"cmp"
+	"slices"
+
+	"readgate"
+	"readgate/internal/core/event"
+	"readgate/internal/net/wire"
+)
+
+// A View is what counted for a session at one position.
+type View struct {
+	// Pruned is set if the session's reads are not known in full. The view then has none.
+	Pruned bool
+	// Lost is the position of a pruned session's newest read that is not known. Only a reset that arrived
+	// there or later makes the session usable. Unmended is set if the latest reset did not.
+	Lost     readgate.Position
+	Unmended bool
+	// Unsettled is set if a fetch would replace a read of another version, and
+	// its gateway has yet to say whether it was delivered. Both count meanwhile.
+	Unsettled bool
+	// TakenBack is set if a fetch has been taken back since the last reset, whatever the position of the view.
+	TakenBack bool
+	Reads     []Counted // by subject, oldest first
+	// Notices are the latest, whatever the position of the view.
+	Notices []Notice
+	// Progress is the position of the latest accepted commit or reset, whatever the
+	// view's own position. Operators are shown it, and no verdict depends on it.
+	Progress readgate.Position
+	// These are positions too, whatever the view's own: of the latest change (see State.Changed), of the latest reset, and up
+	// to which an earlier memory may have written unknown to a read that counts.
+	Changed, Reset, Inherited readgate.Position
+	// ResetFrom is the earliest position at which the latest reset may have arrived.
+	ResetFrom readgate.Position
+	// Refetched has the refetched shards that Reads may not show as such.
+	Refetched event.ShardFilter
+	// Offer is the one that a commit may echo, or 0.
+	Offer event.OfferID
+}
+
+// HasNoticeSince reports whether a call has been cancelled since an earlier view was taken.
+func (v *View) HasNoticeSince(earlier *View) bool {
+	if len(v.Notices) == 0 {
+		return false
+	}
+	last := v.Notices[len(v.Notices)-1]
+	return !slices.ContainsFunc(earlier.Notices, func(n Notice) bool { return n.call == last.call && n.time == last.time })
+}
+
+// Counted is a read that counts.
+type Counted struct {
+	readgate.Read
+	AsOf readgate.Position // a position at which Version was current
+	// Answer is what the read of a part showed. It may be Mixed. If it is empty, the answer is that of Version.
+	Answer readgate.Digest
+	// Until is the position at which it stopped counting, or 0 if it has not.
+	Until readgate.Position
+	// RequestID is set if no receipt has settled the read. Fetched then holds only if
+	// its gateway's sent set has the request ID.
+	RequestID event.RequestID
+	Fetched   bool // it entitles the session to write the shard
+	Refetched bool // the session has fetched some version of the shard twice
+	Fact      bool // it is the answer to an add or a take, which repeating that replaces
+	// Retired is set if a reset, or an accepted commit in scope commit, ended its memory within the view's span.
+	Retired bool
+	// Crowd, unless it is 0, is how many agents seem to write the shard under this name.
+	Crowd uint8
+	Echo  Echo
+	id    readgate.ID // unless it is zero
+}
+
+// ID returns the subject's ID. A session with many reads remembers those, since each commit needs them all.
+func (c *Counted) ID() readgate.ID {
+	if c.id != (readgate.ID{}) {
+		return c.id
+	}
+	return c.Subject.ID()
+}
+
+// View returns the reads that counted at a position. It reports false if that
+// is so long ago that some which have ended since may be missing.
+//
+// A commit is judged by the reads at its arrival, though its gateway may look a
+// little later: what was replaced or retired in between still counts for it.
+func (s *State) View(at readgate.Position) (View, bool) { return s.Between(at, at) }
+
+// Between is View for a commit that arrived somewhere between two positions. A read
+// counts if it did at any of them, and lets the session write only if it did at the first.
+func (s *State) Between(from, to readgate.Position) (v View, ok bool) {
+	ok = s.Fill(&v, from, to, func(n int) []Counted { return make([]Counted, n) })
+	return v, ok
+}
+
+// Fill is Between in the caller's memory. It calls room with the most reads that the view may have.
+func (s *State) Fill(v *View, from, to readgate.Position, room func(int) []Counted) bool {
+	*v = View{
+		Pruned: s.pruned, TakenBack: s.takenBack, Notices: slices.Clone(s.notices), Refetched: s.refetched,
+		Progress: max(s.accepted, s.reset), Changed: s.changed, Reset: s.reset, ResetFrom: s.resetFrom, Inherited: s.inherited,
+	}
+	if s.pruned {
+		v.Reads, v.Lost, v.Unmended = []Counted{}, s.NewestLost(), s.unmended
+		return true
+	}
+	offer := s.offerFor(from, to)
+	if offer != nil {
+		v.Offer = offer.ID
+	}
+	var since []Counted // those that have ended since
+	for i := range s.ended {
+		if r := &s.ended[i]; from < r.until && r.first <= to {
+			read := s.counted(&r.record, from, offer)
+			read.Until, read.Retired = r.until, r.retired != 0 && r.retired <= to
+			since = append(since, read)
+			v.Unsettled = v.Unsettled || s.wouldBeShortened(r, from)
+		}
+	}
+	v.Reads = room(s.pages.count() + len(since))[:0]
+	for p := range s.pages.all() {
+		for i := range p.records {
+			if r := &p.records[i]; r.first <= to {
+				v.Reads = append(v.Reads, s.counted(r, from, offer))
+				v.Unsettled = v.Unsettled || r.requestID != 0 && r.answered() <= from && s.wouldReplace(p, i)
+			}
+		}
+	}
+	v.Reads = merge(v.Reads, since)
+	return from >= s.floor
+}
+
+// merge adds a few reads to many that are in order. It works from the end, so each moves only once.
+func merge(many, few []Counted) []Counted {
+	order := func(a, b Counted) int { return cmp.Or(a.Compare(b.Subject), cmp.Compare(a.AsOf, b.AsOf)) }
+	slices.SortFunc(few, order)
+	unmoved, all := len(many), append(many, few...)
+	for i, read := range slices.Backward(few) {
+		at, _ := slices.BinarySearchFunc(all[:unmoved], read, order)
+		copy(all[at+i+1:], all[at:unmoved])
+		all[at+i], unmoved = read, at
+	}
+	return all
+}
+
+func (s *State) counted(r *record, arrival readgate.Position, o *offer) Counted {
+	read := readgate.Read{Subject: r.Subject, Version: r.version, Carried: cmp.Or(r.first, r.last) <= s.accepted}
+	c := Counted{Read: read, AsOf: r.first, Answer: r.answer, Fetched: r.fetched && r.answered() <= arrival, Refetched: r.refetched, Fact: r.isFact(), RequestID: r.requestID, Crowd: r.crowd.size(), Echo: o.echoOf(r)}
+	if s.subjects > pageRecords {
+		if r.id == (readgate.ID{}) {
+			r.id = r.ID()
+		}
+		c.id = r.id
+	}
+	return c
+}
+
+// wouldReplace reports whether delivering p.records[i] would retire an older version.
+func (s *State) wouldReplace(p *page, i int) bool {
+	r := &p.records[i]
+	retired := func(old *record) bool { return r.replaces(old) && old.version != r.version }
+	for i--; i >= 0 && p.records[i].Subject == r.Subject; i-- {
+		if retired(&p.records[i]) {
+			return true
+		}
+	}
+	return s.parts && s.hasPart(r.Subject, retired)
+}
+
+// wouldBeShortened reports whether a fetch of another version, if it turns out to have
+// been delivered, had replaced an ended record by a position.
+func (s *State) wouldBeShortened(old *ended, at readgate.Position) bool {
+	shortens := func(r record) bool {
+		return r.requestID != 0 && r.answered() <= at && r.version != old.version && r.shortens(old)
+	}
+	return slices.ContainsFunc(s.pages.of(old.Subject), shortens) ||
+		old.Question != "" && slices.ContainsFunc(s.pages.of(readgate.Subject{Name: old.Name}), shortens)
+}
+
+// Fields implements wire.Message.
+func (v *View) Fields(c *wire.Codec) {
+	c.Bool(&v.Pruned)
+	wire.Int(c, &v.Lost)
+	c.Bool(&v.Unmended)
+	c.Bool(&v.Unsettled)
+	c.Bool(&v.TakenBack)
+	wire.Slice(c, &v.Notices)
+	wire.Int(c, &v.Progress)
+	wire.Int(c, &v.Changed)
+	wire.Int(c, &v.Reset)
+	wire.Int(c, &v.ResetFrom)
+	wire.Int(c, &v.Inherited)
+	wire.Int(c, &v.Refetched)
+	wire.Int(c, &v.Offer)
+	for i := range wire.Len(c, &v.Reads) {
+		r := &v.Reads[i]
+		event.Subject(c, &r.Subject)
+		event.Answer(c, r.Subject, &r.Answer)
+		wire.Int(c, &r.Version)
+		c.Bool(&r.Carried)
+		wire.Int(c, &r.AsOf)
+		wire.Int(c, &r.Until)
+		c.Bool(&r.Fetched)
+		c.Bool(&r.Refetched)
+		c.Bool(&r.Fact)
+		c.Bool(&r.Retired)
+		wire.Int(c, &r.Crowd)
+		wire.Int(c, &r.Echo)
+		r.RequestID.Fields(c)
+	}
+}
