@@ -33,6 +33,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [containers](containers.md) | How do pods enrol, found a cluster, return, and find each other behind stale names? |
 | | [quotas](quotas.md) | How is one team kept from filling the disks, at no cost to the leader? |
+| | [tracing](tracing.md) | How is one slow request explained, at little cost to the others? |
 | | [rotation](rotation.md) | How is the cluster's secret replaced while it serves? |
 | | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
 | | [founding](founding.md) | How is a cluster founded once, and never again by a copy of a disk? |

@@ -195,7 +195,11 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	operator.Mount(server, n)
 	rotate.Mount(server, n, o.keys, logger)
 	o.mountMonitoring(ctx, n, network.Traffic(), server, logger)
-	err = o.serve(ctx, n, server, logger)
+	flushSpans, err := o.traceRequests(ctx, server, logger)
+	if err == nil {
+		defer flushSpans()
+		err = o.serve(ctx, n, server, logger)
+	}
 	if errors.Is(err, errNodeFailed) {
 		// Closing would wait for a disk that has failed, and a crash loses nothing.
 		return err

@@ -22,7 +22,7 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	server.Observe(m.Observe)
 	server.Mount("GET /metrics", metrics.Handler(metrics.Config{
 		Node: n, Monitor: m, Traffic: traffic, Version: buildVersion(), FS: vfs.Default, Dir: string(o.dir),
-		CertificateExpiry: o.certificateExpiry,
+		CertificateExpiry: o.certificateExpiry, Timings: metrics.Time(ctx, n),
 	}))
 	dashboard.Mount(server, n)
 }

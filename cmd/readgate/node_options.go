@@ -35,6 +35,8 @@ type tuning struct {
 	noteDir pathValue
 
 	logLevel, logFormat choiceValue
+	slowRequest         time.Duration
+	traceURL            urlValue
 
 	mounts mountsValue
 }
@@ -60,7 +62,9 @@ func newTuning() *tuning {
 	f.DurationVar(&t.timeout, "timeout", httpapi.DefaultTimeout, "the longest that a request may take; raise it for patient clients, and writers of hot shards waste fewer attempts")
 	f.DurationVar(&t.drain, "drain", httpapi.DefaultDrain, "how long a node that is stopping waits for agents with idle connections; set it above their longest pause, and a restart loses no request")
 	f.IntVar(&t.maxConnections, "max-connections", httpapi.DefaultMaxConnections, "the most connections from agents to a node")
-	for _, name := range []string{"timeout", "drain", "max-connections"} {
+	f.DurationVar(&t.slowRequest, "slow-request", 250*time.Millisecond, "how long an agent's request may take before it is logged with its steps")
+	f.Var(&t.traceURL, "trace-url", "where to send the spans of requests that have a sampled traceparent, by OTLP, such as http://collector:4318/v1/traces")
+	for _, name := range []string{"slow-request", "timeout", "drain", "max-connections"} {
 		cobra.CheckErr(f.SetAnnotation(name, aboveZero, []string{}))
 	}
 	f.Var(&t.memoryBytes, "memory", "a node's memory budget (default: a share of half the machine's, at most 5.5GiB)")

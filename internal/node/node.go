@@ -78,6 +78,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.written = written
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
+	rpc.OnCall(n.endpoint, rpc.Ping, answerPing)
 	serveDemands(n.endpoint)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Rotation, n.rotations.answer)

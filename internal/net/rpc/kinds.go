@@ -83,6 +83,7 @@ const (
 	Usage     // what a folder holds in a partition
 	NodeUsage // the same, in several of a node's partitions
 	Demand    // a node's requests from holders that have a rate, to the leader
+	Ping      // an empty call, to time
 
 	kinds
 )

@@ -58,6 +58,7 @@ var kindNames = map[Kind]string{
 	Usage:          "usage",
 	NodeUsage:      "node_usage",
 	Demand:         "demand",
+	Ping:           "ping",
 	Survey:         "survey",
 	SentSet:        "ledger",
 	Contents:       "contents",

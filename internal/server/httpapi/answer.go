@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -87,6 +88,8 @@ func (a *answer) release() {
 func (x *exchange) begin(status int) {
 	x.event.Status = status
 	x.answer.Start(status, everyAnswer, x.budget.date)
+	x.answer.SetNumber("Request-Id", x.event.ID)
+	x.event.trail[answerBegun] = time.Since(x.conn.Began())
 }
 
 // send finishes the answer. The type is empty for a status that has no body.

@@ -46,6 +46,8 @@ type work struct {
 	round    gateway.Round
 	deadline context.Context // of the first request in the round
 	polled   bool            // the requests have waited for the tick
+	// When the last first bytes were taken, and when the round began and ended.
+	receivedAt, submittedAt, orderedAt time.Time
 
 	ready    queue[readyConn] // a request has begun to arrive
 	received queue[readyConn] // its first bytes are in the inbox
@@ -81,6 +83,7 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 func (b *batch) Serve() {
 	for !b.ready.empty() || !b.received.empty() {
 		b.receive()
+		b.receivedAt = time.Now()
 		for c := range b.received.drain() {
 			b.parse(c) // check its rights, and add its read to the round
 		}
@@ -89,7 +92,9 @@ func (b *batch) Serve() {
 	b.each(returning, (*batch).resume)
 	b.each(parsed, (*batch).resume) // judge the commit, and add it to the round
 	b.each(continued, (*batch).addAgain)
+	b.submittedAt = time.Now()
 	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
+	b.orderedAt = time.Now()
 	for b.answer(); !b.idle(); b.answer() {
 		if b.in[overdue].empty() {
 			b.round.AwaitFetch()
@@ -143,6 +148,7 @@ func (b *batch) parse(c readyConn) {
 	x.init(c.conn)
 	b.turnTo(x)
 	x.filing.unread = c.unread
+	x.mark(takenUp, b.receivedAt)
 	p := x.readHead(b.parser)
 	if p == nil {
 		p = x.route()
@@ -153,6 +159,7 @@ func (b *batch) parse(c readyConn) {
 // resume calls the rest of a request's handler.
 func (b *batch) resume(x *exchange) {
 	if x.next.state == queued {
+		x.mark(admitted, time.Now())
 		b.advance(x, x.afterQueue(x.pass.Woken()))
 	} else {
 		b.advance(x, x.next.take()(x))
@@ -161,6 +168,8 @@ func (b *batch) resume(x *exchange) {
 
 // finish takes a request on from the sequencer's answer.
 func (b *batch) finish(x *exchange) {
+	x.mark(submitted, b.submittedAt)
+	x.mark(ordered, b.orderedAt)
 	switch {
 	case x.fetch.reading.Fetching():
 		b.setAside(x, fetching)

@@ -25,6 +25,7 @@ const (
 
 // An Event describes a request that has been answered. It holds no secret.
 type Event struct {
+	ID       uint64 // in the answer's Request-Id
 	Kind     Kind
 	Status   int
 	Code     readgate.Code // of a problem
@@ -39,6 +40,10 @@ type Event struct {
 	Patience time.Duration
 	// The sizes of the two bodies.
 	ReceivedBytes, SentBytes int
+	// TraceParent is the request's header of that name.
+	TraceParent string
+
+	trail trail
 }
 
 // Observe has f called after every answer, on the request's goroutine. f must

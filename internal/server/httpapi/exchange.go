@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"sync"
@@ -56,7 +57,7 @@ func (x *exchange) init(c *conn) {
 	x.server, x.conn, c.exchange = c.server, c, x
 	x.ctx = x.pass.In(x.budget.init(&c.server.clock, x))
 	x.answer.To(&x.req)
-	x.event.Kind = KindOther
+	x.event.Kind, x.event.ID = KindOther, rand.Uint64()>>11|1<<52 // JSON keeps so many bits
 	x.caller.Arrived = c.Arrived()
 	if quiet := c.QuietSince(); !quiet.IsZero() && c.Arrived().Sub(quiet) > minQuiet {
 		x.caller.Quiet = c

@@ -13,7 +13,7 @@ import (
 // route takes a request through the steps that all share, and to its handler.
 func (x *exchange) route() *api.Problem {
 	kind, handle, p := x.conn.match(x.req.Header, &x.target)
-	x.event.Kind = kind
+	x.event.Kind, x.event.TraceParent = kind, string(x.req.Header.Peek("Traceparent"))
 	x.filing.noteHead(x)
 	if kind == KindCommit && x.target.mounted && x.target.query != "" {
 		p = x.refuseOwnQuery()

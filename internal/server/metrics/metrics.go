@@ -1,6 +1,6 @@
 // Package metrics serves one node's figures to Prometheus. It owns their names.
 //
-// It keeps no count of its own: a scrape reads the monitor and the node, and
+// A scrape reads the monitor, the node and two histograms, and
 // asks no other node, so it costs requests nothing and works without a quorum.
 package metrics
 
@@ -35,6 +35,8 @@ type Config struct {
 	Dir string
 	// CertificateExpiry is nil unless agents are served over TLS.
 	CertificateExpiry func() time.Time
+	// Timings are from Time.
+	Timings []prometheus.Collector
 }
 
 // Handler serves the node's metrics, and those of its process and the Go runtime.
@@ -61,6 +63,7 @@ func Handler(cfg Config) http.Handler {
 			s.certificate(cfg.CertificateExpiry)
 		}),
 	)
+	registry.MustRegister(cfg.Timings...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,9 +16,24 @@ type FS struct {
 	vfs.FS
 	dir    string
 	counts sync.Map // *count by purpose
+	timer  atomic.Pointer[func(purpose string, took time.Duration)]
 }
 
-type count struct{ bytes, syncs atomic.Int64 }
+type count struct {
+	meter        *FS
+	purpose      string
+	bytes, syncs atomic.Int64
+}
+
+func (c *count) synced(began time.Time) {
+	c.syncs.Add(1)
+	if timer := c.meter.timer.Load(); timer != nil {
+		(*timer)(c.purpose, time.Since(began))
+	}
+}
+
+// TimeSyncs has a function told of each sync from now on.
+func (m *FS) TimeSyncs(timer func(purpose string, took time.Duration)) { m.timer.Store(&timer) }
 
 // New returns a meter for the files beneath dir.
 func New(files vfs.FS, dir string) *FS { return &FS{FS: files, dir: files.PathJoin(dir)} }
@@ -47,7 +63,8 @@ func (m *FS) counted(path string, category vfs.DiskWriteCategory) func(vfs.File,
 		if err != nil {
 			return nil, err
 		}
-		c, _ := m.counts.LoadOrStore(m.purpose(path, category), new(count))
+		purpose := m.purpose(path, category)
+		c, _ := m.counts.LoadOrStore(purpose, &count{meter: m, purpose: purpose})
 		return file{f, c.(*count)}, nil
 	}
 }
@@ -86,11 +103,11 @@ func (f file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f file) Sync() error {
-	f.syncs.Add(1)
+	defer f.synced(time.Now())
 	return f.File.Sync()
 }
 
 func (f file) SyncData() error {
-	f.syncs.Add(1)
+	defer f.synced(time.Now())
 	return f.File.SyncData()
 }
