@@ -31,20 +31,21 @@ type ReasonCode string
 
 // The kinds of reason.
 const (
-	NoLeader      ReasonCode = "no_leader"
-	NotJoined     ReasonCode = "not_joined"
-	NotFormed     ReasonCode = "not_formed"
-	AwaitsRestore ReasonCode = "awaits_restore"
-	NoProgress    ReasonCode = "no_progress"
-	LogFull       ReasonCode = "log_full"
-	DiskStalled   ReasonCode = "disk_stalled"
-	DiskBehind    ReasonCode = "disk_behind"
-	DiskFull      ReasonCode = "disk_nearly_full"
-	PartitionLost ReasonCode = "partitions_lost"
-	BundleAway    ReasonCode = "bundle_out_of_reach"
-	NotVoting     ReasonCode = "not_voting"
-	CatchingUp    ReasonCode = "catching_up"
-	InQuarantine  ReasonCode = "quarantine"
+	NoLeader       ReasonCode = "no_leader"
+	NotJoined      ReasonCode = "not_joined"
+	NotFormed      ReasonCode = "not_formed"
+	AwaitsRestore  ReasonCode = "awaits_restore"
+	NoProgress     ReasonCode = "no_progress"
+	LogFull        ReasonCode = "log_full"
+	DiskStalled    ReasonCode = "disk_stalled"
+	DiskBehind     ReasonCode = "disk_behind"
+	DiskFull       ReasonCode = "disk_nearly_full"
+	PartitionLost  ReasonCode = "partitions_lost"
+	BundleAway     ReasonCode = "bundle_out_of_reach"
+	TombstonesLost ReasonCode = "tombstones_lost"
+	NotVoting      ReasonCode = "not_voting"
+	CatchingUp     ReasonCode = "catching_up"
+	InQuarantine   ReasonCode = "quarantine"
 )
 
 // An Effect is what a reason means for a node. Each includes those before it.
@@ -63,7 +64,7 @@ var kinds = map[ReasonCode]struct {
 }{
 	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, NotFormed: {Unserving, false}, AwaitsRestore: {Unserving, false},
 	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
-	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, BundleAway: {Unready, true},
+	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
 	InQuarantine: {Notable, false},
 }
@@ -128,7 +129,7 @@ func (n *Node) Ready() bool { return n.Check(Unready).LeftToOperator() }
 
 // LeftToOperator reports whether a node with only these reasons, if any, has started as far as it can.
 func (rs Reasons) LeftToOperator() bool {
-	return !slices.ContainsFunc(rs, func(r Reason) bool { return r.Code != AwaitsRestore && r.Code != DiskFull })
+	return !slices.ContainsFunc(rs, func(r Reason) bool { return r.Code != AwaitsRestore && r.Code != DiskFull && r.Code != TombstonesLost })
 }
 
 // Passes reports whether the reason is a step of every start, which a sound node leaves by itself.
@@ -163,11 +164,15 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 		return rs
 	}
 	lacking, lost := n.store.Lacking(at), n.store.Sourceless()
-	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node holds: put its directory back, or restore a backup.", id, len(lost))
+	unmended, epochs := n.store.Unmended()
+	add(len(lost) > 0, PartitionLost, "Node %d lacks %d partitions that no other node has: put back a directory that had them, or restore a backup.", id, len(lost))
+	add(unmended > 0, TombstonesLost, "Node %d lacks tombstones of the epochs %v that no other replica gives, so commits that need them get 503: "+
+		"start any node that is down, or else stop those epochs' agents and retire them.", id, epochs)
 	unreached, held := n.peer.Feeds().Unreached(), n.holder.Usage()
 	add(unreached != nil, BundleAway, "Node %d cannot apply the log, since %s.", id, describeUnreached(unreached))
 	add(known.MemberID != 0 && !n.peer.Voting() || !n.peer.Counted(), NotVoting, "Node %d has yet to take up, or give up, its vote in the sequencer.", id)
-	add(len(lacking) > len(lost), CatchingUp, "Node %d is catching up on %d partitions.%s", id, len(lacking)-len(lost), describeRebuild(n.store.Rebuild()))
+	behind := len(lacking) - len(lost) - unmended
+	add(behind > 0, CatchingUp, "Node %d is catching up on %d partitions.%s", id, behind, describeRebuild(n.store.Rebuild()))
 	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs

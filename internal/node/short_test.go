@@ -24,8 +24,10 @@ type shortage struct {
 	shard            string
 }
 
+const shortageLogBytes = 400 << 10
+
 func playShortage(t *testing.T, test func(shortage)) {
-	smallLog := func(cfg *node.Config) { cfg.LogBytes = 400 << 10 }
+	smallLog := func(cfg *node.Config) { cfg.LogBytes = shortageLogBytes }
 	play(t, nodetest.Options{Nodes: 6, Configure: smallLog}, func(s *stage) {
 		leader, a, b := s.roles()
 		others := slices.DeleteFunc(s.all(), func(i int) bool { return i == leader || i == a || i == b })
@@ -61,6 +63,50 @@ func TestAPartitionIsRebuiltFromItsLastReplica(t *testing.T) {
 		s.Crash(s.survivor)
 		s.on(s.leader, "auditor get "+s.shard+" => v1 "+marked("body"))
 		s.mustAccept(fmt.Sprint("auditor put ", s.shard, " ", marked("next"), " node=", s.leader))
+	})
+}
+
+// The survivor was away while the log passed its budget, and the two replicas that were not have lost their disks.
+func (s shortage) outliveTheOthers(whileAway func()) {
+	s.Run("owner put " + s.shard + " one => accepted v1 \n sleep 30s")
+	s.Crash(s.survivor)
+	s.on(s.leader, "owner put "+s.shard+" two => accepted v2")
+	whileAway()
+	s.empty(s.lost...)
+	for _, i := range append([]int{s.survivor}, s.lost...) {
+		s.Restart(i)
+	}
+}
+
+func TestTheLogOutlastsAReplicasRestartThoughItIsOverItsBudget(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.outliveTheOthers(func() {
+			s.mustAccept(fmt.Sprint(bulkyCommit("a"), " node=", s.leader))
+			for i := 0; s.Nodes[s.leader].Status().Usage.LogBytes <= shortageLogBytes; i++ {
+				s.mustAccept(fmt.Sprint("b", i, " put b/", i, " ", strings.Repeat("x", 1000), " node=", s.leader))
+			}
+			time.Sleep(15 * time.Second)
+		})
+		s.AwaitReady()
+		s.on(s.leader, "auditor get "+s.shard+" => v2 two")
+	})
+}
+
+func TestReplicasThatHaveAllLostAPartitionSaySo(t *testing.T) {
+	playShortage(t, func(s shortage) {
+		s.outliveTheOthers(func() {
+			for _, session := range []string{"a", "b", "c"} {
+				s.mustAccept(fmt.Sprint(bulkyCommit(session), " node=", s.leader))
+			}
+			time.Sleep(15 * time.Second)
+		})
+		time.Sleep(30 * time.Second)
+		for _, i := range append([]int{s.survivor}, s.lost...) {
+			if reasons := s.Nodes[i].Check(node.Unready); len(reasons) != 1 || !reasons.Has(node.PartitionLost) {
+				s.t.Errorf("node %d says: %v", i, reasons)
+			}
+		}
+		s.on(s.survivor, "auditor get "+s.shard+" => unavailable")
 	})
 }
 

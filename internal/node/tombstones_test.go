@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"readgate"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway"
@@ -66,13 +68,48 @@ func TestTombstonesThatNoReplicaHasAreReportedAndGoWithTheirEpoch(t *testing.T) 
 			t.Fatal(err)
 		}
 		time.Sleep(3 * time.Minute)
+		if reasons := c.Nodes[0].Check(node.Unready); len(reasons) != 1 || !reasons.Has(node.TombstonesLost) {
+			t.Error("it says:", reasons)
+		}
 		if err := g.DropEpoch(t.Context(), 1); err != nil {
 			t.Fatal(err)
 		}
 		expectExpired(t, g, session)
-		if reports, holes := log.count("no other replica gives the tombstones"), c.Nodes[0].Tombstones().Holes; reports != 1 || holes > 0 {
+		if reports, holes := log.count("tombstones of the epochs [1] that no other replica gives"), c.Nodes[0].Tombstones().Holes; reports != 1 || holes > 0 {
 			t.Fatalf("%d reports, and %d holes are left", reports, holes)
 		}
+		if reasons := c.Nodes[0].Check(node.Unready); len(reasons) > 0 {
+			t.Error("it still says:", reasons)
+		}
+	})
+}
+
+// Only the scrub would find this damage otherwise, and it rests for 20 s after a start.
+func TestTheLastReplicaFindsTheDamageInAFileThatItSends(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		spendKeys(s.t, s.Nodes[0].Gateway(), "a")
+		leader, source, emptied := s.roles()
+		s.Stop(source)
+		s.Restart(source)
+		s.AwaitReady()
+		damaged := namesIn(s.t, s.Cluster, source)[0]
+		file, err := s.Disks[source].OpenReadWrite(tombstonesDir+"/"+damaged, vfs.WriteCategoryUnspecified)
+		s.must(err)
+		_, err = file.WriteAt([]byte("rot"), 100)
+		s.must(errors.Join(err, file.Close()))
+
+		s.empty(emptied) // it asks the leader last
+		s.Restart(emptied)
+		s.AwaitReady()
+		time.Sleep(time.Second)
+		s.Stop(source) // which saves what it has mended
+		if names := namesIn(s.t, s.Cluster, source); len(names) == 1 && names[0] == damaged {
+			s.t.Error("the source has not replaced its damaged file")
+		}
+		s.Restart(source)
+		s.AwaitReady()
+		s.Stop(leader)
+		expectExpired(s.t, s.Nodes[source].Gateway(), "a")
 	})
 }
 

@@ -89,6 +89,7 @@ func (s *Store) place(ctx context.Context) {
 			case !erased[number]:
 				s.erase(number)
 				s.tombstones.Drop(number)
+				s.searches[number].copy.note(false)
 			}
 			erased[number] = !holds
 		}
@@ -170,14 +171,18 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 			}
 		},
 	}
-	err := error(route.ErrNotHere)
+	err, denials := error(route.ErrNotHere), 0
 	for _, source := range s.router.Sources(number, false) {
 		events.finish()
 		reached = 0
 		if err = into.CopyFrom(ctx, s.RPC, source); err == nil {
 			break
 		}
+		if errors.Is(err, route.ErrNotHere) {
+			denials++
+		}
 	}
+	s.searches[number].copy.note(err != nil && denials >= s.otherReplicas(&s.Directory.Map().Partitions[number]))
 	var r *replica
 	if err == nil {
 		r, err = s.loadReplica(number)
@@ -196,6 +201,7 @@ func (s *Store) acquire(ctx context.Context, number int) (*replica, uint64, erro
 	}
 	s.rebuild.partitionBytes.Add(reached + r.lackingBytes())
 	s.rebuild.partitions.Add(1)
+	s.searches[number].tombstones.note(false)
 	s.publish(r)
 	s.stager.Orphans.SuspectAll()
 	return r, copied, nil

@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/wait"
-	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
@@ -28,35 +27,20 @@ const (
 	marksPerPage = 32 << 10
 	// mendTimeout bounds the asking for one page, and the wait for its position.
 	mendTimeout, mendRetryAfter = 5 * time.Second, 250 * time.Millisecond
-	// mendReportAfter is how long mending may fail before the operator is told.
-	mendReportAfter = time.Minute
 )
 
 // mendTombstones fills holes, until ctx ends.
 func (s *Store) mendTombstones(ctx context.Context, damaged bell) {
-	var failingSince [cluster.MaxPartitions]time.Time
 	for damaged.await(ctx) {
 		failed := false
 		for _, r := range s.replicas() {
-			since := &failingSince[r.number]
-			holes := r.tombstones.Holes()
-			if len(holes) == 0 || s.Directory.Map() == nil {
-				*since = time.Time{}
-				continue
+			holes, stuck := r.tombstones.Holes(), false
+			if len(holes) > 0 {
+				damaged.ring()
+				stuck = s.Directory.Map() == nil || !s.mendSome(ctx, r, holes)
 			}
-			damaged.ring()
-			if s.mendSome(ctx, r, holes) {
-				*since = time.Time{}
-				continue
-			}
-			failed = true
-			if since.IsZero() {
-				*since = time.Now()
-			} else if time.Since(*since) > mendReportAfter {
-				s.Env.Logger.Error("no other replica gives the tombstones that this one has lost, so commits that need them get 503; "+
-					"start any node that is down, or else stop the epoch's agents and retire it", "partition", r.number, "epoch", holes[0].Epoch)
-				*since = time.Now().Add(time.Hour) // the next report
-			}
+			s.searches[r.number].tombstones.note(stuck)
+			failed = failed || stuck
 		}
 		if failed {
 			wait.For(ctx, mendRetryAfter)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"readgate/internal/base/wait"
-	"readgate/internal/core/cluster"
 )
 
 // A Rebuild is how far a node has come in fetching what it lacks, after a loss of its disk, an absence or a change of the map.
@@ -67,7 +66,7 @@ func (s *Store) measureRebuilds(ctx context.Context) {
 }
 
 func (s *Store) bytesLeft() (left int64) {
-	uncopied := int64(len(s.heldWhere(func(_ *cluster.Partition, r *replica) bool { return r == nil })))
+	uncopied := int64(len(s.uncopied()))
 	if copied := s.rebuild.partitions.Load(); copied > 0 {
 		left = uncopied * s.rebuild.partitionBytes.Load() / copied
 	} else if uncopied > 0 {

@@ -111,13 +111,14 @@ type Store struct {
 	router     *route.Router
 	listings   listings
 
-	stager  *staging.Stager
-	copies  recovery.Sender
-	headway headway
-	rebuild rebuildMeter
-	stride  route.Stride
-	holds   holds
-	losses  losses
+	stager   *staging.Stager
+	copies   recovery.Sender
+	headway  headway
+	rebuild  rebuildMeter
+	stride   route.Stride
+	holds    holds
+	losses   losses
+	searches [cluster.MaxPartitions]searches
 	// unknownLosses counts the times that blobs have gone from the disk, with their IDs.
 	unknownLosses atomic.Int64
 	claims        [cluster.MaxPartitions]blob.Claim // the last of each partition; see sweep.go

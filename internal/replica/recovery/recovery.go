@@ -11,8 +11,6 @@ package recovery
 import (
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/tombstone"
@@ -25,8 +23,8 @@ type File = tombstone.File
 
 // Files is a node's store of them.
 type Files interface {
-	// OpenFile opens one that is pinned.
-	OpenFile(partition int, name string) (vfs.File, error)
+	// ReadFile fills a buffer from an offset of one that is pinned, and checks it.
+	ReadFile(partition int, name string, into []byte, at int64) error
 	// Holds reports whether the node has a file, and Adopt checks and stores one.
 	Holds(partition int, f File) bool
 	Adopt(partition int, f File, from io.Reader) error

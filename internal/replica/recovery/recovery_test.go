@@ -30,7 +30,14 @@ type shelf struct {
 	adopted []string
 }
 
-func (s *shelf) OpenFile(_ int, name string) (vfs.File, error) { return s.fs.Open(name) }
+func (s *shelf) ReadFile(_ int, name string, into []byte, at int64) error {
+	file, err := s.fs.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.ReadFull(io.NewSectionReader(file, at, int64(len(into))), into)
+	return errors.Join(err, file.Close())
+}
 
 func (s *shelf) Holds(_ int, f File) bool { return slices.Contains(s.adopted, f.Name) }
 

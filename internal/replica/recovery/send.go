@@ -2,8 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -92,19 +90,10 @@ func (s *Sender) readFile(c *openCopy, request *copyRequest) (*copyPage, error) 
 	if i < 0 || from < 0 || from > c.Files[i].Bytes {
 		return nil, errCopyLost
 	}
-	file, err := s.files.OpenFile(c.partition, request.file)
-	if err != nil {
-		return nil, err
-	}
 	left := c.Files[i].Bytes - from
 	page := &copyPage{data: make([]byte, min(left, request.bytes)), final: left <= request.bytes}
-	_ = file.Prefetch(from, prefetchPages*request.bytes) // it is only a hint
-	_, err = io.ReadFull(io.NewSectionReader(file, from, left), page.data)
-	return page, errors.Join(err, file.Close())
+	return page, s.files.ReadFile(c.partition, request.file, page.data, from)
 }
-
-// prefetchPages of a file are read from the disk while the first of them is on its way.
-const prefetchPages = 4
 
 func (c *openCopy) readRecords(pageBytes int) (*copyPage, error) {
 	const usualOvershootBytes = 1 << 10

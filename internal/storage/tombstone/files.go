@@ -1,14 +1,13 @@
 package tombstone
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/pebbledb"
@@ -150,12 +149,46 @@ func runOf(partition int, name string) (id uint64, err error) {
 	return 0, fmt.Errorf("%q is not a file of partition %d's tombstones", name, partition)
 }
 
-// OpenFile opens a pinned file, to send it.
-func (s *Store) OpenFile(partition int, name string) (vfs.File, error) {
-	if _, err := runOf(partition, name); err != nil {
-		return nil, err
+// readsAhead of ReadFile's are started on the disk while the first of them is on its way.
+const readsAhead = 4
+
+// ReadFile fills pages from an offset of a pinned file, to send them. If it fails with ErrDamaged, the file will be
+// replaced by what is left of it. A copy from the last replica would otherwise fail until the scrub came by.
+func (s *Store) ReadFile(partition int, name string, pages []byte, at int64) error {
+	id, err := runOf(partition, name)
+	if err != nil || at%pageBytes != 0 || len(pages)%pageBytes != 0 {
+		return cmp.Or(err, errors.New("tombstones are read in whole pages"))
 	}
-	return s.FS.Open(s.path(name))
+	file, err := s.open(partition, &run{id: id})
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	if file.file != nil {
+		_ = file.file.Prefetch(at, readsAhead*int64(len(pages))) // it is only a hint
+	}
+	if err := file.fill(pages, at/pageBytes); err != nil || allIntact(pages, id, at) {
+		return err
+	}
+	s.eachShelf(func(set *Set, sh *shelf) {
+		for _, r := range sh.runs {
+			if set.partition == partition && r.id == id {
+				r.damaged.Store(true)
+			}
+		}
+	})
+	s.wake()
+	return ErrDamaged
+}
+
+// allIntact checks the pages that begin at an offset of a run's file.
+func allIntact(pages []byte, run uint64, at int64) bool {
+	for i := 0; i < len(pages); i += pageBytes {
+		if !(*page)(pages[i:]).intact(run, (at+int64(i))/pageBytes) {
+			return false
+		}
+	}
+	return true
 }
 
 // Holds reports whether a copy need not fetch a file. If so, it stays until the partition is loaded or dropped.
@@ -185,11 +218,8 @@ func (s *Store) Adopt(partition int, f File, from io.Reader) error {
 	buffer := make([]byte, writeBytes)
 	for at := int64(0); at < f.Bytes && err == nil; at += writeBytes {
 		pages := buffer[:min(writeBytes, f.Bytes-at)]
-		_, err = io.ReadFull(from, pages)
-		for i := 0; i < len(pages) && err == nil; i += pageBytes {
-			if !(*page)(pages[i:]).intact(id, (at+int64(i))/pageBytes) {
-				err = ErrDamaged
-			}
+		if _, err = io.ReadFull(from, pages); err == nil && !allIntact(pages, id, at) {
+			err = ErrDamaged
 		}
 		if err == nil {
 			err = d.write(pages)

@@ -74,7 +74,11 @@ type reader struct {
 }
 
 func (s *Set) open(r *run, options ...vfs.OpenOption) (reader, error) {
-	file, err := s.store.FS.Open(s.store.path(r.file(s.partition).Name), options...)
+	return s.store.open(s.partition, r, options...)
+}
+
+func (s *Store) open(partition int, r *run, options ...vfs.OpenOption) (reader, error) {
+	file, err := s.FS.Open(s.path(r.file(partition).Name), options...)
 	if isDamage(err) {
 		return reader{run: r}, nil
 	}

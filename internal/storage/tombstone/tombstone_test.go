@@ -259,7 +259,7 @@ func TestDamageIsNeverReadAsAbsentAndIsMended(t *testing.T) {
 }
 
 func (r *rig) content(name string) []byte {
-	file, err := r.store.OpenFile(7, name)
+	file, err := r.files.Open(r.store.path(name))
 	r.must(err)
 	defer file.Close()
 	content, err := io.ReadAll(file)

@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus"
-	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 )
@@ -74,7 +73,6 @@ func (w *world) loseSite() {
 	}
 	w.net.Heal()
 	vouches := w.vouchUntilLed()
-	outside.hopeless = func() bool { return w.isStranded(site, members) }
 
 	outside.startAfresh("site/ann", "site/flight", vouches)
 	for _, session := range sessions {
@@ -84,29 +82,6 @@ func (w *world) loseSite() {
 	if a, b := outside.fetch("site/bob", "site/budget"), outside.fetch("site/bob", "site/lost"); a < kept || b < lost {
 		w.failf("versions have gone back from %d and %d to %d and %d", kept, lost, a, b)
 	}
-}
-
-// isStranded reports the open bug lagging-survivor-has-no-partition: no node has some partition,
-// of which the site had most replicas and no other member had any, and the log's budget lets it be cut past the rest.
-func (w *world) isStranded(site, members []*host) bool {
-	var m *cluster.Map
-	lacking := map[cluster.NodeID][]int{}
-	for _, h := range w.hosts {
-		h.call(time.Second, func(_ context.Context, n *node.Node) { m, lacking[h.id] = n.Map(), n.Lacking() })
-	}
-	if m == nil || w.config.LogBytes == 1<<30 {
-		return false
-	}
-	for number, p := range m.Partitions {
-		among := func(hosts []*host) int {
-			return len(slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !slices.Contains(p.Replicas, h.id) }))
-		}
-		has := func(id cluster.NodeID) bool { return !slices.Contains(lacking[id], number) }
-		if among(site) > len(p.Replicas)/2 && among(members) == among(site) && !slices.ContainsFunc(p.Replicas, has) {
-			return true
-		}
-	}
-	return false
 }
 
 // vouchUntilLed starts all hosts, and vouches for whichever asks. The power may fail just after a vouch.
@@ -150,18 +125,11 @@ type caller struct {
 	via []*host
 	// once is set if it does not repeat a request that gets no answer.
 	once bool
-	// hopeless, if set, reports whether a known bug keeps an answer from coming. The run then ends.
-	hopeless func() bool
 }
 
 // insist returns the code of the request's refusal, or "".
 func (c caller) insist(request func(context.Context, *gateway.Gateway) error) (code readgate.Code) {
-	began := time.Now()
 	c.await("an answer", func() bool {
-		if c.hopeless != nil && time.Since(began) > recoveryLimit*9/10 && c.hopeless() {
-			c.reach("known bug: a partition has no replica left")
-			c.finish("")
-		}
 		var err error
 		returned := pick(c.via...).call(serverDeadline, func(ctx context.Context, n *node.Node) { err = request(ctx, n.Gateway()) })
 		if refusal, ok := errors.AsType[*readgate.Refusal](err); ok && returned && refusal.Code != readgate.Unavailable && refusal.Code != readgate.Overloaded {
