@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -312,53 +311,6 @@ func (o *leaderState) runningAmong(voters []cluster.MemberID) (running int) {
 		}
 	}
 	return running
-}
-
-// cutIndex returns the index up to which the log may be dropped. The log is the
-// only durable copy of an event until a majority of its partition has saved it.
-// Within its budget it is also kept for the other holders, which would otherwise
-// have to copy the partition whole.
-//
-// A node that has to copy it anyway is spared only half of the budget. Its rebuild then does not
-// take the log over the budget, where the cut could pass the partitions that it has got so far.
-func (o *leaderState) cutIndex() uint64 {
-	saved := func(id cluster.NodeID, partition int) uint64 {
-		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {
-			return r.Durable
-		}
-		return 0
-	}
-	copying := func(id cluster.NodeID, partition int) bool {
-		r, ok := o.reports[id]
-		return ok && r.Node.Incarnation == o.current.Node(id).Incarnation && !r.Stored.Has(partition)
-	}
-	var byMajority, byStoring, byAll uint64 = math.MaxUint64, math.MaxUint64, math.MaxUint64
-	var indexes []uint64
-	for i := range o.current.Partitions {
-		p := &o.current.Partitions[i]
-		for _, replicas := range [][]cluster.NodeID{p.Replicas, p.Next()} {
-			indexes = indexes[:0]
-			for _, id := range replicas {
-				if indexes = append(indexes, saved(id, i)); !copying(id, i) {
-					byStoring = min(byStoring, saved(id, i))
-				}
-			}
-			slices.Sort(indexes)
-			byAll = min(byAll, indexes[0])
-			// A newcomer that has yet to copy the partition takes all that a replica has.
-			if slices.Equal(replicas, p.Replicas) || p.Incoming != cluster.NoNode && saved(p.Incoming, i) > 0 {
-				byMajority = min(byMajority, indexes[(len(indexes)-1)/2])
-			}
-		}
-	}
-	switch bytes := o.keptBytes(); {
-	case bytes > o.LogBytes:
-		return byMajority
-	case bytes > o.LogBytes/2:
-		return min(byMajority, byStoring)
-	default:
-		return byAll
-	}
 }
 
 // amend returns the map that goes out with the next batch, for an operator's change.

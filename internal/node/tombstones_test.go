@@ -85,7 +85,7 @@ func TestTombstonesThatNoReplicaHasAreReportedAndGoWithTheirEpoch(t *testing.T) 
 }
 
 // Only the scrub would find this damage otherwise, and it rests for 20 s after a start.
-func TestTheLastReplicaFindsTheDamageInAFileThatItSends(t *testing.T) {
+func TestASourceFindsTheDamageInAFileThatItSends(t *testing.T) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		spendKeys(s.t, s.Nodes[0].Gateway(), "a")
 		leader, source, emptied := s.roles()

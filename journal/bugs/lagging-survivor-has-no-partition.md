@@ -1,15 +1,21 @@
 # lagging-survivor-has-no-partition
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulation: seed 251 at `7d6c6a1`.
 
 **How it showed.** Two of four nodes were destroyed, and vouched for. They had been two of one partition's three replicas. All three then waited for ever to copy it from each other, and their status said only that they were catching up.
 
-**Cause**, read from the trace. The log was over its budget, so it was cut behind a majority of that partition's replicas. The third, which was no member, was restarted with a checkpoint from before the cut.
-We infer that nothing which survived had the events in between. No promise covers the loss of most of a partition's replicas.
+**Cause.** A log that was over its budget was cut behind a majority of each partition's replicas. So it was cut past whichever replica was the last to checkpoint, though that one was up and keeping pace.
+For as long as that lasted, the partition had two durable copies and not three. Nothing which survived had the events between the third's checkpoint and the cut.
 
-**What is wrong.** The status should say that the partition is gone, and to restore a backup. Going on from the old checkpoint, in quarantine, has not been tried.
+**Fix.** Past its budget the log is still kept for each replica that has reported in the last 20 s, up to a quarter more. With the default budget that is about 35 s of the peak, which covers those 20 s and a round of checkpoints.
 
-**Test.** None that fails for it. The simulation still loses such sites, and ends a run with a note if an answer never comes and a partition is in exactly this state.
-We first skipped the fault in those configurations. A review refused that, since it skipped their checks of safety too.
+A bounded log cannot wait for every replica. If one is away for longer and all the others then lose their disks, the partition is gone.
+A node now says so: once every other replica has answered for 10 s that it has no copy, it gives the reason `partitions_lost`, and names the remedy.
+
+**Not built: going on from the old checkpoint.** A vouch loses the end of the order, so what is left is a state that once existed. This would lose the middle of one partition's history, and keep half of each commit that also wrote to another.
+A backup is older, but whole. The old checkpoint is not erased.
+
+**Tests.** `TestTheLogOutlastsAReplicasRestartThoughItIsOverItsBudget` failed before, and `TestReplicasThatHaveAllLostAPartitionSaySo` has the rest. The simulation no longer excuses such a run.
+It seldom meets one, so there is no planted bug: 80 seeds that all had small logs, and mostly lost a site, did not meet it with the fix taken out.

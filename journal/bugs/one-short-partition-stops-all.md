@@ -27,6 +27,7 @@ An acknowledged commit could then not be read with every node up, 3 times of 3, 
 
 The other ways lose too.
 - Cutting the log behind the live replicas would leave acknowledged commits on a single disk, or on none.
+- The cure of [lagging-survivor-has-no-partition](lagging-survivor-has-no-partition.md) is to keep the log for longer. Here it has been kept until it is full.
 - Ending the move without the body would erase one of the two copies that the absent nodes may have.
 - Refusing only the requests of that partition does not help, since the log is one sequence and the others' events still fill it. The members would also have to move that partition's events out of the log into a store of their own, which is a second log.
 

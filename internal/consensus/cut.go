@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+)
+
+// cutIndex returns the index up to which the log may be dropped. The log is the only durable copy of an event until
+// a majority of its partition has saved it. Any other holder that the cut passes has to copy the partition whole, and
+// is of no use if that majority is lost. So the log is kept for those too, and for fewer of them the larger it is:
+//
+//   - Up to half of its budget, for all. A node that has to copy the partition anyway gets no more,
+//     so that its rebuild does not take the log to where the cut passes the partitions that it has got so far.
+//   - Up to the budget, for all that have a copy.
+//   - Up to a quarter more, for those of them that have been heard from lately. A log can be over its budget
+//     because of one node, and the last of each partition's replicas to checkpoint must not pay for that.
+func (o *leaderState) cutIndex() uint64 {
+	saved := func(id cluster.NodeID, partition int) uint64 {
+		if r, ok := o.reports[id]; ok && r.Node.Incarnation == o.current.Node(id).Incarnation && r.Stored.Has(partition) {
+			return r.Durable
+		}
+		return 0
+	}
+	copying := func(id cluster.NodeID, partition int) bool {
+		r, ok := o.reports[id]
+		return ok && r.Node.Incarnation == o.current.Node(id).Incarnation && !r.Stored.Has(partition)
+	}
+	var byMajority, byPresent, byStoring, byAll uint64 = math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64
+	var indexes []uint64
+	for i := range o.current.Partitions {
+		p := &o.current.Partitions[i]
+		for _, replicas := range [][]cluster.NodeID{p.Replicas, p.Next()} {
+			indexes = indexes[:0]
+			for _, id := range replicas {
+				if indexes = append(indexes, saved(id, i)); !copying(id, i) {
+					byStoring = min(byStoring, saved(id, i))
+					if saved(id, i) < byPresent && o.healthOf(id).Silent < timing.GoneAfter {
+						byPresent = saved(id, i)
+					}
+				}
+			}
+			slices.Sort(indexes)
+			byAll = min(byAll, indexes[0])
+			// A newcomer that has yet to copy the partition takes all that a replica has.
+			if slices.Equal(replicas, p.Replicas) || p.Incoming != cluster.NoNode && saved(p.Incoming, i) > 0 {
+				byMajority = min(byMajority, indexes[(len(indexes)-1)/2])
+			}
+		}
+	}
+	switch bytes := o.keptBytes(); {
+	case max(o.Log.Bytes(), o.fullestHolder()) > o.LogBytes+o.LogBytes/4: // as Sheds counts it
+		return byMajority
+	case bytes > o.LogBytes:
+		return min(byMajority, byPresent)
+	case bytes > o.LogBytes/2:
+		return min(byMajority, byStoring)
+	default:
+		return byAll
+	}
+}
