@@ -50,6 +50,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [rebuilds](rebuilds.md), [many-shards](many-shards.md) | What makes a rebuild end, and how do ten million shards fit the memory? |
 | | [write-once](write-once.md) | How are sessions, outcomes and deltas written only once? |
 | | [placement](placement.md) | Which nodes hold a partition? |
+| | [groups-in-the-map](groups-in-the-map.md) | Which nodes form groups, and which relay does a gateway use? |
 | | [backup](backup.md), [formats](formats.md) | What survives a restore, and which directories open? |
 | Serving | [http](http.md), [batches](batches.md) | Why is the HTTP loop our own, and why does it serve in batches? |
 | | [one-path](one-path.md) | How does every request take one path, and wait for one timer? |
@@ -65,6 +66,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [no-http-proxy](no-http-proxy.md) | What may stand between an agent and a node? |
 | | [proxies](proxies.md), [plus-in-a-query](plus-in-a-query.md) | What do proxies and clients really send? |
 | Operating | [cluster-settings](cluster-settings.md), [observe-mode](observe-mode.md) | Where do settings live, and how does a fleet try them? |
+| | [maintenance](maintenance.md) | How long is a stopped node waited for, and what is a drain? |
 | | [monitoring](monitoring.md) | How are requests counted, and stuck sessions noticed? |
 | | [waste](waste.md) | Where are wasted attempts counted, and what is the advice drawn from? |
 | Speed | [speed](speed.md), [replicas](replicas.md), [memory](memory.md), [cores](cores.md) | Where does one node's CPU go? |
