@@ -150,7 +150,7 @@ func (g *Gateway) newCommit(request CommitRequest, o *order) *commit {
 		// A key of its own lets the gateway send it again after a failover.
 		rand.Read(c.key[:])
 	} else {
-		c.keyHash, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestOfRequest()
+		c.keyHash, c.digest = readgate.KeyID(c.session, c.givenKey()), c.digestBy(hasher{event.Highway, g.seed})
 		c.key = c.keyHash.In(readgate.EpochOf(request.Session))
 	}
 	if request.Take != nil {

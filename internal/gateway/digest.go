@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 
+	"github.com/minio/highwayhash"
 	"github.com/zeebo/xxh3"
 
 	"readgate"
@@ -11,52 +14,72 @@ import (
 	"readgate/internal/net/wire"
 )
 
-// strongHash is one for which nobody can make two requests collide.
-func strongHash(data []byte) [16]byte {
-	sum := sha256.Sum256(data)
-	return [16]byte(sum[:])
+// A seed keys the digests that one process makes, and is stored with each. No client is ever shown one, so none
+// can make two requests collide. A hash that needs no secret for that takes six times as long.
+type seed [8]byte
+
+func newSeed() (s seed) {
+	rand.Read(s[:])
+	return s
 }
 
-// format4Hash is that of the outcomes which were stored in format 4.
-func format4Hash(data []byte) [16]byte { return xxh3.Hash128(data).Bytes() }
+// A hasher makes digests.
+type hasher struct {
+	kind event.Hash
+	seed seed
+}
+
+func (h hasher) hash(data []byte) (sum [16]byte) {
+	switch h.kind {
+	case event.XXH3:
+		return xxh3.Hash128(data).Bytes()
+	case event.SHA256:
+		whole := sha256.Sum256(data)
+		return [16]byte(whole[:])
+	default:
+		key := sha256.Sum256(h.seed[:])
+		copy(sum[:], h.seed[:])
+		binary.LittleEndian.PutUint64(sum[len(h.seed):], highwayhash.Sum64(data, key[:]))
+		return sum
+	}
+}
 
 // matches reports whether a key's outcome is that of the same request.
 func (c *commit) matches(held *event.Outcome) bool {
-	if held.Strong || held.Internal {
-		return held.Digest == c.digest
-	}
-	return held.Digest == digest(c.Writes, c.Take, format4Hash)
+	return held.Digest == c.digest || !held.Internal && held.Digest == c.digestBy(hasher{held.Hash, seed(held.Digest[:])})
 }
 
-// digestOfRequest is digest, with what no request had when digests were first stored.
-func (c *commit) digestOfRequest() [16]byte {
-	sum := digest(c.Writes, c.Take, strongHash)
-	if c.Echo == 0 && (c.order == nil || c.mends()) {
+// digestBy tells the request from any other that reuses its key.
+func (c *commit) digestBy(h hasher) [16]byte {
+	fields := &c.room.scratch
+	*fields = wire.Writer(c.room.spare())
+	describeWrites(fields, c.Writes, c.Take, h)
+	sum := h.hash(fields.Buffer())
+	if c.Echo == 0 && (c.order == nil || c.mends()) { // no request had more when digests were first stored
 		return sum
 	}
-	more := wire.Writer(sum[:])
-	if wire.Int(&more, &c.Echo); c.order != nil {
-		c.order.Fields(&more)
+	*fields = wire.Writer(append(c.room.spare(), sum[:]...))
+	if wire.Int(fields, &c.Echo); c.order != nil {
+		c.order.Fields(fields)
 	}
-	return strongHash(more.Buffer())
+	return h.hash(fields.Buffer())
 }
 
-// digest tells one request from another that reuses its key.
-func digest(writes []readgate.Write, take *readgate.Take, hash func([]byte) [16]byte) [16]byte {
-	c := wire.Writer(make([]byte, 0, 128))
+func describeWrites(c *wire.Codec, writes []readgate.Write, take *readgate.Take, h hasher) {
 	if take != nil {
 		c.String(new(string)) // no write has an empty name
 		c.String(&take.From)
 		c.String(&take.To)
+		return // its writes are the gateway's choice
 	}
 	for i := range writes {
 		w := &writes[i]
-		sum := hash(w.Content)
+		sum := h.hash(w.Content)
 		c.String(&w.Shard)
-		wire.Int(&c, &w.Kind)
+		wire.Int(c, &w.Kind)
 		c.String(&w.ContentType)
 		c.Array(sum[:])
-		for j := range wire.Len(&c, &w.Edits) {
+		for j := range wire.Len(c, &w.Edits) {
 			c.String(&w.Edits[j].Old)
 			c.String(&w.Edits[j].New)
 		}
@@ -71,15 +94,14 @@ func digest(writes []readgate.Write, take *readgate.Take, hash func([]byte) [16]
 			given := versions != nil
 			if c.Bool(&given); given {
 				c.Bool(&versions.Any)
-				wire.Ints(&c, &versions.List)
+				wire.Ints(c, &versions.List)
 			}
 		}
 	}
 	for i := range writes { // last, so that a request which names no version has the digest that older formats stored
 		if version := writes[i].RestsOn; version != nil {
-			wire.Int(&c, new(i))
-			wire.Int(&c, version)
+			wire.Int(c, new(i))
+			wire.Int(c, version)
 		}
 	}
-	return hash(c.Buffer())
 }

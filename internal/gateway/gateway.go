@@ -52,6 +52,7 @@ type Gateway struct {
 	Rates quota.Rates
 
 	arrivals       *arrival.Table
+	seed           seed
 	cache          *content.Cache
 	forecast       content.Forecast
 	views          *views.Table
@@ -68,7 +69,7 @@ type Gateway struct {
 func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions), views: views.New(cfg.Partitions, cfg.ViewBytes)}
 	g.Space.Count = g.FolderSize
-	g.holding = newHolding(cfg.ViewBytes)
+	g.holding, g.seed = newHolding(cfg.ViewBytes), newSeed()
 	cfg.Sequencer.Watch(g.views)
 	g.watchers = watchers.New(cfg.Partitions, cfg.Directory)
 	return g

@@ -78,7 +78,7 @@ func (c *commit) seen(evidence *sequencer.Commit) []sequencer.Seen {
 // decide marks the judgement's outcome as this request's, and says what it does to the session.
 func (c *commit) decide(j *judgement, decision *event.Decision) {
 	j.outcome.Internal, j.outcome.Digest, j.outcome.RequestID = c.givenKey() == "", c.digest, c.requestID
-	j.outcome.Strong, j.outcome.Undelivered = true, c.lacksDelivery(j.outcome.Verdict)
+	j.outcome.Hash, j.outcome.Undelivered = event.Highway, c.lacksDelivery(j.outcome.Verdict)
 	*decision = event.Decision{View: c.judgedFrom(), Key: c.key, Outcome: j.loggedOutcome(c.room)}
 	if c.Echo == c.view.Offer {
 		decision.Echoed = c.Echo

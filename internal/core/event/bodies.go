@@ -207,6 +207,16 @@ func (d *Decision) Fields(c *wire.Codec) {
 	}
 }
 
+// A Hash is a way to make a request's digest.
+type Hash uint8
+
+// The hashes. Their numbers are part of the disk format.
+const (
+	XXH3    Hash = iota // in format 4
+	SHA256              // in formats 5 and 6
+	Highway             // a random seed of 8 bytes, and the HighwayHash-64 that is keyed by it
+)
+
 // An Outcome is what a key is remembered by.
 type Outcome struct {
 	// Internal marks a key that the gateway made up for a request without one.
@@ -217,8 +227,8 @@ type Outcome struct {
 	Verdict   readgate.Verdict
 	Stale     []readgate.Stale
 	Shards    []string
-	// Strong is set if Digest is SHA-256. In format 4 it was XXH3.
-	Strong bool
+	// Hash is the one that made Digest.
+	Hash Hash
 	// Observed is as in readgate.Outcome.
 	Observed readgate.Verdict
 	// Attached, if set, has Stale and Shards, which are then empty here. See Attachment.
@@ -251,8 +261,8 @@ func (o *Outcome) Fields(c *wire.Codec) {
 		c.String(&s.By)
 	}
 	c.Strings(&o.Shards)
-	if c.Added(1, o.Strong) {
-		c.Bool(&o.Strong)
+	if c.Added(1, o.Hash != XXH3) {
+		wire.Int(c, &o.Hash)
 	}
 	if c.Added(2, o.Observed != 0) {
 		wire.Int(c, &o.Observed)

@@ -14,7 +14,7 @@ import (
 func TestLongRejectionIsPacked(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, n := range []int{maxPlainStale, maxPlainStale + 1, 9000} {
-		outcome := Outcome{Verdict: readgate.StaleRead, Strong: true}
+		outcome := Outcome{Verdict: readgate.StaleRead, Hash: SHA256}
 		for i := range n {
 			read := readgate.Read{
 				Subject: readgate.Subject{Name: fmt.Sprintf("projects/notes/%05d.md", i), Listing: i%50 == 0},
