@@ -137,3 +137,15 @@ func TestLongArgumentsAreJudgedLikeShortOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatOnlyBeginsAsTextIsShownInBase64(t *testing.T) {
+	g := new(oneShard)
+	post := g.poster(t.Context())
+	for content, want := range map[string]string{"ab\n": `}\nab\n"}]}}`, "ab\xff": `}\nYWL/"}]}}`} {
+		g.text = []byte(content)
+		answer := string(post(callOf("read", map[string]any{"shard": `a"b`})))
+		if !strings.HasSuffix(answer, want) || strings.Count(answer, `{\"shard\":\"a\\\"b\",\"version\":`) != 1 || strings.Contains(answer, "base64") != (content == "ab\xff") {
+			t.Errorf("%q was shown as %s", content, answer)
+		}
+	}
+}

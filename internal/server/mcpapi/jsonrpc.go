@@ -213,18 +213,31 @@ func appendResult(out []byte, m *message, object []byte) []byte {
 type output struct {
 	about   any    // which is shown as one line of JSON
 	content []byte // UTF-8 text to follow that line, or nil
+	// unchecked, if it exists, is the version whose content that is, and may not be text after all.
+	unchecked readgate.Document
 }
 
 // appendOutput adds a tool's response. All of it is one block of text, because some clients
 // pass on only the first block or only text, and a read that shows no content must permit no write.
 func appendOutput(out []byte, m *message, o output, isError bool) []byte {
+	start, valid := len(out), true
 	out = beginResult(out, m)
 	if isError {
 		out = append(out, `"isError":true,`...)
 	}
-	out = api.AppendEscaped(append(out, `"content":[{"type":"text","text":"`...), marshal(o.about))
+	out = append(out, `"content":[{"type":"text","text":"`...)
+	h, _ := o.about.(*heading)
+	if o.unchecked.Exists {
+		out = h.appendPlain(out)
+	} else {
+		out = api.AppendEscaped(out, marshal(o.about))
+	}
 	if o.content != nil {
-		out = api.AppendEscaped(append(out, `\n`...), o.content)
+		out, valid = api.AppendChecked(append(out, `\n`...), o.content)
+	}
+	if !valid && o.unchecked.Exists {
+		o, _ = show(h.Shard, o.unchecked)
+		return appendOutput(out[:start], m, o, false)
 	}
 	return append(out, `"}]}}`...)
 }

@@ -272,6 +272,9 @@ type invocation struct {
 	call    *Call
 	// rest is set by a tool that has added an operation to the round. It gives the tool's result.
 	rest func(*invocation) (output, *api.Problem)
+	// These spare a read their allocation.
+	readArguments readArguments
+	heading       heading
 }
 
 func (in *invocation) decode(into any) *api.Problem {

@@ -84,6 +84,6 @@ func finishPart(question readgate.Question, hint string) func(*invocation) (outp
 			}
 			return output{}, p
 		}
-		return output{&heading{Shard: in.call.Shard, Version: doc.Version, Part: api.PartOf(question), Hint: hint}, append([]byte{}, doc.Content...)}, nil
+		return output{about: &heading{Shard: in.call.Shard, Version: doc.Version, Part: api.PartOf(question), Hint: hint}, content: append([]byte{}, doc.Content...)}, nil
 	}
 }

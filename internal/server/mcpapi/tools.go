@@ -1,8 +1,12 @@
 package mcpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"slices"
+	"strconv"
+
+	"github.com/goccy/go-json/jsontext"
 
 	"readgate"
 	"readgate/internal/base/charset"
@@ -122,13 +126,22 @@ type heading struct {
 	ContentType string `json:"content_type,omitzero"`
 }
 
+// appendPlain adds a heading that has only a shard and a version, as text within a JSON string.
+func (h *heading) appendPlain(out []byte) []byte {
+	var room [2 * readgate.MaxNameBytes]byte
+	line, _ := jsontext.AppendQuote(append(room[:0], `{"shard":`...), h.Shard) // a name that has been read is valid
+	return api.AppendEscaped(out, append(strconv.AppendUint(append(line, `,"version":`...), uint64(h.Version), 10), '}'))
+}
+
+type readArguments struct {
+	Shard word        `json:"shard"`
+	Since api.Version `json:"since"`
+	partArguments
+}
+
 func read(in *invocation) (output, *api.Problem) {
-	var args struct {
-		Shard word        `json:"shard"`
-		Since api.Version `json:"since"`
-		partArguments
-	}
-	p := in.decode(&args)
+	args := &in.readArguments
+	p := in.decode(args)
 	if p != nil {
 		return output{}, p
 	}
@@ -159,7 +172,19 @@ func (in *invocation) finishRead() (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
-	return show(in.call.Shard, doc)
+	if !isLikelyText(&doc) {
+		return show(in.call.Shard, doc)
+	}
+	// Escaping the content tells whether it is text, so it need not be read twice.
+	in.heading = heading{Shard: in.call.Shard, Version: doc.Version}
+	return output{about: &in.heading, content: doc.Content, unchecked: doc}, nil
+}
+
+// isLikelyText bounds what is escaped in vain, since other bytes can grow sixfold. Most binary formats have a zero early on.
+func isLikelyText(doc *readgate.Document) bool {
+	const maxBytes, startBytes = 64 << 10, 256
+	size := len(doc.Content)
+	return size > 0 && size <= maxBytes && !charset.Foreign(doc.ContentType) && bytes.IndexByte(doc.Content[:min(size, startBytes)], 0) < 0
 }
 
 func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
@@ -172,7 +197,7 @@ func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
 	case diff == "":
 		return show(in.call.Shard, doc)
 	}
-	return output{&heading{Shard: in.call.Shard, Version: doc.Version, DiffFrom: since}, []byte(diff)}, nil
+	return output{about: &heading{Shard: in.call.Shard, Version: doc.Version, DiffFrom: since}, content: []byte(diff)}, nil
 }
 
 // show returns the output for a whole version.
@@ -189,7 +214,7 @@ func show(shard string, doc readgate.Document) (output, *api.Problem) {
 	if content == nil {
 		content = []byte{} // an empty shard has the line break too
 	}
-	return output{about, content}, nil
+	return output{about: about, content: content}, nil
 }
 
 func list(in *invocation) (output, *api.Problem) {

@@ -25,7 +25,7 @@ type write struct {
 func (w write) Write() (readgate.Write, *api.Problem) {
 	w.JSONWrite.Shard = string(w.Shard)
 	decoded, p := w.WithoutPlaceholders().Write()
-	if !decoded.Literal && base64Text.Match(decoded.Content[:min(len(decoded.Content), base64Bytes)]) {
+	if !decoded.Literal && mayBeBase64(decoded.Content) {
 		decoded.Doubts = readgate.MayBeBase64
 	}
 	return decoded, p
@@ -36,6 +36,13 @@ func (w write) Write() (readgate.Write, *api.Problem) {
 var base64Text = regexp.MustCompile(`^\s*(?:[A-Za-z0-9+/]{12}|(?:[A-Za-z0-9+/]{4}){0,2}[A-Za-z0-9+/]{2}[A-Za-z0-9+/=]{2}\s*$)`)
 
 const base64Bytes = 32
+
+func mayBeBase64(text []byte) bool {
+	start := text[:min(len(text), base64Bytes)]
+	first := bytes.TrimSpace(start)
+	// Most text has one of these early, and the expression takes a hundred times as long to say no.
+	return !bytes.ContainsAny(first[:min(len(first), 12)], ` "#{`) && base64Text.Match(start)
+}
 
 // commitArguments are those that every tool for writing takes.
 type commitArguments struct {
