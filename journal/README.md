@@ -38,6 +38,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [hosts](hosts.md) | Which of two processes with one number votes, and answers for the node? |
 | | [founding](founding.md) | How is a cluster founded once, and never again by a copy of a disk? |
 | | [losses](losses.md) | What keeps the promises when a vouch goes on with a log that may be short? |
+| | [lost-bundles](lost-bundles.md) | How does a cluster go on when every holder has lost a bundle? |
 | | [elections](elections.md) | How is a lost leader replaced within 0.7 s? |
 | | [admission](admission.md) | What does a busy node refuse? |
 | Storage | [log-storage](log-storage.md) | Where is the Raft log kept? |

@@ -219,6 +219,7 @@ func (p *Peer) tick() {
 	if p.ticks%timing.ReportTicks == 0 {
 		p.sendHeartbeats()
 		p.reviewWait()
+		p.reviewQuarantine()
 		p.bundled.Store(p.leaderState().fullestHolder())
 	}
 	p.ticks++

@@ -35,10 +35,14 @@ func (o *leaderState) cutIndex() uint64 {
 		for _, replicas := range [][]cluster.NodeID{p.Replicas, p.Next()} {
 			indexes = indexes[:0]
 			for _, id := range replicas {
-				if indexes = append(indexes, saved(id, i)); !copying(id, i) {
-					byStoring = min(byStoring, saved(id, i))
-					if saved(id, i) < byPresent && o.healthOf(id).Silent < timing.GoneAfter {
-						byPresent = saved(id, i)
+				indexes = append(indexes, saved(id, i))
+			}
+			o.raiseBlocked(replicas, indexes)
+			for k, id := range replicas {
+				if !copying(id, i) {
+					byStoring = min(byStoring, indexes[k])
+					if indexes[k] < byPresent && o.healthOf(id).Silent < timing.GoneAfter {
+						byPresent = indexes[k]
 					}
 				}
 			}

@@ -89,9 +89,7 @@ func (p *Peer) extendRoster(more cluster.Roster) {
 		p.roster.Store(new(roster))
 		p.Log.SetRoster(roster)
 		p.enforceBars()
-		if p.leaderState() != nil && p.member.owesQuarantine() {
-			p.vacate("the next term must begin with a quarantine")
-		}
+		p.reviewQuarantine()
 	}
 	//sim:plant unfenced-twin false
 	//sim:plant swap-beside-a-twin false

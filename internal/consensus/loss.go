@@ -98,6 +98,13 @@ func (p *Peer) declareLoss() {
 // owesQuarantine reports whether the member knows of a loss that its log does not cover.
 func (m *member) owesQuarantine() bool { return !m.applied.cluster.Covers(m.roster.Load().Losses) }
 
+// reviewQuarantine ends the term of a leader that has come to owe a quarantine.
+func (p *Peer) reviewQuarantine() {
+	if p.leaderState() != nil && p.member.owesQuarantine() {
+		p.vacate("the next term must begin with a quarantine")
+	}
+}
+
 // proposeQuarantine has a leader that owes a quarantine propose it, once it has applied its whole log.
 func (m *member) proposeQuarantine() {
 	a, status := m.applied, m.raft.BasicStatus()
@@ -107,8 +114,9 @@ func (m *member) proposeQuarantine() {
 	//sim:probe quarantine after a loss
 	now := time.Now().UnixMilli()
 	next := a.cluster.AfterLosses(m.roster.Load().Losses, a.stamp.Position, now)
-	m.Logger.Warn("putting every session in quarantine, since a vouch may have lost reads and commits", "after", a.stamp.Position, "floor", next.Settings.Floor)
-	header := event.Header{Stamp: a.stamp, Barrier: a.stamp.Position, WallMillis: now, Cut: a.cut, Map: wire.Marshal(next)}
+	kept := a.cluster.Kept(a.stamp.Position)
+	m.Logger.Warn("putting every session in quarantine, since reads and commits may have been lost", "after", kept, "floor", next.Settings.Floor)
+	header := event.Header{Stamp: a.stamp, Barrier: kept, WallMillis: now, Cut: a.cut, Map: wire.Marshal(next)}
 	_ = m.raft.Propose(sequencer.LoseSessions(header, next)) // if Raft drops it, it is proposed again
 }
 

@@ -24,6 +24,7 @@ const (
 	begin = iota
 	open
 	liftQuarantine
+	giveUpBundles // see blocked.go
 )
 
 // Begin raises the floor, and with it the sequencer's position, unless the cluster has opened.
@@ -61,6 +62,9 @@ func (s RestoreStep) applyTo(settings cluster.Settings) cluster.Settings {
 }
 
 func (o *leaderState) onRestoreStep(step *RestoreStep) error {
+	if step.kind == giveUpBundles {
+		return o.onGiveUp(step.floor)
+	}
 	next := o.amend()
 	next.Settings = step.applyTo(next.Settings)
 	return nil

@@ -58,7 +58,7 @@ func checkReadable(env pebbledb.Env) error {
 		return env.FS.Remove(note)
 	case strings.HasPrefix(name.String(), replica.DatabaseDir): // as flushesFile does too
 		return fmt.Errorf("%w: %w", errInDatabase, pebbledb.Damaged(err))
-	case filepath.Dir(name.String()) == replica.BlobsDir, filepath.Dir(name.String()) == bundlesDir:
+	case filepath.Dir(name.String()) == replica.BlobsDir, filepath.Dir(name.String()) == BundlesDir:
 		return inBlobs{pebbledb.Damaged(err), name.String()}
 	default:
 		return pebbledb.Damaged(err)

@@ -23,3 +23,6 @@ func (n *Node) GiveUpLongerLog(ctx context.Context, id cluster.NodeID) error {
 	_, err := n.GiveWord(ctx, id, true)
 	return err
 }
+
+// GiveUpBundles has the cluster go on from before a bundle that every holder has lost.
+func (n *Node) GiveUpBundles(ctx context.Context) error { return n.peer.GiveUpBundles(ctx) }

@@ -20,7 +20,6 @@ import (
 	"sync"
 	"time"
 
-	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
@@ -71,7 +70,7 @@ func (f *Feed) Next(ctx context.Context, after uint64, partitions *cluster.Parti
 			return stretch, err
 		case errors.Is(err, errPartial):
 			f.noteHoldup(&held)
-			pause = timing.FeedHedgeAfter
+			pause = held.nextPause()
 		}
 		if !wait.For(ctx, pause) {
 			return nil, ctx.Err()

@@ -127,8 +127,11 @@ func (p *Source) fillIn(e *Entry, data []byte, r *Request, unfiltered bool) (err
 	} else if o, err = p.sorted.Get(e.Index, func() (outline, error) { return p.outlineOf(data, true) }); err == nil {
 		o.batch = o.sorted.Select(&r.Partitions)
 	}
-	if e.Batch = o.batch; err != nil || len(o.rest) == 0 {
-		return err
+	if m := p.Directory.Map(); err != nil || m.LostBefore() != 0 && m.Lost(event.Open(o.batch).Header.Position) {
+		return err // an entry that has been given up is empty
+	}
+	if e.Batch = o.batch; len(o.rest) == 0 {
+		return nil
 	}
 	e.Parts = make([]Part, len(o.rest))
 	for i, j := range o.rest {

@@ -11,17 +11,25 @@ import (
 // Unreached is a bundle that the log names, and that no holder gives. The node's replicas stop at its entry.
 type Unreached struct {
 	Group cluster.GroupID
-	// Awaited are the holders that have not denied having it. If there are none, it is lost.
+	// Awaited are the holders that have not denied having it. Lost is set if all have.
 	Awaited []cluster.NodeID
+	Lost    bool
 }
 
-// Unreached returns the bundle that has held up one of the node's feeds for timing.LagAllowed, or nil.
+// Unreached returns the bundle that has held up the node's pushed feed for timing.LagAllowed, or nil.
 func (p *Source) Unreached() *Unreached { return p.unreached.Load() }
 
 // A holdup is a feed's wait for the parts of one entry.
 type holdup struct {
 	reviewed time.Time
 	shown    *Unreached
+	pause    time.Duration
+}
+
+// nextPause returns how long to leave the holders alone. Every node is asking them.
+func (h *holdup) nextPause() time.Duration {
+	h.pause = min(max(2*h.pause, retryAfter), timing.LagAllowed/5)
+	return h.pause
 }
 
 // noteHoldup says what the feed is waiting for, once that has taken long.
@@ -29,7 +37,7 @@ func (f *Feed) noteHoldup(h *holdup) {
 	if h.reviewed.IsZero() {
 		h.reviewed = time.Now()
 	}
-	if time.Since(h.reviewed) < timing.LagAllowed {
+	if f.tick == nil || time.Since(h.reviewed) < timing.LagAllowed {
 		return
 	}
 	for _, p := range f.log.ahead.Entries[0].Parts {
@@ -37,11 +45,13 @@ func (f *Feed) noteHoldup(h *holdup) {
 			//sim:probe bundle out of reach
 			h.shown = f.streamOf(name.Group).unreached()
 			f.local.unreached.Store(h.shown)
+			if m := f.local.Directory.Map(); m.Group(name.Group) == nil || m.Lost(p.Bundle.Through) {
+				f.log.ahead = Stretch{} // a member may now say that the entry has been cut, or given up
+			}
 			break
 		}
 	}
-	// The members are asked again, since the log may have been cut and the group removed meanwhile.
-	f.log.ahead, h.reviewed = Stretch{}, time.Now()
+	h.reviewed = time.Now()
 }
 
 func (s *stream) unreached() *Unreached {
@@ -52,5 +62,7 @@ func (s *stream) unreached() *Unreached {
 		}
 	}
 	slices.Sort(u.Awaited)
+	u.Lost = len(u.Awaited) == 0 && len(s.lacking) > 0
+	s.lacking = nil // a holder may fetch it
 	return u
 }

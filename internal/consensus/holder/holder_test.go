@@ -13,12 +13,13 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus/feed"
+	"readgate/internal/consensus/protocol"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/net/wire/wiretest"
 )
 
-func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(wanted), new(lent)) }
+func FuzzMessages(f *testing.F) { wiretest.Fuzz(f, new(protocol.Wanted), new(protocol.Lent)) }
 
 func TestAMergedFeedHasTheEventsOfALogThatCarriesThem(t *testing.T) {
 	withRig(t, func(r *rig) {

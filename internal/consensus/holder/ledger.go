@@ -52,6 +52,7 @@ type mark struct {
 // A doubt is a bundle that the log names, and that is not known to be on the disk.
 type doubt struct {
 	name    bundle.Name
+	index   uint64
 	after   readgate.Position
 	noted   time.Time
 	settled atomic.Bool
@@ -84,7 +85,7 @@ func (l *ledger) extend(entries []feed.Entry, synced func(*bundle.Name) bool) (d
 		for i := range kept.Parts {
 			b := &kept.Parts[i].Bundle
 			if l.namedBytes += int64(b.Name.Bytes); !synced(b.Name) {
-				l.doubts = append(l.doubts, &doubt{name: *b.Name, after: b.After, noted: time.Now()})
+				l.doubts = append(l.doubts, &doubt{name: *b.Name, index: e.Index, after: b.After, noted: time.Now()})
 			}
 		}
 		if l.keep(kept); len(e.Batch) > 0 {
@@ -165,16 +166,29 @@ func (l *ledger) after(index uint64) *feed.Stretch {
 }
 
 // doubt notes a bundle that has turned out to be missing.
-func (l *ledger) doubt(b *bundle.Ruled) {
+func (l *ledger) doubt(index uint64, b *bundle.Ruled) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	d := &doubt{name: *b.Name, after: b.After, noted: time.Now()}
+	d := &doubt{name: *b.Name, index: index, after: b.After, noted: time.Now()}
 	i, found := slices.BinarySearchFunc(l.doubts, d, func(a, b *doubt) int { return cmp.Compare(a.after, b.after) })
 	if !found {
 		l.doubts = slices.Insert(l.doubts, i, d)
 	} else if l.doubts[i].settled.Load() {
 		l.doubts[i] = d
 	}
+}
+
+// doubted returns a bundle of a group's in an entry, if one is in doubt and the entry is after the cut.
+func (l *ledger) doubted(index uint64, group cluster.GroupID) *bundle.Name {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, _ := slices.BinarySearchFunc(l.doubts, index, func(d *doubt, index uint64) int { return cmp.Compare(d.index, index) })
+	for ; index > l.cut.Load() && i < len(l.doubts) && l.doubts[i].index == index; i++ {
+		if d := l.doubts[i]; d.name.Group == group && l.open(d) {
+			return &d.name
+		}
+	}
+	return nil
 }
 
 // open reports whether a doubt still has to be settled.

@@ -7,10 +7,8 @@ import (
 
 	"readgate/internal/base/wait"
 	"readgate/internal/consensus/protocol"
-	"readgate/internal/core/bundle"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
-	"readgate/internal/net/wire"
 )
 
 const (
@@ -22,19 +20,9 @@ const (
 	fetchBytes, fetchBundles = 2 << 20, 1024
 )
 
-// wanted asks another holder for some bundles.
-type wanted []bundle.Name
-
-func (w *wanted) Fields(c *wire.Codec) { wire.Slice(c, (*[]bundle.Name)(w)) }
-
-// lent has those of them that it has, in the same order.
-type lent []protocol.Copy
-
-func (l *lent) Fields(c *wire.Codec) { wire.Slice(c, (*[]protocol.Copy)(l)) }
-
 // lend needs no ledger, so a node that has just started, or is cut off from the members, is of use at once.
-func (h *Holder) lend(_ context.Context, names *wanted) (*lent, error) {
-	var found lent
+func (h *Holder) lend(_ context.Context, names *protocol.Wanted) (*protocol.Lent, error) {
+	var found protocol.Lent
 	for _, name := range *names {
 		if data, ok := h.store.Get(&name); ok {
 			found = append(found, protocol.Copy{Name: name, Bundle: data})
@@ -92,11 +80,11 @@ func (h *Holder) fetch(ctx context.Context, l *ledger, lacking []*doubt) (all bo
 // fetchFrom stores the bundles that one node gives, and returns the others.
 func (h *Holder) fetchFrom(ctx context.Context, n *cluster.Node, lacking []*doubt) (left []*doubt) {
 	for len(lacking) > 0 {
-		var names wanted
+		var names protocol.Wanted
 		for bytes := 0; len(names) < min(len(lacking), fetchBundles) && bytes < fetchBytes; bytes += names[len(names)-1].Bytes {
 			names = append(names, lacking[len(names)].name)
 		}
-		var copies lent
+		var copies protocol.Lent
 		if h.RPC.CallWatched(ctx, n.Address, rpc.Bundles, &names, &copies) != nil {
 			break
 		}

@@ -51,6 +51,12 @@ func (h *Holder) rulings(ctx context.Context, l *ledger, r *feed.Request) (*feed
 	if stretch := l.after(r.After); stretch != nil {
 		return stretch, nil
 	}
+	// While a bundle is out of reach every node keeps asking for it, and that must not load the members.
+	if name := l.doubted(r.After+1, r.Group); name != nil {
+		if _, found := h.store.Get(name); !found {
+			return nil, feed.ErrLacking
+		}
+	}
 	//sim:probe old rulings asked for
 	return h.Feeds.Feed().Rulings(ctx, r.After, r.Group)
 }
@@ -67,7 +73,7 @@ func (h *Holder) join(l *ledger, group cluster.GroupID, e *feed.Entry) ([]feed.J
 			if !found && e.Index <= l.cut.Load() {
 				return nil, feed.ErrCut
 			} else if !found {
-				l.doubt(&p.Bundle)
+				l.doubt(e.Index, &p.Bundle)
 				signal(h.doubted)
 				return nil, feed.ErrLacking
 			}

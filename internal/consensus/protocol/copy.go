@@ -38,3 +38,15 @@ func (s *Stored) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Number)
 	wire.Int(c, &s.Incarnation)
 }
+
+// Wanted asks a holder for some bundles.
+type Wanted []bundle.Name
+
+// Fields implements wire.Message.
+func (w *Wanted) Fields(c *wire.Codec) { wire.Slice(c, (*[]bundle.Name)(w)) }
+
+// Lent has those of them that it has, in the same order.
+type Lent []Copy
+
+// Fields implements wire.Message.
+func (l *Lent) Fields(c *wire.Codec) { wire.Slice(c, (*[]Copy)(l)) }

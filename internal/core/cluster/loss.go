@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"readgate"
@@ -14,6 +15,7 @@ type LossID uint64
 type Loss struct {
 	ID LossID
 	// The log has no position between After and Before. Any of those may have been given out in the lost entries.
+	// Before is 0 from when an operator gives up the log's end until the quarantine. Those entries stay, and feeds pass them over.
 	After, Before readgate.Position
 }
 
@@ -28,8 +30,20 @@ func (m *Map) lacks(id LossID) bool {
 	return !slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.ID == id })
 }
 
-// Covers reports whether the cluster has been put in quarantine for each of some losses.
-func (m *Map) Covers(losses []LossID) bool { return !slices.ContainsFunc(losses, m.lacks) }
+// Covers reports whether the cluster has been put in quarantine for each of its own losses, and of some others.
+func (m *Map) Covers(losses []LossID) bool {
+	return !slices.ContainsFunc(losses, m.lacks) && !slices.ContainsFunc(m.Losses, func(l Loss) bool { return l.Before == 0 })
+}
+
+// Kept returns the position from which a quarantine goes on, in a log that ends at another.
+func (m *Map) Kept(end readgate.Position) readgate.Position {
+	for _, l := range m.Losses {
+		if l.Before == 0 {
+			end = min(end, l.After)
+		}
+	}
+	return end
+}
 
 // lostEpochs is more changes of the map than the lost entries can have had.
 const lostEpochs = 1 << 24
@@ -45,6 +59,9 @@ func (m *Map) AfterLosses(losses []LossID, kept readgate.Position, wallMillis in
 		s.Floor = kept + FloorGap
 	}
 	s.Rules.Version++
+	for i := range next.Losses {
+		next.Losses[i].Before = cmp.Or(next.Losses[i].Before, s.Floor)
+	}
 	for _, id := range losses {
 		if m.lacks(id) {
 			next.Losses = append(next.Losses, Loss{id, kept, s.Floor})
@@ -59,9 +76,9 @@ func (m *Map) Lost(position readgate.Position) bool {
 }
 
 // LostBefore returns the floor that the latest loss set, or 0.
-func (m *Map) LostBefore() readgate.Position {
-	if m == nil || len(m.Losses) == 0 {
-		return 0
+func (m *Map) LostBefore() (floor readgate.Position) {
+	for i := 0; m != nil && i < len(m.Losses); i++ {
+		floor = max(floor, m.Losses[i].Before)
 	}
-	return m.Losses[len(m.Losses)-1].Before
+	return floor
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"readgate"
 	"readgate/internal/net/wire"
 )
 
@@ -40,6 +41,9 @@ type Report struct {
 	WholeGroups []GroupID
 	// BundleBytes is the size of its bundles that the log names after the cut.
 	BundleBytes int64
+	// Blocked is set if its replicas have stopped at BlockedAt, before a bundle that every holder denies having.
+	Blocked   bool
+	BlockedAt readgate.Position
 	// Full is set if its disk has no room for more partitions.
 	Full bool
 	// Stuck is set if the moves to it have stood still, and none has ended since.
@@ -74,6 +78,8 @@ func (r *Report) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Hears)
 	wire.Ints(c, &r.WholeGroups)
 	wire.Int(c, &r.BundleBytes)
+	c.Bool(&r.Blocked)
+	wire.Int(c, &r.BlockedAt)
 	c.Bool(&r.WouldLead)
 	c.Bool(&r.Node.Stopping)
 }

@@ -54,6 +54,7 @@ func Mount(server *httpapi.Server, n *node.Node) {
 	server.MountForLaunchers("GET "+SessionPath, timeout, o.session)
 	server.MountJSON("POST "+VouchPath, func(r *http.Request) (any, error) { return vouch(n, r) })
 	server.MountJSON("POST "+FoundPath, o.found)
+	server.MountJSONWithin("DELETE "+LostBundlesPath, timeout, o.giveUpBundles)
 	for pattern, serve := range map[string]func(*http.Request) (any, error){
 		"PUT " + ShardPath:         o.put,
 		"GET " + NamesPath:         o.names,

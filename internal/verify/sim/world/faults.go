@@ -38,6 +38,7 @@ var faults = []fault{
 	{"failed sync", func(w *world) { w.victim().disk.failNextSync = true }},
 	{"corrupt file", (*world).corruptFile},
 	{"corrupt tombstones", (*world).corruptTombstones},
+	{"starved holder", (*world).starveHolder},
 	{"empty disk", func(w *world) { w.loseDisks((*host).wipe) }},
 	{"old disk", func(w *world) { w.loseDisks((*host).rewind) }},
 	{"old disk behind a partition", (*world).rewindUnseen},

@@ -56,6 +56,7 @@ func (w *world) loseSite() {
 	inside.fetch(sessions[0], "site/other")
 	inside.reset(sessions[1])
 	outside.fetch("site/ann", "site/budget")
+	w.starveSurvivors(without(site))
 	w.separate(site, without(members)) // first, or they might have entries that the other members lack
 	time.Sleep(time.Second)
 	w.separate(site, without(site))
@@ -72,7 +73,9 @@ func (w *world) loseSite() {
 		h.wipe()
 	}
 	w.net.Heal()
+	w.drought = drought{}
 	vouches := w.vouchUntilLed()
+	vouches += w.giveUpLostBundles()
 
 	outside.startAfresh("site/ann", "site/flight", vouches)
 	for _, session := range sessions {

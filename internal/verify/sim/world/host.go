@@ -70,7 +70,7 @@ func (h *host) start() {
 	h.noteKey()
 	cfg.ID, cfg.Address, cfg.Logger = h.id, h.name, h.logger.With("node", h.id)
 	cfg.Note = func() []byte { return h.note[:] }
-	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process}
+	cfg.FS, cfg.Network = h.disk.mount(l), &socket{net: h.net.Attach(h.name), process: &l.process, drought: &h.drought}
 	for _, peer := range h.hosts {
 		cfg.Seeds = append(cfg.Seeds, peer.name)
 	}
@@ -81,7 +81,7 @@ func (h *host) start() {
 			h.serveAgents(l, n)
 			l.node = n
 			err = <-n.Failed()
-			l.excused = l.excused || h.barred(err)
+			l.excused = l.excused || h.barred(err) || h.gaveUp && errors.Is(err, consensus.ErrServedLost)
 		} else if h.tainted && !l.excused {
 			h.wipe() // as an operator would, for a node that cannot start
 			l.excused = true

@@ -58,6 +58,7 @@ type socket struct {
 	net      transport.Network
 	process  *process
 	receiver transport.Receiver
+	drought  *drought
 }
 
 func (s *socket) Listen(r transport.Receiver) {
@@ -67,7 +68,7 @@ func (s *socket) Listen(r transport.Receiver) {
 
 func (s *socket) Send(to string, lane transport.Lane, frame []byte) bool {
 	defer enter(enter(nil))
-	return s.net.Send(to, lane, frame)
+	return s.drought.loses(to, frame) || s.net.Send(to, lane, frame)
 }
 
 func (s *socket) Flush(to string, lane transport.Lane) <-chan struct{} { return s.net.Flush(to, lane) }

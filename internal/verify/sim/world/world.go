@@ -46,6 +46,8 @@ type world struct {
 	vouched   bool // so every session may have been quarantined
 	draining  bool // a drain has yet to be undone
 	corrupted bool // some file has been
+	gaveUp    bool // an operator has tried to give up lost bundles
+	drought   drought
 	tormented bool // no more faults will begin
 
 	stopping   bool // the agents are to finish
@@ -83,6 +85,7 @@ func run(seed uint64, trace bool) {
 	w.sharedPool = w.newPool()
 	w.found()
 	go w.liftQuarantines()
+	go w.auditBundles()
 	if w.regroups {
 		go w.regroup()
 	}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/rpc"
+)
+
+// If most of a group's disks are lost, the log may name a bundle that no holder has. A node whose replicas have reached
+// that entry is blocked: the log is of no more use to it. There are two ways on.
+//
+//   - Another replica of its partition may have applied the entry in time. The leader then cuts the log behind that one,
+//     and the blocked one copies it. Nothing is lost, so this needs no operator.
+//   - If none has, an operator can give up the log from that entry on. That is a loss, like a vouch's; see loss.go.
+//
+// Skipping only the bundle would lose less. But a partition that has applied it would then show half of a commit.
+
+// Errors of GiveUpBundles.
+const (
+	// ErrNoneLost means that every partition has a replica which is not known to be blocked.
+	ErrNoneLost rpc.Error = "no partition is held up by a bundle that every holder has denied having"
+	// ErrUneven means that no loss would leave every partition a replica.
+	ErrUneven rpc.Error = "the partitions have not all stopped at the same entry"
+)
+
+// blocked reports whether a node says that it is.
+func (o *leaderState) blocked(id cluster.NodeID) bool {
+	r, ok := o.reports[id]
+	return ok && r.Blocked
+}
+
+// raiseBlocked has those of a partition's replicas that are blocked count as having saved as much as the best.
+func (o *leaderState) raiseBlocked(replicas []cluster.NodeID, saved []uint64) {
+	for i, id := range replicas {
+		if o.blocked(id) && saved[i] > 0 {
+			saved[i] = slices.Max(saved)
+		}
+	}
+}
+
+// lastCommonStop returns the latest position at which every partition has a blocked replica.
+func lastCommonStop(m *cluster.Map, health map[cluster.NodeID]cluster.Health) (readgate.Position, error) {
+	var common []readgate.Position
+	needed := false
+	for number, p := range m.Partitions {
+		var stops []readgate.Position
+		goesOn := false
+		for _, id := range p.Replicas {
+			switch r := health[id].Report; {
+			case r == nil, health[id].Silent > timing.LiveWithin, !r.Stored.Has(number):
+			case r.Blocked:
+				stops = append(stops, r.BlockedAt)
+			default:
+				goesOn = true
+			}
+		}
+		if needed = needed || len(stops) > 0 && !goesOn; number > 0 {
+			stops = slices.DeleteFunc(stops, func(at readgate.Position) bool { return !slices.Contains(common, at) })
+		}
+		common = stops
+	}
+	switch {
+	case !needed:
+		return 0, ErrNoneLost
+	case len(common) == 0:
+		return 0, ErrUneven
+	}
+	return slices.Max(common), nil
+}
+
+// onGiveUp puts the loss in the map. The quarantine follows in the next term, since gateways look for a loss only when they change leaders.
+func (o *leaderState) onGiveUp(floor readgate.Position) error {
+	if m := cmp.Or(o.next, o.current); m.Settings.Floor != floor || !m.Covers(nil) {
+		return nil // it has been done, or is under way
+	}
+	after, err := lastCommonStop(o.current, o.health())
+	if err == nil {
+		o.Logger.Warn("an operator has given up the log from a bundle that no holder has", "after", after)
+		o.amend().Losses = append(o.amend().Losses, cluster.Loss{ID: cluster.LossID(rand.Uint64() | 1), After: after})
+	}
+	return err
+}
+
+// GiveUpBundles returns once the cluster is bound to go on from before a bundle that is lost.
+func (p *Peer) GiveUpBundles(ctx context.Context) error {
+	m, err := p.Directory.Serving(ctx)
+	if err != nil {
+		return err
+	}
+	for step := (RestoreStep{giveUpBundles, m.Settings.Floor}); m.Settings.Floor == step.floor && m.Covers(nil); m = p.Directory.Map() {
+		if err := cmp.Or(askForChange(ctx, p, rpc.Advance, &step), ctx.Err()); err != nil {
+			return err
+		}
+		time.Sleep(timing.RaftTick)
+	}
+	return nil
+}

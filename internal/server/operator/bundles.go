@@ -1,0 +1,27 @@
+package operator
+
+import (
+	"errors"
+	"net/http"
+
+	"readgate"
+	"readgate/internal/consensus"
+	"readgate/internal/server/api"
+	"readgate/internal/server/httpapi"
+)
+
+// LostBundlesPath takes a DELETE, which gives up the log from a bundle that no holder has.
+const LostBundlesPath = "/v1/admin/lost-bundles"
+
+func (o *routes) giveUpBundles(r *http.Request) (any, error) {
+	ctx, cancel := httpapi.WhileWanted(r)
+	defer cancel()
+	switch err := o.node.GiveUpBundles(ctx); {
+	case errors.Is(err, consensus.ErrNoneLost):
+		return nil, api.Problemf(readgate.PreconditionFailed, "Nothing was given up, since %v. Start each node that readgate cluster status awaits, on an empty directory if its disk is gone.", err)
+	case errors.Is(err, consensus.ErrUneven):
+		return nil, api.Problemf(readgate.PreconditionFailed, "Nothing was given up, since %v. Start any node that is down. If that does not help, put back a holder's directory, or restore a backup.", err)
+	default:
+		return nil, err
+	}
+}
