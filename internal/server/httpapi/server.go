@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"readgate/internal/base/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +111,7 @@ type Server struct {
 	clock     schedule.Clock
 	admission *admission.Controller
 	batches   sync.Pool
-	workers   schedule.Workers
+	workers   schedule.Loops
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	sleepers  sleepers
@@ -143,7 +144,7 @@ func New(cfg Config) *Server {
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,
-		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
+		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled, Attend: s.workers.Attend, Drain: s.workers.Drain},
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,
 		Balancers:      cfg.Balancers,
@@ -156,6 +157,7 @@ func New(cfg Config) *Server {
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
 	s.denials.lines.Interval = denialGap
 	s.mountAdmin()
+	go knob.Run()
 	return s
 }
 
