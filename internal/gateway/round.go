@@ -15,12 +15,11 @@ import (
 // serve them all. Each is begun, the round is submitted, and each is then finished.
 // The zero value is empty and ready, and a round may be moved by assignment.
 type Round struct {
-	g                *Gateway // nil while it is empty
-	ops              submit.Ops
-	members          []member
-	scratch          readOp
-	began, submitted time.Time
-	local            []*Reading // have yet to be looked up, and to become members
+	g       *Gateway // nil while it is empty
+	ops     submit.Ops
+	members []member
+	scratch readOp
+	local   []*Reading // have yet to be looked up, and to become members
 
 	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
 	fetched chan struct{}       // gets a token when a call for that ends
@@ -69,23 +68,7 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 		return
 	}
 	began, submitted := r.prefetch(), time.Now()
-	r.hear(r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent), began, submitted)
-}
-
-// Start is Submit, but does not wait. Unless it reports false, it calls then, after which Hear must be called.
-func (r *Round) Start(ctx context.Context, urgent bool, then func()) bool {
-	if r.lookUp(); len(r.members) == 0 {
-		return false
-	}
-	r.began, r.submitted = r.prefetch(), time.Now()
-	r.g.Sequencer.Start(ctx, &r.ops, urgent, then)
-	return true
-}
-
-// Hear gives the members of a round that was started their answers.
-func (r *Round) Hear() { r.hear(r.ops.Err(), r.began, r.submitted) }
-
-func (r *Round) hear(err error, began, submitted time.Time) {
+	err := r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent)
 	now := time.Now()
 	if !began.IsZero() {
 		r.g.cache.NoteRound(now.Sub(began))

@@ -12,10 +12,6 @@ type Pacing struct {
 	// Ready is given the owners of connections that are no longer parked, and a time after which all their input
 	// came. It must neither block, nor use the connections itself, nor keep the slice.
 	Ready func(owners []any, since time.Time)
-	// Attend, if set, is called by the poller's goroutine before each of its polls, and Drain afterwards, to serve what was ready.
-	// If Drain calls onLeave, another goroutine goes on polling, and Drain reports false.
-	Attend func()
-	Drain  func(onLeave func()) (stayed bool)
 	// Stalled, if set, is called when the sockets have gone unpolled for over timing.MaxBlindSpell, before
 	// Ready is given any of what came meanwhile. It must not block. flush is Listener.Flush.
 	Stalled func(flush func())

@@ -2,7 +2,6 @@ package socket
 
 import (
 	"os"
-	"readgate/internal/base/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +19,6 @@ type poller struct {
 	sockets *kernel.Epoll
 	Pacing
 	listener *pacedListener
-	nextBeat time.Time
 
 	closed chan struct{}
 	began  time.Time
@@ -49,43 +47,16 @@ func newPoller(pacing Pacing, listener *pacedListener) (*poller, error) {
 	return p, nil
 }
 
-// run polls and serves, until the poller has ended or another goroutine has taken its place.
 func (p *poller) run() {
-	onLeave := func() {
-		go func() {
-			if p.rest() {
-				p.run()
-			}
-		}()
-	}
-	for more := true; more; more = p.rest() {
-		attends := p.Attend != nil && knob.Variant.Load()%4 != 0
-		if attends {
-			p.Attend()
-		}
-		p.nextBeat = time.Time{}
+	defer p.sockets.Close()
+	defer close(p.closed)
+	for err := error(nil); err == nil; {
 		if pause := p.Pause(); p.beat(pause > 0) {
-			p.nextBeat = time.Now().Add(untilBeat(time.Now(), pause))
+			err = p.sockets.Sleep(untilBeat(time.Now(), pause))
+		} else {
+			err = p.sockets.Await()
 		}
-		if attends && !p.Drain(onLeave) {
-			return
-		}
 	}
-}
-
-// rest waits for the next beat or event, and reports whether the poller goes on.
-func (p *poller) rest() bool {
-	var err error
-	if p.nextBeat.IsZero() {
-		err = p.sockets.Await()
-	} else if left := time.Until(p.nextBeat); left > 0 {
-		err = p.sockets.Sleep(left)
-	}
-	if err != nil {
-		close(p.closed)
-		_ = p.sockets.Close()
-	}
-	return err == nil
 }
 
 // beat polls, hands over what is ready, and reports whether to pause before the next.

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"readgate/internal/base/knob"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 	"readgate/internal/server/http1"
-	"readgate/internal/server/schedule"
 )
 
 // maxBatch bounds the connections in a batch, so that a busy node uses more cores.
@@ -35,11 +33,9 @@ const maxBatch = 64
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
-	server  *Server
-	parser  *http1.Parser
-	loop    *schedule.Loop
-	ordered bool     // its round has been started
-	parts   [][]byte // of one write
+	server *Server
+	parser *http1.Parser
+	parts  [][]byte // of one write
 
 	work
 	announcement gateway.Announcement
@@ -83,12 +79,8 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 	s.ticker.CountRequests(len(owners))
 }
 
-// ServeOn is the life of every request. It can be called again at any point, and goes on from there.
-func (b *batch) ServeOn(loop *schedule.Loop) {
-	if b.loop = loop; b.ordered {
-		b.ordered = false
-		b.round.Hear()
-	}
+// Serve is the life of every request. It can be called again at any point, and goes on from there.
+func (b *batch) Serve() {
 	for !b.ready.empty() || !b.received.empty() {
 		b.receive()
 		b.receivedAt = time.Now()
@@ -98,21 +90,10 @@ func (b *batch) ServeOn(loop *schedule.Loop) {
 		b.inbox.Empty()
 	}
 	b.each(returning, (*batch).resume)
-	for knob.Variant.Load() == 4 && !b.in[parsed].empty() { // each commit as side work
-		o := b.server.batches.Get().(*batch)
-		o.polled = false
-		o.in[returning].push(b.in[parsed].pop())
-		b.server.workers.Run(o)
-	}
 	b.each(parsed, (*batch).resume) // judge the commit, and add it to the round
 	b.each(continued, (*batch).addAgain)
-	b.ordered = true
-	if b.round.Start(b.deadline, b.polled, func() { b.server.workers.Run(b) }) { // which orders them all, on a majority of disks
-		return
-	}
-	b.ordered = false
+	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
 	for b.answer(); !b.idle(); b.answer() {
-		loop.Leave()
 		if b.in[overdue].empty() {
 			b.round.AwaitFetch()
 			b.in[begun], b.in[fetching] = b.in[fetching], b.in[begun]
@@ -308,7 +289,7 @@ func (x *exchange) GoAlone() {
 	x.filing.release()
 	b := x.batch
 	assert.That(b != nil, "a request waits only while it is being served")
-	if b.loop.Leave(); b.idle() {
+	if b.idle() {
 		return
 	}
 	//sim:probe request left a batch of several

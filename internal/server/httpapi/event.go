@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"readgate/internal/base/knob"
 	"time"
 
 	"readgate"
@@ -57,9 +56,6 @@ func (x *exchange) observe() {
 		return
 	}
 	e := &x.event
-	if e.Kind == KindRead {
-		knob.Count(time.Since(x.caller.Arrived))
-	}
 	e.Began, e.Duration = x.conn.Began(), time.Since(x.conn.Began())
 	e.Session, e.Outcome = x.caller.Session, x.caller.Outcome
 	if e.Outcome.Stale != nil || e.Outcome.Shards != nil {

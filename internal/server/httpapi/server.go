@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"readgate/internal/base/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,7 +110,7 @@ type Server struct {
 	clock     schedule.Clock
 	admission *admission.Controller
 	batches   sync.Pool
-	workers   schedule.Loops
+	workers   schedule.Workers
 	woken     schedule.Lobby[*exchange]
 	refused   schedule.Lobby[*exchange]
 	sleepers  sleepers
@@ -144,7 +143,7 @@ func New(cfg Config) *Server {
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{
 		Own:            s.own,
-		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled, Attend: s.workers.Attend, Drain: s.workers.Drain},
+		Pacing:         socket.Pacing{Pause: s.ticker.Tick, Ready: s.serveReady, Stalled: s.stalled},
 		Listening:      s.followTokens,
 		TLS:            cfg.TLS,
 		Balancers:      cfg.Balancers,
@@ -157,7 +156,6 @@ func New(cfg Config) *Server {
 	s.identity = &identity.Resolver{Cluster: cfg.Gateway, Tokens: s.tokens, RequiresToken: cfg.Tokens.requiresToken, Naming: cfg.Naming, AnswersTo: s.cfg.isNamed}
 	s.denials.lines.Interval = denialGap
 	s.mountAdmin()
-	go knob.Run()
 	return s
 }
 
