@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -129,7 +128,6 @@ func (a *Arrival) Await(ctx context.Context) error {
 	if a == nil || a.known() {
 		return nil
 	}
-	wait.Before(ctx)
 	select {
 	case <-a.done:
 		return a.err

@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/edit"
@@ -32,14 +31,8 @@ func (t *target) needsBase() bool { return t.changesBase() || t.Doubts&readgate.
 // maxDiffedBytes returns the size of the largest base that is worth comparing with so much new content.
 func maxDiffedBytes(size int) int { return 2*size + maxDeltaBytes }
 
-// maxSharedTargets is the most writes whose bases a commit looks for on a goroutine that others share.
-const maxSharedTargets = 8
-
 // describeBases takes the first step.
 func (c *commit) describeBases(ctx context.Context) error {
-	if len(c.targets) > maxSharedTargets {
-		wait.Before(ctx)
-	}
 	var missing []*target
 	for _, t := range c.targets {
 		s := t.subject

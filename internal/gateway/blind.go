@@ -16,7 +16,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -139,7 +138,6 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 // It fails with a 503, whose retry is a replay and comes here again.
 func (c *commit) tell(ctx context.Context, read event.Read) error {
 	//sim:plant unrecorded-fact insert return nil
-	wait.Before(ctx)
 	read.Receipt = event.Receipt{Subject: read.Fact.Subject, RequestID: newRequestID()}
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{event.New(event.KindRead, c.session, &read)}}, nil)
 	if err != nil || answer.Status != sequencer.Placed {

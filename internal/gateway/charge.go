@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
 )
@@ -53,7 +52,6 @@ func (g *Gateway) content(ctx context.Context, shard readgate.ID, version readga
 // chargeForWhole charges for large content that is to be encoded or compared.
 func chargeForWhole(ctx context.Context, doc *content.Document) error {
 	const passesPerWrite = 2 // in cost, for each byte
-	wait.Before(ctx)
 	return charge(ctx, doc.Bytes()/passesPerWrite)
 }
 

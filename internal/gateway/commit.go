@@ -9,7 +9,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/assert"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
@@ -68,9 +67,9 @@ type attempt struct {
 	op       sequencer.Op
 	evidence sequencer.Commit
 	decision event.Decision
-	// inRound is set once it has been added to a round, and submitted once it has its answer.
-	inRound, submitted bool
-	answer             submit.Answer
+	// submitted is set once it has its answer.
+	submitted bool
+	answer    submit.Answer
 }
 
 // A commit is one request on its way to an outcome.
@@ -213,7 +212,6 @@ func (c *commit) prepare(ctx context.Context) error {
 }
 
 func (c *commit) addAttempt(round *Round) {
-	c.attempt.inRound = true
 	round.add(c.Gateway, c, &c.attempt.op)
 }
 
@@ -236,7 +234,6 @@ func (c *commit) begin(ctx context.Context) error {
 	}
 	if _, alive := c.Directory.Leader(); !alive {
 		c.beforeWaiting()
-		wait.Before(ctx)
 	}
 	if _, err := c.Directory.Serving(ctx); err != nil {
 		return err

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
@@ -74,7 +73,6 @@ func (c *commit) ride(ctx context.Context) {
 		check: slices.IndexFunc(c.subjects, func(s subject) bool { return s.id == t.subject.id }),
 		done:  make(chan struct{}),
 	}
-	wait.Before(ctx)
 	c.bill.pass.Rest()
 	if c.convoys.join(t.subject.id, r) {
 		go (&convoy{g: c.Gateway, shard: readgate.Subject{Name: r.write.Shard}, id: t.subject.id, atLeast: t.subject.head.AsOf}).run()

@@ -59,8 +59,9 @@ func (d *Delivery) Withhold(log DeliveryLog) {
 
 // Write completes the answer with write, which must not have to wait for the client.
 // It fails, and does not call write, if the reads had to be recorded again and could not be.
-func (d *Delivery) Write(ctx context.Context, log DeliveryLog, route delivery.Route, write func() delivery.Write) error {
+func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, route delivery.Route, write func() delivery.Write) error {
 	if d.answer.Begin(time.Since(d.receipts[0].placedAt), route) == delivery.Overdue {
+		GoAlone(sharer)
 		if err := log.Late(ctx, d.receipts...); d.answer.RecordedAgain(err == nil) == delivery.Failed {
 			d.fail(log)
 			return err
@@ -69,6 +70,7 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, route delivery.Ro
 	//sim:plant kb10-node-dies-answering insert log.Announce(d.receipts...)
 	if d.answer.Wrote(write()) == delivery.Stalled {
 		//sim:probe last write held up
+		GoAlone(sharer)
 		d.answer.RecordedAgain(log.Late(ctx, d.receipts...) == nil)
 	}
 	if d.answer.State() == delivery.Failed {
@@ -152,7 +154,7 @@ func (d *Delivery) Complete(ctx context.Context, log DeliveryLog, write delivery
 	if !d.Pending() {
 		return nil
 	}
-	err := d.Write(ctx, log, delivery.Route{}, func() delivery.Write { return write })
+	err := d.Write(ctx, log, nil, delivery.Route{}, func() delivery.Write { return write })
 	if d.Pending() {
 		var announcement Announcement
 		var watch Watch

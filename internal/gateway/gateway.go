@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
@@ -87,7 +86,6 @@ func (g *Gateway) formed(ctx context.Context) error {
 	if m := g.Directory.Map(); m != nil && m.Formed {
 		return nil
 	}
-	wait.Before(ctx)
 	_, err := g.Directory.Serving(ctx)
 	return err
 }
@@ -123,7 +121,6 @@ func newRequestID() event.RequestID { return event.RequestID(rand.Uint64() | 1) 
 
 // pause leaves a moment before asking again.
 func pause(ctx context.Context) error {
-	wait.Before(ctx)
 	time.Sleep(time.Millisecond)
 	return ctx.Err()
 }
@@ -137,12 +134,9 @@ func forEach[T any](ctx context.Context, items []T, f func(T) error) error {
 }
 
 // forEachOn is forEach on a given number of goroutines at most.
-func forEachOn[T any](ctx context.Context, goroutines int, items []T, f func(T) error) error {
+func forEachOn[T any](_ context.Context, goroutines int, items []T, f func(T) error) error {
 	if len(items) == 1 {
 		return f(items[0])
-	}
-	if len(items) > 0 {
-		wait.Before(ctx)
 	}
 	var group errgroup.Group
 	var taken atomic.Int64

@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
@@ -108,7 +107,6 @@ func (a *Arrival) heldView(ctx context.Context) *session.View {
 	if a == nil || a.held == nil {
 		return nil
 	}
-	wait.Before(ctx)
 	select {
 	case <-a.held.done:
 		return a.held.view

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/replica"
 )
@@ -59,7 +58,6 @@ func (c *commit) findInherited(ctx context.Context, listings []readgate.Read, at
 func (c *commit) tellAgain(ctx context.Context, fact *event.Fact, outcome readgate.Position) error {
 	read := event.Read{Fact: fact, Outcome: outcome}
 	if fact.Subject.Listing {
-		wait.Before(ctx)
 		now, err := c.Gateway.barrier(ctx)
 		if err == nil {
 			read.Inherited, err = c.findInherited(ctx, []readgate.Read{{Subject: fact.Subject, Version: outcome}}, now)

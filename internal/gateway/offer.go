@@ -16,7 +16,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -74,7 +73,7 @@ func (g *Gateway) Offer(ctx context.Context, finished Committing, outcome *readg
 	if !o.findReads() || request.Unasked && !c.unechoed.allows(c.allowedBy) {
 		return 0
 	}
-	if wait.Before(ctx); !o.awaitTurn(ctx, request.Render) {
+	if !o.awaitTurn(ctx, request.Render) {
 		return 0
 	}
 	for try, atLeast := 0, outcome.Position; try < maxOfferTries && hasLeft(ctx, timing.WorkMargin/2); try++ {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/gateway/content"
@@ -38,7 +37,7 @@ const (
 // answer finds the read's part in the version that was recorded, and puts its digest in the receipt.
 func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 	if work := part.Work(r.read.Subject.Question) * r.doc.Size(); work > admission.SmallBytes {
-		wait.Before(ctx)
+		r.goAlone()
 		if err := charge(ctx, work); err != nil {
 			return nil, err
 		}
@@ -73,7 +72,6 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	}
 	in.work, in.counted = in.work+work, in.counted+max(work, minInquiryWork)
 	if in.work > admission.SmallBytes {
-		wait.Before(ctx)
 		err = in.pay(ctx, in.work)
 	}
 	if err == nil && doc.Withheld() {

@@ -5,7 +5,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
 )
@@ -13,19 +12,19 @@ import (
 // weigh finds out what hangs on the delivery of a read that has been placed. A fetch needs proof if it would replace a
 // read of another version, or follows a take-back in its session (rule 4). So does one of which no replica tells in time.
 // differs reports whether the read shows something else than the oldest of those that it may replace.
-func (r *Reading) weigh(ctx context.Context, differs func(session.Stake) bool) {
+func (r *Reading) weigh(differs func(session.Stake) bool) {
 	if r.alone = !r.result.Replaceable; r.alone {
 		return
 	}
 	provable := r.replaces && !r.g.BehindHTTPProxy()
-	stake, known := r.stake(ctx, provable)
+	stake, known := r.stake(provable)
 	r.alone = stake.Alone
 	//sim:plant kb9-lost-answer false
 	r.needsProof = provable && (!known || stake.TakenBack || stake.Replaces && differs(stake))
 }
 
 // stake asks other nodes only if the stake is needed and this one cannot tell.
-func (r *Reading) stake(ctx context.Context, needed bool) (stake session.Stake, known bool) {
+func (r *Reading) stake(needed bool) (stake session.Stake, known bool) {
 	request := replica.StakeRequest{Session: r.session, Subject: r.read.Subject, RequestID: r.read.RequestID, At: r.again.First, Decided: r.decided}
 	if stake, known = r.g.views.Stake(&request); !known {
 		stake, known = r.g.Partitions.LocalStake(&request)
@@ -33,7 +32,7 @@ func (r *Reading) stake(ctx context.Context, needed bool) (stake session.Stake, 
 	if known || !needed {
 		return stake, known
 	}
-	wait.Before(ctx)
+	r.goAlone()
 	// The request's own context must have no child with a timer; see admission.Pass.In.
 	ctx, cancel := context.WithTimeout(r.g.Sequencer.Running(), timing.StakeWait)
 	defer cancel()

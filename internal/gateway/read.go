@@ -36,6 +36,7 @@ type Reading struct {
 	call     event.Call
 	encoded  bool // see ReadRequest
 	named    Named
+	sharer   Sharer
 
 	// These are for a shard of which this node has no replica; see remote.go.
 	remote    bool
@@ -76,9 +77,12 @@ func (g *Gateway) Read(ctx context.Context, request ReadRequest) (readgate.Docum
 // BeginRead adds a read to a round, with a guess at the shard's version for the sequencer
 // to confirm or replace. Unless it fails, call FinishRead once the round has been submitted.
 func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, request ReadRequest) error {
-	r.arrived, r.named = orNow(request.Arrived), request.Named
+	r.arrived, r.named, r.sharer = orNow(request.Arrived), request.Named, request.Sharer
 	r.call, r.shard, r.encoded = g.call(request.Call, request.Arrived), readgate.ShardID(request.Shard), request.Encoded
 	g.Partitions.Bodies.Expect(r.shard)
+	if request.Conditional || !g.isOpen() {
+		r.goAlone()
+	}
 	if err := g.open(ctx, request.Session); err != nil {
 		return refusal(err)
 	}
@@ -88,8 +92,11 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 	if err := g.awaitTurnToRead(ctx, &r.Receipt, &request); err != nil {
 		return err
 	}
-	if err := charge(ctx, admission.ReadWork); err != nil {
-		return refusal(err)
+	if !admission.From(ctx).TryWork(admission.ReadWork) {
+		r.goAlone()
+		if err := charge(ctx, admission.ReadWork); err != nil {
+			return refusal(err)
+		}
 	}
 	g.begin(r, request.Session, readgate.Subject{Name: request.Shard, Question: request.Question}, !request.Head)
 	if !g.Partitions.Remote(r.shard) {
@@ -97,7 +104,7 @@ func (g *Gateway) BeginRead(ctx context.Context, round *Round, r *Reading, reque
 		return nil
 	}
 	guess, ok := r.firstGuess()
-	r.beginRemote(ctx, round, &guess, ok)
+	r.beginRemote(round, &guess, ok)
 	round.addRead(r, &guess)
 	return nil
 }
@@ -131,7 +138,7 @@ func (g *Gateway) FinishRead(ctx context.Context, r *Reading) (readgate.Document
 		return readgate.Document{}, refusal(err)
 	}
 	r.describe(r.result.Version)
-	r.weigh(ctx, func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
+	r.weigh(func(stake session.Stake) bool { return stake.Oldest != r.result.Version })
 	r.Held = r.held != 0 && r.held == r.result.Version
 	//sim:plant tag-taken-on-trust insert r.Held = true
 	shown := r.doc.Document
@@ -153,6 +160,7 @@ func (r *Reading) content(ctx context.Context) ([]byte, error) {
 		return r.answer(ctx)
 	}
 	if r.encoded && !r.doc.Small() {
+		r.goAlone()
 		if err := chargeForWhole(ctx, &r.doc); err != nil {
 			return nil, err
 		}
@@ -183,12 +191,15 @@ func (r *Reading) Release() { r.doc.Replace(content.Document{}) }
 // at the read's place in the order and puts the read on a majority of disks.
 func (r *Reading) run(ctx context.Context) (err error) {
 	if r.prefetch.Asked() && r.err == nil && !r.atHand() {
-		r.g.cache.Take(ctx, &r.prefetch, &r.doc)
+		r.g.cache.Take(&r.prefetch, &r.doc)
 		if r.result.Status != sequencer.Placed {
 			r.result = sequencer.Result{Status: sequencer.Moved} // so that what it brought does as a guess
 		}
 	}
 	for !r.atHand() {
+		if r.err == nil {
+			r.goAlone()
+		}
 		if r.resolveDoubt(ctx); r.placed() {
 			held := r.doc
 			r.doc = content.Document{}
@@ -359,6 +370,6 @@ func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ R
 	}
 	r.read.Reach = request.reach(page)
 	r.describe(r.result.Position) // a listing's version is when it was read
-	r.weigh(ctx, func(stake session.Stake) bool { return r.folderChanged(ctx, request.Session, stake) })
+	r.weigh(func(stake session.Stake) bool { return r.folderChanged(ctx, request.Session, stake) })
 	return page, r.Receipt, nil
 }

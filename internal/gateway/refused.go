@@ -36,6 +36,10 @@ func (c *commit) recallFirstCopy() {
 	if c.hasCopies() && c.arrivals.Date(c.keyHash, c.digest, &c.span) {
 		c.dropBarrier() // its start, and the reads that it holds, are those of this copy
 	}
+	if c.Unread != nil {
+		c.Unread.Read()
+		c.Unread = nil
+	}
 }
 
 // noteEnd takes the refusal with which the commit has ended, or nil.

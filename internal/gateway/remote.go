@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-
 	"readgate"
 	"readgate/internal/gateway/content"
 	"readgate/internal/replica"
@@ -13,7 +11,7 @@ import (
 // version was expected to be current and was not; or before it, if the sequencer will need a guess.
 
 // beginRemote decides when to ask for the read's content, and may improve its guess.
-func (r *Reading) beginRemote(ctx context.Context, round *Round, guess *replica.Head, guessed bool) {
+func (r *Reading) beginRemote(round *Round, guess *replica.Head, guessed bool) {
 	g := r.g
 	r.remote, r.unguessed = true, !guessed
 	switch {
@@ -25,7 +23,8 @@ func (r *Reading) beginRemote(ctx context.Context, round *Round, guess *replica.
 	case g.forecast.NeedsGuess():
 		// Waiting for the call is quicker than a round of Raft that comes to nothing.
 		g.cache.Prefetch([]*content.Prefetch{r.wanted()}, nil)
-		g.cache.Take(ctx, &r.prefetch, &r.doc)
+		r.goAlone()
+		g.cache.Take(&r.prefetch, &r.doc)
 		*guess = r.doc.Head()
 	default:
 		round.lacking = append(round.lacking, r.wanted())

@@ -6,6 +6,7 @@ import (
 
 	"readgate"
 	"readgate/internal/consensus/submit"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -29,6 +30,8 @@ type ReadRequest struct {
 	Encoded bool
 	// Arrived is the earliest time at which the request's first byte may have come. Zero is now.
 	Arrived time.Time
+	// Sharer is set if the goroutines that call BeginRead and FinishRead have other requests.
+	Sharer Sharer
 }
 
 // A ListRequest asks for one page of the names under a prefix.
@@ -78,6 +81,8 @@ type CommitRequest struct {
 	Observe bool
 	// Arrived is as in a ReadRequest.
 	Arrived time.Time
+	// Unread, if set, is read once the table of arrivals has the commit's key.
+	Unread *arrival.Unread
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *Arrival
 	// HungUp, if set, reports whether the client is seen to have gone.

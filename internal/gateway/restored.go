@@ -78,7 +78,6 @@ func (c *commit) quarantined() bool {
 // store a session at its first event, and a receipt for no read is an event that changes nothing else.
 func (c *commit) keepPruned(ctx context.Context) error {
 	c.beforeWaiting()
-	wait.Before(ctx)
 	receipt := event.New(event.KindDelivered, c.session, &event.Receipt{RequestID: newRequestID()})
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Events: []event.Event{receipt}}, nil)
 	if err == nil && answer.Status == sequencer.Shed {

@@ -11,8 +11,8 @@ import (
 	"readgate/internal/replica"
 )
 
-// A Round is reads and commits that go to the sequencer together, so that one goroutine can
-// serve them all. Each is begun, the round is submitted, and each is then finished.
+// A Round is reads, or a commit, that go to the sequencer together, and need no goroutine
+// meanwhile. Each is begun, the round is submitted, and each is then finished.
 // The zero value is empty and ready, and a round may be moved by assignment.
 type Round struct {
 	g       *Gateway // nil while it is empty
@@ -21,6 +21,9 @@ type Round struct {
 	scratch readOp
 	local   []*Reading // have yet to be looked up, and to become members
 
+	submitted time.Time
+
+	asked   time.Time           // when it asked for content, or zero
 	lacking []*content.Prefetch // what its reads lack, and has yet to be asked for
 	fetched chan struct{}       // gets a token when a call for that ends
 }
@@ -64,14 +67,36 @@ const buildTimeout = time.Millisecond
 // Submit has the sequencer order whatever has been added since the last call.
 // An urgent round has waited already, and does not wait for the node's next tick.
 func (r *Round) Submit(ctx context.Context, urgent bool) {
-	if r.lookUp(); len(r.members) == 0 {
-		return
+	if r.seal() {
+		_ = r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent) // the operations keep the error
+		r.Hear()
 	}
-	began, submitted := r.prefetch(), time.Now()
-	err := r.g.Sequencer.SubmitAll(ctx, &r.ops, urgent)
+}
+
+// Start is Submit without the wait. It reports false if the round is empty. Otherwise the function then
+// is called once, on any goroutine, and must not block. The round may be touched only after that, first by Hear.
+func (r *Round) Start(ctx context.Context, urgent bool, then func()) bool {
+	if !r.seal() {
+		return false
+	}
+	r.g.Sequencer.Start(ctx, &r.ops, urgent, then)
+	return true
+}
+
+// seal readies the round to be sent, and reports whether it has any operation.
+func (r *Round) seal() bool {
+	if r.lookUp(); len(r.members) == 0 {
+		return false
+	}
+	r.asked, r.submitted = r.prefetch(), time.Now()
+	return true
+}
+
+// Hear gives the round's members their answers, and empties it.
+func (r *Round) Hear() {
 	now := time.Now()
-	if !began.IsZero() {
-		r.g.cache.NoteRound(now.Sub(began))
+	if !r.asked.IsZero() {
+		r.g.cache.NoteRound(now.Sub(r.asked))
 	}
 	for _, m := range r.members { // the goroutine has woken on any core
 		if reading, ok := m.(*Reading); ok {
@@ -79,7 +104,7 @@ func (r *Round) Submit(ctx context.Context, urgent bool) {
 		}
 	}
 	for i, m := range r.members {
-		m.hear(r.ops.Answer(i), err, submitted)
+		m.hear(r.ops.Answer(i), r.ops.Err(), r.submitted)
 		reading, ok := m.(*Reading)
 		switch {
 		case !ok || !reading.placed():

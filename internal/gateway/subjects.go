@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/replica"
@@ -109,7 +108,6 @@ func (c *commit) gatherTargets() {
 func (c *commit) sift(ctx context.Context, atLeast readgate.Position) (subjects []subject) {
 	//sim:probe large read set sifted
 	c.beforeWaiting()
-	wait.Before(ctx)
 	ids := make([]readgate.ID, 0, len(c.view.Reads))
 	for reads := range byShard(c.view.Reads) {
 		ids = append(ids, reads[0].ID())

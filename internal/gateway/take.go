@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/content"
 	"readgate/internal/gateway/part"
@@ -57,7 +56,6 @@ func (c *commit) choose(ctx context.Context) (*readgate.Refusal, error) {
 		return nil, nil
 	}
 	c.beforeWaiting()
-	wait.Before(ctx)
 	c.bill.search = listingWork
 	if err := c.pay(ctx); err != nil {
 		return nil, err
@@ -198,7 +196,6 @@ func (c *commit) yieldToSibling(ctx context.Context) error {
 // does not exist and there is no receipt: the session has then read the take's version, like a HEAD.
 func (g *Gateway) FetchTaken(ctx context.Context, begun Committing, outcome *readgate.Outcome) (readgate.Document, Receipt, error) {
 	c := begun.commit
-	wait.Before(ctx)
 	taken := cmp.Or(c.line, &event.Fact{Subject: readgate.Subject{Name: outcome.Taken}})
 	doc, receipt, err := g.Read(ctx, ReadRequest{
 		Session: c.CommitRequest.Session, Named: c.Named, Shard: taken.Subject.Name, Question: taken.Subject.Question, Call: c.Call, Arrived: c.Arrived,

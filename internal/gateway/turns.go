@@ -32,6 +32,7 @@ func (g *Gateway) awaitTurnToRead(ctx context.Context, r *Receipt, request *Read
 	if g.rules().NoTurns || request.Head || request.Question != "" || !g.Turns.MayHold(request.Shard) {
 		return nil
 	}
+	GoAlone(request.Sharer)
 	admission.From(ctx).Rest()
 	// Settle needs to know where the order stood when the fetch came. An idle node that
 	// asked only after the hold would be told roughly, and a fetch in doubt replaces nothing.

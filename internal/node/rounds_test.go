@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/node"
@@ -83,7 +85,8 @@ func playKeylessRounds(t *testing.T, abandoned int) {
 	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
 		_, a, _ := s.roles()
 		g, ctx, hungUp := s.Nodes[a].Gateway(), s.t.Context(), -1
-		var first, second gateway.Round
+		g.SetTick(timing.MaxTick)
+		var first gateway.Round
 		var commits []gateway.Committing
 		for i := range 5 {
 			commits = append(commits, g.BeginCommit(ctx, &first, gateway.CommitRequest{
@@ -94,24 +97,28 @@ func playKeylessRounds(t *testing.T, abandoned int) {
 		first.Submit(ctx, true)
 		s.Run("auditor get doc0 => v0 absent")
 		hungUp = abandoned
-		for _, c := range commits {
-			if !c.NeedsRound() {
-				s.t.Fatal("a commit was not cleared by its round")
+		var next gateway.Round // of a tick that the commits just miss
+		var reading gateway.Reading
+		s.must(g.BeginRead(ctx, &next, &reading, gateway.ReadRequest{Session: "auditor", Shard: "doc0", Head: true}))
+		defer reading.Release()
+		next.Submit(ctx, true)
+		sent := s.measure(func() {
+			var finishing sync.WaitGroup
+			for i, c := range commits {
+				finishing.Go(func() {
+					outcome, err := g.FinishCommit(ctx, c)
+					if accepted := err == nil && outcome.Verdict == readgate.Accepted; accepted == (i == abandoned) {
+						s.t.Errorf("commit %d got %+v, %v", i, outcome, err)
+					}
+				})
 			}
-			c.Continue(&second)
-		}
-		second.Submit(ctx, true)
-		submitted := time.Now()
-		for i, c := range commits {
-			outcome, err := g.FinishCommit(ctx, c)
-			if accepted := err == nil && outcome.Verdict == readgate.Accepted; c.NeedsRound() || accepted == (i == abandoned) {
-				s.t.Errorf("commit %d got %+v, %v", i, outcome, err)
-			}
+			finishing.Wait()
+		})
+		if frames := sent[rpc.Submission].frames; frames != 1 {
+			s.t.Errorf("their second rounds took %d messages", frames)
 		}
 		if abandoned >= 0 {
 			s.Run("auditor get doc2 => v0 absent")
-		} else if time.Since(submitted) > 0 {
-			s.t.Errorf("they waited %v after their second round", time.Since(submitted))
 		}
 	})
 }

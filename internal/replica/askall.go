@@ -8,7 +8,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -39,7 +38,6 @@ func askAll[A any](ctx context.Context, s *Store,
 			}
 		})
 	}
-	wait.Before(ctx)
 	calls.Wait()
 
 	group, ctx := errgroup.WithContext(ctx)

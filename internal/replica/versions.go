@@ -7,7 +7,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -20,7 +19,6 @@ const Unknown readgate.Position = math.MaxUint64
 // Versions returns many shards' versions, each as of atLeast or later.
 // It makes one call to each of a few nodes, and tries only once.
 func (s *Store) Versions(ctx context.Context, shards []readgate.ID, atLeast readgate.Position) []readgate.Position {
-	wait.Before(ctx)
 	if s.HoldsAll() {
 		return s.versionsHere(ctx, &versionsQuery{atLeast, shards})
 	}

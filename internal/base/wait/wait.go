@@ -1,4 +1,4 @@
-// Package wait has the sleep that a context can cut short, and the notice that comes before any wait.
+// Package wait has the sleep that a context can cut short.
 package wait
 
 import (
@@ -8,7 +8,6 @@ import (
 
 // For waits for d. It reports false if ctx ended first.
 func For(ctx context.Context, d time.Duration) bool {
-	Before(ctx)
 	select {
 	case <-time.After(d):
 		return true

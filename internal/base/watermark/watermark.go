@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 // A Mark starts at 0. Its zero value is ready to use.
@@ -41,7 +39,6 @@ func (m *Mark) Await(ctx context.Context, v uint64, timeout time.Duration) uint6
 	if now := m.Get(); now >= v {
 		return now
 	}
-	wait.Before(ctx)
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {

@@ -13,7 +13,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/consensus/protocol"
 	"readgate/internal/consensus/sentset"
 	"readgate/internal/core/cluster"
@@ -152,7 +151,6 @@ func (c *Client) SubmitAll(ctx context.Context, ops *Ops, urgent bool) error {
 }
 
 func (c *Client) await(ctx context.Context, w *Ops, urgent bool) error {
-	wait.Before(ctx)
 	if w.ctx = ctx; w.done == nil {
 		w.done = make(chan struct{}, 1)
 	}

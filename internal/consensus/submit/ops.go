@@ -17,6 +17,7 @@ type Ops struct {
 	ctx      context.Context
 	unwanted func() bool
 	done     chan struct{}
+	then     func() // is called in place of a signal on done
 	// failed, unless it is 0, is a fetch to account for once the operation is placed.
 	failed event.RequestID
 
@@ -54,8 +55,21 @@ func (o *Ops) Reset() {
 }
 
 func (o *Ops) finish(err error) {
-	if o.done != nil {
+	if o.then != nil {
+		o.err = err
+		o.then()
+	} else if o.done != nil {
 		o.err = err
 		o.done <- struct{}{}
 	}
 }
+
+// Start is SubmitAll, but calls then in place of returning. That must not block. Err has the error.
+func (c *Client) Start(ctx context.Context, ops *Ops, urgent bool, then func()) {
+	if ops.ctx, ops.then = ctx, then; !c.enqueue(ops, urgent) {
+		ops.finish(ErrFull)
+	}
+}
+
+// Err returns why the operations have no answers, or nil.
+func (o *Ops) Err() error { return o.err }

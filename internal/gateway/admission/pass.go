@@ -4,8 +4,6 @@ import (
 	"context"
 	"hash/maphash"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 // A Pass is what one request has been charged. One goroutine at a time may use it, and it
@@ -86,8 +84,8 @@ func (p *Pass) Waited() time.Duration {
 	return p.waited
 }
 
-// tryWork is Work without the wait. If it reports false, the request holds no work.
-func (p *Pass) tryWork(cost int) bool {
+// TryWork is Work without the wait. If it reports false, the request holds no work.
+func (p *Pass) TryWork(cost int) bool {
 	if p.free() || cost <= p.cost {
 		return true
 	}
@@ -112,13 +110,11 @@ func (p *Pass) tryWork(cost int) bool {
 // beforeWaiting, unless that is nil.
 func (p *Pass) Work(ctx context.Context, cost int, beforeWaiting func()) error {
 	if sizeOf(cost) > 0 {
-		wait.Before(ctx) // the work itself would hold up others
 		defer p.endUpload()
 	}
-	if p.tryWork(cost) {
+	if p.TryWork(cost) {
 		return nil
 	}
-	wait.Before(ctx)
 	pool := &p.controller.work[sizeOf(cost)]
 	c := p.queuedWork(cost)
 	if err := pool.take(ctx, p, c, beforeWaiting); err != nil {
@@ -271,7 +267,6 @@ func (p *Pass) Hold(ctx context.Context, bytes int, beforeWaiting func()) error 
 	if bytes <= SmallBytes {
 		return p.Keep(bytes)
 	}
-	wait.Before(ctx)
 	p.Rest()
 	if p.buffers.node > 0 { // two that waited for more would wait for each other
 		return p.tryMoreBuffers(int64(bytes))

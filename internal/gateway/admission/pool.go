@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"readgate/internal/base/wait"
 )
 
 const (
@@ -231,7 +229,6 @@ func (p *pool) wanted() bool {
 func (c *Controller) refuse(ctx context.Context) error {
 	err := c.refusal()
 	if errors.Is(err, ErrOverloaded) && ctx.Err() == nil {
-		wait.Before(ctx)
 		time.Sleep(RefusalDelay)
 	}
 	return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"readgate/internal/base/wait"
 	"readgate/internal/replica"
 )
 
@@ -25,7 +24,6 @@ type load struct {
 
 // loadOnce is Load, for as long as any request wants the result.
 func (c *Cache) loadOnce(ctx context.Context, request replica.ContentRequest, held *Document) (Document, error) {
-	wait.Before(ctx)
 	ls := &c.loads
 	ls.mu.Lock()
 	l := ls.running[request]

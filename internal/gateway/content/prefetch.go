@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/replica"
 )
@@ -72,9 +71,8 @@ func (p *Prefetch) Asked() bool { return p.call != nil }
 func (p *Prefetch) Pending() bool { return p.call != nil && !isClosed(p.call.done) }
 
 // Take waits for a prefetch, and empties it. If that brought a version, it replaces doc, which is the one that was asked with.
-func (c *Cache) Take(ctx context.Context, p *Prefetch, doc *Document) {
+func (c *Cache) Take(p *Prefetch, doc *Document) {
 	if p.Pending() {
-		wait.Before(ctx)
 		<-p.call.done
 	}
 	if p.Asked() && p.call.answers[p.index] != nil && doc.Version == p.Have {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 )
@@ -20,7 +19,7 @@ const (
 )
 
 // A Requester is a request whose client may wait past the deadline of its context.
-// The context has it as its wait.Sharer, so that a request which is not held pays nothing for it.
+// Its context is a Carrier, so that a request which is not held pays nothing for it.
 type Requester interface {
 	// Patience returns the latest deadline that the client would wait for, given the
 	// cluster's patience, and a name for its token. Either may be zero.
@@ -31,9 +30,24 @@ type Requester interface {
 	AfterHangUp(f func()) (stop func())
 }
 
+// A Carrier is a request's context, with the request in it. It needs no allocation of its own.
+type Carrier struct {
+	context.Context
+	Requester Requester
+}
+
+type requesterKey struct{}
+
+// Value implements context.Context.
+func (c *Carrier) Value(key any) any {
+	if key == (requesterKey{}) {
+		return c.Requester
+	}
+	return c.Context.Value(key)
+}
+
 // ask waits for the keeper's answer. If the request's client is patient, that may take up to mostExtra longer than r.Timeout.
 func (c *Client) ask(ctx context.Context, r Request, mostExtra time.Duration) Answer {
-	wait.Before(ctx)
 	requester, extra, token := c.patience(ctx)
 	if r.Extra, r.Token = min(extra, mostExtra), token; r.Extra == 0 {
 		answer, _ := c.call(&r, r.Timeout, ctx.Done(), nil)
@@ -53,7 +67,7 @@ func (c *Client) ask(ctx context.Context, r Request, mostExtra time.Duration) An
 
 // patience returns how long after the deadline of ctx the request's client still waits.
 func (c *Client) patience(ctx context.Context) (_ Requester, extra time.Duration, token string) {
-	requester, ok := wait.SharerOf(ctx).(Requester)
+	requester, ok := ctx.Value(requesterKey{}).(Requester)
 	deadline, limited := ctx.Deadline()
 	if !ok || !limited {
 		return nil, 0, ""

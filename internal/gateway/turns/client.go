@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 )
@@ -212,7 +211,6 @@ func (c *Client) tell(r Request) {
 }
 
 func (c *Client) sleep(ctx context.Context, d time.Duration) {
-	wait.Before(ctx)
 	select {
 	case <-time.After(d):
 	case <-c.released:

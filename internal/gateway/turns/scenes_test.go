@@ -12,15 +12,15 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/turns"
 	"readgate/internal/node/nodetest"
 )
 
 // A request is a turns.Requester, as the HTTP server's is.
 type request struct {
-	wait.Shared
+	turns.Carrier
 	began   time.Time
 	givesUp time.Duration // or 0
 	cancels []context.CancelFunc
@@ -28,12 +28,10 @@ type request struct {
 
 func newRequest(givesUp time.Duration) *request {
 	r := &request{began: time.Now(), givesUp: givesUp}
-	r.Sharer = r
+	r.Requester = r
 	r.Extend(r.began.Add(timeout))
 	return r
 }
-
-func (r *request) GoAlone() {}
 
 func (r *request) Patience(ofCluster time.Duration) (time.Time, string) {
 	return r.began.Add(ofCluster - timing.PatienceMargin), ""
@@ -161,7 +159,7 @@ func (a *agent) model(d time.Duration) {
 func (a *agent) send(f func(context.Context) error) bool {
 	r := newRequest(a.givesUp)
 	defer r.end()
-	err := f(&r.Shared)
+	err := f(&r.Carrier)
 	took := time.Since(r.began)
 	if a.givesUp > 0 && took >= a.givesUp {
 		return false

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
@@ -187,7 +186,6 @@ func (e *Endpoint) Call(ctx context.Context, timeout time.Duration, to string, k
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	wait.Before(ctx)
 	replies := make(chan Reply, 1)
 	defer e.Forget(e.Go(to, kind, request, replies))
 	timer := time.NewTimer(timeout)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/net/transport"
 	"readgate/internal/net/wire"
 )
@@ -50,7 +49,6 @@ func (e *Endpoint) CallWatched(ctx context.Context, to string, kind Kind, reques
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	wait.Before(ctx)
 	replies := make(chan Reply, 1)
 	id := e.Go(to, kind, request, replies)
 	defer e.Forget(id)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -23,7 +22,6 @@ const (
 // or is slow. While any has yet to reply, those that were behind or out of reach are asked again,
 // as are the addresses in again. A slow answer is waited for as long as it can come.
 func (r *Router) Ask(ctx context.Context, kind rpc.Kind, q wire.Message, partition int, again []string, answer wire.Message) error {
-	wait.Before(ctx)
 	sources := r.Sources(partition, true)
 	replies, calls := make(chan rpc.Reply, len(sources)+len(again)), make([]uint64, 0, len(sources))
 	defer func() { r.RPC.Forget(calls...) }()

@@ -34,7 +34,6 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -128,7 +127,6 @@ func (s *Stager) put(b *Blob, done func(error)) {
 // make it busier. So it is only asked whether it has the blob. That question follows the blob
 // on the same lane, and the blob is sent again only if the answer is no.
 func (s *Stager) Stage(ctx context.Context, id blob.ID, data []byte) ([]uint64, error) {
-	wait.Before(ctx)
 	st := &upload{
 		Stager: s, partition: s.Directory.Map().PartitionOf(id.Shard), blob: &Blob{id, data},
 		replies: make(chan rpc.Reply, maxStageCalls),

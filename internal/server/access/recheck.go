@@ -7,7 +7,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/sequencer"
 )
 
@@ -41,7 +40,6 @@ func (g *Grant) Check(ctx context.Context) error {
 		return nil
 	}
 	s := g.source.store
-	wait.Before(ctx)
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < lastChance { // a read is held up to its deadline
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.Background(), lastChance)
@@ -88,7 +86,6 @@ func (g *Grant) Recheck(ctx context.Context, r sequencer.Result) error {
 		return errExpiredMeanwhile
 	}
 	if s := g.source.store; s.cache.Load().upTo < r.Version {
-		wait.Before(ctx)
 		if s.refreshUnless(ctx, func(cached *snapshot) bool { return cached.upTo >= r.Version }) != nil {
 			return errUnchecked
 		}

@@ -69,8 +69,10 @@ type Caller struct {
 	Arrived time.Time
 	// Arrival is set if the request had to wait for anything after its first byte.
 	Arrival *gateway.Arrival
-	// Quiet is as in a gateway.CommitRequest.
-	Quiet gateway.Connection
+	// Quiet and Unread are as in a gateway.CommitRequest, and Sharer as in a gateway.ReadRequest.
+	Quiet  gateway.Connection
+	Unread *arrival.Unread
+	Sharer gateway.Sharer
 	// Call, if set, is the ID by which the agent can cancel the next read or commit.
 	Call event.CallID
 	// AskForVersions is as in a gateway.CommitRequest.
@@ -90,6 +92,9 @@ type Caller struct {
 
 // Withhold says that the answer will not show the content of what has been read. Those reads count, and do not help.
 func (c *Caller) Withhold() { c.Delivery.Withhold(c.Gateway) }
+
+// GoAlone must come before every call but BeginRead and FinishRead, if the goroutine may have other requests.
+func (c *Caller) GoAlone() { gateway.GoAlone(c.Sharer) }
 
 // Clear readies a settled Caller for another request.
 func (c *Caller) Clear() { *c = Caller{Delivery: c.Delivery} }

@@ -35,7 +35,7 @@ func (c *Caller) BeginRead(ctx context.Context, round *gateway.Round, r *gateway
 	if p := c.mayAsk(request.Shard, request.Question); p != nil {
 		return p
 	}
-	request.Session, request.Named, request.Call, request.Arrived = c.Session, c.Named, c.Call, c.Arrived
+	request.Session, request.Named, request.Call, request.Arrived, request.Sharer = c.Session, c.Named, c.Call, c.Arrived, c.Sharer
 	if err := c.Gateway.BeginRead(ctx, round, r, request); err != nil {
 		return ProblemOf(err)
 	}
@@ -56,9 +56,12 @@ func (c *Caller) took(ctx context.Context, receipt gateway.Receipt, err error) *
 	if err != nil {
 		return ProblemOf(err)
 	}
-	if err := c.Grant.Check(ctx); err != nil {
-		c.Gateway.Settle(receipt, false)
-		return ProblemOf(err)
+	if !c.Grant.Holds() {
+		c.GoAlone()
+		if err := c.Grant.Check(ctx); err != nil {
+			c.Gateway.Settle(receipt, false)
+			return ProblemOf(err)
+		}
 	}
 	c.Delivery.Add(receipt)
 	return nil

@@ -13,7 +13,6 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/base/prefetch"
 	"readgate/internal/base/timing"
-	"readgate/internal/base/wait"
 	"readgate/internal/net/socket"
 )
 
@@ -33,7 +32,7 @@ const (
 // An Owner serves one connection's requests, and is told what happens on it.
 type Owner interface {
 	// GoAlone is called before a step of a request blocks.
-	wait.Sharer
+	GoAlone()
 	// BeginWait follows GoAlone if the step waits for the client to send a byte, or to take one.
 	BeginWait()
 	// EndWait follows every read or write that may have waited.

@@ -15,15 +15,14 @@ import (
 // maxBatch bounds the connections in a batch, so that a busy node uses more cores.
 const maxBatch = 64
 
-// A batch serves the connections that one poll found ready. One goroutine takes all their
-// requests through each step in turn, and they share one round of Raft. That costs far less
-// than a goroutine for each, whose stack and buffers go cold while it waits.
+// A batch serves the connections that one poll found ready. It takes all their requests through
+// one step before any takes the next, and their reads share one round of Raft. Between two steps a
+// request waits in a state; see step.go. While the round is in Raft, the batch has no goroutine.
 //
-// Every request takes this path, whatever it asks for. One that has to wait for anything
-// of its own (the rest of its body, a token, a turn, another node, a full socket) calls
-// GoAlone first. The rest of the batch then moves to a new goroutine, and the request
-// carries on from where it is, as a batch of one. So the code for a step is plain blocking
-// code, and is written once.
+// Every request takes this path, whatever it asks for. Only a request that is a batch's last may
+// block. So a commit gets a batch of its own, once it has been parsed and admitted. Any other request
+// that has to wait for something of its own (the rest of its head or body, a token, a turn, another
+// node, a full socket) calls GoAlone first. The rest of the batch then moves to a new goroutine.
 //
 // The invariants are:
 //
@@ -33,9 +32,10 @@ const maxBatch = 64
 //  3. A read is announced only after its answer has been written, since that permits a write. Nothing that
 //     can wait comes between the two, so a node that is killed has seldom answered a read in vain.
 type batch struct {
-	server *Server
-	parser *http1.Parser
-	parts  [][]byte // of one write
+	server   *Server
+	parser   *http1.Parser
+	ordering bool     // its round has been started, and not yet heard
+	parts    [][]byte // of one write
 
 	work
 	announcement gateway.Announcement
@@ -81,18 +81,12 @@ func (s *Server) serveReady(owners []any, since time.Time) {
 
 // Serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) Serve() {
-	for !b.ready.empty() || !b.received.empty() {
-		b.receive()
-		b.receivedAt = time.Now()
-		for c := range b.received.drain() {
-			b.parse(c) // check its rights, and add its read to the round
-		}
-		b.inbox.Empty()
+	if b.ordering {
+		b.round.Hear()
+		b.ordering, b.orderedAt = false, time.Now()
+	} else if b.begin(); b.order() { // which puts the requests on a majority of disks, and then has Serve called again
+		return
 	}
-	b.each(returning, (*batch).resume)
-	b.each(parsed, (*batch).resume) // judge the commit, and add it to the round
-	b.each(continued, (*batch).addAgain)
-	b.round.Submit(b.deadline, b.polled) // which orders them all, on a majority of disks
 	for b.answer(); !b.idle(); b.answer() {
 		if b.in[overdue].empty() {
 			b.round.AwaitFetch()
@@ -105,10 +99,47 @@ func (b *batch) Serve() {
 	b.server.batches.Put(b)
 }
 
+// begin takes each request as far as it can go without the sequencer.
+func (b *batch) begin() {
+	for !b.ready.empty() || !b.received.empty() {
+		b.receive()
+		b.receivedAt = time.Now()
+		for c := range b.received.drain() {
+			b.parse(c) // check its rights, and add its read to the round
+		}
+		b.inbox.Empty()
+	}
+	b.each(returning, (*batch).resume)
+}
+
+// order starts the round, and reports whether there is one. If so, the batch may already be another goroutine's.
+// The commits leave afterwards, so that they are judged while the reads are in Raft.
+func (b *batch) order() bool {
+	var room [maxBatch]*batch
+	others, s := room[:0], b.server
+	for x := range b.in[leaving].drain() {
+		own := s.batches.Get().(*batch)
+		own.polled = b.polled && b.idle() // or else it goes to the leader with the next tick's reads
+		own.in[returning].push(x)
+		others = append(others, own)
+	}
+	earlier := b.submittedAt // the rest of a batch may have had its round
+	b.ordering, b.submittedAt = true, time.Now()
+	started := b.round.Start(b.deadline, b.polled, b.wake)
+	if !started {
+		b.ordering, b.submittedAt = false, earlier
+	}
+	for _, own := range others {
+		s.workers.Run(own)
+	}
+	return started
+}
+
+func (b *batch) wake() { b.server.workers.Run(b) }
+
 // answer takes to their ends the requests that lack nothing.
 func (b *batch) answer() {
 	b.each(begun, (*batch).finish) // compose the answer
-	b.handOverCleared()
 	b.each(recorded, (*batch).deliver)
 	b.each(composed, (*batch).deliverIfPrompt)
 	b.announce()
@@ -168,30 +199,11 @@ func (b *batch) resume(x *exchange) {
 func (b *batch) finish(x *exchange) {
 	x.mark(submitted, b.submittedAt)
 	x.mark(ordered, b.orderedAt)
-	switch {
-	case x.fetch.reading.Fetching():
+	if x.fetch.reading.Fetching() {
 		b.setAside(x, fetching)
-	case x.change.committing.NeedsRound():
-		b.setAside(x, cleared)
-	default:
+	} else {
 		b.resume(x)
 	}
-}
-
-// handOverCleared gives the commits that need another round a batch of their own.
-func (b *batch) handOverCleared() {
-	if b.in[cleared].empty() {
-		return
-	}
-	next := b.server.batches.Get().(*batch)
-	next.polled = false
-	next.in[continued], b.in[cleared] = b.in[cleared], next.in[continued]
-	b.server.workers.Run(next)
-}
-
-func (b *batch) addAgain(x *exchange) {
-	x.change.committing.Continue(&b.round)
-	b.advance(x, nil)
 }
 
 // advance puts a request in the queue for its next step, once a handler has returned.
@@ -199,7 +211,7 @@ func (b *batch) advance(x *exchange, p *api.Problem) {
 	if p != nil {
 		x.filing.noteRefusal(x, p)
 	}
-	if x.filing.complete(x); x.next.state != parsed { // the gateway has yet to enter such a commit
+	if x.filing.complete(x); x.next.state != leaving { // the gateway has yet to enter such a commit
 		x.filing.release()
 	}
 	if p == overloaded {
@@ -284,7 +296,7 @@ func (b *batch) turnFrom(x *exchange) *exchange {
 	return x
 }
 
-// GoAlone implements wait.Sharer. It leaves the batch nothing to do but this request.
+// GoAlone implements gateway.Sharer. It leaves the batch nothing to do but this request.
 func (x *exchange) GoAlone() {
 	x.filing.release()
 	b := x.batch

@@ -50,6 +50,7 @@ func (x *exchange) readBody(limitBytes int) ([]byte, *api.Problem) {
 	}
 	if x.req.AwaitsContinue() {
 		// A client that has been told to continue knows that its request has arrived.
+		x.GoAlone()
 		x.arrive()
 		if err := x.caller.Arrival.Await(x.ctx); err != nil {
 			return nil, api.ProblemOf(err)
@@ -122,6 +123,7 @@ func (x *exchange) growBody(n, mostBytes int) *api.Problem {
 		err = x.pass.Hold(x.ctx, room, nil)
 	case chunked && x.pass.HoldSoFar(room):
 	default:
+		x.GoAlone()
 		x.budget.restart(x.pass.Waited()) // the part that has come may have taken long
 		err = x.pass.HoldUpload(x.ctx, max(room, mostBytes), room, x.arrive)
 	}

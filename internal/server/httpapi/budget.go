@@ -4,23 +4,23 @@ import (
 	"context"
 	"time"
 
-	"readgate/internal/base/wait"
+	"readgate/internal/gateway/turns"
 	"readgate/internal/server/schedule"
 )
 
 // A budget is the time that the node has for one request. The time that the client
 // takes, to send the request or to take the answer, is not charged to it.
 type budget struct {
-	clock  *schedule.Clock
-	shared wait.Shared
-	waited time.Duration // for the cluster's naming, and for the table of tokens
-	date   []byte        // for the answer's Date header
+	clock   *schedule.Clock
+	carrier turns.Carrier
+	waited  time.Duration // for the cluster's naming, and for the table of tokens
+	date    []byte        // for the answer's Date header
 }
 
 // init returns the request's context, which has whatever deadline the budget has at the time.
-func (b *budget) init(clock *schedule.Clock, request wait.Sharer) context.Context {
-	b.clock, b.shared = clock, wait.Shared{Context: context.Background(), Sharer: request}
-	return &b.shared
+func (b *budget) init(clock *schedule.Clock, request turns.Requester) context.Context {
+	b.clock, b.carrier = clock, turns.Carrier{Context: context.Background(), Requester: request}
+	return &b.carrier
 }
 
 // start sets the deadline, once the request's head has come.
@@ -30,7 +30,7 @@ func (b *budget) start() { b.set(b.clock.At(time.Now())) }
 func (b *budget) restart(queued time.Duration) { b.set(b.clock.Before(queued + b.waited)) }
 
 func (b *budget) set(moment *schedule.Moment) {
-	b.shared.Context, b.date = moment.Deadline, moment.Date
+	b.carrier.Context, b.date = moment.Deadline, moment.Date
 }
 
 // charge notes a wait that restart must not forgive.
@@ -49,12 +49,12 @@ func (b *budget) extend(deadline time.Time) {
 }
 
 // endWith replaces the deadline by that of ctx.
-func (b *budget) endWith(ctx context.Context) { b.shared.Context = ctx }
+func (b *budget) endWith(ctx context.Context) { b.carrier.Context = ctx }
 
 // bare returns a context that has only the deadline, and so may outlive the request.
-func (b *budget) bare() context.Context { return b.shared.Context }
+func (b *budget) bare() context.Context { return b.carrier.Context }
 
 func (b *budget) deadline() time.Time {
-	deadline, _ := b.shared.Deadline()
+	deadline, _ := b.carrier.Deadline()
 	return deadline
 }

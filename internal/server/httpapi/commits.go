@@ -128,14 +128,13 @@ func (x *exchange) commit(writes []readgate.Write, receipt string) *api.Problem 
 	}
 	x.change.writes, x.change.mayBeRepeat = writes, x.change.key == "" && x.proxyMayRepeat()
 	x.pass.Committing()
-	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).prefetchCommit)
+	return x.inTurn(gateway.WorkOf(writes)+x.pass.Reads()*admission.ItemWork, (*exchange).leaveToCommit)
 }
 
-// prefetchCommit lets the disk work for all of a batch's commits at once, and while its other requests are parsed.
-func (x *exchange) prefetchCommit() *api.Problem {
-	x.server.cfg.Gateway.PrefetchCommit(x.caller.Session, x.change.key)
-	x.next.await(parsed, (*exchange).beginCommit)
-	return nil
+// leaveToCommit takes a commit out of its batch. Judging it takes as long as dozens of reads, and may wait at many places.
+func (x *exchange) leaveToCommit() *api.Problem {
+	x.server.cfg.Gateway.PrefetchCommit(x.caller.Session, x.change.key) // the disk works while the batch's other requests are parsed
+	return x.leave((*exchange).beginCommit)
 }
 
 func (x *exchange) beginCommit() (p *api.Problem) {

@@ -20,7 +20,7 @@ func (x *exchange) deliver() {
 		return
 	}
 	route := delivery.Route{Download: x.unsent.begun, Proxied: x.server.cfg.Gateway.BehindHTTPProxy()}
-	switch err := x.caller.Delivery.Write(x.ctx, x.caller.Gateway, route, x.writeLast); {
+	switch err := x.caller.Delivery.Write(x.ctx, x.caller.Gateway, x, route, x.writeLast); {
 	case err == nil:
 	case x.unsent.begun:
 		x.answer.Break()

@@ -58,7 +58,7 @@ func (x *exchange) init(c *conn) {
 	x.ctx = x.pass.In(x.budget.init(&c.server.clock, x))
 	x.answer.To(&x.req)
 	x.event.Kind, x.event.ID = KindOther, rand.Uint64()>>11|1<<52 // JSON keeps so many bits
-	x.caller.Arrived = c.Arrived()
+	x.caller.Arrived, x.caller.Unread, x.caller.Sharer = c.Arrived(), &x.filing.unread, x
 	if quiet := c.QuietSince(); !quiet.IsZero() && c.Arrived().Sub(quiet) > minQuiet {
 		x.caller.Quiet = c
 	}

@@ -54,7 +54,7 @@ func (f *filing) complete(x *exchange) {
 }
 
 // release stops a stalled node's commits from waiting for a request that is complete. It is called when
-// the request leaves its handler or its batch. By then the gateway has entered it, if it is a commit.
+// the request leaves its handler or its batch. The gateway does so for a commit, once it has entered that.
 func (f *filing) release() {
 	if f.shown {
 		f.unread.Read()

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/httpapi"
@@ -35,21 +34,26 @@ func (n *fullNode) Arrive(time.Time) *gateway.Arrival {
 	return nil
 }
 
-func (n *fullNode) BeginCommit(ctx context.Context, round *gateway.Round, r gateway.CommitRequest) gateway.Committing {
+func (n *fullNode) BeginCommit(ctx context.Context, _ *gateway.Round, r gateway.CommitRequest) gateway.Committing {
 	_ = admission.From(ctx).Work(ctx, gateway.WorkOf(r.Writes), nil)
-	if n.last.Swap(round) == round {
-		n.shared.Add(1)
-	}
 	return gateway.Committing{}
 }
 
-func (n *fullNode) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
-	select {
-	case <-n.hold:
-	default:
-		wait.Before(ctx)
-		<-n.hold
+func (*fullNode) FinishRead(context.Context, *gateway.Reading) (readgate.Document, error) {
+	return readgate.Document{Version: 7, Exists: true}, nil
+}
+
+func (*fullNode) Settle(gateway.Receipt, bool) {}
+
+func (n *fullNode) BeginRead(_ context.Context, round *gateway.Round, _ *gateway.Reading, _ gateway.ReadRequest) error {
+	if n.last.Swap(round) == round {
+		n.shared.Add(1)
 	}
+	return nil
+}
+
+func (n *fullNode) FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error) {
+	<-n.hold
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, nil
 }
 
@@ -92,7 +96,19 @@ func TestQueuedCommitsFixTheirArrivalAndHaveNoGoroutine(t *testing.T) {
 			t.Errorf("%d requests that wait have %d goroutines", queued, more)
 		}
 		equal(t, "arrivals", n.arrivals.Load(), queued)
-		n.shared.Store(0)
+		close(n.hold)
+		allOK(t, conns)
+	})
+}
+
+func TestQueuedReadsShareRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := fill(t)
+		conns := n.fillers
+		for i := range 20 {
+			conns = append(conns, n.dial(head(fmt.Sprint("GET /s/", i, "/v1/shards/a"))))
+			synctest.Wait()
+		}
 		close(n.hold)
 		allOK(t, conns)
 		if n.shared.Load() == 0 {

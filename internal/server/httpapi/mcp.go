@@ -89,10 +89,23 @@ func (x *exchange) servePost(body []byte) *api.Problem {
 			return x.servePost(body)
 		}
 	}
-	if x.post.answer = answer; answer.Pending() {
+	if x.post.answer = answer; answer.AwaitsBegin() {
+		return x.leave((*exchange).beginPost)
+	}
+	return x.awaitPost()
+}
+
+func (x *exchange) beginPost() *api.Problem {
+	x.post.answer.Begin(x.ctx, &x.batch.round)
+	return x.awaitPost()
+}
+
+// awaitPost answers the post, unless it has put an operation in the round.
+func (x *exchange) awaitPost() *api.Problem {
+	if x.post.answer.Pending() {
 		x.next.await(begun, (*exchange).finishPost)
 	} else {
-		x.sendMCP(answer)
+		x.sendMCP(x.post.answer)
 	}
 	return nil
 }

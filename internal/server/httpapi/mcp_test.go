@@ -14,7 +14,6 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
@@ -424,7 +423,6 @@ func TestMCPCommitTakesANumberForAShard(t *testing.T) {
 type overdue struct{ *stub }
 
 func (overdue) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
-	wait.Before(ctx)
 	<-ctx.Done()
 	return readgate.Outcome{}, ctx.Err()
 }

@@ -15,10 +15,8 @@ type state uint8
 const (
 	running   state = iota // nothing: a batch is serving it
 	returning              // a batch, after a lobby
-	parsed                 // the rest of its batch to be parsed; it is a commit
-	continued              // its second round; it is a commit that an earlier batch has cleared
+	leaving                // a batch of its own, in which it may block; it is a commit
 	begun                  // the verdict on its operation, which is in the round
-	cleared                // a batch for its second round
 	fetching               // its content, from another node
 	composed               // its turn to be written; its answer shows a read
 	overdue                // the second record of that read
@@ -55,4 +53,14 @@ func (s *step) take() handler {
 	rest := s.resume
 	*s = step{}
 	return rest
+}
+
+// leave goes on to the rest of a handler, which may block and may not use the parser, in a batch that has no other request.
+func (x *exchange) leave(rest handler) *api.Problem {
+	if x.batch.idle() {
+		return rest(x)
+	}
+	//sim:probe commit left its batch
+	x.next.await(leaving, rest)
+	return nil
 }

@@ -8,12 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -25,6 +25,7 @@ import (
 // A stub is a gateway that reports what it is asked, for tests of what only
 // the HTTP layer decides. Every shard is at version 7, and commits get 8.
 type stub struct {
+	sharers sync.Map // by *gateway.Reading
 	content []byte
 	hold    chan struct{} // if set, requests wait until it is closed
 	err     error
@@ -46,27 +47,29 @@ func newStub() *stub {
 	}
 }
 
-func (s *stub) wait(ctx context.Context) {
+func (s *stub) wait(sharer gateway.Sharer) {
 	if s.hold != nil {
-		wait.Before(ctx)
+		gateway.GoAlone(sharer)
 		<-s.hold
 	}
 }
 
-func (s *stub) Read(ctx context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
+func (s *stub) Read(_ context.Context, r gateway.ReadRequest) (readgate.Document, gateway.Receipt, error) {
 	s.reads <- r
-	s.wait(ctx)
+	s.wait(nil)
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, gateway.Receipt{}, s.err
 }
 
 func (s *stub) BeginRead(_ context.Context, _ *gateway.Round, reading *gateway.Reading, r gateway.ReadRequest) error {
 	reading.Held = r.Conditional
+	s.sharers.Store(reading, r.Sharer)
 	s.reads <- r
 	return nil
 }
 
-func (s *stub) FinishRead(ctx context.Context, _ *gateway.Reading) (readgate.Document, error) {
-	s.wait(ctx)
+func (s *stub) FinishRead(_ context.Context, reading *gateway.Reading) (readgate.Document, error) {
+	sharer, _ := s.sharers.Load(reading)
+	s.wait(sharer.(gateway.Sharer))
 	return readgate.Document{Version: 7, Exists: true, Content: s.content}, s.err
 }
 
@@ -96,8 +99,8 @@ func (s *stub) BeginCommit(_ context.Context, _ *gateway.Round, r gateway.Commit
 	return gateway.Committing{}
 }
 
-func (s *stub) FinishCommit(ctx context.Context, _ gateway.Committing) (readgate.Outcome, error) {
-	s.wait(ctx)
+func (s *stub) FinishCommit(context.Context, gateway.Committing) (readgate.Outcome, error) {
+	s.wait(nil)
 	return readgate.Outcome{Verdict: readgate.Accepted, Position: 8}, s.err
 }
 

@@ -7,6 +7,7 @@
 package mcpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -14,7 +15,6 @@ import (
 	"sync"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
@@ -57,6 +57,7 @@ type Answer struct {
 	Calls []Call
 
 	pending *invocation
+	unbegun bool
 	// Room that is used again: for a message that comes alone, and for the call that is being made.
 	message    [1]message
 	invocation invocation
@@ -91,8 +92,21 @@ func (a *Answer) Pending() bool { return a.pending != nil }
 // Finish completes a pending answer, once the post's Round has been submitted.
 func (a *Answer) Finish(ctx context.Context) {
 	in := a.pending
-	a.pending, in.ctx = nil, ctx
-	in.conclude(in.rest(in))
+	step := in.rest
+	in.rest, in.ctx = nil, ctx
+	if out, p := step(in); in.rest == nil {
+		a.pending = nil
+		in.conclude(out, p)
+	}
+}
+
+// AwaitsBegin reports whether the post is a commit. Beginning that may block, so Serve leaves it to Begin.
+func (a *Answer) AwaitsBegin() bool { return a.unbegun }
+
+// Begin adds that commit to a round. The answer stays Pending unless the commit is refused. The post's Headers need not last until then.
+func (a *Answer) Begin(ctx context.Context, round *gateway.Round) {
+	a.unbegun, a.pending.Round = false, round
+	a.Finish(ctx)
 }
 
 // Release ends the use of the answer.
@@ -119,7 +133,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 	a := answers.Get().(*Answer)
 	x := exchange{Post: post, ctx: ctx, answer: a}
 	if len(post.Body) > admission.SmallBytes {
-		wait.Before(ctx) // parsing it would hold up other requests
+		post.Caller.GoAlone() // parsing it would hold up other requests
 	}
 	messages, isBatch, failed := parseInto(&a.message, post.Body)
 	if failed != nil {
@@ -150,7 +164,7 @@ func Serve(ctx context.Context, post Post) *Answer {
 // The agent planned a batch's commits before it saw any of its answers, so none of its reads
 // may permit or forgive them (rule 11). JSON-RPC leaves the order to the server.
 func (x *exchange) serveBatch(messages []message) {
-	wait.Before(x.ctx)
+	x.Caller.GoAlone()
 	rank := func(m *message) int {
 		switch {
 		case !m.isRequest():
@@ -183,7 +197,10 @@ func (x *exchange) serveBatch(messages []message) {
 func (x *exchange) serveAlone(m *message) {
 	x.Round, x.Reading, x.Committing = new(gateway.Round), new(gateway.Reading), new(gateway.Committing)
 	defer x.Reading.Release()
-	if x.serve(m); x.answer.Pending() {
+	if x.serve(m); x.answer.AwaitsBegin() {
+		x.answer.Begin(x.ctx, x.Round)
+	}
+	if x.answer.Pending() {
 		x.Round.Submit(x.ctx, false)
 		x.answer.Finish(x.ctx)
 	}
@@ -196,7 +213,7 @@ func (x *exchange) serve(m *message) {
 	var failed *failure
 	switch {
 	case m.cancels():
-		wait.Before(x.ctx)
+		x.Caller.GoAlone()
 		call.Problem = x.cancel(m)
 	case !m.isRequest(): // no other notification matters to a server without state
 	default:
@@ -256,10 +273,10 @@ func (x *exchange) callTool(m *message, call *Call) *failure {
 		in.conclude(output{}, api.Problemf(readgate.Unavailable, "The time for this batch had run out, so this call was not made: send it again."))
 	default:
 		x.Caller.Call = callID(x.Client, m.ID)
-		if out, p := t.run(in); in.rest == nil {
-			in.conclude(out, p)
+		if in.rest, x.answer.pending = t.run, in; t.action == Commit {
+			in.Headers, in.Client, x.answer.unbegun = nil, bytes.Clone(x.Client), true
 		} else {
-			x.answer.pending = in
+			x.answer.Finish(x.ctx)
 		}
 	}
 	return nil

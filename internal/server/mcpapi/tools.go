@@ -10,7 +10,6 @@ import (
 
 	"readgate"
 	"readgate/internal/base/charset"
-	"readgate/internal/base/wait"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
 )
@@ -188,7 +187,7 @@ func isLikelyText(doc *readgate.Document) bool {
 }
 
 func (in *invocation) diff(since readgate.Position) (output, *api.Problem) {
-	wait.Before(in.ctx)
+	in.Caller.GoAlone()
 	in.call.Action = Diff
 	doc, diff, p := in.Caller.Diff(in.ctx, in.call.Shard, since)
 	switch {
@@ -227,7 +226,7 @@ func list(in *invocation) (output, *api.Problem) {
 	if p != nil {
 		return output{}, p
 	}
-	wait.Before(in.ctx)
+	in.Caller.GoAlone()
 	var listing api.Listing
 	if args.Shallow {
 		listing, p = in.Caller.ListLevel(in.ctx, args.Prefix, args.Cursor)

@@ -12,7 +12,6 @@ import (
 	"github.com/goccy/go-json/v2"
 
 	"readgate"
-	"readgate/internal/base/wait"
 	"readgate/internal/server/api"
 )
 
@@ -145,7 +144,6 @@ func (in *invocation) refuseHeading(w *readgate.Write) *api.Problem {
 		if !in.Caller.Grant.MayRead(h.Shard) {
 			return nil
 		}
-		wait.Before(in.ctx)
 		in.Arrive()
 		held, err := in.Caller.Gateway.Holds(in.ctx, in.Caller.Session, h.Shard, h.Version)
 		if err != nil {

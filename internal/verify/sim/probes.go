@@ -18,6 +18,7 @@ var probes = []string{
 	"blob staged again",
 	"read older than the window",
 	"request left a batch of several",
+	"commit left its batch",
 	"delivery proved",
 	"answer taken back",
 	"last write held up",
