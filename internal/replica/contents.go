@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -32,16 +33,26 @@ func (s *Store) Source(shard readgate.ID) (address string, ok bool) {
 	return sources[0], true
 }
 
-// Contents is Content for several shards, in one call to one node. It tries only once,
-// and its result is nil for each request that the node could not answer at once.
-func (s *Store) Contents(ctx context.Context, source string, requests []ContentRequest) []*Content {
-	var answer contents
+// Contents is Content for several shards, in one call to one node. It tries only once, and calls then as rpc.Ask
+// does. An answer is nil where the node could not give it at once. Detach one that is to outlast that call.
+func (s *Store) Contents(source string, requests []ContentRequest, then func([]*Content)) {
 	timeout := 2 * s.router.HedgeAfter() // for which a stalled node can hold up the reads
-	if s.RPC.Call(ctx, timeout, source, rpc.Contents, (*contentRequests)(&requests), &answer) != nil || len(answer) != len(requests) {
-		s.router.Failed(source)
-		return make([]*Content, len(requests))
+	s.RPC.Ask(timeout, source, rpc.Contents, (*contentRequests)(&requests), func(reply rpc.Reply) {
+		var answer contents
+		if reply.Into(&answer) != nil || len(answer) != len(requests) {
+			s.router.Failed(source)
+			answer = make(contents, len(requests))
+		}
+		then(answer)
+	})
+}
+
+// Detach gives t its own copy of the bytes that it was decoded from.
+func (t *Content) Detach() {
+	t.Base, t.Revision.Data = bytes.Clone(t.Base), bytes.Clone(t.Revision.Data)
+	for i, d := range t.Deltas {
+		t.Deltas[i] = bytes.Clone(d)
 	}
-	return answer
 }
 
 func (s *Store) serveContents(_ context.Context, requests *contentRequests) (*lentContents, error) {

@@ -1,7 +1,6 @@
 package content
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -38,11 +37,17 @@ const (
 type call struct {
 	source   string
 	requests []replica.ContentRequest
-	// answers has, once done is closed, what the call brought for each request, or nil. Each is built
-	// only by a read that takes it, so one that goes away leaves nothing to release.
-	answers []*replica.Content
+	// answers has, once done is closed, what the call brought for each request.
+	answers []brought
 	done    chan struct{}
 	rounds  []chan<- struct{} // each gets a token when it is done, unless it has one
+}
+
+// brought is the answer to one request. It pins nothing, so a read that goes away leaves nothing to release.
+type brought struct {
+	parts *replica.Content // nil if there was none
+	// cached is set if the version has been built in the arena, and the parts' bytes are gone.
+	cached bool
 }
 
 // A prefetcher gathers the prefetches of all of a gateway's rounds.
@@ -75,8 +80,19 @@ func (c *Cache) Take(p *Prefetch, doc *Document) {
 	if p.Pending() {
 		<-p.call.done
 	}
-	if p.Asked() && p.call.answers[p.index] != nil && doc.Version == p.Have {
-		if built, err := c.build(p.Shard, doc, p.call.answers[p.index]); err == nil { // a load will meet the same error
+	var answer brought
+	if p.Asked() && doc.Version == p.Have {
+		answer = p.call.answers[p.index]
+	}
+	switch {
+	case answer.cached:
+		if cached := c.Cached(p.Shard); cached.Version >= answer.parts.Version {
+			doc.Replace(cached)
+		} else {
+			cached.Release()
+		}
+	case answer.parts != nil:
+		if built, err := c.build(p.Shard, doc, answer.parts); err == nil { // a load will meet the same error
 			doc.Replace(built)
 		}
 	}
@@ -130,7 +146,7 @@ func (f *prefetcher) callTo(source string) *call {
 // send makes the calls that have been gathered. It requires f.mu.
 func (f *prefetcher) send(c *Cache) {
 	for _, p := range f.gathering {
-		go p.run(c)
+		c.partitions.Contents(p.source, p.requests, func(answers []*replica.Content) { p.end(c, answers) })
 	}
 	f.due = time.Now().Add(min(time.Duration(len(f.gathering))*callSpacing, f.roundTime, maxGathering))
 	clear(f.gathering)
@@ -154,8 +170,33 @@ func (p *call) add(request replica.ContentRequest) int {
 	return i
 }
 
-func (p *call) run(c *Cache) {
-	p.answers = c.partitions.Contents(context.Background(), p.source, p.requests)
+// bring takes an answer out of its connection's buffer. A whole body goes straight to the arena, if that keeps it.
+func (c *Cache) bring(shard readgate.ID, parts *replica.Content) brought {
+	if parts == nil {
+		return brought{}
+	}
+	if parts.Whole && len(parts.Base) > 0 {
+		built, _ := c.build(shard, new(Document), parts) // the read will meet the same error
+		cached := c.Cached(shard)
+		defer built.Release()
+		defer cached.Release()
+		if cached.Version == parts.Version {
+			parts.Base, parts.Deltas, parts.Revision.Data = nil, nil, nil
+			return brought{parts, true}
+		}
+	}
+	parts.Detach()
+	return brought{parts: parts}
+}
+
+func (p *call) end(c *Cache, answers []*replica.Content) {
+	p.answers = make([]brought, len(answers))
+	for i := range answers {
+		c.bodies.Expect(p.requests[i].Shard)
+	}
+	for i, parts := range answers {
+		p.answers[i] = c.bring(p.requests[i].Shard, parts)
+	}
 	close(p.done)
 	for _, round := range p.rounds {
 		select {

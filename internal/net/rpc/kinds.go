@@ -107,3 +107,11 @@ func (k Kind) lane() transport.Lane {
 		return transport.Query
 	}
 }
+
+// haste says when a call or its reply should leave. One that is a batch already, or a body, has nothing to gain from waiting for others.
+func (k Kind) haste() transport.Haste {
+	if k&^reply == Contents || k == Stage {
+		return transport.Now
+	}
+	return transport.Gathered
+}

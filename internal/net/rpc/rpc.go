@@ -45,6 +45,7 @@ type Endpoint struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	serving sync.WaitGroup
+	servers servers
 
 	mu       sync.Mutex
 	nServing int
@@ -56,10 +57,23 @@ type Endpoint struct {
 type call struct {
 	to      string
 	replies chan<- Reply
+	then    func(Reply) // in place of replies
+	timer   *time.Timer // with then
 	lane    transport.Lane
 
 	watched      bool
 	silentProbes int
+}
+
+// end hands over the reply of a call that has been taken out of the table. It must not be called under e.mu.
+func (c *call) end(r Reply) {
+	if c.then != nil {
+		c.timer.Stop()
+		c.then(r)
+		return
+	}
+	r.payload = transport.Keep(r.payload)
+	c.replies <- r
 }
 
 // A Reply is the answer to one call.
@@ -92,6 +106,7 @@ func (t text) Fields(c *wire.Codec) { c.Array(t) }
 func New(self string, net transport.Network) *Endpoint {
 	e := &Endpoint{self: self, net: net, nextID: rand.Uint64() >> 8, calls: map[uint64]call{}, working: map[uint64]time.Time{}}
 	e.handlers[probing], e.handlers[alive] = e.onProbe, e.onAlive
+	e.servers.next = make(chan func())
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
@@ -105,12 +120,7 @@ func (e *Endpoint) Close() error {
 	e.cancel()
 	e.mu.Unlock()
 	err := e.net.Close()
-	e.mu.Lock()
-	for id, c := range e.calls {
-		delete(e.calls, id)
-		c.replies <- Reply{From: c.to, err: ErrUnreachable}
-	}
-	e.mu.Unlock()
+	e.fail(func(string) bool { return true })
 	e.serving.Wait()
 	return err
 }
@@ -161,13 +171,27 @@ func (e *Endpoint) Pace(gap time.Duration) { e.net.Pace(gap) }
 // Go starts a call. At most one Reply is sent to replies, which must have room
 // for it. Pass the result to Forget when the reply is no longer awaited.
 func (e *Endpoint) Go(to string, kind Kind, request wire.Message, replies chan<- Reply) (id uint64) {
+	return e.begin(call{to: to, replies: replies}, kind, request, 0)
+}
+
+// Ask starts a call for which no goroutine waits. It calls then exactly once, within timeout, perhaps before it returns.
+// That must not block, and must not keep any bytes that it decodes from the reply.
+func (e *Endpoint) Ask(timeout time.Duration, to string, kind Kind, request wire.Message, then func(Reply)) {
+	e.begin(call{to: to, then: then}, kind, request, timeout)
+}
+
+func (e *Endpoint) begin(c call, kind Kind, request wire.Message, timeout time.Duration) uint64 {
+	unreachable := Reply{From: c.to, err: ErrUnreachable}
 	e.mu.Lock()
 	e.nextID++
-	id = e.nextID
-	e.calls[id] = call{to: to, replies: replies, lane: kind.lane()}
+	id := e.nextID
+	if c.lane = kind.lane(); c.then != nil {
+		c.timer = time.AfterFunc(timeout, func() { e.finish(id, unreachable) })
+	}
+	e.calls[id] = c
 	e.mu.Unlock()
-	if !e.send(transport.Gathered, to, kind.lane(), header{kind, id}, request) {
-		e.finish(id, Reply{From: to, err: ErrUnreachable})
+	if !e.send(kind.haste(), c.to, c.lane, header{kind, id}, request) {
+		e.finish(id, unreachable)
 	}
 	return id
 }
@@ -225,7 +249,7 @@ func onCall[M any, P pointer[M]](e *Endpoint, kind Kind, handle func(id uint64, 
 			if err != nil {
 				e.send(transport.Gathered, from, kind.lane(), header{failure, id}, text(err.Error()))
 			} else {
-				e.send(transport.Gathered, from, kind.lane(), header{kind | reply, id}, m)
+				e.send((kind | reply).haste(), from, kind.lane(), header{kind | reply, id}, m)
 			}
 		}
 		request := new(M)
@@ -247,7 +271,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			answer(nil, ErrBusy)
 			return
 		}
-		go func() {
+		e.servers.run(e.ctx, func() {
 			defer e.release(id)
 			ctx, cancel := context.WithTimeout(e.ctx, timing.ServeTimeout)
 			defer cancel()
@@ -256,7 +280,7 @@ func OnCall[M, A any, P pointer[M], Q pointer[A]](e *Endpoint, kind Kind, handle
 			if lent, ok := any(a).(Lent); ok && a != nil {
 				lent.Release()
 			}
-		}()
+		})
 	})
 }
 
@@ -276,22 +300,31 @@ func (e *Endpoint) Receive(from string, frame []byte) {
 	case h.kind == failure:
 		e.finish(h.id, Reply{From: from, err: Error(payload)})
 	case e.handlers[h.kind] != nil:
-		e.handlers[h.kind](from, h.id, payload)
+		e.handlers[h.kind](from, h.id, transport.Keep(payload))
 	}
 }
 
 // Lost implements transport.Receiver. Calls to the peer fail at once.
 func (e *Endpoint) Lost(peer string) {
+	e.fail(func(to string) bool { return to == peer })
+	for _, f := range e.onLost {
+		f(peer)
+	}
+}
+
+// fail ends the calls to some peers.
+func (e *Endpoint) fail(lost func(peer string) bool) {
+	var failed []call
 	e.mu.Lock()
 	for id, c := range e.calls {
-		if c.to == peer {
+		if lost(c.to) {
 			delete(e.calls, id)
-			c.replies <- Reply{From: peer, err: ErrUnreachable}
+			failed = append(failed, c)
 		}
 	}
 	e.mu.Unlock()
-	for _, f := range e.onLost {
-		f(peer)
+	for _, c := range failed {
+		c.end(Reply{From: c.to, err: ErrUnreachable})
 	}
 }
 
@@ -309,7 +342,9 @@ func (e *Endpoint) send(haste transport.Haste, to string, lane transport.Lane, h
 	m.Fields(c)
 	frame := c.Buffer()
 	if to == e.self {
-		e.Receive(to, bytes.Clone(frame))
+		if e.Receive(to, frame); len(frame) > transport.MaxLentBytes {
+			*c = wire.Codec{} // the handler may have kept it
+		}
 		return true
 	}
 	if scheduler, ok := e.net.(transport.Scheduler); ok {
@@ -324,7 +359,7 @@ func (e *Endpoint) finish(id uint64, r Reply) {
 	delete(e.calls, id)
 	e.mu.Unlock()
 	if ok {
-		c.replies <- r
+		c.end(r)
 	}
 }
 

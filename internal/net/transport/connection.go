@@ -196,14 +196,17 @@ func (c *connection) reset() {
 func (t *TCP) converse(l *link, c *connection) {
 	ctx, hangUp := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, c.close)
+	deliver := func(frame []byte) {
+		if ctx.Err() == nil {
+			t.receiver.Receive(c.theirs.address, frame)
+		}
+	}
 	for awaitFrame(c.r) == nil {
 		c.receiving.Store(true)
 		c.owed.CompareAndSwap(0, 1)
-		frame, err := c.read(c.r, MaxFrameBytes)
-		if err != nil || ctx.Err() != nil {
+		if c.lend(c.r, MaxFrameBytes, deliver) != nil {
 			break
 		}
-		t.receiver.Receive(c.theirs.address, frame)
 		c.receiving.Store(false)
 	}
 	hangUp()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"readgate/internal/net/wire"
 )
@@ -21,7 +22,9 @@ const (
 	// beat is a header that no frame follows. It only shows that its sender is there.
 	beat = "\xff\xff\xff\xff\x00\x00\x00\x00"
 	// Frames that are queued together leave in writes of this size.
-	bufferBytes   = 64 << 10
+	bufferBytes = 64 << 10
+	// MaxLentBytes is the size past which a frame is read into memory of its own.
+	MaxLentBytes  = 512 << 10
 	maxHelloBytes = 16 << 10
 	helloMagic    = "readgate"
 )
@@ -69,25 +72,48 @@ func awaitFrame(r *bufio.Reader) error {
 	}
 }
 
-// read returns the next frame in a buffer of its own.
-func (f framing) read(r *bufio.Reader, maxBytes uint32) ([]byte, error) {
+// rooms hold the frames that do not fit a connection's buffer.
+var rooms = sync.Pool{New: func() any { return new([MaxLentBytes]byte) }}
+
+// lend calls use with the next frame, whose memory may be used again afterwards.
+func (f framing) lend(r *bufio.Reader, maxBytes uint32, use func(frame []byte)) error {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	size, sum := binary.BigEndian.Uint32(header), binary.BigEndian.Uint32(header[4:])
 	if size > maxBytes {
-		return nil, errCorrupt
+		return errCorrupt
 	}
 	_, _ = r.Discard(headerBytes) // cannot fail after Peek
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(r, frame); err != nil {
-		return nil, err
+	var frame []byte
+	switch {
+	case int(size) <= r.Size():
+		frame, err = r.Peek(int(size))
+		defer func() { _, _ = r.Discard(len(frame)) }()
+	case size <= MaxLentBytes:
+		room := rooms.Get().(*[MaxLentBytes]byte)
+		defer rooms.Put(room)
+		frame = room[:size]
+		_, err = io.ReadFull(r, frame)
+	default:
+		frame = make([]byte, size)
+		_, err = io.ReadFull(r, frame)
+	}
+	if err != nil {
+		return err
 	}
 	if f.checksum(frame) != sum {
-		return nil, errCorrupt
+		return errCorrupt
 	}
-	return frame, nil
+	use(frame)
+	return nil
+}
+
+// read returns the next frame in a buffer of its own.
+func (f framing) read(r *bufio.Reader, maxBytes uint32) (frame []byte, err error) {
+	err = f.lend(r, maxBytes, func(lent []byte) { frame = Keep(lent) })
+	return frame, err
 }
 
 // A hello is the first frame that each end of a connection sends. Its layout is

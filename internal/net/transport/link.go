@@ -24,7 +24,7 @@ const (
 	// Each frame counts for this much more, which bounds their number too.
 	frameOverheadBytes = 64
 	// maxDirectBytes is the most that a sender encrypts and writes by itself.
-	maxDirectBytes = 32 << 10
+	maxDirectBytes = 128 << 10
 	// maxCopiesBytes bounds the memory that a queue keeps for its next frames.
 	maxCopiesBytes = 128 << 10
 )

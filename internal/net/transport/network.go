@@ -5,7 +5,10 @@
 // cluster to another.
 package transport
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // A Lane is a queue of its own to each peer, so that large frames do not hold
 // up urgent ones.
@@ -71,9 +74,17 @@ type Scheduler interface {
 // A Receiver is told what arrives. Its methods are called from many goroutines
 // and hold up the lane while they run.
 type Receiver interface {
-	// Receive hands over a frame, which the receiver may keep.
+	// Receive lends a frame until it returns; see Keep.
 	Receive(from string, frame []byte)
 	// Lost says that a connection to the peer broke, so frames may be missing.
 	// It is a hint that saves waiting for a timeout.
 	Lost(peer string)
+}
+
+// Keep returns a frame that has been received, or the end of one, in memory that is never used again.
+func Keep(frame []byte) []byte {
+	if len(frame) > MaxLentBytes {
+		return frame
+	}
+	return bytes.Clone(frame)
 }

@@ -31,7 +31,7 @@ type arrival struct {
 	frame []byte
 }
 
-func (r *recorder) Receive(from string, frame []byte) { r.frames <- arrival{from, frame} }
+func (r *recorder) Receive(from string, frame []byte) { r.frames <- arrival{from, Keep(frame)} }
 
 func (r *recorder) Lost(peer string) {
 	select {

@@ -1,6 +1,7 @@
 package memnet
 
 import (
+	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"slices"
@@ -142,7 +143,11 @@ func (e *Endpoint) deliver(in *inbox) {
 		case p.lost:
 			e.receiver.Lost(p.sender.address)
 		case p.sender != nil:
-			e.receiver.Receive(p.sender.address, p.frame)
+			lent := bytes.Clone(p.frame)
+			e.receiver.Receive(p.sender.address, lent)
+			if len(lent) <= transport.MaxLentBytes {
+				clear(lent) // so that a receiver which keeps it fails
+			}
 		default:
 			select {
 			case <-later:
