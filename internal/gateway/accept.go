@@ -55,7 +55,7 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 	var unstaged []*target
 	left := maxLoggedBytes
 	for _, t := range c.targets {
-		if t == c.riding {
+		if t.subject.rides {
 			continue
 		} else if t.revision == nil {
 			t.revision = t.revise(c.room, author{c.CommitRequest.Session, c.born, c.Forced}, left)
@@ -76,12 +76,11 @@ func (c *commit) accept(ctx context.Context) (*judgement, error) {
 
 	j := c.room.judgements.New()
 	j.outcome.Verdict, j.events = readgate.Accepted, c.room.events.Make(len(c.targets) + len(folders))[:0]
-	if c.Take != nil {
+	if j.rides = c.riding; c.Take != nil {
 		j.outcome.Taken = c.Writes[1].Shard
 	}
 	for _, t := range c.targets {
-		if t == c.riding {
-			j.rides = true
+		if t.subject.rides {
 			continue
 		}
 		j.events = append(j.events, c.room.event(event.KindRevision, t.subject.id, t.revision))

@@ -72,7 +72,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		if !t.needsBase() {
 			continue
 		}
-		if t.base.Withheld() && t != c.riding {
+		if t.base.Withheld() && !t.subject.rides {
 			withheld = append(withheld, t)
 		}
 		size := t.base.Size()
@@ -83,7 +83,7 @@ func (c *commit) completeBases(ctx context.Context) (*readgate.Refusal, error) {
 		for _, e := range t.Edits {
 			size -= len(e.Old)
 		}
-		if t != c.riding { // a convoy's writes share one base
+		if !t.subject.rides { // a convoy's writes share one base
 			loaded += t.base.Bytes()
 		}
 		kept, searched = kept+max(0, size), searched+inEdits

@@ -111,7 +111,7 @@ func (c *commit) blindEffects(j *judgement, d *event.Decision) *event.Blind {
 	someBlind, allCouldBe := j.outcome.Verdict == readgate.NothingToTake, true
 	for _, t := range c.targets {
 		someBlind, allCouldBe = someBlind || t.blind, allCouldBe && c.needsNoRead(t)
-		if accepted && t != c.riding && t.blind && t.changesBase() && t.subject.head.Own {
+		if accepted && !t.subject.rides && t.blind && t.changesBase() && t.subject.head.Own {
 			b.Sequels = append(b.Sequels, event.Sequel{Shard: t.Shard, Base: t.base.Version})
 		}
 	}

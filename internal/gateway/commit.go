@@ -110,9 +110,9 @@ type commit struct {
 	checked bool
 	// insists is set once it asks for a ticket. It then enters no queue, where it might wait for a later ticket.
 	insists bool
-	// riding is the write that the last judgement leaves to a convoy, or nil. walks is set once a convoy has been of no use.
-	riding *target
-	walks  bool
+	// riding is set if the last judgement leaves some subjects to a convoy. setDown counts the rides that have been of no use.
+	riding  bool
+	setDown int
 	// judgedBy are the rules of the last judgement, or nil before the first.
 	judgedBy *cluster.Rules
 	// allowedBy is the claim of the right that it was made with.

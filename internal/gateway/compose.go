@@ -57,7 +57,7 @@ func (c *commit) compose(ctx context.Context) (*readgate.Refusal, error) {
 	c.composeSlowest(ctx)
 	total := 0
 	for _, t := range c.targets {
-		if t == c.riding {
+		if t.subject.rides {
 			continue
 		}
 		if refusal := t.settleDoubts(); refusal != nil {

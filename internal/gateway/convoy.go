@@ -1,191 +1,119 @@
 package gateway
 
-// A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit
-// with one blind write has the same judgement on any version that the write fits. If its shard is contended or large, it
-// is judged without its revision, and waits as a rider. One goroutine for each such shard composes the waiting riders
-// on one another, and submits them as a convoy; see the sequencer's convoy.go.
+// A convoy is a goroutine that completes waiting riders on one another, and submits them together; see rider.go, and the sequencer's
+// convoy.go. Riders that share a shard share a convoy, so a team's commits, which each write its board and its log, make one.
 //
-// That goroutine only ever repeats a lost race for its shard. Any other answer, and any write that does
-// not fit, goes back to the rider's own commit, which carries on as if it had submitted the attempt itself.
+// It only ever repeats a lost race for the shards that its riders have left to it. Any other answer
+// goes back to the rider's own commit, which carries on as if it had submitted the attempt itself.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"readgate"
 	"readgate/internal/consensus/submit"
-	"readgate/internal/core/event"
 	"readgate/internal/core/sequencer"
-	"readgate/internal/gateway/admission"
-	"readgate/internal/gateway/content"
-	"readgate/internal/replica"
 )
 
 const (
-	// maxRiders and maxConvoyBytes, of the blobs that it makes, bound how long other gateways wait for a convoy.
+	// maxRiders and maxConvoyBytes, of its drafts and of the blobs that it makes, bound how long other gateways wait for a convoy.
 	maxRiders      = 64
 	maxConvoyBytes = 32 << 20
-	// convoyTimeout is when the riders of a convoy that has had no answer go on by themselves.
+	// convoyTimeout is when the riders of a convoy that has had no answer are judged again.
 	convoyTimeout = time.Second
 )
 
-// rideable returns the write that the commit should leave to a convoy, or nil. A commit that
-// could lose races on several shards has none, since each loss would send back the riders behind it.
-func (c *commit) rideable() *target {
-	isBlind := func(t *target) bool { return t.blind }
-	i := slices.IndexFunc(c.targets, isBlind)
-	if i < 0 || c.Take != nil || c.walks || c.insists || c.leaveQueue != nil ||
-		slices.ContainsFunc(c.targets[i+1:], isBlind) || slices.ContainsFunc(c.subjects, func(s subject) bool { return s.parts != nil }) {
-		return nil
-	}
-	t, s := c.targets[i], c.targets[i].subject
-	if t.Kind != readgate.Append && t.Kind != readgate.Add || !t.base.Exists || len(t.Content) > maxDeltaBytes {
-		return nil
-	}
-	// Anything that the session knows of the shard would tie its decision to one version.
-	if s.counted || s.createdInParallel() || t.Condition != nil || t.RestsOn != nil {
-		return nil
-	}
-	// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
-	if !s.sentBack && !c.convoys.running(s.id) && t.base.Size() <= admission.SmallBytes {
-		return nil
-	}
-	return t
-}
-
-// ride submits the commit's attempt in a convoy.
-func (c *commit) ride(ctx context.Context) {
-	t := c.riding
-	t.base.Withhold()
-	c.room.lent = true
-	r := &rider{
-		write: readgate.Write{
-			Shard: strings.Clone(t.Shard), Kind: t.Kind, ContentType: strings.Clone(t.ContentType), Content: bytes.Clone(t.Content), Add: t.Add, Doubts: t.Doubts,
-		},
-		author: author{session: strings.Clone(c.CommitRequest.Session), born: c.born},
-		op:     &c.attempt.op, hungUp: c.HungUp,
-		check: slices.IndexFunc(c.subjects, func(s subject) bool { return s.id == t.subject.id }),
-		done:  make(chan struct{}),
-	}
-	c.bill.pass.Rest()
-	if c.convoys.join(t.subject.id, r) {
-		go (&convoy{g: c.Gateway, shard: readgate.Subject{Name: r.write.Shard}, id: t.subject.id, atLeast: t.subject.head.AsOf}).run()
-	}
-	select {
-	case <-ctx.Done():
-		r.leave()
-		c.err = errUnavailable
-	case <-r.done:
-		c.bill.resent, c.insists = c.bill.resent || r.resent, r.ticketed
-		if r.answer != nil {
-			c.walks = r.answer.Status == sequencer.Moved
-			c.take(*r.answer, nil)
-		} else {
-			c.attempt, c.walks = nil, true
-		}
-	}
-}
-
-// A rider is an attempt that lacks its revision. It shares no memory with its request, which may end at any time.
-type rider struct {
-	write  readgate.Write
-	author author
-	op     *sequencer.Op
-	check  int // the index of its shard's
-
-	mu     sync.Mutex
-	left   bool
-	hungUp func() bool
-
-	// These are final once done is closed. Without an answer, the commit is to be judged again.
-	answer   *submit.Answer
-	resent   bool
-	ticketed bool // it may hold a ticket, having been sent back at the head of a convoy
-	done     chan struct{}
-}
-
-func (r *rider) leave() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.left = true
-}
-
-func (r *rider) unwanted() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.left || r.hungUp != nil && r.hungUp()
-}
-
-// convoys has the waiting riders of each shard whose goroutine is running. The zero value is ready.
+// convoys has the running convoys, by the shards that they have claimed. The zero value is ready.
 type convoys struct {
 	mu      sync.Mutex
-	waiting map[readgate.ID][]*rider
+	byShard map[readgate.ID]*convoy
 }
 
 func (cs *convoys) running(shard readgate.ID) bool {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	_, running := cs.waiting[shard]
-	return running
+	return cs.byShard[shard] != nil
 }
 
-// join adds a rider, and reports whether the caller must start the shard's goroutine.
-func (cs *convoys) join(shard readgate.ID, r *rider) bool {
+// join adds a rider to the convoy of the first of its shards that has one, or starts a convoy.
+func (cs *convoys) join(g *Gateway, r *rider) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.waiting == nil {
-		cs.waiting = map[readgate.ID][]*rider{}
+	var v *convoy
+	for i := 0; i < len(r.legs) && v == nil; i++ {
+		v = cs.byShard[r.legs[i].id]
 	}
-	riders, running := cs.waiting[shard]
-	cs.waiting[shard] = append(riders, r)
-	return !running
+	if v == nil {
+		v = &convoy{g: g, byShard: map[readgate.ID]*lane{}}
+		go v.run()
+	}
+	v.waiting = append(v.waiting, r)
+	cs.claim(v, r)
 }
 
-// board adds a shard's waiting riders to some others. If there are then none, the shard's goroutine must end.
-func (cs *convoys) board(shard readgate.ID, riders []*rider) []*rider {
+func (cs *convoys) claim(v *convoy, r *rider) {
+	if cs.byShard == nil {
+		cs.byShard = map[readgate.ID]*convoy{}
+	}
+	for i := range r.legs {
+		if l := &r.legs[i]; l.claims && cs.byShard[l.id] == nil {
+			cs.byShard[l.id], v.claimed = v, append(v.claimed, l.id)
+		}
+	}
+}
+
+// board takes a convoy's waiting riders aboard, and leaves it only their shards. If it then has no riders, it must end.
+func (cs *convoys) board(v *convoy) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if riders, cs.waiting[shard] = append(riders, cs.waiting[shard]...), nil; len(riders) == 0 {
-		delete(cs.waiting, shard)
+	for _, id := range v.claimed {
+		delete(cs.byShard, id)
 	}
-	return riders
+	v.riders, v.waiting, v.claimed = append(v.riders, v.waiting...), nil, v.claimed[:0]
+	for _, r := range v.riders {
+		cs.claim(v, r)
+	}
 }
 
-// A convoy is the state of one shard's goroutine.
 type convoy struct {
-	g      *Gateway
-	shard  readgate.Subject
-	id     readgate.ID
+	g *Gateway
+	// These need the lock of convoys.
+	waiting []*rider
+	claimed []readgate.ID
+
 	riders []*rider // oldest first
-	// writes are those of the first few riders, composed in draft. That began as version, and tip now describes it.
-	writes []*target
-	draft  *draft // nil if it has to be made afresh
-	buffer buffer
-	tip    content.Document
-	// version was current at asOf, and is looked up again if that is before atLeast.
-	version, asOf, atLeast readgate.Position
+	// completed is how many of those have their attempts, which rest on one another.
+	completed int
+	spoilt    bool // a rider that did not fit has changed the drafts since
+	lanes     []*lane
+	byShard   map[readgate.ID]*lane
+	// atLeast is the position of the last lost race. A version that is known only as of an earlier one is looked up again.
+	atLeast readgate.Position
 }
 
 // forget gives up what has been composed.
-func (v *convoy) forget() { v.writes, v.draft = nil, nil }
+func (v *convoy) forget() {
+	v.completed, v.spoilt = 0, false
+	for _, l := range v.lanes {
+		if l.changed() {
+			l.draft = nil
+		}
+	}
+}
 
 func (v *convoy) run() {
-	defer v.buffer.release()
-	for {
-		if v.riders = v.g.convoys.board(v.id, v.riders); len(v.riders) == 0 {
-			return
-		}
+	defer v.openLanes() // which closes all
+	for v.g.convoys.board(v); len(v.riders) > 0; v.g.convoys.board(v) {
 		if v.round() != nil {
 			for _, r := range v.riders {
 				close(r.done)
 			}
-			v.riders = nil
+			v.riders, v.atLeast = nil, max(v.atLeast, v.g.Directory.Stamp().Position)
 			v.forget()
 		}
 	}
@@ -194,98 +122,186 @@ func (v *convoy) run() {
 func (v *convoy) round() error {
 	ctx, cancel := context.WithTimeout(v.g.Sequencer.Running(), convoyTimeout)
 	defer cancel()
+	if v.spoilt {
+		v.forget()
+	}
+	next := v.openLanes()
 	if err := v.refresh(ctx); err != nil {
 		return err
 	}
-	if v.compose(ctx); len(v.writes) == 0 {
+	if v.complete(ctx, next); v.completed == 0 {
 		return nil
 	}
-	if err := v.g.stage(ctx, slices.DeleteFunc(slices.Clone(v.writes), func(t *target) bool { return !t.unstaged() })); err != nil {
+	var unstaged []*target
+	for _, r := range v.riders[:v.completed] {
+		unstaged = append(unstaged, r.writes...)
+	}
+	if err := v.g.stage(ctx, slices.DeleteFunc(unstaged, func(t *target) bool { return !t.unstaged() })); err != nil {
 		return err
 	}
 	return v.submit(ctx)
 }
 
-// refresh finds the version to begin on, and forgets what was composed on any other.
-func (v *convoy) refresh(ctx context.Context) error {
-	if v.draft != nil && v.asOf >= v.atLeast {
-		return nil
+// openLanes gives the convoy the lanes of its next riders and no others, and returns how many those riders are.
+func (v *convoy) openLanes() (next int) {
+	for _, l := range v.lanes {
+		l.wants = laneWants{}
 	}
-	head, err := v.g.Partitions.Head(ctx, v.shard, stranger, max(v.atLeast, v.asOf))
-	if err != nil {
-		return err
-	}
-	if v.asOf = head.AsOf; v.draft != nil && v.version == head.Version {
-		return nil
-	}
-	v.forget()
-	base := v.g.cache.Cached(v.id)
-	if base.Version < head.Version {
-		base.Release()
-		if base, err = v.g.cache.Version(ctx, v.id, head.Version, content.AnySize); err != nil {
-			return err
+	next = min(len(v.riders), maxRiders)
+	for _, r := range v.riders[:next] {
+		for i := range r.legs {
+			leg := &r.legs[i]
+			if v.byShard[leg.id] == nil {
+				v.byShard[leg.id] = &lane{id: leg.id, shard: leg.shard}
+				v.lanes = append(v.lanes, v.byShard[leg.id])
+			}
+			v.byShard[leg.id].wants.add(leg)
 		}
-	} else if base.Version > head.Version { // the log has moved on, and that version would lose
-		v.asOf = base.AsOf
 	}
-	v.draft = &draft{content: v.buffer.copyOf(base.Content, base.Size()/16), checksum: base.Checksum}
-	base.Release()
-	v.version, v.tip, v.tip.Content = base.Version, base, v.draft.content
-	return nil
+	v.lanes = slices.DeleteFunc(v.lanes, func(l *lane) bool {
+		if !l.wants.used {
+			l.buffer.release()
+			delete(v.byShard, l.id)
+		}
+		return !l.wants.used
+	})
+	return next
 }
 
-// compose adds riders' writes while there is room, and sends back the riders whose writes do not fit.
-func (v *convoy) compose(ctx context.Context) {
-	var additions []*readgate.Addition
-	for _, r := range v.riders[len(v.writes):min(len(v.riders), maxRiders)] {
-		if r.write.Add != nil {
-			additions = append(additions, r.write.Add)
-		}
+var errConvoyTooLarge = errors.New("the riders' shards are too large to be held together")
+
+// refresh finds the versions to begin on, and forgets what was composed on any others.
+func (v *convoy) refresh(ctx context.Context) error {
+	var moved atomic.Bool
+	lanesWhere := func(test func(*lane) bool) []*lane {
+		return slices.DeleteFunc(slices.Clone(v.lanes), func(l *lane) bool { return !test(l) })
 	}
-	v.draft.numbers.Expect(additions)
-	staged := 0
-	for n := len(v.writes); n < min(len(v.riders), maxRiders) && staged < maxConvoyBytes; n = len(v.writes) {
-		r, before := v.riders[n], *v.draft
-		t := &target{Write: &r.write, subject: &subject{id: v.id}, base: v.tip, draft: v.draft, blind: true}
-		if r.unwanted() || !t.fits(ctx) {
-			// Only an append can fail after it has changed the draft, and it has left the old content as it was.
-			v.draft.content, v.draft.checksum, v.draft.survey = before.content, before.checksum, before.survey
-			close(r.done)
-			v.riders = slices.Delete(v.riders, n, n+1)
-			continue
+	err := forEach(ctx, lanesWhere(func(l *lane) bool { return l.asOf < max(1, v.atLeast, l.wants.newest) }), func(l *lane) error {
+		newer, err := l.lookUp(ctx, v.g, v.atLeast)
+		moved.CompareAndSwap(false, newer)
+		return err
+	})
+	for err == nil {
+		if moved.Swap(false) {
+			v.forget()
 		}
-		if t.revision = t.revise(new(room), r.author, maxLoggedBytes); t.revision.Form != event.Delta {
-			t.content = bytes.Clone(t.content) // the next write changes the draft
-			if staged += len(t.content); t.revision.Form == event.Inline {
-				t.revision.Data = t.content
+		lacking := lanesWhere((*lane).lacksContent)
+		if len(lacking) == 0 {
+			break
+		}
+		var held atomic.Int64
+		for _, l := range v.lanes {
+			if l.draft != nil {
+				held.Add(int64(len(l.draft.content)))
 			}
 		}
-		v.writes, v.tip = append(v.writes, t), content.Document{Body: replica.Describe(0, 0, t.revision)}
-		v.tip.Content = v.draft.content
+		err = forEach(ctx, lacking, func(l *lane) error {
+			if held.Load() > maxConvoyBytes {
+				return errConvoyTooLarge
+			}
+			newer, err := l.load(ctx, v.g)
+			moved.CompareAndSwap(false, newer)
+			held.Add(int64(l.tip.Size()))
+			return err
+		})
+	}
+	return err
+}
+
+// complete makes the attempts of the next riders while there is room, and sends back those that do not fit.
+func (v *convoy) complete(ctx context.Context, next int) {
+	for _, l := range v.lanes {
+		if l.share(v.g); l.draft != nil {
+			l.draft.numbers.Expect(v.additions(l, v.riders[v.completed:next]))
+		}
+	}
+	for staged := 0; v.completed < next && staged < maxConvoyBytes; {
+		r := v.riders[v.completed]
+		before := v.changes(r)
+		if !r.unwanted() && r.complete(ctx, v.byShard, v.completed) {
+			v.completed++
+			for _, t := range r.writes {
+				if t.unstaged() {
+					staged += len(t.content)
+				}
+			}
+			continue
+		}
+		r.misfit = true
+		close(r.done)
+		v.riders, next = slices.Delete(v.riders, v.completed, v.completed+1), next-1
+		if v.changes(r) != before { // the attempts so far are good, but no other can follow them
+			v.dropDrafts(r)
+			return
+		}
 	}
 }
 
-// fits composes a blind write, and reports whether it changes a shard that exists and would get no refusal.
-func (t *target) fits(ctx context.Context) bool {
-	if !t.base.Exists || t.settleDoubts() != nil {
-		return false
+// additions returns those that some riders make to a lane.
+func (v *convoy) additions(l *lane, riders []*rider) (all []*readgate.Addition) {
+	for _, r := range riders {
+		for i := range r.legs {
+			if leg := &r.legs[i]; leg.add != nil && leg.id == l.id {
+				all = append(all, leg.add)
+			}
+		}
 	}
-	t.compose(ctx)
-	return t.failure == nil && len(t.content) <= readgate.MaxShardBytes && t.spoilsJSON() == nil && !t.labelOverflows(false)
+	return all
 }
 
-// submit has the writes ordered. The riders that have only lost the race stay.
+// changes counts those of a rider's drafts.
+func (v *convoy) changes(r *rider) (n int) {
+	for i := range r.legs {
+		if l := v.byShard[r.legs[i].id]; l.draft != nil {
+			n += l.draft.changes
+		}
+	}
+	return n
+}
+
+func (v *convoy) dropDrafts(r *rider) {
+	for i := range r.legs {
+		v.byShard[r.legs[i].id].draft = nil
+	}
+	v.spoilt = true
+}
+
+// operation returns a rider's attempt as the member that follows a seat. claimed has the lanes that earlier members write.
+func (v *convoy) operation(r *rider, follows uint64, claimed map[*lane]bool) *sequencer.Op {
+	evidence := new(r.attempt.evidence)
+	evidence.Seat, evidence.Follows, evidence.Insists = rand.Uint64()|1, follows, follows == 0
+	for _, t := range r.writes {
+		evidence.Staged = t.appendStaged(slices.Clip(evidence.Staged))
+	}
+	for i := range r.legs {
+		l, check := v.byShard[r.legs[i].id], &evidence.Checks[r.legs[i].check]
+		if check.AsOf = l.asOf; claimed[l] {
+			check.AsOf = sequencer.Claimed
+		}
+		claimed[l] = claimed[l] || r.legs[i].writes
+	}
+	return &sequencer.Op{Commit: evidence, Events: r.attempt.op.Events}
+}
+
+// onlyLost reports whether nothing but the rider's own legs, or the member before it, kept it from being placed.
+func (r *rider) onlyLost(answer *submit.Answer) bool {
+	isOther := func(check int) bool {
+		return !slices.ContainsFunc(r.legs, func(l leg) bool { return l.check == check })
+	}
+	return answer.Status == sequencer.Moved && !answer.ReadSetMoved && !slices.ContainsFunc(answer.Moved, isOther)
+}
+
+// submit has the attempts ordered. The riders that have only lost the race stay.
 func (v *convoy) submit(ctx context.Context) error {
-	aboard := slices.Clone(v.riders[:len(v.writes)])
+	aboard := slices.Clone(v.riders[:v.completed])
 	var ops submit.Ops
 	ops.Unless(func() bool { return slices.ContainsFunc(aboard, (*rider).unwanted) })
 	var follows uint64
-	for i, r := range aboard {
-		t, evidence := v.writes[i], new(*r.op.Commit)
-		evidence.Seat, evidence.Follows, evidence.Convoyed = rand.Uint64()|1, follows, r.check
-		evidence.Insists, evidence.Staged = i == 0, t.appendStaged(slices.Clip(evidence.Staged))
-		evidence.Checks[r.check].AsOf, follows = v.asOf, evidence.Seat
-		ops.Add(&sequencer.Op{Commit: evidence, Events: append([]event.Event{event.New(event.KindRevision, v.id, t.revision)}, r.op.Events...)})
+	claimed := map[*lane]bool{}
+	for _, r := range aboard {
+		op := v.operation(r, follows, claimed)
+		ops.Add(op)
+		follows = op.Commit.Seat
 	}
 	if err := v.g.Sequencer.SubmitAll(ctx, &ops, true); err != nil {
 		for _, r := range aboard {
@@ -301,24 +317,37 @@ func (v *convoy) submit(ctx context.Context) error {
 	for i, r := range aboard {
 		answer := ops.Answer(i)
 		r.resent, r.ticketed = r.resent || answer.Resent, r.ticketed || i == 0 && answer.Status == sequencer.Moved
-		switch {
-		case answer.Status == sequencer.Moved && !answer.ReadSetMoved && slices.Equal(answer.Moved, []int{r.check}):
+		if r.onlyLost(&answer) {
 			kept, v.atLeast = append(kept, r), answer.Position
 			continue
-		case answer.Status == sequencer.Placed && len(answer.Rejection) == 0:
-			t := v.writes[i]
-			t.revision.Base = v.version // as the leader has filled it in
-			v.g.cache.NoteWrite(v.id, answer.Position, t.revision, t.content)
-			v.version, v.asOf, placed = answer.Position, answer.Position, placed+1
+		}
+		if answer.Status == sequencer.Placed && len(answer.Rejection) == 0 {
+			v.noteAccept(r, answer.Position)
+			placed++
 		}
 		r.answer = &answer
 		close(r.done)
 	}
-	if len(kept) < len(aboard) {
-		v.riders, v.writes, v.tip.Version = append(kept, v.riders[len(aboard):]...), nil, v.version
-		if placed < len(aboard) {
-			v.forget()
+	if len(kept) == len(aboard) {
+		return nil
+	}
+	if v.riders = append(kept, v.riders[len(aboard):]...); placed == len(aboard) {
+		for _, l := range v.lanes {
+			l.placed()
 		}
 	}
+	v.forget()
 	return nil
+}
+
+func (v *convoy) noteAccept(r *rider, at readgate.Position) {
+	for _, t := range r.writes {
+		l := v.byShard[t.subject.id]
+		t.revision.Base = l.version // as the leader has filled it in
+		v.g.cache.NoteWrite(l.id, at, t.revision, t.content)
+		l.version = at
+	}
+	for i := range r.legs {
+		v.byShard[r.legs[i].id].asOf = at
+	}
 }

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bytes"
+	"unicode/utf8"
+
 	"readgate"
 	"readgate/internal/base/charset"
 	"readgate/internal/gateway/part"
@@ -8,13 +11,32 @@ import (
 )
 
 // A draft is a copy of a shard's content that writes change in place, with what has been found out about it.
-// So in a convoy, whose writes share one, an append or an add takes no time for the content that it keeps.
+// So in a convoy, whose writes share one, an append or an add takes no time for the content that it keeps, and a take little.
 type draft struct {
 	content  []byte
 	checksum delta.Checksum
 	survey   charset.Survey
 	numbers  part.Numbers
+	series   *part.Series // nil until a question is asked
+	changes  int
 }
+
+// text returns the content, ready for questions. shared is the text of the version that the draft began as, or nil.
+func (d *draft) text(doc readgate.Document, shared *part.Text) *part.Series {
+	if d.series == nil {
+		if doc.Content = d.content; shared == nil || d.changes > 0 {
+			doc.Content = bytes.Clone(d.content)
+			shared = part.Of(doc)
+		}
+		if d.series = shared.Follow(d.content); charset.Foreign(doc.ContentType) { // a take then converts it
+			d.series = shared.Follow(shared.Content())
+		}
+	}
+	return d.series
+}
+
+// replace gives the draft other content, which nothing else may change.
+func (d *draft) replace(content []byte) { *d = draft{content: content, changes: d.changes + 1} }
 
 // openDraft gives the write a draft of its base, unless it has one.
 func (t *target) openDraft() {
@@ -35,8 +57,17 @@ func (t *target) splice(s delta.Splice) {
 		t.failure, d.numbers = shardTooLarge(t.Shard), part.Numbers{}
 		return
 	}
-	d.content, d.checksum, t.delta = s.Apply(d.content, d.checksum)
-	t.content = d.content
+	apply := func() []byte {
+		d.content, d.checksum, t.delta = s.Apply(d.content, d.checksum)
+		t.content, d.changes = d.content, d.changes+1
+		return d.content
+	}
+	if d.series != nil && d.series.IsText() && utf8.Valid(s.Text) && !charset.Foreign(t.base.ContentType) && !charset.Foreign(t.ContentType) {
+		d.series.Splice(s, apply)
+	} else {
+		d.series = nil
+		apply()
+	}
 }
 
 // append composes an append.
@@ -47,7 +78,7 @@ func (t *target) append() {
 		t.failure = refusal
 	case converted:
 		t.content = append(text, t.Content...)
-		*t.draft = draft{content: t.content}
+		t.draft.replace(t.content)
 	default:
 		t.draft.numbers = part.Numbers{}
 		t.splice(delta.Splice{From: len(text), To: len(text), Text: t.Content})

@@ -27,6 +27,7 @@ type subject struct {
 	known         bool         // head has been set
 	sentBack      bool         // the sequencer has refused its check
 	overtaken     bool         // see overtaken
+	rides         bool         // it is left to a convoy; see rider.go
 }
 
 // moved reports whether the subject is known to have changed since it was read.
@@ -103,7 +104,7 @@ var errPruned = &readgate.Refusal{
 
 // judge applies the tests in the order in which their errors take precedence.
 func (c *commit) judge(ctx context.Context) (*judgement, error) {
-	switch c.riding = nil; {
+	switch c.stopRiding(); {
 	case c.order != nil:
 		return c.judgeOrder(ctx)
 	case c.onlyRejects && (c.isObserved() || c.view.Pruned):
@@ -197,13 +198,16 @@ func (c *commit) judgeWrites(ctx context.Context) (*judgement, error) {
 	if c.onlyRejects {
 		return &judgement{refusal: errUnavailable}, nil // which the sequencer sends back if a read has moved
 	}
-	if c.riding = c.rideable(); c.riding != nil {
+	if c.startRiding(); c.riding {
 		c.beforeWaiting()
 	}
 	if refusal, err := c.compose(ctx); refusal != nil || err != nil {
 		return &judgement{refusal: refusal}, err
 	}
-	if j := c.rejectForFact(); j != nil {
+	if j := c.rejectForFact(); j != nil && c.riding { // what has been left to a convoy may outrank it
+		c.setDown = maxSetDown
+		return c.judge(ctx)
+	} else if j != nil {
 		return j, nil
 	}
 	return c.acceptInTurn(ctx)

@@ -6,8 +6,10 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"readgate"
+	"readgate/internal/base/charset"
 	"readgate/internal/core/event"
 	"readgate/internal/gateway/part"
 )
@@ -35,17 +37,26 @@ func (c *commit) refuseLineTake() *readgate.Refusal {
 
 // takeLine composes the take.
 func (t *target) takeLine() {
-	after, line, refusal := part.Of(t.base.Document).Take(t.Shard, t.Edits[0])
+	t.openDraft()
+	d := t.draft
+	text := d.text(t.base.Document, t.sharedText())
+	change, question, answer, refusal := text.Take(t.Shard, t.Edits[0])
 	switch {
 	case refusal != nil:
 		t.failure = refusal
-	case after == nil:
+		return
+	case change == nil:
 		t.failure = errNoLine
-	default:
-		question := readgate.Line.Of(line)
-		answer := after.Ask(question)
-		//sim:plant line-left-open insert after = part.Of(readgate.Document{Exists: true, Content: t.base.Content})
-		t.content, t.line = after.Content(), &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer.Digest()}
+		return
+	}
+	//sim:plant line-left-open insert change.Text = []byte(t.Edits[0].Old)
+	t.line = &event.Fact{Subject: readgate.Subject{Name: t.Shard, Question: question}, Answer: answer}
+	if before := text.Now().Content(); charset.Foreign(t.base.ContentType) {
+		t.content = slices.Concat(before[:change.From], change.Text, before[change.To:])
+		d.replace(t.content)
+	} else {
+		t.splice(*change)
+		d.numbers, d.survey = part.Numbers{}, d.survey.Spliced(change.Text, len(before), len(d.content))
 	}
 }
 

@@ -17,6 +17,8 @@ func (c *commit) newAttempt(j *judgement) *attempt {
 	a.judgement, a.op.Commit = j, evidence
 	if c.giveEvidence(j, evidence); j.refusal != nil || j.deferred {
 		return a // it decides nothing, but must rest on the truth too
+	} else if j.rides {
+		return a // its convoy makes another
 	}
 	if j.outcome.Verdict == readgate.Accepted {
 		assert.That(!c.onlyRejects, "a commit that has had its 503 is never applied")

@@ -4,6 +4,7 @@ package gateway
 // A shard's parts share its subject, and so one claim that the sequencer checks.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -162,9 +163,35 @@ func (t *target) keepWithin(parts []readgate.Question) {
 
 // editParts composes a write that is confined.
 func (t *target) editParts(ctx context.Context) {
-	if t.edited, t.failure = t.subject.parts.text.Edit(ctx, t.Shard, t.within, t.Edits); t.failure == nil {
-		t.content = t.edited.Content()
+	text := t.sharedText()
+	if t.subject.rides {
+		text = t.draft.text(t.base.Document, text).Now().Expect(t.subject.questions())
 	}
+	if t.edited, t.failure = text.Edit(ctx, t.Shard, t.within, t.Edits); t.failure != nil {
+		return
+	}
+	if t.content = t.edited.Content(); t.subject.rides {
+		t.draft.replace(bytes.Clone(t.content))
+		t.draft.series = t.edited.Follow(t.draft.content)
+	}
+}
+
+// sharedText returns the text of the version that the write's draft began as, or nil.
+func (t *target) sharedText() *part.Text {
+	if t.subject.parts == nil {
+		return nil
+	}
+	return t.subject.parts.text
+}
+
+// questions returns those that the session has asked of the shard.
+func (s *subject) questions() (questions []readgate.Question) {
+	if s.parts != nil {
+		for reads := range bySubject(s.parts.reads) {
+			questions = append(questions, reads[0].Question)
+		}
+	}
+	return questions
 }
 
 // partsRestOn reports whether a confined write's parts are as they were in the version that it names.
@@ -184,23 +211,32 @@ func (c *commit) advances(t *target) (advances []event.Advance) {
 	if (t.within != nil || c.needsNoRead(t)) && t.subject.counted && !t.subject.stale() { // a HEAD moves on too, and still permits nothing
 		advances = append(advances, event.Advance{Subject: t.subject.Subject})
 	}
-	after := t.edited
-	var questions []readgate.Question
-	for _, p := range t.subject.checkedParts() {
-		questions = append(questions, p.reads[0].Question)
-	}
+	questions := t.subject.questions()
+	var after *part.Series
 	for _, p := range t.subject.checkedParts() {
 		if p.stale != nil || p.answer == "" {
 			continue
 		}
 		if after == nil {
-			after = &part.Edited{Text: part.Of(readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content}).Expect(questions)}
+			after = t.result()
 		}
 		subject := p.reads[0].Subject
-		answer := after.Ask(subject.Question)
-		if digest := answer.Digest(); digest != p.answer {
-			advances = append(advances, event.Advance{Subject: subject, Before: p.answer, Answer: digest, Permits: slices.Contains(after.Intact, subject.Question)})
+		if digest := after.Digest(subject.Question, questions); digest != p.answer {
+			permits := t.edited != nil && slices.Contains(t.edited.Intact, subject.Question)
+			advances = append(advances, event.Advance{Subject: subject, Before: p.answer, Answer: digest, Permits: permits})
 		}
 	}
 	return advances
+}
+
+// result returns the text that the write leaves.
+func (t *target) result() *part.Series {
+	doc := readgate.Document{Exists: t.Kind != readgate.Delete, ContentType: t.revision.ContentType, Content: t.content}
+	switch {
+	case t.edited != nil:
+		return t.edited.Follow(t.content)
+	case t.delta != nil:
+		return t.draft.text(doc, nil)
+	}
+	return part.Of(doc).Follow(t.content)
 }

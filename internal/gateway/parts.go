@@ -42,7 +42,7 @@ func (r *Reading) answer(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 	}
-	answer := part.Of(r.doc.Document).Ask(r.read.Subject.Question)
+	answer := r.g.texts.of(r.shard, r.doc.Document).Ask(r.read.Subject.Question)
 	r.Part, r.read.Answer = answer.Status, answer.Digest()
 	return answer.Text, nil
 }
@@ -61,12 +61,17 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if in.counted >= maxInquiryWork {
 		return nil, ctx.Err()
 	}
-	doc, err := in.g.cache.Version(ctx, shard, version, admission.SmallBytes)
-	if err != nil {
-		return nil, err
-	}
+	text, size := in.g.texts.find(shard, version)
+	var doc content.Document
+	var err error
 	defer doc.Release()
-	work := part.Work(questions...) * doc.Size()
+	if text == nil {
+		if doc, err = in.g.cache.Version(ctx, shard, version, admission.SmallBytes); err != nil {
+			return nil, err
+		}
+		size = doc.Size()
+	}
+	work := part.Work(questions...) * size
 	if in.counted+work > maxInquiryWork {
 		return nil, ctx.Err()
 	}
@@ -80,7 +85,10 @@ func (in *inquiry) text(ctx context.Context, shard readgate.ID, version readgate
 	if err != nil {
 		return nil, err
 	}
-	return part.Of(doc.Owned()).Expect(questions), ctx.Err()
+	if text == nil {
+		text = in.g.texts.of(shard, doc.Document)
+	}
+	return text.Expect(questions), ctx.Err()
 }
 
 // answerAt returns the digest of a part in some version, or none if that version is out of reach.

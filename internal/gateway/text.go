@@ -52,7 +52,7 @@ func (t *target) contentType(forced bool) string {
 		}
 		return contentType
 	}
-	if t.Kind == readgate.Append {
+	if t.Kind == readgate.Append || t.Kind == readgate.TakeLine {
 		return t.draft.survey.Label(contentType, t.content)
 	}
 	return new(charset.Survey).Label(contentType, t.content)

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"readgate/internal/core/cluster"
+	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 )
 
@@ -48,6 +51,30 @@ func TestAConvoyKeepsEachRidersOwnOutcome(t *testing.T) {
 			log, n := s.Do(fmt.Sprint("eye get log node=", node)), s.Do(fmt.Sprint("eye get n node=", node))
 			if !strings.HasSuffix(log, " LONG"+strings.Repeat("x", 60)) || !strings.HasSuffix(n, ` {"n":0}`) {
 				t.Fatal(log, n)
+			}
+		}
+	})
+}
+
+// Each commit writes the board and the log, and rests on a line of the board. They went one in a round, and most ran out of time.
+func TestATeamSharesItsBoardThoughRoundsAreSlow(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 6, Found: func(s *cluster.Settings) { s.Rules.Parts = "*" }}, func(s *stage) {
+		const agents = 90
+		var board strings.Builder
+		for i := range agents {
+			fmt.Fprintf(&board, `task-with-a-long-name-%d:open\n`, i)
+		}
+		s.Run(`owner put board ` + board.String() + ` + put log LONG + put n {"n":80} => accepted v1`)
+		s.Net.SetConditions(memnet.Conditions{Delay: 20 * time.Millisecond})
+		takes := s.together(agents, "agent%d takeline board open by%[1]d; key=take")
+		ends := s.together(agents, "agent%d edit board by%[1]d; done + append log x + add n /n -1 min=0 key=end")
+		if got := fmt.Sprint(takes, ends); got != "map[accepted:90] map[accepted:80 out_of_bounds:10]" {
+			t.Fatal(got)
+		}
+		for node := range 3 {
+			board, log := s.Do(fmt.Sprint("eye get board node=", node)), s.Do(fmt.Sprint("eye get log node=", node))
+			if strings.Count(board, ":done") != 80 || strings.Count(board, ":by") != 10 || !strings.HasSuffix(log, " LONG"+strings.Repeat("x", 80)) {
+				t.Fatal(board, log)
 			}
 		}
 	})

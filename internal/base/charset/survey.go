@@ -13,6 +13,14 @@ type Survey struct {
 	counted, zeros int // zeros is the number of zero bytes in the first counted
 }
 
+// Spliced returns what is still known once a text has taken the place of some of the content, whose length was before and is now after.
+func (s *Survey) Spliced(text []byte, before, after int) Survey {
+	if s.ascii == before && isASCII(text) {
+		return Survey{ascii: after, valid: after}
+	}
+	return Survey{}
+}
+
 func (s *Survey) isASCII(content []byte) bool {
 	if isASCII(content[s.ascii:]) {
 		s.ascii, s.valid = len(content), len(content)

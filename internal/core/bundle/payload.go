@@ -52,8 +52,8 @@ type Ruling struct {
 	Placed bool
 	// Version, unless it is 0, is what a read found in place of its guess.
 	Version readgate.Position
-	// Base, unless it is 0, is the version that the first event's delta follows. It is given in a convoy.
-	Base readgate.Position
+	// Convoy, unless it is 0, is the position of the first of the commits that this one was composed on; see ByMember.
+	Convoy readgate.Position
 	// Stale, unless it is empty, is the reads for which the commit was rejected, as AppendStale codes them.
 	// Only the last event is then placed, as that rejection.
 	Stale []byte
@@ -69,7 +69,7 @@ func (r *Ruling) fields(c *wire.Codec, after readgate.Position) {
 	case c.Reading(), !r.Placed:
 	case len(r.Stale) > 0:
 		code = rejectedCode
-	case r.Base != 0:
+	case r.Convoy != 0:
 		code = rebasedCode
 	case r.Version != 0:
 		code = foundCode + after - r.Version
@@ -83,7 +83,7 @@ func (r *Ruling) fields(c *wire.Codec, after readgate.Position) {
 	case code == rejectedCode:
 		c.Bytes(&r.Stale)
 	case code == rebasedCode:
-		wire.Int(c, &r.Base)
+		wire.Int(c, &r.Convoy)
 	case code >= foundCode && c.Reading():
 		r.Version = after - (code - foundCode)
 	}
@@ -104,19 +104,30 @@ func (p Payload) Place(r *Ruling, at readgate.Position, room []event.Event) (eve
 		err = wire.ErrMalformed
 	case len(r.Stale) > 0:
 		err = reject(&events[0], r.Stale)
-	case r.Base != 0:
-		err = rebase(&events[0], r.Base)
+	case r.Convoy != 0:
+		err = rebase(events, r.Convoy)
 	}
 	return events, err
 }
 
-func rebase(e *event.Event, base readgate.Position) error {
-	var revision event.Revision
-	if e.Kind != event.KindRevision || wire.Unmarshal(e.Body, &revision) != nil {
-		return wire.ErrMalformed
+// ByMember returns what stands in a delta's base for the version that a member of its convoy makes. The first is 0.
+func ByMember(member int) readgate.Position {
+	const beyondPositions = 1 << 53
+	return beyondPositions + readgate.Position(member)
+}
+
+func rebase(events []event.Event, convoy readgate.Position) error {
+	for i := range events {
+		var revision event.Revision
+		if e := &events[i]; e.Kind != event.KindRevision {
+			continue
+		} else if wire.Unmarshal(e.Body, &revision) != nil {
+			return wire.ErrMalformed
+		} else if revision.Base >= ByMember(0) {
+			revision.Base = convoy + (revision.Base - ByMember(0))
+			e.Body = wire.Marshal(&revision)
+		}
 	}
-	revision.Base = base
-	e.Body = wire.Marshal(&revision)
 	return nil
 }
 

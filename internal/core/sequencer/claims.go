@@ -38,7 +38,6 @@ type evidence struct {
 	fenced, retires, divides, insists bool
 
 	seat, follows uint64
-	convoyed      int
 	rules         uint64
 	right         Right
 	revokes       []Token
@@ -123,7 +122,7 @@ func (c *claimCodec) evidence(e *evidence) {
 	flags := bit(e.fenced, 0) | bit(e.retires, 1) | bit(e.divides, 2) | bit(e.insists, 3) | bit(rare, 4)
 	if wire.Int(w, &flags); c.Reading() {
 		e.fenced, e.retires, e.divides, e.insists, rare = has(flags, 0), has(flags, 1), has(flags, 2), has(flags, 3), has(flags, 4)
-		e.readSet, e.staged, e.seat, e.follows, e.convoyed, e.revokes = nil, nil, 0, 0, 0, nil
+		e.readSet, e.staged, e.seat, e.follows, e.revokes = nil, nil, 0, 0, nil
 	}
 	wire.Int(w, &e.began)
 	wire.Int(w, &e.rules)
@@ -153,7 +152,6 @@ func (c *claimCodec) evidence(e *evidence) {
 		wire.Slice(w, &e.staged)
 		wire.Int(w, &e.seat)
 		wire.Int(w, &e.follows)
-		wire.Int(w, &e.convoyed)
 		wire.Slice(w, &e.revokes)
 	}
 }

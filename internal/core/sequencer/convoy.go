@@ -1,50 +1,40 @@
 package sequencer
 
-// A convoy is commits that write one shard, each on the content that the one before it leaves. They come in one
-// message, so only the first can name the version that it follows. Each of the others names a seat instead, which
-// is a number that stands for one attempt with one content. It is placed only if that seat made the shard's last write.
+// A convoy is commits of which each was judged on the content that those before it leave. They come in one message, so
+// none can name the versions that the others make. Each names the seat before it instead, which is a number that stands
+// for one attempt with one content. It is placed only at the very next position, so its gateway knows every write since
+// the convoy began, and claims nothing of a shard that an earlier member has written.
 //
-// The shard's revision is each member's first event. The log never
-// shows a convoy, since its rulings give each delta's base. Only the first member waits for tickets.
+// The log never shows a convoy, since its rulings say where it began, and so give each delta's base.
 
 import (
+	"math"
+
 	"readgate"
-	"readgate/internal/core/event"
 )
+
+// Claimed is the position in the check of a shard that an earlier member of the convoy has checked and written.
+const Claimed readgate.Position = math.MaxInt64
 
 // A seat is a member of a convoy that has been placed.
 type seat struct {
-	number   uint64
-	position readgate.Position
+	number          uint64
+	first, position readgate.Position // of its convoy, and its own
 }
 
-// follows reports whether a commit was composed on the last seat.
-func (s *Sequencer) follows(c *evidence) bool {
-	//sim:plant convoy-skips-a-seat insert return c.follows != 0
-	return c.follows != 0 && c.follows == s.lastSeat.number && uint(c.convoyed) < uint(len(c.checks))
+// strays reports whether a commit was composed on a seat that does not have the last position.
+func (s *Sequencer) strays(c *evidence) bool {
+	//sim:plant convoy-skips-a-seat insert return false
+	return c.follows != 0 && (c.follows != s.lastSeat.number || s.lastSeat.position != s.position)
 }
 
-// advanceClaim has a member claim that its shard is unchanged since the seat before it.
-func (s *Sequencer) advanceClaim(c *evidence) {
-	if s.follows(c) {
-		c.checks[c.convoyed].asOf = s.lastSeat.position
-	}
-}
-
-// admitToConvoy returns the base of a member whose checks have passed, or sends it back if the one before it was not placed.
-func (s *Sequencer) admitToConvoy(o *claims, r *Result) (base readgate.Position) {
-	c := o.commit
-	if r.Status != Placed || r.stale != nil {
+// takeSeat notes a member that is about to be accepted. It returns the position of the convoy's first member, or 0 for that one itself.
+func (s *Sequencer) takeSeat(c *evidence) (first readgate.Position) {
+	if c.follows == 0 {
+		s.lastSeat = seat{c.seat, s.position + 1, s.position + 1}
 		return 0
 	}
-	if c.follows != 0 {
-		if !s.follows(c) || len(o.marks) == 0 || o.marks[0].kind != event.KindRevision {
-			*r = Result{Status: Moved, Moved: []int{c.convoyed}}
-			return 0
-		}
-		//sim:probe commit placed behind another of its convoy
-		base = s.lastSeat.position
-	}
-	s.lastSeat = seat{c.seat, s.position + 1}
-	return base
+	//sim:probe commit placed behind another of its convoy
+	s.lastSeat.number, s.lastSeat.position = c.seat, s.position+1
+	return s.lastSeat.first
 }

@@ -62,7 +62,6 @@ type Commit struct {
 	Insists bool
 	// Seat, unless it is 0, names this attempt within a convoy, and Follows the one that it was composed on; see convoy.go.
 	Seat, Follows uint64
-	Convoyed      int // the index of the check of the convoy's shard
 	// Rules claims that the cluster's rules are those that it was judged by; see Under. 0 claims nothing.
 	Rules uint64
 	// Right is what allows the commit, and Revokes are the tokens that its writes withdraw.

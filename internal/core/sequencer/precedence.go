@@ -72,7 +72,8 @@ func (p *precedence) reserved(o *claims, own *ticket) (checks []int) {
 	ahead := func(t *ticket) bool { return own == nil || t.number < own.number }
 	for i := range o.marks {
 		if m := &o.marks[i]; m.kind == event.KindRevision && slices.ContainsFunc(p.byShard[m.owner], ahead) {
-			if j := slices.IndexFunc(o.commit.checks, func(c check) bool { return c.tag == m.owner }); j >= 0 {
+			j := slices.IndexFunc(o.commit.checks, func(c check) bool { return c.tag == m.owner })
+			if j >= 0 && (o.commit.follows == 0 || o.commit.checks[j].asOf != Claimed) { // or its convoy has had to give way already
 				checks = append(checks, j)
 			}
 		}

@@ -106,19 +106,17 @@ func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 			//sim:probe read older than the window
 			r.Status = Moved
 		}
+	case c != nil && s.strays(c):
+		r.Status = Moved
 	case c != nil:
-		s.advanceClaim(c)
 		*r = s.check(c)
 		if len(r.Moved) > 0 && r.Status == Moved {
 			if stale := s.reject(o, r.Moved); stale != nil {
 				*r = Result{stale: stale}
 			}
 		}
-		if c.follows == 0 {
-			s.giveWay(o, r)
-		}
-		if c.seat != 0 {
-			ruling.Base = s.admitToConvoy(o, r)
+		if s.giveWay(o, r); c.seat != 0 && r.Status == Placed && r.stale == nil && len(o.marks) > 0 {
+			ruling.Convoy = s.takeSeat(c)
 		}
 	}
 	if r.Status == Placed && len(o.marks) > 0 {

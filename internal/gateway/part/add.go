@@ -45,6 +45,12 @@ func (n *Numbers) Add(shard string, doc readgate.Document, a *readgate.Addition)
 		return nil, cannotAdd(readgate.EditMismatch, shard, a, `there is no such shard; check its name, or first write it with content such as {"count": 0}`)
 	}
 	t := &n.text
+	if t.findings == nil {
+		t.findings = new(findings)
+	}
+	if _, known := t.spans[jsontext.Pointer(a.Pointer)]; !known {
+		t.values = values{} // so that few have to be moved below
+	}
 	t.content, t.start = doc.Content, newText(doc.Content).start
 	digits, sum, refusal := t.sum(shard, a)
 	//sim:plant ignored-bound false 2
@@ -53,12 +59,12 @@ func (n *Numbers) Add(shard string, doc readgate.Document, a *readgate.Addition)
 	}
 	text := strconv.AppendInt(nil, sum, 10)
 	if growth := len(text) - (digits.to - digits.from); growth != 0 {
-		for pointer, s := range t.values {
+		for pointer, s := range t.spans {
 			if s.from >= digits.to {
 				s.from += growth
 			}
 			if s.to >= digits.to {
-				t.values[pointer] = span{s.from, s.to + growth}
+				t.spans[pointer] = span{s.from, s.to + growth}
 			}
 		}
 	}
@@ -88,7 +94,7 @@ func (t *Text) sum(shard string, a *readgate.Addition) (digits span, sum int64, 
 	}
 	for outer := pointer; outer != ""; { // the walk has noted each value on the way
 		outer = outer.Parent()
-		if s := t.values[outer]; s.to > 0 && t.content[s.from] == '[' {
+		if s := t.spans[outer]; s.to > 0 && t.content[s.from] == '[' {
 			return mismatch("the pointer leads through an array, whose items can shift; read the shard, and change it with edits")
 		}
 	}

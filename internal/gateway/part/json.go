@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -82,32 +80,65 @@ func (t *Text) members() (outline Answer, ok bool) {
 }
 
 func (t *Text) value(pointer jsontext.Pointer) Answer {
-	if _, known := t.values[pointer]; !known && !t.findValues(pointer) {
+	if _, known := t.spans[pointer]; !known && !t.findValues(pointer) {
 		return Answer{Status: NotJSON}
 	}
-	if s := t.values[pointer]; s.to > 0 {
+	if s := t.spans[pointer]; s.to > 0 {
 		return t.show(s)
 	}
 	return t.show()
 }
 
+// values has where the JSON values are that have been looked for, or passed on the way. An absent one's span is empty.
+type values struct {
+	spans map[jsontext.Pointer]span
+	bytes int // about the memory that those take
+	// passed is set once a text is walked again. More questions are then likely, so a walk notes all the members that it passes.
+	passed bool
+}
+
+func (v *values) note(pointer jsontext.Pointer, s span) {
+	const entryBytes = 48
+	if _, known := v.spans[pointer]; !known {
+		v.bytes += entryBytes + len(pointer)
+	}
+	v.spans[jsontext.Pointer(strings.Clone(string(pointer)))] = s // it may outlive its request
+}
+
 // findValues looks for a pointer and for the expected ones. It reports false if the text is no JSON.
 func (t *Text) findValues(pointer jsontext.Pointer) bool {
-	t.values = map[jsontext.Pointer]span{pointer: {}}
+	const slackBytes = 64 << 10
+	if t.spans == nil || t.bytes > 2*len(t.content)+slackBytes {
+		t.values = values{spans: map[jsontext.Pointer]span{}}
+	} else {
+		t.passed = true
+	}
+	outer := pointer.Parent()
+	for outer != "" && t.spans[outer].to == 0 {
+		outer = outer.Parent()
+	}
+	wanted := []jsontext.Pointer{pointer}
 	for _, question := range t.expected {
-		if kind, text := question.Split(); kind == readgate.Pointer {
-			t.values[jsontext.Pointer(text)] = span{}
+		kind, text := question.Split()
+		if _, known := t.spans[jsontext.Pointer(text)]; kind == readgate.Pointer && !known && outer.Contains(jsontext.Pointer(text)) {
+			wanted = append(wanted, jsontext.Pointer(text))
 		}
 	}
-	if !t.readJSON(func(d *jsontext.Decoder) { t.walk(d, slices.Collect(maps.Keys(t.values)), 0) }) {
-		t.values = nil
+	for _, pointer := range wanted {
+		t.note(pointer, span{})
+	}
+	if s := t.spans[outer]; outer != "" {
+		t.walk(jsontext.NewDecoder(bytes.NewBuffer(t.content[s.from:s.to]), jsontext.AllowDuplicateNames(true)), s.from, wanted, len(outer))
+	} else if !t.readJSON(func(d *jsontext.Decoder) { t.walk(d, t.start, wanted, 0) }) {
+		t.values = values{}
 	}
 	return t.isJSON
 }
 
-// walk reads the decoder's next value, and notes where some pointers end. Their first bytes, up to an offset, lead to that value.
-func (t *Text) walk(d *jsontext.Decoder, pointers []jsontext.Pointer, offset int) {
-	rest := t.content[t.start+int(d.InputOffset()):]
+// walk reads the next value of a decoder that began at some place in the text, and notes where some pointers end.
+// Their first bytes, up to an offset, lead to that value.
+func (t *Text) walk(d *jsontext.Decoder, began int, pointers []jsontext.Pointer, offset int) {
+	rest := t.content[began+int(d.InputOffset()):]
 	from := len(t.content) - len(bytes.TrimLeft(rest, ":, \t\r\n"))
 	byKey := map[string][]jsontext.Pointer{}
 	for _, pointer := range pointers {
@@ -121,12 +152,15 @@ func (t *Text) walk(d *jsontext.Decoder, pointers []jsontext.Pointer, offset int
 		for key := range keys(d) {
 			if next := byKey[key]; next != nil {
 				step, _, _ := strings.Cut(string(next[0][offset+1:]), "/")
-				t.walk(d, next, offset+1+len(step))
+				t.walk(d, began, next, offset+1+len(step))
+			} else if t.passed && t.bytes+offset < len(t.content) {
+				member := pointers[0][:offset].AppendToken(key)
+				t.walk(d, began, []jsontext.Pointer{member}, len(member))
 			}
 		}
 		_, _ = d.ReadToken() // its end
 	} else {
 		_, _ = d.ReadValue()
 	}
-	t.values[pointers[0][:offset]] = span{from, t.start + int(d.InputOffset())}
+	t.note(pointers[0][:offset], span{from, began + int(d.InputOffset())})
 }

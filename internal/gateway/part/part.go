@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -99,40 +100,47 @@ func (a *Answer) Digest() readgate.Digest {
 	return readgate.Digest(hash.Sum(nil))
 }
 
-// A Text is one version of a shard, ready for questions. It is not safe for concurrent use.
+// A Text is one version of a shard, ready for questions. Ask and Edit are safe for concurrent use.
 type Text struct {
-	status  Status // Found, unless no question has an answer
-	content []byte // in UTF-8
-	start   int    // of what follows a byte-order mark
+	status   Status // Found, unless no question has an answer
+	content  []byte // in UTF-8
+	start    int    // of what follows a byte-order mark
+	expected []readgate.Question
+	*findings
+}
 
+// findings are what questions have shown of a text, so that later ones need not go through it again.
+type findings struct {
+	mu       sync.Mutex
 	parsed   bool
 	headings []heading
 
 	isJSON, notJSON bool // once that is known
-	expected        []readgate.Question
-	values          map[jsontext.Pointer]span // that have been looked for; an absent one's is empty
+	values
+	lineIndex
 }
 
-// Expect names the questions that will be asked, so that one walk can find all their JSON values.
+// Expect returns the same text for one who will ask some questions, so that one walk can find all their JSON values.
 func (t *Text) Expect(questions []readgate.Question) *Text {
-	t.expected = questions
-	return t
+	own := *t
+	own.expected = questions
+	return &own
 }
 
 // Of returns the text of a version. It keeps the content, and never changes it.
 func Of(doc readgate.Document) *Text {
 	if !doc.Exists {
-		return &Text{status: NoShard}
+		return &Text{status: NoShard, findings: new(findings)}
 	}
 	content, isText := charset.Decode(doc.ContentType, doc.Content)
 	if !isText {
-		return &Text{status: NotText}
+		return &Text{status: NotText, findings: new(findings)}
 	}
 	return newText(content)
 }
 
 func newText(content []byte) *Text {
-	return &Text{content: content, start: len(content) - len(bytes.TrimPrefix(content, []byte("\ufeff")))}
+	return &Text{content: content, start: len(content) - len(bytes.TrimPrefix(content, []byte("\ufeff"))), findings: new(findings)}
 }
 
 // Ask answers a question.
@@ -140,15 +148,21 @@ func (t *Text) Ask(question readgate.Question) Answer {
 	if t.status != Found {
 		return Answer{Status: t.status}
 	}
-	switch kind, text := question.Split(); kind {
+	kind, text := question.Split()
+	if kind == readgate.Lines {
+		return t.showLines(t.linesWith([]byte(text)))
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch kind {
 	case readgate.Section:
 		return t.section(text)
 	case readgate.Bounds:
 		return t.bounds(AdditionOf(text))
 	case readgate.Pointer:
 		return t.value(jsontext.Pointer(text))
-	case readgate.Lines, readgate.Line:
-		return t.lines([]byte(text), kind == readgate.Line)
+	case readgate.Line:
+		return t.showLines(t.linesEqualTo([]byte(text)))
 	default:
 		if members, ok := t.members(); ok {
 			return members
@@ -169,15 +183,13 @@ func (t *Text) show(spans ...span) Answer {
 	return Answer{Text: text, spans: spans}
 }
 
-// lines finds the lines that contain a text, or those that are nothing else. Neighbours make one span.
-func (t *Text) lines(text []byte, exactly bool) Answer {
+// showLines returns the answer that consists of some lines, which come in order. Neighbours make one span.
+func (t *Text) showLines(lines iter.Seq[span]) Answer {
 	var spans []span
-	for line := range t.linesWith(text) {
-		switch {
-		case exactly && !bytes.Equal(withoutEnding(t.content[line.from:line.to]), text):
-		case len(spans) > 0 && spans[len(spans)-1].to == line.from:
+	for line := range lines {
+		if len(spans) > 0 && spans[len(spans)-1].to == line.from {
 			spans[len(spans)-1].to = line.to
-		default:
+		} else {
 			spans = append(spans, line)
 		}
 	}

@@ -7,13 +7,14 @@ import (
 	"slices"
 
 	"readgate"
+	"readgate/internal/storage/delta"
 )
 
-// Take makes an edit in the first line that has its old text, and returns the result and the new line. It returns nothing if no line has that text.
+// Take returns the change that makes an edit in the first line that has its old text, and the new line. It returns nothing if no line has that text.
 //
 // It passes over a line that could be taken again afterwards, or that no question could name. A refusal quotes nothing, since it is no read.
-func (t *Text) Take(shard string, e readgate.Replacement) (after *Text, line string, _ *readgate.Refusal) {
-	refuse := func(code readgate.Code, why string) (*Text, string, *readgate.Refusal) {
+func (t *Text) Take(shard string, e readgate.Replacement) (change *delta.Splice, line string, _ *readgate.Refusal) {
+	refuse := func(code readgate.Code, why string) (*delta.Splice, string, *readgate.Refusal) {
 		return nil, "", &readgate.Refusal{Code: code, Detail: fmt.Sprintf("Nothing was taken from %q, because %s.", shard, why)}
 	}
 	old, status := []byte(e.Old), cmp.Or(t.status, Absent)
@@ -24,10 +25,11 @@ func (t *Text) Take(shard string, e readgate.Replacement) (after *Text, line str
 		if len(taken) == 0 || len(taken) > MaxQuestionBytes || bytes.Contains(taken, old) || bytes.ContainsRune(taken, '\r') {
 			continue
 		}
-		if after = newText(bytes.Join([][]byte{t.content[:s.from], taken, t.content[s.from+len(before):]}, nil)); !after.validJSON() && t.validJSON() {
+		if t.validJSON() && !newText(slices.Concat(t.content[:s.from], taken, t.content[s.from+len(before):])).validJSON() {
 			return refuse(readgate.EditMismatch, `it would no longer be JSON: give an "old" and a "new" that keep it valid`)
 		}
-		return after, string(taken), nil
+		at := s.from + bytes.Index(before, old)
+		return &delta.Splice{From: at, To: at + len(old), Text: []byte(e.New)}, string(taken), nil
 	}
 	switch status {
 	case NotText:

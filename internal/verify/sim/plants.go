@@ -85,12 +85,13 @@ var plants = map[string]int{
 	"forgotten-news":    1, // a replica does not say that it has dropped old news
 
 	// Appends, adds and takes.
-	"blind-write-widens":   1, // a blind write leaves a read that permits a PUT
-	"blind-commit-decides": 1, // a fetch after it replaces older reads
-	"ignored-bound":        1, // an add is applied whatever its sum
-	"unrecorded-fact":      1, // a broken bound or an empty folder is no read
-	"taken-twice":          1, // a take that has lost its shard moves it all the same
-	"convoy-skips-a-seat":  1, // a commit is placed though the one that it was composed on was not
+	"blind-write-widens":     1, // a blind write leaves a read that permits a PUT
+	"blind-commit-decides":   1, // a fetch after it replaces older reads
+	"ignored-bound":          1, // an add is applied whatever its sum
+	"unrecorded-fact":        1, // a broken bound or an empty folder is no read
+	"taken-twice":            1, // a take that has lost its shard moves it all the same
+	"convoy-skips-a-seat":    1, // a commit is placed though the one that it was composed on was not
+	"rider-trusts-its-parts": 1, // a convoy does not ask a rider's questions again
 
 	// Reads of parts.
 	"unchecked-part":       1, // a part is current whatever its answer has become

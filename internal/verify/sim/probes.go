@@ -65,6 +65,7 @@ var probes = []string{
 	"records merged",
 	"take chose again",
 	"commit placed behind another of its convoy",
+	"rider's parts asked again",
 	"part asked of an old version",
 	"commit gave way to a ticket",
 	"entry merged from parts",

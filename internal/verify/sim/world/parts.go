@@ -37,8 +37,41 @@ func (w *world) runPlanner() {
 		p.flakiness = pick(0, 0.01, 0.1)
 	}
 	for p.forget(); !w.stopping; {
-		p.task()
+		if p.task(); chance(0.1) {
+			p.crowd()
+		}
 	}
+}
+
+// crowd has several new sessions read parts of both shards, and then commit at once, so that they form convoys.
+func (p *planner) crowd() {
+	var reading, all sync.WaitGroup
+	via, members := some(2, p.hosts), pick(3, 6, 10)
+	reading.Add(members)
+	for range members {
+		other := *p
+		other.via, other.pool, other.seen = pick(via...), nil, nil
+		other.forget()
+		all.Go(func() {
+			var plans []plan
+			for _, shard := range []string{partsBoard, partsLedger} {
+				other.seen = nil
+				other.ask(shard, history.Question{Kind: history.Lines, Text: fmt.Sprint("item", rand.IntN(6))})
+				plans = append(plans, other.planAfter(shard))
+			}
+			reading.Done()
+			reading.Wait()
+			commit := plans[0]
+			if chance(0.5) {
+				commit.writes, commit.expected = append(commit.writes, plans[1].writes...), append(commit.expected, plans[1].expected...)
+			}
+			if other.scope == readgate.ScopeSession && chance(0.3) {
+				other.takeLine(partsBoard)
+			}
+			other.submit(commit)
+		})
+	}
+	all.Wait()
 }
 
 func (p *planner) task() {

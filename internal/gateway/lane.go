@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"readgate"
+	"readgate/internal/core/bundle"
+	"readgate/internal/core/event"
+	"readgate/internal/core/session"
+	"readgate/internal/gateway/content"
+	"readgate/internal/gateway/part"
+	"readgate/internal/replica"
+)
+
+// A lane is what a convoy has of one shard.
+type lane struct {
+	id    readgate.ID
+	shard string
+	// version was current at asOf.
+	version, asOf readgate.Position
+
+	// draft began as that version, and tip describes it as it is now. It is nil until a rider needs it.
+	draft  *draft
+	buffer buffer
+	tip    content.Document
+	shared *part.Text // of that version, once a rider needs it
+
+	wants laneWants
+}
+
+// laneWants is what the next riders need of a lane.
+type laneWants struct {
+	// oldest and newest are of the versions that they were judged on. asOf is the latest position that they know of.
+	oldest, newest, asOf readgate.Position
+	used, writes, asks   bool
+}
+
+func (w *laneWants) add(l *leg) {
+	if !w.used {
+		w.oldest = l.version
+	}
+	*w = laneWants{min(w.oldest, l.version), max(w.newest, l.version), max(w.asOf, l.asOf), true, w.writes || l.writes, w.asks || l.asks}
+}
+
+// lookUp finds the shard's version as of a position or later, and reports whether that is another than before.
+func (l *lane) lookUp(ctx context.Context, g *Gateway, atLeast readgate.Position) (moved bool, _ error) {
+	head, err := g.Partitions.Head(ctx, readgate.Subject{Name: l.shard}, stranger, max(atLeast, l.asOf, l.wants.asOf))
+	if err != nil {
+		return false, err
+	}
+	if moved = l.asOf != 0 && l.version != head.Version; moved {
+		l.draft = nil
+	}
+	l.version, l.asOf = head.Version, head.AsOf
+	return moved, nil
+}
+
+func (l *lane) lacksContent() bool {
+	return l.draft == nil && (l.wants.writes || l.wants.oldest != l.version)
+}
+
+// load makes the draft. It reports whether the log has moved on meanwhile, in which case it takes the newer version, since the other would lose.
+func (l *lane) load(ctx context.Context, g *Gateway) (moved bool, err error) {
+	base := g.cache.Cached(l.id)
+	if base.Version < l.version {
+		base.Release()
+		if base, err = g.cache.Version(ctx, l.id, l.version, content.AnySize); err != nil {
+			return false, err
+		}
+	} else if moved = base.Version > l.version; moved {
+		l.version, l.asOf = base.Version, base.AsOf
+	}
+	l.draft = &draft{content: l.buffer.copyOf(base.Content, base.Size()/16), checksum: base.Checksum}
+	base.Release()
+	l.tip, l.tip.Content, l.shared = base, l.draft.content, nil
+	return moved, nil
+}
+
+// share gives a draft that has not been changed the text that other requests use too.
+func (l *lane) share(g *Gateway) {
+	if l.wants.asks && l.shared == nil && l.draft != nil && l.draft.changes == 0 {
+		l.shared, l.draft.series = g.texts.of(l.id, l.tip.Document), nil
+		l.draft.text(l.tip.Document, l.shared)
+	}
+}
+
+// changed reports whether a rider has changed the draft.
+func (l *lane) changed() bool { return l.draft != nil && l.draft.changes > 0 }
+
+// hasPartsOf reports whether each part that a rider has read of the shard is as it was when the rider was judged.
+func (l *lane) hasPartsOf(s *subject) bool {
+	if s.parts == nil || !l.changed() && l.version == s.head.Version {
+		return true
+	}
+	//sim:probe rider's parts asked again
+	text, questions := l.draft.text(l.tip.Document, l.shared), s.questions()
+	if s.parts.checked != nil && s.parts.version == s.head.Version {
+		return !slices.ContainsFunc(s.parts.checked, func(p checkedPart) bool { return text.Digest(p.reads[0].Question, questions) != p.answer })
+	}
+	return !slices.ContainsFunc(s.parts.reads, func(r session.Counted) bool { return !part.Holds(r.Answer, text.Digest(r.Question, questions)) })
+}
+
+// write composes a member's write on the draft, and gives it its revision. It reports false if the shard does not exist, or the write would be refused.
+func (l *lane) write(ctx context.Context, t *target, by author, member int) bool {
+	*t = target{Write: t.Write, subject: t.subject, blind: t.blind, within: t.within, base: l.tip, draft: l.draft}
+	if t.subject.parts != nil {
+		t.subject.parts.text = l.shared
+	}
+	if !t.base.Exists || t.settleDoubts() != nil {
+		return false
+	}
+	if t.compose(ctx); t.failure != nil || len(t.content) > readgate.MaxShardBytes || t.spoilsJSON() != nil || t.labelOverflows(false) {
+		return false
+	}
+	rev := t.revise(new(room), by, maxDeltaBytes)
+	if rev.Form != event.Delta {
+		if t.content = bytes.Clone(t.content); rev.Form == event.Inline { // the next write changes the draft
+			rev.Data = t.content
+		}
+	}
+	rev.Shard, rev.Session, rev.ContentType = l.shard, strings.Clone(rev.Session), strings.Clone(rev.ContentType)
+	t.revision, l.tip = rev, content.Document{Body: replica.Describe(bundle.ByMember(member), 0, rev)}
+	l.tip.Content = l.draft.content
+	return true
+}
+
+// placed notes that all that was composed on the draft has been accepted.
+func (l *lane) placed() {
+	if l.changed() {
+		l.draft.changes, l.tip.Version, l.shared = 0, l.version, nil
+	}
+}

@@ -1,0 +1,213 @@
+package gateway
+
+// A write is composed on the version before it, so a shard would take one write in each round of Raft. But a commit that writes
+// a shard blindly, or rests only on parts of it, has the same verdict on any version that its write fits and that has the same parts.
+// If such a shard is contended or large, the commit is judged without those writes, and waits as a rider. A convoy then
+// completes it on the content that the riders before it leave: see convoy.go.
+//
+// A convoy decides nothing. A rider that does not fit goes back to its own commit, which is judged again.
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"readgate"
+	"readgate/internal/consensus/submit"
+	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
+	"readgate/internal/gateway/admission"
+	"readgate/internal/gateway/part"
+)
+
+// These bound the time for which one rider holds up the others.
+const (
+	maxRiddenShards = 16
+	maxRiddenEdits  = 16
+	maxRiddenWork   = 128 << 20 // of its questions about one shard
+	// maxSetDown is how often a commit rides in vain before it goes by itself, with a ticket.
+	maxSetDown = 3
+)
+
+// rideable returns the subjects that the commit should leave to a convoy, or nil.
+func (c *commit) rideable() (ridden []*subject) {
+	if c.Take != nil || c.setDown >= maxSetDown || c.insists || c.leaveQueue != nil {
+		return nil
+	}
+	wanted := false
+	for i := range c.subjects {
+		s := &c.subjects[i]
+		if s.counted || s.Listing || s.replaced { // anything that the session knows of the whole ties its decision to one version
+			continue
+		}
+		switch t := c.targetOf(s); {
+		case s.mayRide(t):
+			// Commits that composed a large shard side by side would take all the cores, and all but one in vain.
+			ridden, wanted = append(ridden, s), wanted || s.sentBack || c.convoys.running(s.id) || t != nil && t.base.Size() > admission.SmallBytes
+		case s.sentBack: // each of its losses would send back the riders behind it
+			return nil
+		}
+		if len(ridden) > maxRiddenShards {
+			return nil
+		}
+	}
+	if !wanted {
+		return nil
+	}
+	return ridden
+}
+
+func (c *commit) targetOf(s *subject) *target {
+	if i := slices.IndexFunc(c.targets, func(t *target) bool { return t.subject == s }); i >= 0 {
+		return c.targets[i]
+	}
+	return nil
+}
+
+// mayRide reports whether a convoy can do all that is left for a shard of which the session has no whole read. t is its write, or nil.
+func (s *subject) mayRide(t *target) bool {
+	if s.createdInParallel() || s.parts != nil && s.head.Own { // rule 12 holds only until another session writes
+		return false
+	}
+	if t == nil {
+		return s.parts != nil && part.Work(s.questions()...)*readgate.MaxShardBytes <= maxRiddenWork
+	}
+	light := t.within != nil || t.blind && t.RestsOn == nil
+	return light && t.failure == nil && t.base.Exists && t.Condition == nil && len(t.Edits) <= maxRiddenEdits &&
+		WorkOf([]readgate.Write{*t.Write}) <= admission.CommitWork+maxDeltaBytes && part.Work(s.questions()...)*t.base.Size() <= maxRiddenWork
+}
+
+func (c *commit) startRiding() {
+	for _, s := range c.rideable() {
+		s.rides, c.riding = true, true
+	}
+}
+
+func (c *commit) stopRiding() {
+	for i := 0; c.riding && i < len(c.subjects); i++ {
+		c.subjects[i].rides = false
+	}
+	c.riding = false
+}
+
+// ride has a convoy complete the commit's attempt, and submit it.
+func (c *commit) ride(ctx context.Context) {
+	c.room.lent = true
+	r := &rider{commit: c, done: make(chan struct{})}
+	for i := range c.subjects {
+		if s := &c.subjects[i]; s.rides {
+			l := leg{id: s.id, shard: strings.Clone(s.Name), check: i, version: s.head.Version, asOf: s.head.AsOf, claims: s.sentBack, asks: s.parts != nil}
+			if t := c.targetOf(s); t != nil {
+				l.writes, l.claims, l.asks = true, true, l.asks || t.Kind == readgate.TakeLine
+				if t.release(); t.Add != nil {
+					l.add = &readgate.Addition{Pointer: strings.Clone(t.Add.Pointer)}
+				}
+			}
+			r.legs = append(r.legs, l)
+		}
+	}
+	c.bill.pass.Rest()
+	c.convoys.join(c.Gateway, r)
+	select {
+	case <-ctx.Done():
+		r.leave()
+		c.err = errUnavailable
+		return
+	case <-r.done:
+		r.leave()
+	}
+	c.bill.resent, c.insists, c.attempt = c.bill.resent || r.resent, r.ticketed, nil
+	if r.misfit {
+		c.setDown = maxSetDown
+	} else if r.answer == nil || r.answer.Status == sequencer.Moved {
+		c.setDown++
+	}
+	if r.answer != nil {
+		c.attempt = r.attempt
+		c.take(*r.answer, nil)
+	}
+}
+
+// A leg is what a rider needs of one shard.
+type leg struct {
+	id    readgate.ID
+	shard string
+	check int // the index of its subject
+	// version is the one that it was judged on, which was current at asOf.
+	version, asOf readgate.Position
+	// claims is set if the shard's other commits should join the same convoy.
+	writes, asks, claims bool
+	add                  *readgate.Addition // has the pointer of an add
+}
+
+// A rider is a commit that waits for a convoy.
+type rider struct {
+	legs []leg
+
+	// The convoy may use the commit while it holds mu. It is nil once the rider has left, since its request may then end.
+	mu     sync.Mutex
+	commit *commit
+
+	// These are the convoy's until done is closed. They share no memory with the request.
+	attempt *attempt
+	writes  []*target
+	// Without an answer, the commit is to be judged again.
+	answer   *submit.Answer
+	misfit   bool
+	resent   bool
+	ticketed bool // it may hold a ticket, having been sent back at the head of a convoy
+	done     chan struct{}
+}
+
+// leave takes the commit back, without what the convoy has worked out on its own content.
+func (r *rider) leave() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, t := range r.commit.targets {
+		if s := t.subject; s.rides {
+			if *t = (target{Write: t.Write, subject: s, blind: t.blind, within: t.within, base: t.base}); s.parts != nil {
+				s.parts.checked = nil
+			}
+			t.base.Withhold()
+			t.base.Version = 0
+		}
+	}
+	r.commit = nil
+}
+
+func (r *rider) unwanted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.commit == nil || r.commit.HungUp != nil && r.commit.HungUp()
+}
+
+// complete makes the rider's attempt on the lanes' present content, as some member of their convoy, and reports whether it fits.
+// One that does not may have changed some drafts.
+func (r *rider) complete(ctx context.Context, lanes map[readgate.ID]*lane, member int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.commit
+	//sim:plant rider-trusts-its-parts false 2
+	if c == nil || slices.ContainsFunc(r.legs, func(l leg) bool { return !lanes[l.id].hasPartsOf(&c.subjects[l.check]) }) {
+		return false
+	}
+	j := *c.attempt.judgement
+	j.rides, j.events, r.writes = false, slices.Clone(j.events), nil
+	total := 0
+	for _, t := range c.targets {
+		if s := t.subject; s.rides {
+			if !lanes[s.id].write(ctx, t, author{session: c.CommitRequest.Session, born: c.born}, member) {
+				return false
+			}
+			j.events = append(j.events, event.New(event.KindRevision, s.id, t.revision))
+			r.writes = append(r.writes, &target{subject: &subject{id: s.id}, content: t.content, revision: t.revision})
+			if t.line != nil {
+				j.outcome.Fact = t.line
+			}
+		}
+		total += len(t.content)
+	}
+	r.attempt = c.newAttempt(&j)
+	return total <= readgate.MaxCommitBytes
+}
